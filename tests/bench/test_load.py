@@ -28,11 +28,15 @@ class ExpiringSession(Session):
 
 
 def test_expiry_with_an_accepted_update_in_flight_is_the_only_violation(tmp_path, monkeypatch):
-    monkeypatch.setattr("bodega.bench.testbed.SERVER_COUNT", 1)
     monkeypatch.setattr("bodega.bench.load.Session", ExpiringSession)
     monkeypatch.setattr(ExpiringSession, "has_injected_expiry", False)
     options = BenchOptions(
-        claim_size=30, update_size=100, shard_count=1, registry_process_count=1, directory=str(tmp_path)
+        server_count=1,
+        claim_size=30,
+        update_size=100,
+        shard_count=1,
+        registry_process_count=1,
+        directory=str(tmp_path),
     )
 
     async def check_load():

@@ -14,6 +14,7 @@ import msgspec
 import numpy as np
 
 from bodega.bench.crowd_corpus import CorpusSpec, TaggedCorpus, draw_record_ids, write_text_corpus
+from bodega.bench.member_link import MemberLink
 from bodega.bench.workload import IdArray
 from bodega.client.async_client import AsyncClient
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME, create_fake_model
@@ -23,9 +24,8 @@ from bodega.protocol.config import Credentials
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.request import GroupRequest, ResponseT
 from bodega.protocol.shard_messages import ClaimTags
-from bodega.protocol.topology import ProcessInfo, Topology
+from bodega.protocol.topology import Topology
 from bodega.runtime.environment import Runtime
-from bodega.runtime.network import ProtocolFactory
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import bind_to_run, create_runtime
 
@@ -76,7 +76,7 @@ class CrowdLog(msgspec.Struct):
     first_batch_seconds: list[float] = []  # From each client's start; infinite if it got no batch.
 
 
-class _TimingRouter(MemberRouter):
+class TimingRouter(MemberRouter):
     """Logs the time from each claim's first attempt to its answer."""
 
     def __init__(self, log: CrowdLog, runtime: Runtime, topology: Topology) -> None:
@@ -104,23 +104,21 @@ class _CrowdClient:
         self._is_sum = member.credentials.manifest.aggregation == Aggregation.SUM
         self._config = config
         self._log = log
-        self.is_killed = False
-        self._connections: list[Any] = []
+        self.link: MemberLink | None = None
         if path := config.get_source_path(member):
             self.client = AsyncClient(
                 member.credentials, [path], path.with_suffix(""), settings=config.settings
             )
             return
         runtime = create_runtime(bind_to_run(member.credentials))
-        self._open_connection = runtime.network.connect
-        runtime.network.connect = self._connect_unless_killed  # type: ignore[method-assign]
+        self.link = MemberLink(runtime.network)
         corpus = TaggedCorpus(member.number, config.corpus, member.credentials.manifest.shard_count)
         self.client = AsyncClient.from_parts(
             member.credentials,
             corpus,
             runtime,
             settings=config.settings,
-            create_router=functools.partial(_TimingRouter, log),
+            create_router=functools.partial(TimingRouter, log),
         )
 
     async def run(self) -> None:
@@ -145,11 +143,9 @@ class _CrowdClient:
                 submissions.create_task(self._submit_task(task, np.array(record_ids, np.uint64)))
         self._log.lost_lease_count += self.client.get_statistics().session_count - 1
 
-    def kill(self) -> None:
-        """Drop the connections without closing the session, as the kernel does for a killed process."""
-        self.is_killed = True
-        for connection in self._connections:
-            connection.abort_connection()
+    @property
+    def is_killed(self) -> bool:
+        return self.link is not None and self.link.is_cut
 
     async def _submit_task(self, task: AsyncTask, record_ids: IdArray) -> None:
         delta = create_fake_model()
@@ -161,12 +157,6 @@ class _CrowdClient:
             self._log.accepted_update_ids.append(task.update_id)
         self._log.submit_start_times.append(start_time)
         self._log.submit_latencies.append(time.monotonic() - start_time)
-
-    async def _connect_unless_killed(self, process: ProcessInfo, protocol_factory: ProtocolFactory) -> None:
-        if self.is_killed:
-            await asyncio.Future()
-        self._connections.append(connection := protocol_factory())
-        await self._open_connection(process, lambda: connection)
 
 
 class CrowdWorker:
@@ -235,7 +225,8 @@ class CrowdWorker:
         life_seconds = None if member.kill_seconds is None else member.kill_seconds - member.join_seconds
         await asyncio.wait([running], timeout=life_seconds)
         if not running.done():
-            client.kill()
+            if client.link:
+                client.link.cut()
             running.cancel()
         with contextlib.suppress(asyncio.CancelledError):
             await running

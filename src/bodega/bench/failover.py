@@ -1,4 +1,4 @@
-"""The failover scenario: nodes are killed, paused and cut off at peak load, then all clients reconnect."""
+"""The failover scenario: nodes are killed, paused and cut off under load, then all clients reconnect."""
 
 import asyncio
 import contextlib
@@ -10,25 +10,28 @@ import time
 from collections.abc import AsyncIterator
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from bodega.bench.contention import compute_contended_tags
 from bodega.bench.options import BenchOptions
 from bodega.bench.population import BackgroundLoad, Interval, get_session_count, start_population
-from bodega.bench.testbed import Testbed
+from bodega.bench.testbed import Testbed, start_testbed
 from bodega.client.session import Session
 from bodega.cluster import launcher
 from bodega.cluster.status import poll_cluster
 from bodega.protocol.ledger_messages import GetLedgerSummary
 from bodega.protocol.shard_messages import TagState
 from bodega.protocol.tags import compute_shards
-from bodega.protocol.topology import LEDGER_GROUP
+from bodega.protocol.topology import LEDGER_GROUP, ProcessRole
 from bodega.simulation.processes.fault_table import FaultTable
 from bodega.simulation.processes.hook import Participant
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import bind_to_run, create_runtime
 
-_FAULT_DURATION_FRACTION = 0.35  # 4.2 s by default: a stall that lasts until the repair exceeds 3 s.
+_DEFAULT_SERVER_COUNT = 9
+_WARMUP_DURATION_FRACTION = 5.0
+_FAULT_DURATION_FRACTION = 0.7  # 8.4 s by default: a stall that lasts until the repair is far above 4 s.
 _PEAK_LEAD_DURATION_FRACTION = 0.2
 _REBALANCE_TIMEOUT_SECONDS = 60.0
 _POLL_SECONDS = 0.25
@@ -91,8 +94,17 @@ class _Nodes:
 
     def __init__(self, testbed: Testbed, options: BenchOptions) -> None:
         self._testbed = testbed
-        self._cpus = options.server_cpus
         self._processes = testbed.router.topology.processes
+        self._cpus = cpus = options.server_cpus
+        servers = list(
+            dict.fromkeys(p.node for p in self._processes.values() if p.role == ProcessRole.REGISTRY)
+        )
+        # On shared cores, the others would get a failed server's CPU time.
+        self.cpus_by_server = (
+            {node: cpus[index :: len(servers)] for index, node in enumerate(servers)}
+            if cpus and len(cpus) >= len(servers)
+            else {}
+        )
         self._directory = testbed.cluster.path / "faults"
         self._directory.mkdir()
         nodes = list(dict.fromkeys(process.node for process in self._processes.values()))
@@ -127,7 +139,7 @@ class _Nodes:
         for name, process in self._processes.items():
             if process.node == node:
                 self._testbed.pids[name] = launcher.start_process(
-                    self._testbed.cluster, name, environment, self._cpus
+                    self._testbed.cluster, name, environment, self.cpus_by_server.get(node, self._cpus)
                 )
 
     def _list_pids(self, node: str) -> list[int]:
@@ -138,7 +150,17 @@ class _Nodes:
             os.kill(pid, signal_number)
 
 
-async def measure_failover(testbed: Testbed, options: BenchOptions) -> dict[str, object]:
+async def run_failover(options: BenchOptions) -> dict[str, object]:
+    """By default, each server gets one core, if that leaves at least as many for the load."""
+    server_count, cpus = options.server_count or _DEFAULT_SERVER_COUNT, sorted(os.sched_getaffinity(0))
+    can_pin = options.client_cpus is None and len(cpus) >= 2 * server_count
+    server_cpus = options.server_cpus or (cpus[:server_count] if can_pin else None)
+    options = msgspec.structs.replace(options, server_count=server_count, server_cpus=server_cpus)
+    async with start_testbed(options) as testbed:
+        return await _measure_failover(testbed, options)
+
+
+async def _measure_failover(testbed: Testbed, options: BenchOptions) -> dict[str, object]:
     nodes = _Nodes(testbed, options)
     await nodes.restart_with_fault_hook()
     topology = testbed.router.topology
@@ -147,17 +169,17 @@ async def measure_failover(testbed: Testbed, options: BenchOptions) -> dict[str,
     shard_node = next((node for node in leader_nodes if node != ledger_node), ledger_node)
     start_times, probe_stalls, rebalance_seconds = {}, {}, [await wait_until_balanced(testbed)]
     async with start_population(testbed, options, 1) as population:
-        await population.start_load()
+        await population.start_load(options.duration_seconds * _WARMUP_DURATION_FRACTION)
         async with start_stall_probe(testbed) as probe:
             targets = (("shard", shard_node), ("ledger", ledger_node))
             for fault, (role, node) in itertools.product(("kill", "pause", "partition"), targets):
-                await population.set_load(1.0)
+                await population.set_load(options.load_fraction)
                 await asyncio.sleep(options.duration_seconds * _PEAK_LEAD_DURATION_FRACTION)
                 phase = f"{fault}_{role}"
                 start_times[phase] = time.monotonic()
                 with population.measure_interval(phase):
                     await nodes.inject_fault(fault, node, options.duration_seconds * _FAULT_DURATION_FRACTION)
-                    await population.set_load(0.5)
+                    await population.set_load(min(0.5, options.load_fraction))
                     rebalance_seconds.append(await wait_until_balanced(testbed))
                 probe_stalls[phase] = probe.compute_stall_seconds(start_times[phase])
             start_times["reconnect"] = time.monotonic()
@@ -187,6 +209,8 @@ async def measure_failover(testbed: Testbed, options: BenchOptions) -> dict[str,
     stalls["reconnect_stall_seconds"] = probe_stalls["reconnect"]
     return figures | {
         "stall_max_seconds": max(stalls.values()),
+        "load_fraction_of_peak": options.load_fraction,
+        "has_separate_server_cores": bool(nodes.cpus_by_server),
         "probe_stall_max_seconds": max(probe_stalls.values()),
         "rebalance_max_seconds": max(rebalance_seconds),
         **stalls,

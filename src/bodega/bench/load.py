@@ -111,6 +111,8 @@ class _LoadSession:
         shared_fraction = shared_count / max(other_count, 1)
         self._stream = RecordStream(stream_number, self._shard_count, shared_fraction, options.seed)
         self._drawn_count = stream_number * _RECORDS_PER_SHARD_VISIT
+        # Each client has an order of its own. Otherwise all would go from a slow shard to the same next one.
+        self._shard_order = self.router.runtime.random.sample(range(self._shard_count), self._shard_count)
         self._current_shard = -1
         self._next_offsets = [0] * self._shard_count
         self._batches: collections.deque[tuple[int, IdArray, TagArray]] = collections.deque()
@@ -172,7 +174,7 @@ class _LoadSession:
 
     async def _prepare_batches(self, result: PhaseResult) -> None:
         claim_size = self._options.claim_size
-        shard = self._drawn_count // _RECORDS_PER_SHARD_VISIT % self._shard_count
+        shard = self._shard_order[self._drawn_count // _RECORDS_PER_SHARD_VISIT % self._shard_count]
         if shard != self._current_shard:
             self._current_shard = shard
             if shard in self._contested_ids:  # Since the previous visit.

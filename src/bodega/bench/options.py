@@ -9,6 +9,25 @@ from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import Aggregation
 
 _MAX_WORKER_COUNT = 6
+_RECORDS_PER_PARAMETER = 15_000 / 168e6  # Of a task at the target size.
+
+
+class ModelOptions(msgspec.Struct, frozen=True):
+    """Of the model scenario."""
+
+    parameter_count: int = 12_000_000
+    tensor_count: int | None = None  # Default: one per million parameters.
+    active_member_count: int = 64  # The other sessions only keep a task open.
+    task_seconds: float = 0.25  # Of the median member.
+    link_megabits: tuple[float, float] | None = None  # Each member's upload and download per second.
+    overlaps_uploads: bool = False
+
+    @property
+    def records_per_task(self) -> int:
+        return min(max(100, round(self.parameter_count * _RECORDS_PER_PARAMETER)), 15_000)
+
+    def get_tensor_count(self) -> int:
+        return self.tensor_count or max(1, self.parameter_count // 10**6)
 
 
 class BenchOptions(msgspec.Struct, frozen=True):
@@ -18,6 +37,8 @@ class BenchOptions(msgspec.Struct, frozen=True):
     register: bool = False
     duration_seconds: float = 12.0
     session_count: int | None = None  # Default: the scenario's own.
+    server_count: int | None = None  # Default: the scenario's own.
+    load_fraction: float = 0.8  # Of the sustained peak rate, while the failover scenario injects a fault.
     server_cpus: list[int] | None = None  # Default: not pinned.
     client_cpus: list[int] | None = None  # Default: the CPUs that `server_cpus` leaves, if any.
     shard_count: int | None = None  # Default: one per registry process.
@@ -29,6 +50,7 @@ class BenchOptions(msgspec.Struct, frozen=True):
     aggregation: Aggregation = Aggregation.SUM
     crowd_shape: str = "large-corpora"  # A key of CROWD_SHAPES.
     record_count: int | None = None  # Of each member of the crowd. Default: the shape's.
+    model: ModelOptions = ModelOptions()
     seed: int = 0
     preload_count: int = 0  # Tags that are done before the cluster starts.
     preload_hit_fraction: float = 0.25  # Of the occurrences; they replace those of shared records.
@@ -39,11 +61,11 @@ class BenchOptions(msgspec.Struct, frozen=True):
             return self.client_cpus
         return sorted(os.sched_getaffinity(0) - set(self.server_cpus)) or None
 
-    def choose_worker_count(self) -> int:
+    def choose_worker_count(self, max_count: int = _MAX_WORKER_COUNT) -> int:
         if self.client_cpus is not None:
             return len(self.client_cpus)
         cpu_count = len(self.choose_client_cpus() or ()) or len(os.sched_getaffinity(0)) // 2
-        return min(max(1, cpu_count), _MAX_WORKER_COUNT)
+        return min(max(1, cpu_count), max_count)
 
 
 def parse_cpu_list(text: str) -> list[int]:

@@ -126,10 +126,16 @@ class Population:
         self._peak_cost = 0.0  # Server CPU seconds per million records.
         self._waits = np.empty((0, 2))  # The start time and the latency of every claim and submission.
 
-    async def start_load(self) -> None:
-        """Measure the peak rate as the steady scenario does, start half of it and measure its latency."""
+    async def start_load(self, warmup_seconds: float = 0.0) -> None:
+        """Measure the peak rate as the steady scenario does, start half of it and measure its latency.
+
+        The peak falls while the indexes grow, so a sustained one needs `warmup_seconds` at peak load first.
+        """
         duration_seconds = self._options.duration_seconds
         active_count = math.ceil(steady.DEFAULT_SESSION_COUNT / len(self.workers))
+        if warmup_seconds:
+            phase = LoadPhase(time.monotonic(), warmup_seconds, max_session_count=active_count)
+            await asyncio.gather(*(w.call_method(SteadyLoad.run_phase, phase) for w in self.workers))
         start_cpu_seconds = self._testbed.read_cpu_seconds()
         phase = LoadPhase(
             time.monotonic(), duration_seconds * _PEAK_DURATION_FRACTION, max_session_count=active_count

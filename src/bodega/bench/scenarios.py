@@ -5,9 +5,10 @@ from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any
 
 from bodega.bench.crowd import run_crowd
-from bodega.bench.failover import measure_failover
+from bodega.bench.failover import run_failover
 from bodega.bench.hot_tags import measure_hot_tags
 from bodega.bench.join_storm import measure_join_storm
+from bodega.bench.model import run_model
 from bodega.bench.options import BenchOptions
 from bodega.bench.steady import run_steady
 from bodega.bench.stranded import measure_stranded
@@ -30,5 +31,6 @@ SCENARIOS: dict[str, Callable[[BenchOptions], Coroutine[Any, Any, Figures]]] = {
     "hot-tags": functools.partial(_run_on_testbed, measure_hot_tags),
     "stranded": functools.partial(_run_on_testbed, measure_stranded),
     "join-storm": functools.partial(_run_on_testbed, measure_join_storm),
-    "failover": functools.partial(_run_on_testbed, measure_failover),
+    "failover": run_failover,
+    "model": run_model,
 }

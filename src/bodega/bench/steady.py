@@ -92,16 +92,17 @@ async def find_violations(testbed: Testbed, logs: list[AnswerLog]) -> dict[str, 
 
 async def compare_totals(testbed: Testbed, record_count: int, record_id_sum: int) -> dict[str, int]:
     """Return the mismatches between the accepted records and the shards' counts or a `sum` model."""
-    model_sums = (await fetch_model(testbed.cluster))[FAKE_TENSOR_NAME].view(np.uint64)[:2].tolist()
+    model_sums = expected_sums = [record_count, record_id_sum]
+    if testbed.cluster.read_config().plan.manifest.aggregation == Aggregation.SUM:
+        model_sums = (await fetch_model(testbed.cluster))[FAKE_TENSOR_NAME].view(np.uint64)[:2].tolist()
     deadline = time.monotonic() + _SAVE_TIMEOUT_SECONDS  # The shards save an update after the ledger.
     while True:
         done_count = (await fetch_status(testbed.cluster)).done_tag_count or 0
         if done_count >= record_count or time.monotonic() > deadline:
             break
-    is_sum = testbed.cluster.read_config().plan.manifest.aggregation == Aggregation.SUM
     mismatches = {
         "done_tag_count_differs": abs(done_count - record_count),
-        "model_differs": int(is_sum and model_sums != [record_count, record_id_sum]),
+        "model_differs": int(model_sums != expected_sums),
     }
     return {kind: count for kind, count in mismatches.items() if count}
 

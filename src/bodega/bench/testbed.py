@@ -1,4 +1,4 @@
-"""A temporary three-node cluster on this machine, and what the operating system measures about it."""
+"""A temporary cluster on this machine, and what the operating system measures about it."""
 
 import asyncio
 import collections
@@ -28,8 +28,7 @@ from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)
 
-SERVER_COUNT = 3
-
+_DEFAULT_SERVER_COUNT = 3
 _IDLE_CHECKPOINT_SECONDS = 1.0  # So that the memtables that a load leaves are flushed within its measurement.
 _POLL_SECONDS = 0.2
 _QUIESCENCE_TIMEOUT_SECONDS = 300.0
@@ -111,21 +110,25 @@ class Testbed:
 
 
 @contextlib.asynccontextmanager
-async def start_testbed(options: BenchOptions, flush_when_idle: bool = True) -> AsyncIterator[Testbed]:
+async def start_testbed(
+    options: BenchOptions, flush_when_idle: bool = True, model_path: Path | None = None
+) -> AsyncIterator[Testbed]:
     """Yield a serving cluster; afterwards stop it and delete its files."""
     shard_settings = {
         **({"idle_checkpoint_seconds": _IDLE_CHECKPOINT_SECONDS} if flush_when_idle else {}),
         **options.settings.get("shard", {}),
     }
+    server_count = options.server_count or _DEFAULT_SERVER_COUNT
     cluster_options = ClusterOptions(
-        node_count=SERVER_COUNT,
+        node_count=server_count,
         shard_count=options.shard_count,
-        registry_process_count=max(1, len(options.server_cpus) // SERVER_COUNT)
+        registry_process_count=max(1, len(options.server_cpus) // server_count)
         if options.server_cpus
         else options.registry_process_count,
         key_process_count=1,
         lease_seconds=options.lease_seconds,
-        aggregation=options.aggregation,
+        model_path=model_path,
+        aggregation=None if model_path else options.aggregation,
         settings={**options.settings, "shard": shard_settings},
     )
     with tempfile.TemporaryDirectory(prefix="bodega-bench-", dir=options.directory) as directory:

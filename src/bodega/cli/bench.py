@@ -6,7 +6,7 @@ from typing import Any
 import click
 
 from bodega.bench.crowd import CROWD_SHAPES
-from bodega.bench.options import BenchOptions, parse_cpu_list
+from bodega.bench.options import BenchOptions, ModelOptions, parse_cpu_list
 from bodega.bench.scenarios import SCENARIOS
 from bodega.cli.options import enable_progress_log, json_option, print_json
 from bodega.cli.signals import run_until_signalled
@@ -69,6 +69,7 @@ def _parse_settings(
     "--sessions", "session_count", type=click.IntRange(1, 20_000), help="Default: the scenario's own."
 )
 @click.option("--shards", "shard_count", type=click.IntRange(1), help="Default: one per registry process.")
+@click.option("--nodes", "server_count", type=click.IntRange(1), help="Default: 3, or 9 for failover.")
 @click.option("--server-cpus", callback=_parse_cpus, metavar="LIST", help="Pin the servers, for example 0-5.")
 @click.option(
     "--client-cpus", callback=_parse_cpus, metavar="LIST", help="Run one load process per listed CPU."
@@ -115,6 +116,46 @@ def _parse_settings(
     default=_DEFAULTS.aggregation,
     help="Of the crowd's run. Only with `sum` is the model checked too.",
 )
+@click.option(
+    "--load-fraction",
+    type=click.FloatRange(0, 1, min_open=True),
+    default=_DEFAULTS.load_fraction,
+    help="Failover: the share of the sustained peak rate during each fault.",
+)
+@click.option(
+    "--parameters",
+    "parameter_count",
+    type=click.IntRange(1000),
+    default=_DEFAULTS.model.parameter_count,
+    help="Model: its size.",
+)
+@click.option(
+    "--tensors", "tensor_count", type=click.IntRange(1), help="Model. Default: one per million parameters."
+)
+@click.option(
+    "--active-members",
+    "active_member_count",
+    type=click.IntRange(1),
+    default=_DEFAULTS.model.active_member_count,
+    help="Model: the sessions that train. The others keep a task open, and so set the updates per round.",
+)
+@click.option(
+    "--task-seconds",
+    type=click.FloatRange(0, 3600),
+    default=_DEFAULTS.model.task_seconds,
+    help="Model: the median member's training time per task.",
+)
+@click.option(
+    "--link",
+    "link_megabits",
+    type=click.FloatRange(0, min_open=True),
+    nargs=2,
+    metavar="UP DOWN",
+    help="Model: each member's Mbit/s. Default: unlimited.",
+)
+@click.option(
+    "--overlap-uploads", "overlaps_uploads", is_flag=True, help="Model: upload during the next task."
+)
 @click.option("--seed", type=click.IntRange(0), default=_DEFAULTS.seed)
 @json_option
 def run_benchmark(scenario: str, as_json: bool, **options: Any) -> None:
@@ -125,6 +166,7 @@ def run_benchmark(scenario: str, as_json: bool, **options: Any) -> None:
     options["client"] = convert_settings(
         options["settings"].pop("client", {}), ClientSettings, "--set client"
     )
+    options["model"] = ModelOptions(**{name: options.pop(name) for name in ModelOptions.__struct_fields__})
     figures = run_until_signalled(SCENARIOS[scenario](BenchOptions(**options)))
     if as_json:
         print_json({"scenario": scenario, **figures})

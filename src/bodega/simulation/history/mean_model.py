@@ -6,7 +6,7 @@ Rounds and momentum are derived from the shares, and the expected model one upda
 
 import itertools
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -56,10 +56,17 @@ def is_mean_of_deltas(
     values: npt.NDArray[Any], updates: Sequence[AcceptedUpdate], deltas: Sequence[npt.NDArray[Any]]
 ) -> bool:
     """Whether the F64 `values`, which started at zero, contain each delta once with its update's share."""
-    weights = round_sum = momentum = lookahead = np.zeros(values.shape)
+    return bool(np.allclose(values, replay_mean(values.shape, updates, deltas), rtol=1e-10))
+
+
+def replay_mean(
+    shape: tuple[int, ...], updates: Sequence[AcceptedUpdate], deltas: Iterable[npt.NDArray[Any]]
+) -> npt.NDArray[np.float64]:
+    """Return the change of a tensor by `updates`; NaN if one of them has no weight."""
+    weights = round_sum = momentum = lookahead = np.zeros(shape)
     for update, delta, position in zip(updates, deltas, _iter_round_positions(updates), strict=True):
         if (weight := update.weight) is None:
-            return False
+            return np.full(shape, np.nan)
         has_momentum = position.round_index and weight.nominal_share <= 0.4
         beta = min(0.7, round(1 - math.sqrt(weight.nominal_share), 1)) if has_momentum else 0.0
         step = weight.share * delta
@@ -67,8 +74,8 @@ def is_mean_of_deltas(
         round_sum = round_sum + step
         lookahead = weight.lookahead_factor * round_sum
         if position.ends_round:
-            round_sum, momentum = np.zeros(values.shape), beta * (round_sum + momentum)
-    return bool(np.allclose(values, weights + lookahead, rtol=1e-10))
+            round_sum, momentum = np.zeros(shape), beta * (round_sum + momentum)
+    return weights + lookahead
 
 
 def _iter_works(updates: Sequence[AcceptedUpdate]) -> Iterator[int]:

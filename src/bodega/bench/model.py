@@ -1,0 +1,129 @@
+"""The model scenario: members of a `mean` run download, train and upload a real-sized model under churn."""
+
+import asyncio
+import logging
+import random
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+import psutil
+from safetensors.numpy import save_file
+
+from bodega.bench.crowd_check import find_violations
+from bodega.bench.crowd_corpus import CorpusSpec
+from bodega.bench.model_deltas import StandInModel
+from bodega.bench.model_members import MemberSlot, ModelConfig, ModelLog, ModelWorker
+from bodega.bench.options import BenchOptions
+from bodega.bench.population import get_session_count
+from bodega.bench.testbed import Testbed, start_testbed
+from bodega.bench.workers import start_workers
+from bodega.cluster.model import fetch_model
+from bodega.protocol.ledger_messages import GetAggregationState, GetModelVersion, ModelVersion
+from bodega.protocol.limits import MAX_WAIT_SECONDS
+from bodega.transport.accepted_updates import list_updates
+
+logger = logging.getLogger(__name__)
+
+_KILLED_FRACTION = 0.1  # Of the active members. A new member replaces each.
+_MIN_RECORD_COUNT = 200_000  # Per member.
+_MIN_TASK_COUNT = 20  # Per member.
+_MAX_WORKER_COUNT = 16
+
+
+async def run_model(options: BenchOptions) -> dict[str, object]:
+    shape = options.model
+    model = StandInModel(shape.parameter_count, shape.get_tensor_count(), options.seed)
+    with tempfile.TemporaryDirectory(prefix="bodega-bench-", dir=options.directory) as directory:
+        save_file(model.create_initial_weights(), model_path := Path(directory, "model.safetensors"))
+        async with start_testbed(options, flush_when_idle=False, model_path=model_path) as testbed:
+            model_path.unlink()
+            figures, logs = await _measure_members(testbed, options, directory)
+            logger.info("checking the records and the model")
+            violations = await find_violations(testbed, [log.records for log in logs])
+            updates = await list_updates(testbed.router, 0, 2**31)
+            if wrong_count := model.count_wrong_blocks(await fetch_model(testbed.cluster), updates):
+                violations["wrong_model_block"] = wrong_count
+    return {"violation_count": sum(violations.values()), "violations": violations, **figures}
+
+
+def _plan_workers(testbed: Testbed, options: BenchOptions, directory: str) -> list[ModelConfig]:
+    member_count, generator = get_session_count(options), random.Random(options.seed)
+    active_count = min(options.model.active_member_count, member_count)
+    slots = [
+        MemberSlot({number: member}) for number, member in enumerate(testbed.create_members(active_count))
+    ]
+    for index, member in enumerate(testbed.create_members(round(_KILLED_FRACTION * active_count))):
+        slots[index].credentials[active_count + index] = member
+        slots[index].kill_seconds = generator.uniform(0, options.duration_seconds / 2)
+    passive_members = testbed.create_members(member_count - active_count)
+    record_count = options.record_count or max(
+        _MIN_RECORD_COUNT, _MIN_TASK_COUNT * options.model.records_per_task
+    )
+    corpus = CorpusSpec(record_count, record_count * active_count, options.shared_fraction, options.seed)
+    count = min(options.choose_worker_count(_MAX_WORKER_COUNT), active_count)
+    return [
+        ModelConfig(options, corpus, directory, slots[index::count], passive_members[index::count])
+        for index in range(count)
+    ]
+
+
+async def _measure_members(
+    testbed: Testbed, options: BenchOptions, directory: str
+) -> tuple[dict[str, object], list[ModelLog]]:
+    configs = _plan_workers(testbed, options, directory)
+    logger.info("connecting %d members", get_session_count(options))
+    async with start_workers(ModelWorker, configs, options.choose_client_cpus()) as workers:
+        await asyncio.gather(*(worker.call_method(ModelWorker.warm_up) for worker in workers))
+        logger.info("measuring")
+        # The updates that are not aggregated yet add to the measured cost, but not to the measured work.
+        first_state = await testbed.router.call_leader(GetAggregationState())
+        start_time, start_cpu_seconds = time.monotonic(), testbed.read_cpu_seconds()
+        logs = await asyncio.gather(*(worker.call_method(ModelWorker.measure_cycles) for worker in workers))
+        last_version = await _wait_for_aggregation(testbed)
+        seconds, end_cpu_seconds = time.monotonic() - start_time, testbed.read_cpu_seconds()
+    update_count = last_version.last_update_number - first_state.accepted_count
+    parameter_count = update_count * options.model.parameter_count
+    costs = {
+        f"{role.name.lower()}_cpu_ms_per_million_parameters": (total - start_cpu_seconds[role])
+        / parameter_count
+        * 1e9
+        for role, total in end_cpu_seconds.items()
+    }
+    cycles = [cycle for log in logs for cycle in log.cycles]
+    cycle_parameter_count = len(cycles) * options.model.parameter_count
+    idle_seconds = sum(cycle.seconds - cycle.training_seconds for cycle in cycles)
+    claim_latencies = [
+        latency
+        for records in (log.records for log in logs)
+        for claim_time, latency in zip(
+            records.urgent_claim_start_times, records.urgent_claim_latencies, strict=True
+        )
+        if claim_time >= start_time
+    ]
+    return {
+        "server_cpu_ms_per_million_parameters": sum(costs.values()),
+        "parameters_per_second": parameter_count / seconds,
+        "upload_bytes_per_parameter": sum(cycle.sent_byte_count for cycle in cycles) / cycle_parameter_count,
+        "download_bytes_per_parameter": sum(c.received_byte_count for c in cycles) / cycle_parameter_count,
+        "trainer_idle_fraction": idle_seconds / sum(cycle.seconds for cycle in cycles),
+        "trainer_idle_seconds_per_task": idle_seconds / len(cycles),
+        "claim_p99_ms": 1000 * float(np.percentile(claim_latencies, 99)) if claim_latencies else None,
+        "update_count": update_count,
+        "version_count": last_version.version - (first_state.model.version if first_state.model else 0),
+        **costs,
+        "member_cpu_ms_per_million_parameters": sum(log.cpu_seconds for log in logs) / parameter_count * 1e9,
+        "largest_server_mebibytes": max(
+            psutil.Process(pid).memory_info().rss for pid in testbed.pids.values()
+        )
+        >> 20,
+    }, logs
+
+
+async def _wait_for_aggregation(testbed: Testbed) -> ModelVersion:
+    update_count = (await testbed.router.call_leader(GetAggregationState())).accepted_count
+    while True:
+        version = await testbed.router.call_leader(GetModelVersion(update_count, MAX_WAIT_SECONDS))
+        if version and version.last_update_number >= update_count:
+            return version
