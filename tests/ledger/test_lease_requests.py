@@ -2,10 +2,10 @@
 
 import asyncio
 
-from bodega.cluster.directory import MAX_MEMBER_NAME_LENGTH
 from bodega.protocol.errors import RetryableError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import OpenSession, RenewSession
+from bodega.protocol.limits import MAX_MEMBER_NAME_LENGTH
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.raft.settings import MAX_COMMAND_BYTES
 from tests.simulation.scripting import get_host, get_replicas
