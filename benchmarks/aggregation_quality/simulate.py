@@ -16,10 +16,12 @@ from problems import PROBLEMS, RECORD_COUNT, create_problem, summarize_losses
 
 from bodega.aggregation import outer_step
 from bodega.aggregation.folding import UpdateAccumulator
-from bodega.ledger import weighting
-from bodega.ledger.outliers import NormSample, OutlierDetector, OutlierState
+from bodega.ledger.outlier_rule import OutlierRule
+from bodega.ledger.outliers import NormSamples, OutlierState, UpdateNorms
+from bodega.ledger.weight_rule import WeightRule
 from bodega.ledger.weighting import Weighting
 from bodega.protocol.ledger_messages import AcceptedUpdate
+from bodega.protocol.tensors import describe_tensors
 
 SCENARIOS = {
     "staggered": "members start within one task's duration",
@@ -51,7 +53,12 @@ def parse_arguments(arguments=None):
     )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--momentum", type=float, default=outer_step.MAX_MOMENTUM)
-    parser.add_argument("--lateness-penalty", type=float, default=weighting.MAX_LATENESS_PENALTY)
+    parser.add_argument("--lateness-penalty", type=float, default=WeightRule.max_lateness_penalty)
+    parser.add_argument("--min-rebased-share", type=float, default=WeightRule.min_rebased_share)
+    parser.add_argument("--min-task-limit", type=float, default=WeightRule.min_task_limit)
+    parser.add_argument("--overstatement", type=int, default=1, help="multiplies the tokens of member 1")
+    parser.add_argument("--long-fraction", type=float, default=0.5, help="of the text, in long records")
+    parser.add_argument("--long-speedup", type=float, default=1.0, help="with 1, all members end together")
     return parser.parse_args(arguments)
 
 
@@ -62,8 +69,9 @@ def convert_to_upper_case(rows):
 def iter_synchronous_rounds(rows, arguments):
     """Yield each round's tasks. With long records, the others train until member 1 has finished its task."""
     if arguments.scenario == "long":
-        for round_rows in rows.split(2 * LONG_RECORD_ROWS * arguments.task_records):
-            long_rows, other_rows = round_rows.chunk(2)
+        long_count = LONG_RECORD_ROWS * arguments.task_records
+        for round_rows in rows.split(round(long_count / arguments.long_fraction)):
+            long_rows, other_rows = round_rows.tensor_split([int(len(round_rows) * arguments.long_fraction)])
             yield [convert_to_upper_case(long_rows), *other_rows.chunk(arguments.members - 1)]
         return
     for round_rows in rows.split(arguments.task_records * arguments.members):
@@ -88,6 +96,33 @@ def run_synchronous(problem, rows, arguments):
         yield weights
 
 
+def compute_norms(tensors, buffer_names):
+    """Return the norms of the floats that are no buffers, of the buffers and of the integers."""
+    squares = [0.0, 0.0, 0.0]
+    for name, values in tensors.items():
+        index = 2 if values.dtype.kind != "f" else int(name in buffer_names)
+        squares[index] += np.square(values, dtype=float).sum()
+    return list(map(math.sqrt, squares))
+
+
+class OutlierCheck:
+    """The ledger's samples and its leader's rule."""
+
+    def __init__(self, problem):
+        self.samples, weights = NormSamples(OutlierState()), problem.initial_weights
+        model_norm = compute_norms(weights, problem.buffer_names)[0]
+        self.rule = OutlierRule(self.samples, describe_tensors(weights), model_norm)
+
+    def submit_norms(self, member, norms):
+        """Return the limit that `norms` exceed, or None."""
+        outlier = self.rule.find_outlier(member, norms)
+        self.samples.add_float_samples(member, norms)
+        self.samples.add_integer_sample(member, norms)
+        if outlier is None:
+            self.samples.record_acceptance(norms.deltas)
+        return outlier
+
+
 class AsynchronousRun:
     """Every update is published as a version of its own."""
 
@@ -95,8 +130,8 @@ class AsynchronousRun:
         self.problem, self.rows, self.arguments = problem, rows, arguments
         self.random = np.random.default_rng(arguments.seed)
         self.weighting = Weighting()
-        element_count = sum(values.size for values in problem.initial_weights.values())
-        self.outliers = OutlierDetector(OutlierState(), element_count)
+        self.rule = WeightRule(self.weighting)
+        self.outliers = OutlierCheck(problem)
         self.refused_members = []
         self.events = []  # Of (time, member, task). No task means that the member starts one.
         self.durations = {}
@@ -129,7 +164,11 @@ class AsynchronousRun:
         if self.arguments.scenario == "skewed" and member % 2:
             self.durations[member] = 3.0
         if self.count_rows_per_record(member) > 1:
-            self.durations[member] = 1 / (self.arguments.members - 1)
+            self.durations[member] = (
+                (1 / self.arguments.long_fraction - 1)
+                / (self.arguments.members - 1)
+                / self.arguments.long_speedup
+            )
         heapq.heappush(self.events, (time, member, None))
 
     def count_rows_per_record(self, member):
@@ -142,7 +181,10 @@ class AsynchronousRun:
         )
         row_count = min(int(size * arguments.task_records), len(self.rows) - self.issued_count)
         if arguments.scenario == "long":  # Each member has rows of its own.
-            own_count = len(self.rows) // 2 // (1 if member == 1 else arguments.members - 1)
+            long_count = int(len(self.rows) * arguments.long_fraction)
+            own_count = (
+                long_count if member == 1 else (len(self.rows) - long_count) // (arguments.members - 1)
+            )
             row_count = min(row_count, own_count - self.member_row_counts[member])
             self.member_row_counts[member] += row_count
         if not row_count:
@@ -163,28 +205,27 @@ class AsynchronousRun:
         if (self.arguments.scenario == "skewed" and member % 2) or self.count_rows_per_record(member) > 1:
             rows = convert_to_upper_case(rows)
         update = self.problem.train_weights(base_weights, rows)
-        squares = {False: 0.0, True: 0.0}
-        for name, values in update.items():
-            is_buffer = name in self.problem.buffer_names
-            if not is_buffer:
-                values -= base_weights[name]
-            if values.dtype.kind == "f":
-                values *= self.arguments.outlier if member == 1 else 1
-                squares[is_buffer] += np.square(values, dtype=float).sum()
         record_count = math.ceil(row_count / self.count_rows_per_record(member))
         work = row_count * TOKENS_PER_ROW if self.arguments.work_unit == "tokens" else 0
-        sample, buffer_norm = (
-            NormSample(math.sqrt(squares[False]), work, record_count),
-            math.sqrt(squares[True]),
-        )
-        self.outliers.add_sample(member, sample, buffer_norm)
-        if self.outliers.find_outlier(member, sample, buffer_norm):
+        work *= self.arguments.overstatement if member == 1 else 1
+        accepted = AcceptedUpdate(update_count + 1, member, "", member, 0, record_count, b"", work=work)
+        base = self.updates[base_update_number]
+        if self.rule.is_rebase_due(accepted, base, self.updates[-1]):
+            accepted.rebased_version = update_count
+        for name, values in update.items():
+            is_float = values.dtype.kind == "f"
+            if name not in self.problem.buffer_names:
+                values -= (weights if accepted.rebased_version and is_float else base_weights)[name]
+            if is_float:
+                values *= self.arguments.outlier if member == 1 else 1
+        accepted.norm, *other_norms = compute_norms(update, self.problem.buffer_names)
+        norms = UpdateNorms(record_count, work, self.rule.estimate_own_norm(accepted, base), *other_norms)
+        if self.outliers.submit_norms(member, norms):
             self.weighting.end_session(member)
             self.issued_count -= row_count
             self.refused_members.append(member)
             return None
-        accepted = AcceptedUpdate(update_count + 1, member, "", member, 0, record_count, b"", work=work)
-        accepted.weight = weight = self.weighting.add_update(accepted, self.updates[base_update_number])
+        accepted.weight = weight = self.rule.add_update(accepted, base)[1]
         self.updates.append(accepted)
         self.must_wait[member] = weight.nominal_share > 0.1
         accumulator = UpdateAccumulator(weights, self.state)
@@ -195,7 +236,10 @@ class AsynchronousRun:
 
 
 def measure_losses(arguments):
-    outer_step.MAX_MOMENTUM, weighting.MAX_LATENESS_PENALTY = arguments.momentum, arguments.lateness_penalty
+    outer_step.MAX_MOMENTUM = arguments.momentum
+    WeightRule.max_lateness_penalty = arguments.lateness_penalty
+    WeightRule.min_rebased_share = arguments.min_rebased_share
+    WeightRule.min_task_limit = arguments.min_task_limit
     problem = create_problem(arguments.problem, arguments.data_directory, arguments.records)
     rows = problem.rows[np.random.default_rng(arguments.seed).permutation(len(problem.rows))]
     if arguments.scenario == "skewed":
@@ -217,9 +261,12 @@ def measure_losses(arguments):
         return {
             "long_loss": round(problem.compute_loss(weights), 4),
             "other_loss": round(losses[-1], 4),
+            "rebased_count": sum(bool(update.rebased_version) for update in run.updates[1:]),
             "refused_members": run.refused_members,
         }
-    norm_ratios = {member: round(ratio, 1) for member, ratio in run.outliers.compute_norm_ratios().items()}
+    norm_ratios = {
+        member: round(ratio, 1) for member, ratio in run.outliers.samples.compute_norm_ratios().items()
+    }
     return summarize_losses(losses) | {"refused_members": run.refused_members, "norm_ratios": norm_ratios}
 
 

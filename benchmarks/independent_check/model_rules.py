@@ -76,6 +76,8 @@ def find_weight_errors(history: History) -> Iterator[tuple[str, str]]:
 def find_upload_errors(history: History) -> Iterator[tuple[str, str]]:
     """Compare the quantized values that each accepted update sent with its trainer's delta."""
     for update_id in history.accepted if WEIGHTS_NAME in history.run.model else ():
+        if history.accepted[update_id].get("rebased_version"):
+            continue  # It is not the trainer's delta. `compute_expected_models` checks its exact tensor.
         update = history.updates[update_id]
         delta = np.frombuffer(update.submission["weight_delta"], np.float32)
         copies, extremes = (
@@ -105,6 +107,12 @@ def compute_expected_models(history: History) -> list[dict[str, np.ndarray]]:
             factor, beta = weight["share"], compute_momentum_factor(weight)
             float_delta = submission["weight_delta"] + history.updates[update_id].upload["copies"]
             step = factor * np.frombuffer(float_delta, np.float32).astype(float)
+            if entry.get("rebased_version"):
+                old, new = (
+                    models[history.run.ledger["versions"][entry[field]]["last_update_number"]][WEIGHTS_NAME]
+                    for field in ("base_version", "rebased_version")
+                )
+                step[:WEIGHT_COUNT] -= factor * (new - old)
             weights = weights + (1 + beta) * step + beta * weight["share"] * momentum
             round_sum = round_sum + step
             if weight["round_progress"] > 1 - 1e-6:

@@ -13,6 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from bodega.aggregation.folding import UpdateAccumulator
+from bodega.ledger.weight_rule import WeightRule
 from bodega.ledger.weighting import Weighting
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from bodega.simulation.history.mean_model import check_weights, is_mean_of_deltas
@@ -44,7 +45,7 @@ def create_members(generator):
 def run_schedule(seed):
     """Return the accepted updates, and the weight after each number of them."""
     generator, weighting = random.Random(seed), Weighting()
-    members = create_members(generator)
+    members, rule = create_members(generator), WeightRule(weighting)
     start_spread, jitter, loss_probability = (
         generator.choice(pair) for pair in ((0, 1), (0.01, 0.2), (0, 0.1))
     )
@@ -70,7 +71,10 @@ def run_schedule(seed):
                 b"",
                 work=work * member.states_work,
             )
-            update.weight = weighting.add_update(update, updates[base_version - 1] if base_version else None)
+            base = updates[base_version - 1] if base_version else None
+            if rule.is_rebase_due(update, base, updates[-1] if updates else None):
+                update.rebased_version = base_version = len(updates)
+            _, update.weight = rule.add_update(update, base)
             updates.append(update)
             accumulator = UpdateAccumulator(models[-1], state)
             accumulator.add_update({"weight": 1 - models[base_version]["weight"]}, update.weight)
@@ -88,9 +92,12 @@ def check_schedule(seed):
     """Return the report, and the final weight's distance from 1."""
     updates, values = run_schedule(seed)
     report, error = CheckReport(), abs(values[-1][0] - 1)
-    check_weights(report, updates, [ModelVersion(number, b"", number) for number in range(len(values))])
+    versions = [ModelVersion(number, b"", number) for number in range(len(values))]
+    check_weights(report, updates, versions)
     deltas = [1 - values[update.base_version] for update in updates]
-    report.require(Promise.P1, is_mean_of_deltas(values[-1], updates, deltas), "not the weighted mean")
+    report.require(
+        Promise.P1, is_mean_of_deltas(values[-1], updates, deltas, versions), "not the weighted mean"
+    )
     report.require(Promise.P1, error <= MAX_FINAL_ERROR, f"the weight ends at {values[-1][0]:.3f}")
     return report, error
 

@@ -8,6 +8,8 @@ import pytest
 from bodega.aggregation import outer_step
 from bodega.aggregation.folding import UpdateAccumulator
 from bodega.ledger import weighting
+from bodega.ledger.weight_rule import WeightRule
+from bodega.protocol.ledger_messages import GetRebaseVersion
 from tests.aggregation.mean_schedules import check_schedule
 from tests.ledger.mean_ledger import Ledger
 
@@ -32,15 +34,15 @@ def test_every_schedule_keeps_the_bounds_and_ends_near_the_fixed_point():
     ],
 )
 def test_checker_finds_a_wrong_factor(monkeypatch, field, value, round_index):
-    add_update = weighting.Weighting.add_update
+    record_shares = weighting.Weighting.record_shares
 
     def add_with_wrong_factor(*arguments):
-        weight = add_update(*arguments)
+        weight = record_shares(*arguments)
         if weight.round_index == round_index:
             setattr(weight, field, value)
         return weight
 
-    monkeypatch.setattr(weighting.Weighting, "add_update", add_with_wrong_factor)
+    monkeypatch.setattr(weighting.Weighting, "record_shares", add_with_wrong_factor)
     assert any("max_share" in text for text in list_violations([1]))
 
 
@@ -50,7 +52,7 @@ def test_checker_finds_a_wrong_momentum(monkeypatch):
 
 
 def test_checker_finds_shares_that_are_consistent_but_too_small(monkeypatch):
-    monkeypatch.setattr(weighting.Weighting, "_estimate_work", lambda *_: 1e12)
+    monkeypatch.setattr(WeightRule, "_estimate_work", lambda *_: 1e12)
     assert any("ends at" in text for text in list_violations([1]))
 
 
@@ -58,18 +60,7 @@ def test_schedule_that_ends_with_a_large_update_ends_near_the_fixed_point():
     assert list_violations([2892]) == []
 
 
-@pytest.mark.parametrize(
-    "task_count",
-    [
-        8,
-        pytest.param(
-            1,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="K42: the others' rounds have had the full weight"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("task_count", [8, 1])
 def test_member_with_half_of_the_tokens_gets_the_loss_of_federated_averaging(tmp_path, task_count):
     """Each task reaches its member's optimum, so synchronous averaging ends midway, with a loss of 1."""
     optima, task_counts = {1: np.array([1.0, -1.0]), 2: np.array([1.0, 1.0])}, {1: 8, 2: task_count}
@@ -82,11 +73,15 @@ def test_member_with_half_of_the_tokens_gets_the_loss_of_federated_averaging(tmp
                 ledger.start_tasks([member])
             for member in [member for member in optima if step * task_counts[member] % 8 == 0]:
                 version = base_versions.pop(member)
-                ledger.submit_update(member, base_version=version, work=25_600 // task_counts[member])
+                work = 25_600 // task_counts[member]
+                newest = ledger.decider.find_rebase_version(member, GetRebaseVersion(version, 100, work))
+                rebased_version = newest.version if newest else 0
+                ledger.submit_update(member, base_version=version, work=work, rebased_version=rebased_version)
                 ledger.publish_model()
                 accumulator = UpdateAccumulator(models[-1], state)
                 accumulator.add_update(
-                    {"weight": optima[member] - models[version]["weight"]}, ledger.list_weights()[-1]
+                    {"weight": optima[member] - models[rebased_version or version]["weight"]},
+                    ledger.list_weights()[-1],
                 )
                 model, state = accumulator.compute_version()
                 models.append(model)

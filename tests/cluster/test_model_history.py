@@ -43,7 +43,7 @@ def test_operator_finds_a_refused_member_and_exports_an_earlier_version(start_ne
                     assert (await task.submit(delta)).accepted
                     continue
                 for _ in range(2):
-                    with pytest.raises(InputError, match=r"is 1.45e\+33, above the limit of 4.34e\+04"):
+                    with pytest.raises(InputError, match=r"is 1.45e\+33, above the limit of 1.45e\+04"):
                         await task.submit(delta)
 
     asyncio.run(train_together({"bad": 1e30, "a": 1, "b": 2, "c": 3}))

@@ -7,11 +7,16 @@ import numpy as np
 from bodega.ledger import commands
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.live_state import Feed, LiveState
+from bodega.ledger.outlier_rule import OutlierRule
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
+from bodega.ledger.update_decider import UpdateDecider
 from bodega.protocol.ledger_messages import ModelVersion
+from bodega.protocol.manifest import TensorSpec
 from bodega.runtime.disk import Disk
 from tests.ledger.released_ledgers import ELEMENT_COUNT, MANIFEST
+
+SCHEMA = {"weight": TensorSpec("F32", [ELEMENT_COUNT - 1]), "count": TensorSpec("I64", [])}
 
 
 def open_database(directory, disk=None, **settings):
@@ -26,12 +31,16 @@ class Ledger:
         self.live = asyncio.run(self.database.load_live_state()) or LiveState([Feed()])
         self.state = LedgerState(MANIFEST, ELEMENT_COUNT, self.live, self.database)
         self.update_ids = {}
+        self.start_leading()
+
+    def start_leading(self, schema=SCHEMA, model_norm=0.0):
+        self.decider = UpdateDecider(self.state, OutlierRule(self.state.updates.outliers, schema, model_norm))
 
     def apply_command(self, command):
         return self.state.apply_command(self.live.applied_index + 1, command)
 
-    def open_sessions(self, count):
-        self.apply_command(commands.TimelineCommand(1, commands.COMMAND_FORMAT_VERSION))
+    def open_sessions(self, count, rule_version=5):
+        self.apply_command(commands.TimelineCommand(1, rule_version))
         self.advance_time(0, [commands.Opening(number, "") for number in range(1, count + 1)])
         self.publish_model()
 
@@ -54,8 +63,11 @@ class Ledger:
             session_id or member, member, update_id, base_version, record_count, b"", ranges, norm, **fields
         )
 
-    def submit_update(self, *arguments, **fields):
-        return self.apply_command(self.create_acceptance(*arguments, **fields))
+    def submit_update(self, *arguments, rebased_version=0, **fields):
+        command = self.create_acceptance(*arguments, **fields)
+        if self.live.rule_version >= 5:
+            command = self.decider.decide_update(command, self.live.applied_index + 1, rebased_version)
+        return self.apply_command(commands.decode_command(commands.encode_command(command)))
 
     def publish_model(self, update_count=None):
         version = self.live.model.version + 1 if self.live.model else 0

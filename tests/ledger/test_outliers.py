@@ -7,13 +7,13 @@ import math
 import pytest
 
 from bodega.ledger import commands
-from bodega.ledger.outliers import NormSample, OutlierDetector, OutlierState
 from bodega.ledger.update_recorder import MAX_REFUSAL_COUNT
 from bodega.protocol.errors import AccessDeniedError, InputError
 from bodega.protocol.ledger_messages import Rejection
+from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.outliers import LimitKind, Outlier
 from bodega.protocol.topology import Topology
-from tests.ledger.mean_ledger import Ledger
+from tests.ledger.mean_ledger import SCHEMA, Ledger
 
 
 def submit_norms(ledger, norms, field="norm", **options):
@@ -41,7 +41,7 @@ def test_huge_update_of_a_member_alone_is_refused_and_changes_no_tag(ledger, fie
 @pytest.mark.parametrize("field", ["norm", "buffer_norm"])
 def test_ratio_limit_needs_three_other_members_with_nonzero_norms(ledger, field):
     assert all(submit_norms(ledger, {1: 1.0, 2: 2.0, 3: 0.0}, field))
-    assert all(ledger.submit_update(4, **{field: norm}).accepted for norm in (60.0, 999.0))
+    assert all(ledger.submit_update(4, **{field: norm}).accepted for norm in (60.0, 99.0))
     assert all(submit_norms(ledger, {3: 3.0, 4: 60.0}, field))
     assert ledger.submit_update(4, **{field: 61.0}).outlier == Outlier(
         field == "buffer_norm", 61.0, 60.0, LimitKind.RATIO
@@ -53,19 +53,67 @@ def test_largest_accepted_update_sets_the_limit_until_there_is_a_median(ledger, 
     submit_norms(ledger, {1: 2.0, 2: 1e-6})
     for _ in range(2):  # A refused update does not raise it.
         assert ledger.submit_update(member, norm=61.0).outlier == Outlier(False, 61.0, 60.0, LimitKind.RATIO)
-    assert ledger.submit_update(member, record_count=1000, norm=600.0).accepted
+    assert ledger.submit_update(member, record_count=1000, norm=100.0).accepted
 
 
 @pytest.mark.parametrize(
-    ("model_norm", "expected_limits"), [(0.0, [300, 30, 30]), (0.2, [30, 30, 0.1]), (100.0, [3000, 50, 50])]
+    ("element_count", "model_norm", "expected_limits"),
+    [
+        (100, 0.0, [100, 30, 30]),
+        (100, 1e-3, [100, 30, 30]),
+        (100, 0.2, [30, 30, 0.1]),
+        (100, 100.0, [400, 50, 50]),
+        (10**6, 6.0, [64, 64, 3]),
+        (10**8, 60.0, [500, 500, 30]),
+    ],
 )
-def test_initial_model_limits_the_first_update_and_outweighs_trials(model_norm, expected_limits):
-    detector = OutlierDetector(OutlierState(), 100, model_norm)
-    for member, expected_limit in enumerate(expected_limits):
-        outlier = detector.find_outlier(member, NormSample(9999.0, 0, 1), 0.0)
-        assert outlier.max_norm == pytest.approx(expected_limit)
-        detector.add_sample(member, trial := NormSample(1e-9, 0, 1), 0.0)
-        detector.record_acceptance(trial)
+def test_initial_model_limits_the_first_update_and_outweighs_trials(
+    ledger, element_count, model_norm, expected_limits
+):
+    ledger.start_leading({"weight": TensorSpec("F32", [element_count])}, model_norm)
+    for member, expected_limit in enumerate(expected_limits, 1):
+        assert ledger.submit_update(9, norm=9999.0).outlier.max_norm == pytest.approx(expected_limit)
+        ledger.submit_update(member, norm=1e-9)
+
+
+def test_diverging_member_does_not_raise_its_own_limit(ledger):
+    verdicts = [ledger.submit_update(1, norm=norm) for norm in (10.0, 30.0, 90.0, 270.0)]
+    assert [verdict.accepted for verdict in verdicts] == [True, True, True, False]
+
+
+def test_buffers_are_limited_from_the_second_member(ledger):
+    assert submit_norms(ledger, {1: 1e6, 2: 1e9}, "buffer_norm") == [True, False]
+    assert submit_norms(ledger, {2: 1e8}, "buffer_norm") == [True]
+
+
+@pytest.mark.parametrize("other_count", range(1, 5))
+@pytest.mark.parametrize("others_state_work", [False, True])
+@pytest.mark.parametrize("length_ratio", [200, 10_000])
+def test_update_that_grows_with_the_length_of_its_records_is_accepted(
+    ledger, other_count, others_state_work, length_ratio
+):
+    for member in range(1, 1 + other_count):
+        ledger.submit_update(member, norm=1e-3, integer_norm=4.0, work=2500 * others_state_work)
+    verdict = ledger.submit_update(
+        9, norm=1e-3 * length_ratio, integer_norm=4.0 * length_ratio, work=2500 * length_ratio
+    )
+    assert verdict.accepted
+    if others_state_work:
+        assert ledger.state.updates.outliers.compute_norm_ratios() == {}
+
+
+@pytest.mark.parametrize(("tensor_name", "max_norm"), [("weight", 0.2), ("layer.lora_B.weight", 5.0)])
+def test_update_that_is_small_beside_the_model_may_far_exceed_the_median(ledger, tensor_name, max_norm):
+    ledger.start_leading({tensor_name: TensorSpec("F32", [10**6])}, model_norm=10.0)
+    submit_norms(ledger, dict.fromkeys([1, 2, 3], max_norm / 500))
+    assert ledger.submit_update(4, norm=99.0).outlier.max_norm == pytest.approx(max_norm)
+
+
+def test_models_change_in_a_rebased_delta_does_not_make_it_an_outlier(ledger):
+    submit_norms(ledger, dict.fromkeys([1, 2, 3], 1.0))
+    ledger.publish_model()
+    verdicts = [ledger.submit_update(4, norm=norm, rebased_version=1) for norm in (121.0, 120.0)]
+    assert [verdict.accepted for verdict in verdicts] == [False, True]
 
 
 def test_small_updates_never_reduce_another_members_weight(ledger):
@@ -150,9 +198,6 @@ def test_refusals_are_bounded_without_forgetting_one_of_an_open_session(ledger):
     assert ledger.apply_command(first_command).rejection == Rejection.OUTLIER
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K43: nothing shows an honest first update's size"
-)
 def test_first_update_with_a_root_mean_square_of_20_is_refused(ledger):
     assert not ledger.submit_update(1, norm=200.0).accepted
 
@@ -162,12 +207,12 @@ def test_first_update_with_a_root_mean_square_of_20_is_refused(ledger):
     [
         (1.0, 1, 3000.0),
         (500.0, 1, 15_000.0),
-        (500.0, 1000, 30_000.0),
+        (500.0, 3200, 30_000.0),
         (500.0, 0, 30.0 * 100 * 8192),
-        (0.0, 1000, 3000.0),
-        (0.0, 0, 3000.0),
-        (25.0, 0, 30.0 * 25 * 8192),
-        (25.0, 10**9, 30.0 * 25 * 2**18),
+        (0.0, 1000, 30.0),
+        (0.0, 0, 30.0),
+        (25.0, 0, 30.0 * 25 * 32),
+        (25.0, 10**9, 3000.0),
     ],
 )
 def test_integers_are_limited_by_the_median_or_a_count_per_token(ledger, other_norm, work, max_norm):
@@ -199,13 +244,22 @@ def test_token_histogram_with_a_norm_below_the_record_count_is_accepted(ledger):
         assert ledger.submit_update(member, integer_norm=token_count / 32, work=token_count).accepted
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K43: two samples give no median")
-def test_huge_integer_change_is_refused_before_three_members_have_submitted(ledger):
-    submit_norms(ledger, dict.fromkeys([1, 2], 4.0), "integer_norm")
+@pytest.mark.parametrize("other_count", range(3))
+def test_huge_integer_change_is_refused_before_three_members_have_submitted(ledger, other_count):
+    submit_norms(ledger, dict.fromkeys([1, 2][:other_count], 4.0), "integer_norm")
     assert submit_norms(ledger, {3: 1e12}, "integer_norm") == [False]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K164: a token histogram may have these norms")
 def test_batch_counter_with_100_000_times_the_median_is_refused(ledger):
     submit_norms(ledger, dict.fromkeys([1, 2, 3], 4.0), "integer_norm")
     assert submit_norms(ledger, {4: 4e5}, "integer_norm") == [False]
+
+
+def test_batch_counter_is_accepted_although_the_others_have_frozen_theirs(ledger):
+    ledger.start_leading(SCHEMA | {"norm.num_batches_tracked": TensorSpec("I64", [])})
+    assert all(submit_norms(ledger, {1: 0.0, 2: 0.0, 3: 0.0, 4: 700.0}, "integer_norm"))
+
+
+def test_model_of_integers_has_no_ratio_limit_on_its_first_update(ledger):
+    ledger.start_leading({"sum": TensorSpec("I64", [100])})
+    assert ledger.submit_update(1, norm=0.0, integer_norm=1e10).accepted

@@ -10,6 +10,7 @@ import pytest
 
 from bodega.ledger import commands
 from bodega.protocol.errors import AccessDeniedError
+from bodega.protocol.ledger_messages import GetRebaseVersion
 from bodega.protocol.topology import Topology
 from tests.ledger.mean_ledger import Ledger
 
@@ -168,7 +169,7 @@ def test_implausible_work_is_weighted_by_its_records(ledger, earlier_round_count
 
 def test_overstated_work_is_limited(ledger):
     shares = run_rounds(ledger, EQUAL_SIZES | {6: (300, 30_000_000)})
-    assert shares == pytest.approx(dict.fromkeys(EQUAL_SIZES, 1 / 69) | {6: 64 / 69})
+    assert shares == pytest.approx(dict.fromkeys(EQUAL_SIZES, 1 / 11) | {6: 6 / 11})
 
 
 def test_members_that_all_have_long_records_are_weighted_by_their_work(ledger):
@@ -283,8 +284,45 @@ def test_replicas_agree_wherever_format_1_saved_its_state(tmp_path, saved_entry_
         assert (new.list_weights(), new.live.lost_leases) == ([None, None], [])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K38: a plausible token count cannot be verified"
+@pytest.mark.parametrize("member_count", [6, 50])
+@pytest.mark.parametrize("is_first", [False, True])
+@pytest.mark.parametrize("factor", [50, 1000])
+def test_overstated_token_count_leaves_the_others_half_of_their_shares(
+    ledger, member_count, is_first, factor
+):
+    honest = dict.fromkeys(range(1, member_count), (300, 30_000)) | EQUAL_SIZES
+    overstated = {member_count: (300, factor * 30_000)}
+    shares = run_rounds(ledger, overstated | honest if is_first else honest | overstated)
+    assert min(shares.values()) >= 1 / (2 * member_count)
+
+
+def test_sessions_of_one_member_share_its_limit(ledger):
+    run_rounds(ledger, dict.fromkeys(range(1, 41), (100, 1000)), round_count=1)
+    ledger.start_tasks(range(1, 42))
+    for _ in range(3):
+        ledger.advance_time(0, [commands.Opening(41, "")])
+        ledger.apply_command(commands.TaskCommand(ledger.live.position, 41, "task", 100, 1))
+    total_work = ledger.live.weighting.total_work
+    ledger.submit_update(41, base_version=1, work=50_000)
+    assert ledger.live.weighting.total_work - total_work == 40 * 1000 / 4
+
+
+def test_member_with_half_of_the_tokens_among_many_is_not_limited(ledger):
+    sizes = dict.fromkeys(range(1, 33), (100, 1000)) | {33: (100, 32_000)}
+    assert run_rounds(ledger, sizes)[33] == pytest.approx(0.5)
+
+
+@pytest.mark.parametrize(
+    ("round_count", "task_count", "expected_share"),
+    [(8, 32, 0.5), (6, 8, 0.25), (1, 32, None), (2, 1, None), (20, 8, None)],
 )
-def test_fiftyfold_token_count_leaves_the_others_half_of_their_shares(ledger):
-    assert run_rounds(ledger, EQUAL_SIZES | {6: (300, 1_500_000)})[1] >= 1 / 12
+def test_only_a_large_task_that_missed_rounds_is_rebased(ledger, round_count, task_count, expected_share):
+    """Member 5 has the tokens of `task_count` other tasks."""
+    ledger.submit_update(1, work=3200)
+    ledger.publish_model()
+    run_rounds(ledger, dict.fromkeys([1, 2, 3, 4], (100, 3200)), round_count)
+    newest = ledger.decider.find_rebase_version(5, GetRebaseVersion(1, 100, work := task_count * 3200))
+    assert newest == (ledger.live.model if expected_share else None)
+    if newest:
+        ledger.submit_update(5, base_version=1, work=work, rebased_version=newest.version)
+        assert ledger.list_weights()[-1].share == pytest.approx(expected_share)

@@ -37,12 +37,12 @@ def test_checker_finds_an_update_that_is_folded_twice(monkeypatch):
 
 
 def test_checker_finds_updates_that_are_summed(monkeypatch):
-    add_update = Weighting.add_update
+    record_shares = Weighting.record_shares
 
     def add_with_full_share(self, *arguments):
-        weight = add_update(self, *arguments)
+        weight = record_shares(self, *arguments)
         weight.share = 1.0
         return weight
 
-    monkeypatch.setattr(Weighting, "add_update", add_with_full_share)
+    monkeypatch.setattr(Weighting, "record_shares", add_with_full_share)
     assert any("max_share" in failure for failure in list_failures())

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from bodega.client.model_copy import Model, fetch_version, wait_for_base_version
 from bodega.protocol.errors import BodegaError, NotFoundError
-from bodega.protocol.ledger_messages import GetModelVersion, Verdict
+from bodega.protocol.ledger_messages import GetModelVersion, GetRebaseVersion, Verdict
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.weights import MAX_CONCURRENT_SHARE
 from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS
@@ -24,6 +24,7 @@ _MIN_PREFETCH_TASK_SECONDS = 10.0
 _MAX_TASK_DELAY_SECONDS = 3.0  # A task that starts later than expected by more asks for the version again.
 # A submission that exceeds that delay plus this multiple of a download's duration was blocked by an outage.
 _MAX_SUBMISSION_DURATION_RATIO = 10
+_MIN_REBASE_GROWTH = 2
 
 
 class ModelCache:
@@ -46,6 +47,7 @@ class ModelCache:
         self._min_download_seconds = 0.0  # Of the last two downloads, since one may include an outage.
         self._task_start_time = math.inf
         self._task_fraction = 1.0  # Of `max_records`.
+        self._task_size = 0  # The work or the records of the last submitted task.
         self._was_task_full = True  # Otherwise the previous task's duration predicts this one's.
         self._timer: asyncio.Task[None] | None = None
         self._prefetch: asyncio.Task[None] | None = None
@@ -96,6 +98,20 @@ class ModelCache:
             if self._expiry_time == max_expiry_time:
                 validity_seconds = max(loop.time() - start_time, BATCH_INTERVAL_SECONDS)
                 self._expiry_time = min(max_expiry_time, loop.time() + validity_seconds)
+
+    async def fetch_rebase_model(self, request: GetRebaseVersion) -> Model | None:
+        """Return the version that the ledger wants an update to be relative to, if there is one.
+
+        That concerns only large shares, so a member with a small one asks only if its task has grown.
+        """
+        previous_size, self._task_size = self._task_size, request.work or request.record_count
+        if not self.is_sequential and self._task_size <= _MIN_REBASE_GROWTH * previous_size:
+            return None
+        try:
+            version = await self._router.call_leader(request)
+        except BodegaError:
+            return None  # Release 0.4.0 lacks this request. The submission reports any other final error.
+        return await fetch_version(self._router, self._directory, version, self.model) if version else None
 
     def record_verdict(self, verdict: Verdict) -> None:
         if verdict.accepted:

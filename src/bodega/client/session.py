@@ -160,6 +160,7 @@ class Session:
         update: BlobData,
         work: int = 0,
         slack_seconds: float = 0.0,
+        rebased_version: int = 0,
     ) -> Verdict:
         """Upload `update`, which covers `offsets` (shard -> distinct offsets), and retry until a verdict."""
         claims = [
@@ -170,6 +171,7 @@ class Session:
         request = AcceptUpdate(
             self.session_id, update_id, base_version, claims, digest, [], self._history.get_marks(), work
         )
+        request.rebased_version = rebased_version
         verdict = await request_verdict(self._router, request, update, slack_seconds)
         self._history.observe_mark(verdict.mark)
         if verdict.rejection == Rejection.SESSION_EXPIRED:

@@ -17,13 +17,14 @@ from bodega.client.pipeline.engine import Engine
 from bodega.client.pipeline.record_queue import Entries
 from bodega.client.pipeline.task_claims import TaskClaims
 from bodega.client.range_budget import RangeBudget
+from bodega.client.rebase import rebase_update
 from bodega.client.session import Session
 from bodega.client.step_counter import count_process_steps
 from bodega.client.update_encoding import WeightChange, encode_change
 from bodega.client.work import create_outlier_error, round_work
 from bodega.protocol.buffers import BlobData
 from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError, OutcomeUnknownError
-from bodega.protocol.ledger_messages import Rejection, Verdict
+from bodega.protocol.ledger_messages import GetRebaseVersion, Rejection, Verdict
 from bodega.protocol.manifest import Aggregation, WorkUnit
 from bodega.protocol.tensors import Tensors
 from bodega.runtime.executors import run_in_thread
@@ -299,18 +300,19 @@ class TaskState:
             else:
                 self.records.is_sealed = False
             raise
+        refusal = verdict.outlier and create_outlier_error(self.update_id, verdict.outlier)
+        if refusal and (change.may_change or self._is_abandoned):
+            self._engine.record_failure(refusal)  # The trainer would otherwise repeat it for ever.
         if verdict.accepted:
             self._engine.unproductive_task_count = 0
             self._claims.finish_task(is_accepted=True)
         else:
             self._engine.rejected_update_count += 1
             self._claims.is_lost = True
-            await self.session.close()  # Only a new session can tell which of these records are done.
+            if self._engine.is_running:  # Otherwise the shutdown closes the session, and opens no other.
+                await self.session.close()  # Only a new session can tell which of these records are done.
             self._return_all_records()
-        if verdict.outlier is not None:
-            refusal = create_outlier_error(self.update_id, verdict.outlier)
-            if change.may_change or self._is_abandoned:  # The trainer would otherwise repeat it for ever.
-                self._engine.record_failure(refusal)
+        if refusal:
             raise refusal
         return SubmitResult(
             verdict.accepted, self.update_id, trained_count, verdict.update_number, verdict.rejection
@@ -330,15 +332,28 @@ class TaskState:
         update = await run_in_thread(encode_change, change, model, self.manifest)
         self._is_encoded = True
         engine.changed.notify_waiters()
+        update, rebased_version = await self._rebase_update(update, model)
         verdict = _EXPIRED_VERDICT
         while verdict.rejection == Rejection.SESSION_EXPIRED:
             await engine.changed.wait_until(lambda: not self.session.has_ended or self._claims.is_lost)
             if self._claims.is_lost or not self.records.is_acceptable():
                 break
-            verdict = await self._request_verdict(model.version, update, self._compute_slack(change))
+            verdict = await self._request_verdict(
+                model.version, rebased_version, update, self._compute_slack(change)
+            )
         return verdict
 
-    async def _request_verdict(self, base_version: int, update: BlobData, slack_seconds: float) -> Verdict:
+    async def _rebase_update(self, update: BlobData, base: Model) -> tuple[BlobData, int]:
+        """Return the update to upload, and its `rebased_version`."""
+        if self.manifest.aggregation == Aggregation.MEAN:
+            request = GetRebaseVersion(base.version, self.records.trained_count, self._compute_work())
+            if newest := await self._engine.models.fetch_rebase_model(request):
+                return await run_in_thread(rebase_update, update, base, newest, self.manifest), newest.version
+        return update, 0
+
+    async def _request_verdict(
+        self, base_version: int, rebased_version: int, update: BlobData, slack_seconds: float
+    ) -> Verdict:
         engine, trained = self._engine, self.records.split_entries().trained
         offsets = {shard: entries["offset"] for shard, entries in split_by_shard(trained, engine.shard_count)}
         is_model_needed = self.model is not None and not (self._is_abandoned or engine.is_stopping)
@@ -352,6 +367,7 @@ class TaskState:
                     update,
                     self._compute_work(),
                     slack_seconds,
+                    rebased_version,
                 )
         except BodegaError as error:
             if isinstance(error, AccessDeniedError) or not isinstance(error, InputError):

@@ -27,6 +27,7 @@ def create_outlier_error(update_id: str, outlier: Outlier) -> InputError:
     return InputError(
         f"update {update_id} was refused: the norm of its {tensors} is "
         f"{outlier.norm:.3g}, above the limit of {outlier.max_norm:.3g} that follows from {origin}. "
-        f"Its records stay untrained. Check {cause}; if the update is right, ask the operator to raise "
+        f"Its records stay untrained. Check {cause}. If the records are long, state their tokens with "
+        "task.add_trained_tokens. If the update is right, ask the operator to raise "
         f"`bodega model limit {outlier.limit_kind.option_name}`"
     )

@@ -9,9 +9,10 @@ import msgspec
 
 from bodega.protocol.errors import check_format_version
 from bodega.protocol.ledger_messages import ModelVersion
-from bodega.protocol.outliers import LimitKind
+from bodega.protocol.outliers import LimitKind, Outlier
 from bodega.protocol.topology import Topology
 from bodega.protocol.versions import CLUSTER_VERSION_4, CLUSTER_VERSION_5, LATEST_CLUSTER_VERSION
+from bodega.protocol.weights import WeightDecision
 
 # An entry of an earlier version may lack the fields that have defaults.
 COMMAND_FORMAT_VERSION = LATEST_CLUSTER_VERSION
@@ -60,6 +61,15 @@ class AcceptCommand(msgspec.Struct, array_like=True, tag=2):
     receipt_stores: tuple[str, ...] = ()
     work: int = 0
     integer_norm: float = 0.0
+
+
+class DecidedAcceptCommand(AcceptCommand, tag=30):
+    """An update of a `mean` run with the leader's decision, from cluster version 5."""
+
+    rebased_version: int = 0  # See AcceptUpdate.
+    sample_norm: float = 0.0  # Replaces `norm` in the member's sample.
+    outlier: Outlier | None = None  # Exactly one of `outlier` and `weight` is set.
+    weight: WeightDecision | None = None
 
 
 class PublishCommand(msgspec.Struct, array_like=True, tag=3):
@@ -118,6 +128,7 @@ Command = (
     TickCommand
     | CloseCommand
     | AcceptCommand
+    | DecidedAcceptCommand
     | PublishCommand
     | TopologyCommand
     | RevokeCommand

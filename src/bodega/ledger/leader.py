@@ -212,6 +212,9 @@ class LedgerLeader:
             )
         )
 
+    async def get_rebase_version(self, peer: Peer, request: messages.GetRebaseVersion) -> Any:
+        return self._submissions.find_rebase_version(peer.member_number, request)
+
     async def accept_update(self, peer: Peer, request: messages.AcceptUpdate) -> Any:
         return await self._accept_update(peer.member_number, request)
 

@@ -1,9 +1,7 @@
-"""Decides whether an update of a `mean` run is too large to be accepted (journal/outlier-refusal.md).
+"""The replicated samples of the members' norms in a `mean` run (journal/outlier-refusal.md).
 
-An update is compared with the median of the other members' samples. A member's sample is its largest nonzero
-norm, even that of a refused update: otherwise three tiny trial runs would lock out every later member.
-Until there is a median, it is compared with the largest accepted update and with the initial model.
-The arithmetic is elementwise IEEE 754, so every replica decides alike.
+A member's sample is its largest nonzero norm, even that of a refused update: otherwise three tiny trial runs
+would lock out every later member. The rules in outlier_rule.py and format_4_outliers.py only read them.
 """
 
 import math
@@ -12,23 +10,51 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 
-from bodega.ledger.commands import COMMAND_FORMAT_VERSION
 from bodega.ledger.stated_work import MAX_PLAUSIBLE_TOKENS
-from bodega.protocol.outliers import REPORTED_NORM_RATIO, LimitKind, NormLimits, Outlier
+from bodega.protocol.outliers import REPORTED_NORM_RATIO, NormLimits
 
 MIN_OTHER_MEMBER_COUNT = 3  # With fewer samples, one member would set the median.
+MAX_WORK_SCALING = 4.0  # How far stated work scales a sample beyond the ratio of the records, by default.
 _MAX_SAMPLE_NORM = 1e100  # Keeps scaled samples finite.
 _MAX_REPORTED_MEMBER_COUNT = 256
-_MAX_WORK_SCALING = 4.0  # Beyond that by records, since the ledger cannot verify work.
-_UNSTATED_TOKENS_PER_RECORD = 2**13  # For the limit on the integers of an update that states no work.
-_MIN_MODEL_FRACTION = 1 / 60  # The default ratio then admits half of the initial model's norm.
-_MIN_REFERENCE_RMS = 0.1  # For an initial model at or near zero, which does not show the weights' scale.
 
 
 class NormSample(msgspec.Struct, array_like=True, gc=False, frozen=True):
     norm: float
-    work: int  # That the member stated for the update, or 0.
+    work: int  # The work that the member stated for the update, or 0.
     record_count: int
+
+    @property
+    def has_plausible_work(self) -> bool:
+        return 0 < self.work <= MAX_PLAUSIBLE_TOKENS * self.record_count
+
+    @property
+    def max_token_scaling(self) -> float:
+        """The `max_work_scaling` with which a plausible token count is believed in full."""
+        return math.inf if self.has_plausible_work else MAX_WORK_SCALING
+
+
+class UpdateNorms(msgspec.Struct, frozen=True):
+    """The L2 norms of an update's three kinds of tensors, and the size of its task."""
+
+    record_count: int
+    work: int
+    norm: float
+    buffer_norm: float = 0.0
+    integer_norm: float = 0.0
+
+    @property
+    def deltas(self) -> NormSample:
+        return NormSample(self.norm, self.work, self.record_count)
+
+    @property
+    def buffers(self) -> NormSample:
+        """Buffers are values, which do not grow with the task."""
+        return NormSample(self.buffer_norm, work=0, record_count=1)
+
+    @property
+    def integers(self) -> NormSample:
+        return NormSample(self.integer_norm, self.work, self.record_count)
 
 
 class OutlierState(msgspec.Struct):
@@ -41,93 +67,41 @@ class OutlierState(msgspec.Struct):
     integer_samples: dict[int, NormSample] = {}
 
 
-class OutlierDetector:
-    def __init__(self, state: OutlierState, element_count: int, model_norm: float = 0.0) -> None:
-        """`element_count` and `model_norm` are those of the initial model."""
-        self.rule_version = COMMAND_FORMAT_VERSION
-        self._model_norm = model_norm
-        self._state = state
-        self._norm_per_rms = math.sqrt(max(1, element_count))
-        self._deltas = _SampleTable(state.delta_samples)
-        self._buffers = _SampleTable(state.buffer_samples)
-        self._integers = _SampleTable(state.integer_samples)
+class NormSamples:
+    def __init__(self, state: OutlierState) -> None:
+        self.state = state
+        self.deltas = SampleTable(state.delta_samples)
+        self.buffers = SampleTable(state.buffer_samples)
+        self.integers = SampleTable(state.integer_samples)
 
-    def find_outlier(self, member_number: int, sample: NormSample, buffer_norm: float) -> Outlier | None:
-        """Return a limit that the update exceeds, if there is one."""
-        limits = self._state.limits
-        max_scaling = _MAX_WORK_SCALING if self.rule_version >= 4 else math.inf
-        median = self._deltas.compute_median(member_number, sample, max_scaling)
-        if median == math.inf and self.rule_version >= 4:
-            median = self._estimate_median(member_number, sample)
-        buffer_median = self._buffers.compute_median(member_number, _create_buffer_sample(buffer_norm))
-        for is_buffer, norm, max_norm, kind in (
-            (False, sample.norm, limits.max_ratio * median, LimitKind.RATIO),
-            (False, sample.norm, limits.max_rms * self._norm_per_rms, LimitKind.RMS),
-            (True, buffer_norm, limits.max_ratio * buffer_median, LimitKind.RATIO),
-            (True, buffer_norm, limits.max_buffer_rms * self._norm_per_rms, LimitKind.BUFFER_RMS),
-        ):
-            if norm > max_norm:
-                return Outlier(is_buffer, norm, max_norm, kind)
-        return None
+    def add_float_samples(self, member_number: int, norms: UpdateNorms) -> None:
+        self.deltas.add_sample(member_number, norms.deltas)
+        self.buffers.add_sample(member_number, norms.buffers)
 
-    def add_sample(self, member_number: int, sample: NormSample, buffer_norm: float) -> None:
-        self._deltas.add_sample(member_number, sample)
-        self._buffers.add_sample(member_number, _create_buffer_sample(buffer_norm))
-
-    def check_integers(self, member_number: int, sample: NormSample, float_norm: float) -> Outlier | None:
-        """Add the sample of an update's integer deltas, and return a limit that it exceeds.
-
-        A norm of 0 is a sample if the floats have changed: training then leaves the integers constant.
-        """
-        limits = self._state.limits
-        self._integers.add_sample(
-            member_number, sample, allows_zero=self.rule_version >= 4 and float_norm > 0
-        )
-        if not sample.norm:
-            return None
-        # A counter may add 1 per record, whatever the others' batch sizes are. Per token it may add what
-        # the others add per record, up to 1, since each of their records has at least one token.
-        record_count, median = sample.record_count, self._integers.compute_median(member_number, sample)
-        token_count = sample.work or _UNSTATED_TOKENS_PER_RECORD * record_count
-        token_count = min(token_count, MAX_PLAUSIBLE_TOKENS * record_count)
-        median = max(median, record_count, token_count * min(median / record_count, 1.0))
-        for max_norm, kind in (
-            (limits.max_ratio * median, LimitKind.RATIO),
-            (limits.max_buffer_rms * self._norm_per_rms, LimitKind.BUFFER_RMS),
-        ):
-            if sample.norm > max_norm:
-                return Outlier(True, sample.norm, max_norm, kind)
-        return None
+    def add_integer_sample(self, member_number: int, norms: UpdateNorms, rule_version: int = 4) -> None:
+        """A norm of 0 is a sample if the floats have changed: training then leaves the integers constant."""
+        allows_zero = rule_version >= 4 and norms.norm > 0
+        self.integers.add_sample(member_number, norms.integers, allows_zero)
 
     def record_acceptance(self, sample: NormSample) -> None:
-        largest = self._state.largest_accepted
-        if self.rule_version >= 4 and sample.norm > (largest.norm if largest else 0.0):
-            self._state.largest_accepted = sample
+        largest = self.state.largest_accepted
+        if sample.norm > (largest.norm if largest else 0.0):
+            self.state.largest_accepted = sample
 
     def remove_member(self, member_number: int) -> None:
-        self._deltas.remove_member(member_number)
-        self._buffers.remove_member(member_number)
-        self._integers.remove_member(member_number)
+        self.deltas.remove_member(member_number)
+        self.buffers.remove_member(member_number)
+        self.integers.remove_member(member_number)
 
     def compute_norm_ratios(self) -> dict[int, float]:
         """Return the ratio to the others' median of each member that reaches REPORTED_NORM_RATIO."""
-        ratios = self._buffers.compute_ratios()
-        for member_number, ratio in self._deltas.compute_ratios().items():
+        ratios = self.buffers.compute_ratios()
+        for member_number, ratio in self.deltas.compute_ratios().items():
             ratios[member_number] = max(ratio, ratios.get(member_number, 0.0))
         return ratios
 
-    def _estimate_median(self, member_number: int, sample: NormSample) -> float:
-        """Return the norm that stands for the median while too few members have a sample."""
-        min_norm = _MIN_REFERENCE_RMS * self._norm_per_rms
-        if (largest := self._state.largest_accepted) is None:
-            return max(self._model_norm or self._norm_per_rms, min_norm)
-        [scaled_norm] = _scale_norms(np.array([msgspec.structs.astuple(largest)], np.float64).T, sample)
-        if self._model_norm and len(self._state.delta_samples.keys() - {member_number}) > 1:
-            min_norm = 0.0  # One member's updates may all be trials.
-        return max(float(scaled_norm), _MIN_MODEL_FRACTION * self._model_norm, min_norm)
 
-
-class _SampleTable:
+class SampleTable:
     """Mirrors the replicated `samples` as an array, since each update needs a median over all members."""
 
     _columns: npt.NDArray[np.float64]  # The fields of NormSample, by `_indexes`.
@@ -151,15 +125,22 @@ class _SampleTable:
         if self._samples.pop(member_number, None):
             self._load_columns()
 
+    def count_others(self, member_number: int) -> int:
+        return len(self._samples) - (member_number in self._samples)
+
+    def copy_other_columns(self, member_number: int) -> npt.NDArray[np.float64]:
+        """Return the norms, the works and the record counts of the other members' samples."""
+        return np.delete(self._columns, self._indexes.get(member_number, []), axis=1)
+
     def compute_median(
-        self, member_number: int, sample: NormSample, max_work_scaling: float = _MAX_WORK_SCALING
+        self, member_number: int, sample: NormSample, max_work_scaling: float = MAX_WORK_SCALING
     ) -> float:
         """Return the upper median of the other members' scaled norms, or infinity if they are too few."""
         own_index = self._indexes.get(member_number)
-        other_count = len(self._samples) - (own_index is not None)
+        other_count = self.count_others(member_number)
         if other_count < MIN_OTHER_MEMBER_COUNT:
             return math.inf
-        scaled_norms = _scale_norms(self._columns, sample, max_work_scaling)
+        scaled_norms = scale_norms(self._columns, sample, max_work_scaling)
         if own_index is not None:
             scaled_norms[own_index] = math.inf
         scaled_norms.partition(other_count // 2)
@@ -174,7 +155,8 @@ class _SampleTable:
         ratios = {}
         for index in order[norms[order] >= min_norm][-_MAX_REPORTED_MEMBER_COUNT:]:
             sample = self._samples[member_number := member_numbers[index]]
-            if (ratio := sample.norm / self.compute_median(member_number, sample)) >= REPORTED_NORM_RATIO:
+            ratio = sample.norm / self.compute_median(member_number, sample, sample.max_token_scaling)
+            if ratio >= REPORTED_NORM_RATIO:
                 ratios[member_number] = ratio
         return ratios
 
@@ -184,8 +166,8 @@ class _SampleTable:
         self._columns = rows.reshape(-1, 3).T.copy()
 
 
-def _scale_norms(
-    columns: npt.NDArray[np.float64], sample: NormSample, max_work_scaling: float = _MAX_WORK_SCALING
+def scale_norms(
+    columns: npt.NDArray[np.float64], sample: NormSample, max_work_scaling: float = MAX_WORK_SCALING
 ) -> npt.NDArray[np.float64]:
     """A norm grows at most in proportion to the training, so those of tasks below `sample` are scaled up.
 
@@ -200,6 +182,6 @@ def _scale_norms(
     return scaled_norms
 
 
-def _create_buffer_sample(buffer_norm: float) -> NormSample:
-    """Buffers are values, which do not grow with the task."""
-    return NormSample(buffer_norm, work=0, record_count=1)
+def scale_norm(other: NormSample, sample: NormSample, max_work_scaling: float = MAX_WORK_SCALING) -> float:
+    columns = np.array([msgspec.structs.astuple(other)], np.float64).T
+    return float(scale_norms(columns, sample, max_work_scaling)[0])

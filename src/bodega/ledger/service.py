@@ -37,6 +37,7 @@ _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awa
     messages.VerifyHistory: LedgerLeader.verify_history,
     messages.GetSessionOwner: LedgerLeader.get_session_owner,
     messages.ReportTask: LedgerLeader.report_task,
+    messages.GetRebaseVersion: LedgerLeader.get_rebase_version,
     messages.AcceptUpdate: LedgerLeader.accept_update,
     messages.AcceptMemberUpdate: LedgerLeader.accept_member_update,
     messages.DiscardUpdate: LedgerLeader.discard_update,

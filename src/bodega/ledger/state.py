@@ -34,7 +34,7 @@ from bodega.ledger.history import History, UpdateEntry
 from bodega.ledger.live_state import LiveState, Session
 from bodega.ledger.ranges import merge_ranges
 from bodega.ledger.retained_models import add_retained_model
-from bodega.ledger.update_recorder import MAX_REFUSAL_COUNT, UpdateRecorder
+from bodega.ledger.update_recorder import MAX_REFUSAL_COUNT, UpdateRecorder, create_update
 from bodega.protocol.contributions import LostLease, MemberTotals
 from bodega.protocol.errors import (
     AccessDeniedError,
@@ -46,7 +46,6 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.ledger_messages import (
     MAX_CLOCK_DRIFT,
-    AcceptedUpdate,
     EventBatch,
     Lease,
     LedgerEvent,
@@ -374,20 +373,8 @@ class LedgerState:
         for shard, ranges in command.shard_ranges.items():
             event = UpdateAccepted(command.session_id, live.update_count, ranges)
             live.feeds[shard].events.append((live.position, event))
-        update = AcceptedUpdate(
-            update_number=live.update_count,
-            session_id=command.session_id,
-            update_id=command.update_id,
-            member_number=command.member_number,
-            base_version=command.base_version,
-            record_count=command.record_count,
-            digest=command.digest,
-            norm=command.norm,
-            receipt_stores=command.receipt_stores,
-            work=command.work,
-        )
-        entry = UpdateEntry(update, live.position, live.get_mark())
-        self.updates.add_update(entry, command.buffer_norm)
+        entry = UpdateEntry(create_update(command, live.update_count), live.position, live.get_mark())
+        self.updates.add_update(entry, command)
         return self._create_verdict(entry)
 
     def _reject_update(

@@ -4,17 +4,29 @@ An entry is proposed in the same step of the event loop in which its receipts we
 Like the state machine, the methods return a final refusal instead of raising it.
 """
 
+from collections.abc import Awaitable
+
 from bodega.ledger import commands
 from bodega.ledger.incarnations import Copies, StoreIncarnations
+from bodega.ledger.outlier_rule import OutlierRule
 from bodega.ledger.ranges import contains_ranges
 from bodega.ledger.retained_models import MAX_RETAINED_BYTES
 from bodega.ledger.state import LedgerState
+from bodega.ledger.update_decider import UpdateDecider
 from bodega.ledger.validation import build_accept_command, verify_receipts
 from bodega.protocol.blobs import format_update_blob_name
 from bodega.protocol.errors import ConflictError, InputError
-from bodega.protocol.ledger_messages import AcceptUpdate, PublishModelVersion, Verdict
+from bodega.protocol.ledger_messages import (
+    AcceptUpdate,
+    GetRebaseVersion,
+    ModelVersion,
+    PublishModelVersion,
+    Verdict,
+)
+from bodega.protocol.manifest import Aggregation
 from bodega.protocol.store_messages import BlobKey
 from bodega.protocol.topology import Topology
+from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.raft.interface import Leadership
 from bodega.transport.service import ServiceContext
 
@@ -26,10 +38,16 @@ class Submissions:
         self._config = context.config
         self._state = state
         self._leadership = leadership
+        manifest = context.config.manifest
+        rule = OutlierRule(state.updates.outliers, context.config.model_schema, manifest.initial_model_norm)
+        self._decider = UpdateDecider(state, rule)
+
+    def find_rebase_version(self, member_number: int, request: GetRebaseVersion) -> ModelVersion | None:
+        return self._decider.find_rebase_version(member_number, request) if self._logs_decisions() else None
 
     async def accept_update(self, member_number: int, request: AcceptUpdate) -> object:
         command = build_accept_command(self._config, member_number, request)
-        verdict = await self._decide_update(command, request)
+        verdict = await self._fetch_verdict(command, request)
         if isinstance(verdict, Verdict) and verdict.accepted and self._has_reused_id(command):
             return InputError(
                 f"session {request.session_id} has used update_id={request.update_id!r} for an update with "
@@ -51,7 +69,7 @@ class Submissions:
             for shard, ranges in command.shard_ranges.items()
         )
 
-    async def _decide_update(self, command: commands.AcceptCommand, request: AcceptUpdate) -> object:
+    async def _fetch_verdict(self, command: commands.AcceptCommand, request: AcceptUpdate) -> object:
         member_number = command.member_number
         key = format_update_blob_name(request.session_id, request.update_id), request.digest
         copies = verify_receipts(self._config, key, request.blob_receipts)
@@ -61,10 +79,25 @@ class Submissions:
                 return verdict
             copies = await self.incarnations.find_copies(key, copies)
         if self._has_quorum(copies):
-            return await self._leadership.propose_command(commands.encode_command(command))
+            return await self._propose_update(command, request.rebased_version)
         await self._leadership.confirm_leadership()
         verdict = self._state.find_verdict(request.session_id, member_number, request.update_id)
         return verdict or _create_quorum_error(key)
+
+    def _propose_update(self, command: commands.AcceptCommand, rebased_version: int) -> Awaitable[object]:
+        if not self._logs_decisions():
+            return self._leadership.propose_command(commands.encode_command(command))
+        log_index = self._leadership.next_index
+        command = self._decider.decide_update(command, log_index, rebased_version)
+        try:
+            return self._leadership.propose_command(commands.encode_command(command))
+        except Exception:
+            self._decider.cancel_proposal(log_index)
+            raise
+
+    def _logs_decisions(self) -> bool:
+        is_mean = self._config.manifest.aggregation == Aggregation.MEAN
+        return is_mean and self._state.live.cluster_version >= CLUSTER_VERSION_5
 
     async def publish_model(self, request: PublishModelVersion) -> object:
         locations = request.model.blob_locations

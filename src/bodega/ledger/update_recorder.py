@@ -1,14 +1,18 @@
-"""Refuses outliers, gives each accepted update its weight, and adds it to the history and the totals.
+"""Applies the decision on an update: records its refusal, or adds it to the history with its weight.
 
-Weights are computed when an entry is applied, so each entry is applied under the rules of the release that
-logged it (`LiveState.rule_version`). Otherwise replicas with different checkpoints would diverge.
+From cluster version 5 the log entry has the leader's decision (update_decider.py). For any other entry each
+replica computes it, under the rules of the release that logged the entry (`LiveState.rule_version`).
 """
 
-from bodega.ledger.commands import AcceptCommand
+import msgspec
+
+from bodega.ledger.commands import AcceptCommand, DecidedAcceptCommand
 from bodega.ledger.format_2_replay import Format2Replay
+from bodega.ledger.format_4_outliers import Format4OutlierRule
+from bodega.ledger.format_4_weights import Format4WeightRule
 from bodega.ledger.history import History, UpdateEntry
 from bodega.ledger.live_state import LiveState, Refusal
-from bodega.ledger.outliers import NormSample, OutlierDetector
+from bodega.ledger.outliers import NormSamples, UpdateNorms
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.manifest import Aggregation, RunManifest
 from bodega.protocol.outliers import Outlier
@@ -20,11 +24,12 @@ MAX_REFUSAL_COUNT = 8
 
 class UpdateRecorder:
     def __init__(self, live: LiveState, history: History, element_count: int, manifest: RunManifest) -> None:
-        self.outliers = OutlierDetector(live.outliers, element_count, manifest.initial_model_norm)
-        self.outliers.rule_version = live.rule_version
+        self.outliers = NormSamples(live.outliers)
         self.format_2 = Format2Replay(live, history, element_count)
         self._live = live
         self._history = history
+        self._element_count = element_count
+        self._model_norm = manifest.initial_model_norm
         self._is_mean = manifest.aggregation == Aggregation.MEAN
 
     def set_rule_version(self, rule_version: int) -> None:
@@ -32,9 +37,11 @@ class UpdateRecorder:
         if live.rule_version == 2 < rule_version:
             self.format_2.end_deferral()
             for member_number, sample in live.weighting.samples.items():
-                self._add_sample(member_number, NormSample(sample.norm, 0, sample.work), sample.buffer_norm)
+                self._add_float_samples(
+                    member_number, UpdateNorms(sample.work, 0, sample.norm, sample.buffer_norm)
+                )
         is_upgrade = live.rule_version < 4 <= rule_version
-        live.rule_version = self.outliers.rule_version = rule_version
+        live.rule_version = rule_version
         if is_upgrade:
             for norm_sample in live.outliers.delta_samples.values():
                 self.outliers.record_acceptance(norm_sample)
@@ -64,11 +71,14 @@ class UpdateRecorder:
         live, member_number = self._live, command.member_number
         if not self._is_mean or live.rule_version == 2:
             return None
-        sample = NormSample(command.norm, command.work, command.record_count)
-        self._add_sample(member_number, sample, command.buffer_norm)
-        integer_sample = NormSample(command.integer_norm, command.work, command.record_count)
-        integer_outlier = self.outliers.check_integers(member_number, integer_sample, command.norm)
-        outlier = self.outliers.find_outlier(member_number, sample, command.buffer_norm) or integer_outlier
+        norms = get_update_norms(command)
+        if isinstance(command, DecidedAcceptCommand):
+            norms, outlier = msgspec.structs.replace(norms, norm=command.sample_norm), command.outlier
+        else:
+            rule = Format4OutlierRule(self.outliers, self._element_count, self._model_norm, live.rule_version)
+            outlier = rule.find_outlier(member_number, norms)
+        self._add_float_samples(member_number, norms)
+        self.outliers.add_integer_sample(member_number, norms, live.rule_version)
         if outlier:
             refusal = Refusal(command.session_id, command.update_id, outlier)
             refusals = (*live.refusals.get(member_number, ()), refusal)
@@ -78,35 +88,25 @@ class UpdateRecorder:
             )
             live.get_totals(member_number).refused_update_count += 1
             live.weighting.end_task(command.session_id, command.update_id)
-        else:
-            self.outliers.record_acceptance(sample)
+        elif live.rule_version >= 4:
+            self.outliers.record_acceptance(norms.deltas)
         return outlier
 
-    def add_update(self, entry: UpdateEntry, buffer_norm: float) -> None:
+    def add_update(self, entry: UpdateEntry, command: AcceptCommand) -> None:
         live, update = self._live, entry.update
         live.count_update(update)
-        if self._is_mean and live.has_left_format_1:
+        if isinstance(command, DecidedAcceptCommand) and command.weight:
+            update.weight = live.weighting.apply_decision(update, command.weight)
+        elif self._is_mean and live.has_left_format_1:
             previous_sample = live.weighting.samples.get(update.member_number)
-            update.weight = live.weighting.add_update(
-                update,
-                self._find_last_update(update.base_version),
-                live.rule_version,
-            )
+            rule = Format4WeightRule(live.weighting, live.rule_version)
+            _, update.weight = rule.add_update(update, self.find_last_update(update.base_version))
             if live.rule_version == 2:
-                self.format_2.add_update(entry, update.weight, buffer_norm, previous_sample)
+                self.format_2.add_update(entry, update.weight, command.buffer_norm, previous_sample)
                 return
         self._history.add_update(entry)
 
-    def _is_revoked(self, member_number: int) -> bool:
-        """Below `rule_version` 4, the sessions of such a member could submit for one more lease."""
-        control = self._live.control
-        return control is not None and member_number in control.revoked_members
-
-    def _add_sample(self, member_number: int, sample: NormSample, buffer_norm: float) -> None:
-        if not self._is_revoked(member_number):
-            self.outliers.add_sample(member_number, sample, buffer_norm)
-
-    def _find_last_update(self, version: int) -> AcceptedUpdate | None:
+    def find_last_update(self, version: int) -> AcceptedUpdate | None:
         """Return the last update that `version` contains. A future version counts as the newest."""
         model = self._live.model
         if model is not None and version < model.version:
@@ -114,3 +114,34 @@ class UpdateRecorder:
         if model is None or not (number := model.last_update_number):
             return None
         return self._history.read_updates(range(number, number + 1))[0]
+
+    def _is_revoked(self, member_number: int) -> bool:
+        """Below `rule_version` 4, the sessions of such a member could submit for one more lease."""
+        control = self._live.control
+        return control is not None and member_number in control.revoked_members
+
+    def _add_float_samples(self, member_number: int, norms: UpdateNorms) -> None:
+        if not self._is_revoked(member_number):
+            self.outliers.add_float_samples(member_number, norms)
+
+
+def get_update_norms(command: AcceptCommand) -> UpdateNorms:
+    return UpdateNorms(
+        command.record_count, command.work, command.norm, command.buffer_norm, command.integer_norm
+    )
+
+
+def create_update(command: AcceptCommand, update_number: int) -> AcceptedUpdate:
+    return AcceptedUpdate(
+        update_number=update_number,
+        session_id=command.session_id,
+        update_id=command.update_id,
+        member_number=command.member_number,
+        base_version=command.base_version,
+        record_count=command.record_count,
+        digest=command.digest,
+        norm=command.norm,
+        receipt_stores=command.receipt_stores,
+        work=command.work,
+        rebased_version=command.rebased_version if isinstance(command, DecidedAcceptCommand) else 0,
+    )

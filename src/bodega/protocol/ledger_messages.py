@@ -157,6 +157,8 @@ class AcceptUpdate(LedgerRequest[Verdict]):
     blob_receipts: list[BlobReceipt]
     marks: HistoryMarks = msgspec.field(default_factory=list)  # Checked first, as by VerifyHistory.
     work: Count = 0  # The tokens that were trained, or 0 if unknown. Ignored unless that is the run's unit.
+    # Unless it is 0, the float deltas are the trained weights minus this version. See GetRebaseVersion.
+    rebased_version: Count = 0
 
 
 class AcceptMemberUpdate(LedgerRequest[Verdict]):
@@ -180,6 +182,7 @@ class AcceptedUpdate(msgspec.Struct, array_like=True, gc=False):
     receipt_stores: tuple[str, ...] = ()
     is_lost: bool = False  # See DiscardUpdate. Only ListUpdates sets it.
     work: int = 0  # 0 unless the member stated it.
+    rebased_version: int = 0  # See AcceptUpdate.
 
     @property
     def location(self) -> BlobLocation:
@@ -299,6 +302,15 @@ class GetModelVersion(LedgerRequest[ModelVersion | None]):
     min_update_number: Count = 0
     wait_seconds: WaitSeconds = 0.0
     starts_task: bool = False
+
+
+class GetRebaseVersion(LedgerRequest[ModelVersion | None]):
+    """In a `mean` run, return the newest version if an update with these fields should be relative to it."""
+
+    roles = MEMBERS
+    base_version: Count
+    record_count: Annotated[int, msgspec.Meta(ge=1, lt=2**53)]
+    work: Count = 0
 
 
 class AggregationState(msgspec.Struct):

@@ -29,3 +29,21 @@ class UpdateWeight(msgspec.Struct, array_like=True, gc=False):
     @property
     def is_clipped(self) -> bool:
         return min(self.clip_factor, self.buffer_clip_factor) < 1
+
+
+class CountedWork(msgspec.Struct, array_like=True, gc=False, frozen=True):
+    work: int
+    is_stated: bool  # Otherwise `work` is an estimate from the update's records.
+    discounted_member: int | None = None  # The work that this member has stated so far stops counting.
+
+
+class WeightDecision(msgspec.Struct, array_like=True, gc=False, frozen=True):
+    """What a weight rule decides about an update. The UpdateWeight follows from it and the earlier shares."""
+
+    counted: CountedWork
+    nominal_share: float
+    share: float
+    lookahead_factor: float
+    # The ledger stores these two estimates for later decisions.
+    concurrent_work: float
+    mean_stale_work: float

@@ -211,12 +211,13 @@ class SimulatedCluster:
         _, model_data = await download_newest_model(self.router, SETTLE_TIMEOUT_SECONDS)
         required_texts = {text for client in live_clients for text in client.profile.texts}
         model = decode_tensors(model_data)
-        check_training(
-            report, updates, self.recording.trained_texts, required_texts, model, _FAKE_TRAINER_SEED
-        )
+        versions = []
         if self.shape.aggregation == Aggregation.MEAN:
             versions = await self.router.call_leader(ListModelVersions(0, 2**20), SETTLE_TIMEOUT_SECONDS)
             check_weights(report, updates, versions)
+        check_training(
+            report, updates, self.recording.trained_texts, required_texts, model, _FAKE_TRAINER_SEED, versions
+        )
         for group in self.router.topology.replicas:
             await self._check_replicas_agree(group)
         return report

@@ -13,7 +13,7 @@ from bodega.client.fake_trainer import (
     compute_fake_delta,
     create_fake_model,
 )
-from bodega.protocol.ledger_messages import AcceptedUpdate
+from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from bodega.simulation.history.calls import Call
 from bodega.simulation.history.mean_model import is_mean_of_deltas
 from bodega.simulation.history.report import CheckReport, Promise
@@ -49,6 +49,7 @@ def check_training(
     required_texts: Collection[str],
     model: Mapping[str, npt.NDArray[Any]],
     fake_trainer_seed: bytes,
+    versions: Sequence[ModelVersion] = (),
 ) -> None:
     """Check P1, P2 and P3 on the records themselves, without trusting tags or the registry.
 
@@ -77,7 +78,9 @@ def check_training(
             compute_fake_delta(fake_trainer_seed, trained_texts.get(update.update_id, ()))[FAKE_TENSOR_NAME]
             for update in accepted_updates
         ]
-        is_mean = is_mean_of_deltas(model[FAKE_TENSOR_NAME] / FLOAT_DELTA_SCALE, accepted_updates, deltas)
+        is_mean = is_mean_of_deltas(
+            model[FAKE_TENSOR_NAME] / FLOAT_DELTA_SCALE, accepted_updates, deltas, versions
+        )
         report.require(Promise.P1, is_mean, "the model is not the weighted mean of the accepted updates")
         return
     delta = compute_fake_delta(fake_trainer_seed, list(train_counts))

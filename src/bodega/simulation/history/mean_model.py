@@ -53,26 +53,47 @@ def check_weights(
 
 
 def is_mean_of_deltas(
-    values: npt.NDArray[Any], updates: Sequence[AcceptedUpdate], deltas: Sequence[npt.NDArray[Any]]
+    values: npt.NDArray[Any],
+    updates: Sequence[AcceptedUpdate],
+    deltas: Sequence[npt.NDArray[Any]],
+    versions: Sequence[ModelVersion] = (),
 ) -> bool:
     """Whether the F64 `values`, which started at zero, contain each delta once with its update's share."""
-    return bool(np.allclose(values, replay_mean(values.shape, updates, deltas), rtol=1e-10))
+    return bool(np.allclose(values, replay_mean(values.shape, updates, deltas, versions), rtol=1e-10))
 
 
 def replay_mean(
-    shape: tuple[int, ...], updates: Sequence[AcceptedUpdate], deltas: Iterable[npt.NDArray[Any]]
+    shape: tuple[int, ...],
+    updates: Sequence[AcceptedUpdate],
+    deltas: Iterable[npt.NDArray[Any]],
+    versions: Sequence[ModelVersion] = (),
 ) -> npt.NDArray[np.float64]:
-    """Return the change of a tensor by `updates`; NaN if one of them has no weight."""
+    """Return the change of a tensor by `updates`; NaN if one of them has no weight.
+
+    `deltas` are the trainers' own. `versions`, from version 0, are needed if an update was rebased.
+    """
     weights = round_sum = momentum = lookahead = np.zeros(shape)
+    # The values of the versions that rebased updates refer to, by their last update number.
+    models = {
+        versions[version].last_update_number: weights
+        for update in updates
+        if update.rebased_version
+        for version in (update.base_version, update.rebased_version)
+    }
     for update, delta, position in zip(updates, deltas, _iter_round_positions(updates), strict=True):
         if (weight := update.weight) is None:
             return np.full(shape, np.nan)
         has_momentum = position.round_index and weight.nominal_share <= 0.4
         beta = min(0.7, round(1 - math.sqrt(weight.nominal_share), 1)) if has_momentum else 0.0
         step = weight.share * delta
+        if update.rebased_version:
+            old, new = (versions[version] for version in (update.base_version, update.rebased_version))
+            step = step - weight.share * (models[new.last_update_number] - models[old.last_update_number])
         weights = weights + (1 + beta) * step + beta * weight.share * momentum
         round_sum = round_sum + step
         lookahead = weight.lookahead_factor * round_sum
+        if update.update_number in models:
+            models[update.update_number] = weights + lookahead
         if position.ends_round:
             round_sum, momentum = np.zeros(shape), beta * (round_sum + momentum)
     return weights + lookahead

@@ -1,0 +1,90 @@
+"""The leader's decisions on the updates of a `mean` run, for one term (journal/logged-decisions.md).
+
+A share depends on all earlier updates, including those that are proposed but not yet applied. So the weight
+rule works on a *projection*: a copy of the replicated Weighting plus the decisions of those proposals. It is
+rebuilt whenever the applied index has changed, so the leader has no state that its successor would lack.
+"""
+
+import msgspec
+
+from bodega.ledger.commands import AcceptCommand, DecidedAcceptCommand
+from bodega.ledger.outlier_rule import OutlierRule
+from bodega.ledger.state import LedgerState
+from bodega.ledger.update_recorder import create_update, get_update_norms
+from bodega.ledger.weight_rule import WeightRule
+from bodega.ledger.weighting import Weighting
+from bodega.protocol.errors import InputError
+from bodega.protocol.ledger_messages import AcceptedUpdate, GetRebaseVersion, ModelVersion
+
+
+class _Projection(msgspec.Struct):
+    applied_index: int
+    update_count: int
+    weighting: Weighting
+
+
+class UpdateDecider:
+    def __init__(self, state: LedgerState, outlier_rule: OutlierRule) -> None:
+        self._state = state
+        self._outlier_rule = outlier_rule
+        # The log index and the command of each proposal, by session id and update id, in log order.
+        self._proposals: dict[tuple[int, str], tuple[int, DecidedAcceptCommand]] = {}
+        self._projection: _Projection | None = None
+
+    def decide_update(
+        self, command: AcceptCommand, log_index: int, rebased_version: int = 0
+    ) -> AcceptCommand:
+        """Return the entry for `log_index`. Propose it without suspending, or call `cancel_proposal`."""
+        state, key = self._state, (command.session_id, command.update_id)
+        projection = self._refresh_projection()
+        verdict = state.find_verdict(command.session_id, command.member_number, command.update_id)
+        if verdict or key in self._proposals:
+            return command  # The state machine answers it with the first verdict.
+        newest_version = state.live.model.version if state.live.model else 0
+        if rebased_version and not command.base_version < rebased_version <= newest_version:
+            raise InputError(
+                f"{rebased_version=} must be above base_version={command.base_version}, "
+                f"and at most the newest version, {newest_version}"
+            )
+        decided = DecidedAcceptCommand(*msgspec.structs.astuple(command))
+        decided.rebased_version = rebased_version
+        update = create_update(decided, projection.update_count + 1)
+        rule, base = WeightRule(projection.weighting), state.updates.find_last_update(command.base_version)
+        decided.sample_norm = rule.estimate_own_norm(update, base)
+        norms = msgspec.structs.replace(get_update_norms(command), norm=decided.sample_norm)
+        decided.outlier = self._outlier_rule.find_outlier(command.member_number, norms)
+        if decided.outlier is None:
+            decided.weight, _ = rule.add_update(update, base)
+            projection.update_count += 1
+        self._proposals[key] = log_index, decided
+        return decided
+
+    def cancel_proposal(self, log_index: int) -> None:
+        """Discard the decision for `log_index`, which the log has refused to append."""
+        self._proposals = {key: item for key, item in self._proposals.items() if item[0] != log_index}
+        self._projection = None
+
+    def find_rebase_version(self, member_number: int, request: GetRebaseVersion) -> ModelVersion | None:
+        live, find_last_update = self._state.live, self._state.updates.find_last_update
+        if live.model is None:
+            return None
+        update = AcceptedUpdate(
+            live.update_count + 1, 0, "", member_number, request.base_version, request.record_count, b""
+        )
+        update.work = request.work
+        base, newest = find_last_update(request.base_version), find_last_update(live.model.version)
+        return live.model if WeightRule(live.weighting).is_rebase_due(update, base, newest) else None
+
+    def _refresh_projection(self) -> _Projection:
+        live = self._state.live
+        if self._projection is None or self._projection.applied_index != live.applied_index:
+            self._proposals = {
+                key: item for key, item in self._proposals.items() if item[0] > live.applied_index
+            }
+            weighting, update_count = live.weighting.create_copy(), live.update_count
+            for _, command in self._proposals.values():
+                if command.weight and command.session_id in live.sessions:
+                    update_count += 1
+                    weighting.apply_decision(create_update(command, update_count), command.weight)
+            self._projection = _Projection(live.applied_index, update_count, weighting)
+        return self._projection

@@ -1,0 +1,90 @@
+"""The update of a long task is submitted relative to the newest version."""
+
+import ml_dtypes
+import msgspec
+import numpy as np
+import pytest
+
+from bodega.client.fake_trainer import FAKE_TENSOR_LENGTH, FAKE_TENSOR_NAME
+from bodega.client.model_copy import Model, fetch_model
+from bodega.client.rebase import rebase_update
+from bodega.ledger.submissions import Submissions
+from bodega.protocol.encodings import MIN_ENCODED_ELEMENTS, encode_delta
+from bodega.protocol.errors import InputError
+from bodega.protocol.ledger_messages import ModelVersion
+from bodega.protocol.manifest import Aggregation, Encoding
+from bodega.protocol.quantization import dequantize_blocks
+from bodega.protocol.tensors import encode_tensors, read_buffer_names, read_schema, view_tensors, view_update
+from tests.client.simulated import create_texts, simulate
+from tests.ledger.released_ledgers import MANIFEST
+
+
+def create_model(**tensors):
+    return Model(ModelVersion(0, bytes(32), 0), memoryview(encode_tensors(tensors)))
+
+
+@pytest.mark.parametrize("dtype", [np.float64, np.float32, np.float16, ml_dtypes.bfloat16])
+@pytest.mark.parametrize("shape", [(), (0,), (2, 3)])
+def test_only_float_deltas_are_rebased(dtype, shape):
+    def create_tensors(value):
+        values = np.full(shape, value, dtype)
+        return {"weight": values, "running_var": values, "count": np.array(value)}
+
+    update = bytes(view_update(create_tensors(10), b"", ["running_var"]))
+    base, newest = create_model(**create_tensors(1)), create_model(**create_tensors(4))
+    rebased = bytes(rebase_update(update, base, newest, MANIFEST))
+    assert (read_schema(rebased), read_buffer_names(rebased)) == (read_schema(update), {"running_var"})
+    expected_tensors = create_tensors(10) | {"weight": np.full(shape, 7, dtype)}
+    for name, values in view_tensors(rebased).items():
+        assert values.tobytes() == expected_tensors[name].tobytes()
+
+
+def test_random_low_bits_of_downloads_do_not_change_a_constant_tensor():
+    random, count = np.random.default_rng(0), MIN_ENCODED_ELEMENTS
+    manifest = msgspec.structs.replace(
+        MANIFEST, upload_encoding=Encoding.INT4, download_encoding=Encoding.BF16
+    )
+
+    def download_values(value):
+        return (value + 1e-3 * random.random(count)).astype(np.float32)
+
+    base, newest = (
+        create_model(constant=download_values(1), weight=download_values(value)) for value in (1, 4)
+    )
+    delta = {
+        name: encode_delta(np.full(count, value, np.float32), base.schema[name], Encoding.INT4, random)
+        for name, value in {"constant": 0, "weight": 10}.items()
+    }
+    tensors = view_tensors(bytes(rebase_update(view_update(delta, b""), base, newest, manifest)))
+    assert not dequantize_blocks(tensors["constant"], count).any()
+    assert dequantize_blocks(tensors["weight"], count).mean() == pytest.approx(7, rel=1e-3)
+
+
+@pytest.mark.parametrize(("server_has_request", "expected_values"), [(True, [1, 0]), (False, [1.5, -0.5])])
+@simulate(aggregation=Aggregation.MEAN, node_count=1)
+async def test_corpus_of_one_long_task_gets_the_federated_average(
+    harness, monkeypatch, server_has_request, expected_values
+):
+    """Each member has half of the tokens, and each task reaches its member's optimum."""
+
+    def refuse_request(*_):
+        raise InputError("malformed request")
+
+    async def train_to_optimum(task, optimum, token_count):
+        weights = (await task.load_model())[FAKE_TENSOR_NAME]
+        await harness.train_task(task)
+        task.add_trained_tokens(token_count)
+        return await task.submit({FAKE_TENSOR_NAME: np.resize(optimum, FAKE_TENSOR_LENGTH) - weights})
+
+    if not server_has_request:
+        monkeypatch.setattr(Submissions, "find_rebase_version", refuse_request)
+    async with harness.create_client(create_texts(10, "long")) as long_client:
+        long_task = await anext(tasks := long_client.iter_tasks(10))
+        await long_task.load_model()
+        async with harness.create_client(create_texts(80)) as client:
+            async for task in client.iter_tasks(10):
+                await train_to_optimum(task, [1, -1], 128)
+        result = await train_to_optimum(long_task, [1, 1], 8 * 128)
+        await tasks.aclose()
+    model = await fetch_model(harness.cluster.router, None, result.update_number)
+    assert model.create_arrays()[FAKE_TENSOR_NAME][:2] == pytest.approx(expected_values, abs=0.05)
