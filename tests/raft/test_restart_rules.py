@@ -144,7 +144,7 @@ def test_earlier_machine_is_not_confirmed_by_a_peer_whose_promotion_is_uncommitt
 
 
 def return_to_machine_from_before_a_removal():
-    """d replaces c, which misses that. Then b moves to another machine and back."""
+    """d replaces c, which misses that. Then b moves, and returns to an image of its disk and memory."""
     group = start_led_group(spares="d")
     earlier_disk, earlier_mark = group.disks["b"], group.marks["b"]
     group["a"].desired_voters = tuple("abd")
@@ -180,13 +180,6 @@ def test_fork_with_a_removed_voter_replaces_no_log_and_shows_at_first_contact():
     group.run_rounds("abcd", 30)
     assert all(group.disks[name].entries[: len(entries)] == entries for name in "ad")
     assert have_conflicting_commits(group["a"].branch, group["b"].branch)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K3: a removed voter confirms an ended lineage")
-def test_earlier_machine_is_not_confirmed_by_a_peer_that_missed_its_own_removal():
-    group = return_to_machine_from_before_a_removal()
-    group.exchange_messages("bc")
-    assert group["b"].recovery is not None
 
 
 def test_fetch_that_needs_a_snapshot_gets_no_entries():

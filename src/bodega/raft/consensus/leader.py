@@ -441,7 +441,12 @@ class Leader:
     def _remove_one_voter(self, candidates: list[str]) -> bool:
         current = self._log.membership
         for voter in candidates:
-            membership = Membership(_remove_member(current.voters, voter), current.learners)
+            voters = _remove_member(current.voters, voter)
+            # Until both of two voters have this entry, the removed one may still confirm the lineage of
+            # either. It stays a learner until the next step, so that a recovery polls it.
+            membership = Membership(
+                voters, (*current.learners, voter) if len(voters) == 2 else current.learners
+            )
             if self.has_active_majority(membership):
                 self._append_internal_entry(membership)
                 return True

@@ -80,7 +80,8 @@ class Recovery:
 
     def send_polls(self) -> None:
         state = self._state
-        peers = [*self._get_membership().voters, *state.desired_voters, *self._answers, state.leader_name]
+        members = self._list_polled_members(self._get_membership())
+        peers = [*members, *state.desired_voters, *self._answers, state.leader_name]
         for peer in dict.fromkeys([*peers, *self._list_superseding_peers()]):
             if peer is not None and peer != self._name:
                 self.send_poll(peer)
@@ -120,8 +121,7 @@ class Recovery:
             has_silent_voter = not {self._name, *self._answers}.issuperset(voters)
             witnesses = self._list_missing_witnesses() if has_silent_voter else ()
             return RecoveryStatus(Phase.POLLING if witnesses else Phase.PROVEN, witnesses)
-        # An old disk may predate the second voter, so a sole voter also waits for the desired ones.
-        candidates = voters if len(voters) > 1 else (*voters, *self._state.desired_voters)
+        candidates = self._list_polled_members(membership)
         peers = [p for p in dict.fromkeys(candidates) if p != self._name and p not in self.ignored_peers]
         if not voters:
             damaged_voters = self._list_unrepairable_voters(Membership(self._state.desired_voters))
@@ -129,7 +129,7 @@ class Recovery:
                 return RecoveryStatus(Phase.UNREPAIRABLE, damaged_voters)
             return RecoveryStatus(Phase.POLLING, tuple(peers))
         operational_count = sum(p in self._answers and not self._answers[p].is_recovering for p in peers)
-        if len(voters) == 1 or operational_count < membership.majority_count:
+        if len(voters) <= 2 or operational_count < membership.majority_count:
             # A recovering peer may have an old disk too, so its answer counts only if nobody is missing.
             if missing_peers := tuple(peer for peer in peers if peer not in self._answers):
                 return RecoveryStatus(Phase.POLLING, missing_peers)
@@ -191,6 +191,14 @@ class Recovery:
     def _finish_fetch(self) -> None:
         self._is_fetch_pending, self._fetch_timeout_ticks = False, 0
 
+    def _list_polled_members(self, membership: Membership) -> tuple[str, ...]:
+        """Return the voters and, with fewer than three, whoever may form a majority with one of them."""
+        if len(membership.voters) == 2:  # The other voter may have missed the promotion of a learner.
+            return membership.voters + membership.learners
+        if len(membership.voters) < 2:  # An old disk may predate the second voter.
+            return membership.voters + self._state.desired_voters
+        return membership.voters
+
     def _list_superseding_peers(self) -> tuple[str, ...]:
         """Return the recovering peers whose history replaces this log if they recover it."""
         return tuple(
@@ -229,12 +237,21 @@ class Recovery:
 
         A recovering peer may be back on an earlier machine itself. If this replica is, then the others
         that are can be at most the rest of a minority.
+
+        A confirming peer may also have been removed without knowing it. The later lineage has then polled
+        only the remaining voters, unless they are two: see `_list_polled_members`.
         """
         peers = [voter for voter in membership.voters if voter != self._name]
         answers = [a for peer in peers if (a := self._answers.get(peer)) and a.is_lineage_confirmed]
         recovering_count = sum(answer.is_recovering for answer in answers)
-        outdated_count = min(recovering_count, max(0, membership.majority_count - 2))
-        return len(answers) - outdated_count > max(0, len(peers) - membership.majority_count)
+
+        def intersects_majority(removed_count: int) -> bool:
+            majority_count = (len(membership.voters) - removed_count) // 2 + 1
+            outdated_count = min(recovering_count, max(0, majority_count - 2))
+            valid_count = len(answers) - removed_count - outdated_count
+            return valid_count > max(0, len(peers) - removed_count - majority_count)
+
+        return intersects_majority(0) and (len(membership.voters) <= 3 or intersects_majority(1))
 
     def _get_donor(self) -> str | None:
         """Return a peer with the most up-to-date log, or None before the first answer."""
