@@ -54,8 +54,6 @@ class Replica:
         self._resource_error: str | None = None
         self._is_installing = False
         self._is_repairing = False
-        # Sent once the repair file is deleted. Until then, another disk error discards the new log.
-        self._deferred_messages: list[tuple[str, AnyMessage]] = []
         self._has_missing_entries = asyncio.Event()
         self._recovery_progress = ChangeSignal()
 
@@ -168,9 +166,9 @@ class Replica:
             if (runner := self.runner) is not None:
                 runner.flush()
             for peer, message in core.take_messages():
-                if self._is_repairing and core.recovery is None:
-                    self._deferred_messages.append((peer, message))
-                else:
+                # Until the repair file is deleted, another disk error discards the new log. So the messages
+                # of a recovered replica are dropped, and its peers repeat their requests.
+                if not self._is_repairing or core.recovery is not None:
                     self._context.send_message(peer, message)
             self._writer.start_write()
         except Exception as error:
@@ -303,10 +301,6 @@ class Replica:
         await self._recovery_progress.wait_until(has_recovered)
         await self._run_with_retries(lambda: directory.finish_repair(keeps_damaged_data=True))
         self._is_repairing = False
-        if self._is_active:
-            for peer, message in self._deferred_messages:
-                self._context.send_message(peer, message)
-        self._deferred_messages.clear()
         if not recovery.ignored_peers:
             await self._run_with_retries(delete_directory, directory.damaged_path)
         logger.info("group %s: repaired from its peers", group)
