@@ -180,4 +180,10 @@ def test_a_store_without_data_is_a_finding(start_new_cluster):
     cluster = start_new_cluster(tag_scheme="shared-key", shard_count=1)
     stop_cluster(cluster)
     shutil.rmtree(layout.get_data_directory(cluster.get_node_directory("server-2"), "server-2-store"))
-    assert "server-2-store had no data" in run_audit(cluster, 1)["findings"]
+    shutil.rmtree(cluster.nodes_path / "server-3/data/server-3-store/blobs")
+    findings = run_audit(cluster, 1)["findings"]
+    assert findings[:2] == ["server-2-store had no data", "server-3-store had no data"]
+
+
+def test_a_cluster_that_was_never_started_has_no_finding(create_cluster):
+    assert run_audit(create_cluster(tag_scheme="shared-key", node_count=1, shard_count=1), 0)["passed"]

@@ -20,6 +20,7 @@ from bodega.cluster.status import are_groups_serving
 from bodega.node import layout
 from bodega.node.topology_changes import DATA_ROLES
 from bodega.protocol.errors import InputError, OutcomeUnknownError
+from bodega.protocol.ledger_messages import GetModelVersion
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.tasks import cancel_tasks
 from bodega.transport.tls import split_address
@@ -71,7 +72,8 @@ async def _start_for_audit(cluster: AuditCopy, descriptors: list[int], pipe_desc
             lambda observation: are_groups_serving(observation.poll, observation.status.groups),
         )
 
-    findings = [f"{name} had no data" for name in _list_empty_stores(cluster)]
+    findings: list[str] = []
+    blob_counts = _count_blob_files(cluster)
     stored_replicas = _list_stored_replicas(cluster)
     processes = [process for process in cluster.list_local_processes() if process.role in DATA_ROLES]
     override = asyncio.create_task(ignore_stopped_witnesses(cluster))
@@ -85,6 +87,7 @@ async def _start_for_audit(cluster: AuditCopy, descriptors: list[int], pipe_desc
                 extra_arguments=[cluster.copy_id, str(pipe_descriptor)],
             ),
         )
+        findings += [f"{name} had no data" for name in await _list_emptied_stores(cluster, blob_counts)]
     except OutcomeUnknownError as error:
         findings.append(str(error))
     finally:
@@ -98,15 +101,22 @@ async def _start_for_audit(cluster: AuditCopy, descriptors: list[int], pipe_desc
     ]
 
 
-def _list_empty_stores(cluster: ClusterDirectory) -> list[str]:
-    """A store that has ever started has a `format` file, even without blobs."""
+def _count_blob_files(cluster: ClusterDirectory) -> dict[str, int]:
+    """Return the counts by store. A store that has ever started has a blob directory, and so an item."""
+    return {path.parent.name: len(list(path.glob("*"))) for path in cluster.nodes_path.glob("*/data/*/blobs")}
+
+
+async def _list_emptied_stores(cluster: ClusterDirectory, blob_counts: dict[str, int]) -> list[str]:
+    """A store may be empty before the first model version, or if other stores signed for the newest."""
+    async with cluster.connect_as_operator() as router:
+        model = await router.call_leader(GetModelVersion(), _START_TIMEOUT_SECONDS)
+    if model is None:
+        return []
+    holders = {name for location in model.blob_locations for name in location.receipt_stores}
     return [
-        process.name
-        for process in cluster.list_local_processes()
-        if process.name in cluster.read_topology().active_stores
-        and not any(
-            layout.get_data_directory(cluster.get_node_directory(process.node), process.name).glob("*")
-        )
+        name
+        for name in router.topology.active_stores
+        if name not in blob_counts or (name in holders and not blob_counts[name])
     ]
 
 
