@@ -12,7 +12,8 @@ import pytest
 
 from bodega.cluster import audit
 from bodega.cluster.launcher import stop_cluster
-from bodega.cluster.nodes import remove_nodes
+from bodega.cluster.nodes import remove_nodes, replace_node
+from bodega.cluster.recovery import plan_forced_recovery
 from bodega.node.supervisor import _is_alive
 from bodega.protocol.errors import RequestRefusedError
 from bodega.runtime.disk import Disk
@@ -102,8 +103,13 @@ def test_other_commands_keep_no_change_of_the_temporary_copy(start_new_cluster, 
     stop_cluster(cluster)
 
     async def run_other_commands(self, **options):
-        with pytest.raises(RequestRefusedError, match="`bodega audit` is checking"):
-            await remove_nodes(cluster, ["server-1"], 30, print)
+        for run_operation in (
+            lambda: remove_nodes(cluster, ["server-1"], 30, print),
+            lambda: replace_node(cluster, "aggregator"),
+            lambda: plan_forced_recovery(cluster, []),
+        ):
+            with pytest.raises(RequestRefusedError, match="`bodega audit` is checking"):
+                await run_operation()
         async with cluster.connect_as_operator() as router:
             topology = router.topology
             router.update_topology(msgspec.structs.replace(topology, version=topology.version + 1))

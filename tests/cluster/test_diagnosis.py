@@ -170,7 +170,7 @@ def test_a_process_of_another_release_is_named_as_such(create_cluster, error_typ
 
 @pytest.mark.parametrize("silent_names", [[], ["server-3-store"], ["server-2-store", "server-3-store"]])
 @pytest.mark.parametrize("full_nodes", [[], ["server-1"], ["server-1", "server-2"]])
-@pytest.mark.parametrize("metric_name", ["lacks_update_space", "is_disk_full"])
+@pytest.mark.parametrize("metric_name", ["lacks_update_space", "is_disk_full", "has_hung_reads"])
 def test_full_disks_are_an_outage_if_they_block_every_upload(
     create_cluster, monkeypatch, full_nodes, silent_names, metric_name
 ):
@@ -201,3 +201,20 @@ def test_remedy_for_data_that_will_be_reopened_is_to_wait(create_cluster, may_be
         poll.add_status(name, ProcessStatus(1, 0.0, 2**40, 1, {}, {"ledger": GroupStatus(replica, {})}))
     problem, *_ = Diagnosis(cluster, topology, poll, topology.processes).list_problems(None, None)
     assert ("repair the disk and wait" in problem.action) == may_be_intact
+
+
+@pytest.mark.parametrize(
+    ("metrics", "replica"),
+    [
+        ({"is_disk_failing": 1}, {"role": "follower", "last_index": 5}),
+        ({}, {"role": "stopped", "error": "No space left on device"}),
+    ],
+)
+def test_group_without_working_disks_is_neither_electing_nor_empty(create_cluster, metrics, replica):
+    cluster = create_cluster(tag_scheme="shared-key", shard_count=1)
+    topology, poll = cluster.read_topology(), StatusPoll()
+    for name in topology.replicas["ledger"]:
+        groups = dict.fromkeys(topology.replicas, GroupStatus(replica, {}))
+        poll.add_status(name, ProcessStatus(1, 0.0, 2**40, 1, metrics, groups))
+    problem, *_ = Diagnosis(cluster, topology, poll, topology.processes).list_problems(None, None)
+    assert "cannot use their disks" in problem.description

@@ -188,7 +188,8 @@ class Diagnosis:
             )
 
     def _check_groups(self) -> Iterator[Problem]:
-        blocked, empty, electing, recovering = [], [], [], []
+        blocked, failing, empty, electing, recovering = [], [], [], [], []
+        failing_voters: dict[str, None] = {}
         missing_names: dict[str, None] = {}
         for group, voters in self._topology.replicas.items():
             silent = [n for n in self._topology.get_group_hosts(group) if n not in self._poll.statuses]
@@ -211,6 +212,9 @@ class Diagnosis:
                     f"data/PROCESS/groups/{group}/damaged, and no other replica is known to have all of it.",
                     f"{remedy} the loss with `bodega node force-recovery {self._path}`.",
                 )
+            elif 2 * len(failing_names := self._list_failing_voters(group)) >= len(voters):
+                failing.append(group)
+                failing_voters |= dict.fromkeys(failing_names)
             elif absent_names := self._poll.list_absent_peers(group):
                 blocked.append(group)
                 missing_names |= dict.fromkeys([*silent, *absent_names])
@@ -221,6 +225,12 @@ class Diagnosis:
                 empty.append(group)
             else:
                 electing.append(group)
+        if failing:
+            yield Problem(
+                f"No leader for {_format_names(failing)}: {_format_names(list(failing_voters))} cannot use "
+                "their disks.",
+                "Read their logs, and repair the disks or free space. Keep data/: they resume from it.",
+            )
         if blocked:
             yield Problem(
                 f"No leader for {_format_names(blocked)}: waiting for {_format_names(list(missing_names))}. "
@@ -251,6 +261,15 @@ class Diagnosis:
                         f"{group} on {replica.process_name} reports: {replica.status.error}",
                         "Damaged data is repaired from the peers. For any other cause, read the log.",
                     )
+
+    def _list_failing_voters(self, group: str) -> list[str]:
+        """Return those whose syncs fail, or whose replica has stopped with an error."""
+        return [
+            name
+            for name, status, _ in self._poll.get_replicas(group)
+            if name in self._topology.replicas[group]
+            and (status.role == "stopped" or not self._poll.has_working_disk(name))
+        ]
 
     def _list_unrepairable_voters(self, group: str) -> list[str]:
         """Peers remember that a voter was empty after it is restored, so its own report takes precedence."""

@@ -111,12 +111,15 @@ class ClusterDirectory:
             os.close(descriptor)
         return False
 
-    def check_started(self) -> None:
-        """Fail at once where a call to the ledger could only time out, or would reach an audit's copy."""
+    def check_no_audit(self) -> None:
         if self.is_audit_running():
             raise RequestRefusedError(
                 f"`bodega audit` is checking the stopped cluster in {self.path}; wait until it ends"
             )
+
+    def check_started(self) -> None:
+        """Fail at once where a call to the ledger could only time out, or would reach an audit's copy."""
+        self.check_no_audit()
         if self.is_stopped():
             raise RequestRefusedError(f"the cluster is not running; run `bodega up {self.path} --detach`")
 

@@ -188,6 +188,7 @@ async def replace_node(cluster: ClusterDirectory, node: str) -> list[ProcessInfo
 
     Return the processes to start: the node's, and all local ones if the ledger has no leader.
     """
+    cluster.check_no_audit()
     async with cluster.connect_as_operator() as router:
         poll = await poll_cluster(router)
     processes = [process for process in router.topology.processes.values() if process.node == node]

@@ -31,6 +31,7 @@ async def plan_forced_recovery(
     cluster: ClusterDirectory, groups: Collection[str]
 ) -> list[tuple[str, ForceRecovery]]:
     """Return a request for each replica that waits for a dead, damaged or empty peer to start serving."""
+    cluster.check_no_audit()
     requests = []
     async with cluster.connect_as_operator() as router:
         poll = await poll_cluster(router, CALL_TIMEOUT_SECONDS)

@@ -110,7 +110,7 @@ async def _observe_with_upload_check(cluster: ClusterDirectory, router: Router) 
     """Not for `up` and `node add`: they wait for `is_serving`, and the remedies for full disks need both."""
     observation, topology = await _observe_through_router(cluster, router), router.topology
     names = _find_refusing_processes(
-        observation.poll, "has_lost_ledger_contact", "lacks_update_space", "is_disk_full"
+        observation.poll, "has_lost_ledger_contact", "lacks_update_space", "is_disk_full", "has_hung_reads"
     )
     observation.status.is_serving &= topology.is_blob_quorum(observation.poll.statuses.keys() - names)
     return observation
