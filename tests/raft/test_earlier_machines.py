@@ -70,6 +70,24 @@ def test_voter_that_missed_its_removal_from_three_voters_learns_of_the_move():
     assert group["b"].recovery.get_status() == (Phase.POLLING, ("a",))
 
 
+def test_uncommitted_removal_does_not_hide_what_the_removed_voter_committed_later():
+    group = start_led_group(spares="d")
+    group.run_rounds("ab", 15)
+    group["a"].desired_voters = tuple("abd")
+    run_until_voters(group, "abd", "ab")
+    old_disk = group.disks["b"]
+    group.take_messages()
+    group.elect_leader("b", "bc")
+    index = group.propose_command("b")
+    group.run_rounds("bc", 10)
+    assert group["b"].commit_index == index
+    group.start_replica("b", old_disk, is_reboot=True)
+    group.run_rounds("abd", 30)
+    assert group["b"].recovery.get_status() == (Phase.POLLING, ("c",))
+    group.run_rounds("abcd", 60)
+    assert all(group.disks[name].entries[index - 1].command == b"command" for name in "ab")
+
+
 def test_peer_that_missed_the_promotion_of_a_third_voter_is_not_enough_to_recover():
     group = start_led_group("ab", spares="d")
     group["a"].desired_voters = tuple("abd")

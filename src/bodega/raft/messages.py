@@ -25,6 +25,7 @@ class Membership(msgspec.Struct, frozen=True, array_like=True):
     learners: tuple[str, ...] = ()
     markers: tuple[BranchMarker, ...] = ()  # All since the group began, oldest first.
     is_upgraded: bool = False  # The group began without markers, and since then every voter has held one.
+    removed_voter: str | None = None  # By the change that led to this membership. Release 0.4.0 ignores it.
 
     @property
     def majority_count(self) -> int:

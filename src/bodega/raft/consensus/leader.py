@@ -10,6 +10,8 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from bodega.raft.consensus.failure_domains import count_domain_voters, loses_fault_tolerance
 from bodega.raft.consensus.state import ReplicaState
 from bodega.raft.messages import (
@@ -441,11 +443,8 @@ class Leader:
     def _remove_one_voter(self, candidates: list[str]) -> bool:
         current = self._log.membership
         for voter in candidates:
-            voters = _remove_member(current.voters, voter)
-            # Until both of two voters have this entry, the removed one may still confirm the lineage of
-            # either. It stays a learner until the next step, so that a recovery polls it.
             membership = Membership(
-                voters, (*current.learners, voter) if len(voters) == 2 else current.learners
+                _remove_member(current.voters, voter), current.learners, removed_voter=voter
             )
             if self.has_active_majority(membership):
                 self._append_internal_entry(membership)
@@ -460,7 +459,7 @@ class Leader:
                 random_id = self._state.incarnation ^ self.term
                 markers += (BranchMarker(index, random_id, changes_voters, self._state.is_recovery_forced),)
             is_upgraded = membership.is_upgraded or log.membership.is_upgraded
-            membership = Membership(membership.voters, membership.learners, markers, is_upgraded)
+            membership = replace(membership, markers=markers, is_upgraded=is_upgraded)
         log.append_entries((Entry(self.term, None, membership),))
         self._update_followers()
 

@@ -193,11 +193,21 @@ class Recovery:
 
     def _list_polled_members(self, membership: Membership) -> tuple[str, ...]:
         """Return the voters and, with fewer than three, whoever may form a majority with one of them."""
-        if len(membership.voters) == 2:  # The other voter may have missed the promotion of a learner.
-            return membership.voters + membership.learners
+        if len(membership.voters) > 2:
+            return membership.voters
         if len(membership.voters) < 2:  # An old disk may predate the second voter.
             return membership.voters + self._state.desired_voters
-        return membership.voters
+        members = membership.voters + membership.learners  # The other voter may have missed a promotion.
+        if membership.removed_voter is None or self._are_voters_committed(membership):
+            return members
+        return (*members, membership.removed_voter)
+
+    def _are_voters_committed(self, membership: Membership) -> bool:
+        marker = next(marker for marker in reversed(membership.markers) if marker.changes_voters)
+        return any(
+            marker in branch.membership.markers and marker.index <= branch.commit_index
+            for branch in (self._state.get_branch(), *self.peer_branches.values())
+        )
 
     def _list_superseding_peers(self) -> tuple[str, ...]:
         """Return the recovering peers whose history replaces this log if they recover it."""
