@@ -29,6 +29,7 @@ from bodega.protocol.tensors import (
     validate_update,
 )
 from bodega.protocol.topology import ProcessRole
+from bodega.store.blob_format import BlobInfo
 from bodega.store.service import StoreService
 from tests.aggregation.test_folding import create_rounds
 from tests.store.store_cluster import run_scenario
@@ -64,7 +65,7 @@ def fold_changes(config, *changes):
     return accumulator.compute_version()[0]
 
 
-def upload_to_earlier_run(directory, metadata, buffer_names):
+def upload_to_earlier_run(directory, metadata, buffer_names, optional_names=None):
     tensors = {"weight": np.ones(8), "bias": np.ones(2), "scale": np.ones(2), "running_var": np.ones(2)}
     data = encode_update(tensors, b"", buffer_names)
 
@@ -75,7 +76,9 @@ def upload_to_earlier_run(directory, metadata, buffer_names):
         cluster.config = msgspec.structs.replace(
             cluster.config, manifest=manifest, model_schema=describe_tensors(tensors)
         )
-        validate_update(StoreService(cluster._create_context("store", None))._storage._schema, data)
+        storage = StoreService(cluster._create_context("store", None))._storage
+        storage.optional_buffer_names = optional_names
+        storage._create_validator(BlobInfo("update.1.a", b"", len(data), 1, 1, 0)).check_bytes(data)
 
     run_scenario(directory, scenario)
 
@@ -176,12 +179,14 @@ def test_store_checks_the_buffers_in_a_run_of_an_earlier_release(tmp_path, metad
         upload_to_earlier_run(tmp_path, metadata, names)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="K37: an earlier run's own file may declare no buffers"
-)
-def test_small_weight_is_no_buffer_in_an_earlier_run_without_metadata(tmp_path):
-    with pytest.raises(InputError):
-        upload_to_earlier_run(tmp_path, {}, ["running_var", "bias"])
+def test_small_weight_is_no_buffer_in_a_finalized_earlier_run(tmp_path):
+    with pytest.raises(InputError, match="'bias' is no buffer"):
+        upload_to_earlier_run(tmp_path, {}, ["running_var", "bias"], optional_names=("scale",))
+
+
+@pytest.mark.parametrize("names", [["running_var"], ["running_var", "scale"]])
+def test_buffer_that_the_operator_named_may_be_listed_or_stay_constant(tmp_path, names):
+    upload_to_earlier_run(tmp_path, {}, names, optional_names=("scale",))
 
 
 @pytest.mark.parametrize("element_count", [1, 2**18])

@@ -241,6 +241,24 @@ def finish_clipped_run(directory):
         )
 
 
+def finalize_clipped_run(directory):
+    """The model declares no buffers. After the finalization, only `half` may be one."""
+    command = [*_BODEGA_COMMAND, "upgrade", directory / "cluster", "--finalize"]
+    for options, expected_exit_code in ([], 2), (["--buffers", "typo"], 2), (["--buffers", "ha*"], 0):
+        assert subprocess.run([*command, *options]).returncode == expected_exit_code
+    run_command("down", directory / "cluster")  # A store that starts has the names before its first upload.
+    run_command("up", directory / "cluster", "--detach")
+    zeros, errors = {name: 0 * values for name, values in CLIPPED_RUN_DELTA.items()}, []
+    with open_client(directory, "fourth") as client:
+        for name, task in zip(["single", "half"], client.iter_tasks(max_records=1), strict=False):
+            read_record_ids(task)
+            try:
+                assert task.submit(zeros | {name: CLIPPED_RUN_DELTA[name]}, buffer_names=[name]).accepted
+            except bodega.InputError as error:
+                errors.append(str(error))
+    assert ["'single' is no buffer" in error for error in errors] == [True], errors
+
+
 def migrate_run(directory):
     migrations = start_machines(directory, "migrate")
     deadline = time.monotonic() + _TIMEOUT_SECONDS
@@ -265,6 +283,7 @@ def continue_run(directory):
             run_command("up", cluster_path, "--detach")
         if scenario == "clipped":
             finish_clipped_run(directory)
+            finalize_clipped_run(directory)
         else:  # The pending updates of a `mean` run of 0.1.0 are averaged.
             finish_run(directory, (0.25, 0.75) if scenario == "mean" else (1, 1))
         assert not run_command("audit", cluster_path)

@@ -11,7 +11,6 @@ import msgspec
 import numpy as np
 import pytest
 
-import bodega
 from bodega.aggregation.slice_worker import SliceWorker
 from bodega.cli import lifecycle
 from bodega.cluster.audit import audit_cluster
@@ -90,13 +89,19 @@ def prepare_run_without_digest(tmp_path, monkeypatch, is_damaged):
 
 
 @pytest.mark.parametrize("is_damaged", [False, True])
-def test_audit_and_export_find_a_damaged_version_0_in_a_run_without_a_digest(
+def test_audit_export_and_finalization_find_a_damaged_version_0_in_a_run_without_a_digest(
     start_new_cluster, tmp_path, monkeypatch, is_damaged
 ):
     path = prepare_run_without_digest(tmp_path, monkeypatch, is_damaged)
-    cluster = start_new_cluster(node_count=1, shard_count=1, tag_scheme="shared-key", model_path=path)
+    cluster = start_new_cluster(
+        node_count=1, shard_count=1, tag_scheme="shared-key", model_path=path, cluster_version=4
+    )
     asyncio.run(fetch_model(cluster))
-    for arguments in (["audit"], ["model", "export", "--output", tmp_path / "export.safetensors"]):
+    for arguments in (
+        ["audit"],
+        ["upgrade", "--finalize"],
+        ["model", "export", "--output", tmp_path / "export.safetensors"],
+    ):
         command = [sys.executable, "-m", "bodega", *arguments, cluster.path]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
         assert bool(result.returncode) == ("version 0 differs" in result.stdout + result.stderr) == is_damaged
@@ -134,21 +139,3 @@ def test_audit_refuses_a_damaged_copy_before_version_0_is_published(tmp_path, mo
         asyncio.run(check_initial_version(cluster, router))
     shutil.copy(cluster.path / INITIAL_MODEL_FILE_NAME, cluster.get_node_directory("aggregator"))
     asyncio.run(check_initial_version(cluster, router))
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="K17: no server or member has the original or its digest",
-)
-def test_member_cannot_download_a_damaged_version_0_of_a_run_without_a_digest(
-    start_new_cluster, tmp_path, monkeypatch
-):
-    path = prepare_run_without_digest(tmp_path, monkeypatch, is_damaged=True)
-    cluster = start_new_cluster(node_count=1, shard_count=1, tag_scheme="shared-key", model_path=path)
-    credentials = cluster.add_member("member", tmp_path / "member.toml")
-    with (
-        bodega.Client(credentials, bodega.Texts(["text"]), tmp_path / "state") as client,
-        pytest.raises(InputError),
-    ):
-        client.download_model(tmp_path / "export.safetensors")

@@ -76,14 +76,22 @@ def stop_cluster(cluster: ClusterDirectory) -> None:
 @click.option(
     "--finalize", is_flag=True, help="Start this release's cluster version. No server can go back afterwards."
 )
-def upgrade_cluster(cluster: ClusterDirectory, finalize: bool) -> None:
+@click.option(
+    "--buffers",
+    "buffer_patterns",
+    metavar="NAME,...",
+    help="With --finalize, for a run of 0.3.0 or earlier: the undeclared tensors that may be buffers.",
+)
+def upgrade_cluster(cluster: ClusterDirectory, finalize: bool, buffer_patterns: str | None) -> None:
     """Finalize an upgrade, once every process runs this release.
 
     Without --finalize, add gateways to a running cluster that has none. `bodega up` does so on one host.
     """
     if finalize:
-        asyncio.run(_finalize_upgrade(cluster))
+        asyncio.run(_finalize_upgrade(cluster, buffer_patterns))
         return
+    if buffer_patterns is not None:
+        raise InputError("--buffers needs --finalize")
     paths = asyncio.run(add_gateways(cluster))
     for path in paths:
         click.echo(path)
@@ -94,10 +102,12 @@ def upgrade_cluster(cluster: ClusterDirectory, finalize: bool) -> None:
     )
 
 
-async def _finalize_upgrade(cluster: ClusterDirectory) -> None:
+async def _finalize_upgrade(cluster: ClusterDirectory, buffer_patterns: str | None) -> None:
     cluster.check_started()
     async with cluster.connect_as_operator() as router:
-        was_raised = await finalize_upgrade(router)
+        was_raised = await finalize_upgrade(cluster, router, buffer_patterns)
+    if buffer_patterns is not None:
+        print_progress("Recorded the run's buffers.")
     print_progress(
         f"The cluster is {'now' if was_raised else 'already'} at version {LATEST_CLUSTER_VERSION}."
     )

@@ -6,6 +6,9 @@ log the new version, so no process of an earlier release is running when the fir
 
 import asyncio
 
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.initial_version import check_initial_version
+from bodega.cluster.optional_buffers import select_optional_buffers
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import BodegaError, ConflictError
 from bodega.protocol.ledger_messages import RaiseClusterVersion, WatchControlState
@@ -29,11 +32,21 @@ def list_finalization_blockers(topology: Topology, poll: StatusPoll) -> list[str
     return blockers
 
 
-async def finalize_upgrade(router: Router) -> bool:
-    """Raise the cluster version to LATEST_CLUSTER_VERSION. Return False if the cluster already had it."""
+async def finalize_upgrade(
+    cluster: ClusterDirectory, router: Router, buffer_patterns: str | None = None
+) -> bool:
+    """Raise the cluster version to LATEST_CLUSTER_VERSION. Return False if the cluster already had it.
+
+    For a run of release 0.3.0 or earlier, first check version 0, and log its buffers in the same entry.
+    """
     control = await router.call_leader(WatchControlState(-1), _LEDGER_TIMEOUT_SECONDS)
     assert control is not None
-    if control.cluster_version >= LATEST_CLUSTER_VERSION:
+    is_finalized = control.cluster_version >= LATEST_CLUSTER_VERSION
+    buffer_names = select_optional_buffers(cluster.read_config().plan, buffer_patterns, not is_finalized)
+    if is_finalized:
+        if buffer_names is not None:
+            request = RaiseClusterVersion(LATEST_CLUSTER_VERSION, [], buffer_names)
+            await router.call_leader(request, _LEDGER_TIMEOUT_SECONDS)
         return False
     topology, poll = control.topology, StatusPoll()
     router.update_topology(topology)
@@ -43,6 +56,7 @@ async def finalize_upgrade(router: Router) -> bool:
             f"cannot finalize the upgrade: {'; '.join(blockers)}. Start each of them with this release, or "
             "remove its node. Nothing was changed."
         )
+    await check_initial_version(cluster, router, must_be_published=True)
     if failures := list(
         filter(None, await asyncio.gather(*(_pin_version(router, n) for n in topology.processes)))
     ):
@@ -50,7 +64,7 @@ async def finalize_upgrade(router: Router) -> bool:
             f"the finalization was interrupted: {'; '.join(failures)}. The other processes can no longer go "
             "back. Start every process with this release, and repeat the command."
         )
-    request = RaiseClusterVersion(LATEST_CLUSTER_VERSION, list(topology.processes.values()))
+    request = RaiseClusterVersion(LATEST_CLUSTER_VERSION, list(topology.processes.values()), buffer_names)
     await router.call_leader(request, _LEDGER_TIMEOUT_SECONDS)
     return True
 

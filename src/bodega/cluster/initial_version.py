@@ -23,13 +23,19 @@ def check_initial_copies(cluster: ClusterDirectory) -> None:
         _compare_copies(cluster, path)
 
 
-async def check_initial_version(cluster: ClusterDirectory, router: Router) -> None:
+async def check_initial_version(
+    cluster: ClusterDirectory, router: Router, must_be_published: bool = False
+) -> None:
     """Raise InputError if version 0, or its source until it is published, differs from the cluster's copy."""
     if (path := _find_reference_copy(cluster)) is None:
         return
     models = await router.call_leader(ListModelVersions(0, max_count=1), _LEDGER_TIMEOUT_SECONDS)
     if not models:
         await run_blocking(_compare_copies, cluster, path)
+        if must_be_published:  # The copies on other machines cannot be compared.
+            raise InputError(
+                "model version 0 cannot be checked before an aggregator publishes it; repeat then"
+            )
     for model in models:
         await run_blocking(check_published_version, cluster, model)
 

@@ -122,6 +122,7 @@ class NormLimitsCommand(msgspec.Struct, array_like=True, tag=20):
 
 class ClusterVersionCommand(msgspec.Struct, array_like=True, tag=21):
     version: int
+    optional_buffer_names: tuple[str, ...] | None = None  # See RaiseClusterVersion.
 
 
 Command = (

@@ -342,6 +342,7 @@ class LedgerLeader:
             self._read_models(retained_versions, request.after_version + 1),
             self._live.get_mark(),
             challenge,
+            self._live.optional_buffer_names,
         )
 
     # The event feed and control
@@ -369,13 +370,13 @@ class LedgerLeader:
     async def raise_cluster_version(self, peer: Peer, request: messages.RaiseClusterVersion) -> None:
         async with self._topology_lock:
             await self._leadership.confirm_leadership()  # Every proposed topology has then been applied.
-            if self._live.cluster_version >= request.version:
+            if self._live.cluster_version >= request.version and request.optional_buffer_names is None:
                 return
             processes = self._live.get_topology(self._config.topology).processes.values()
             if names := [process.name for process in processes if process not in request.pinned_processes]:
                 raise ConflictError(f"{', '.join(names)} joined during the finalization; repeat the command")
-            entry = commands.encode_command(commands.ClusterVersionCommand(request.version))
-            await self._ungated_leadership.propose_command(entry)
+            command = commands.ClusterVersionCommand(request.version, request.optional_buffer_names)
+            await self._ungated_leadership.propose_command(commands.encode_command(command))
 
     async def certify_member(self, peer: Peer, request: CertifyMember) -> str:
         member, secret, public_key = (

@@ -81,6 +81,7 @@ class LiveState(msgspec.Struct):
     closed_opening_ids: dict[int, tuple[int, ...]] = {}  # The last ones by member number, oldest first.
     # Append the fields of cluster version 5 here. They must keep their defaults until that version starts,
     # because a checkpoint of version 4 omits them.
+    optional_buffer_names: tuple[str, ...] | None = None  # See RaiseClusterVersion.
     member_names: dict[int, str] = {}  # By member number. Never mutated.
 
     @property

@@ -109,6 +109,8 @@ class LedgerState:
                 self.updates.set_rule_version(command.rule_version)
                 return None
             case ClusterVersionCommand():
+                if command.optional_buffer_names is not None:
+                    self.live.optional_buffer_names = command.optional_buffer_names
                 self.updates.set_rule_version(max(self.live.rule_version, command.version))
                 return None
             case NormLimitsCommand():

@@ -382,6 +382,7 @@ class BlobRetention(msgspec.Struct):
     retained_models: list[ModelVersion] = []
     mark: HistoryMark = START_MARK  # The end of the prefix.
     challenge: bytes = b""  # For the store's next request.
+    optional_buffer_names: tuple[str, ...] | None = None  # See RaiseClusterVersion.
 
 
 class GetBlobRetention(LedgerRequest[BlobRetention]):
@@ -490,6 +491,9 @@ class RaiseClusterVersion(LedgerRequest[None]):
     roles = OPERATORS
     version: Annotated[int, msgspec.Meta(le=LATEST_CLUSTER_VERSION)]
     pinned_processes: list[ProcessInfo]  # They have answered PinClusterVersion.
+    # Only for a run whose initial model does not declare all buffers: the further tensors that an update may
+    # list as buffers. None keeps the current set, which at first is every tensor.
+    optional_buffer_names: tuple[str, ...] | None = None
 
 
 class RevokeMember(LedgerRequest[None]):

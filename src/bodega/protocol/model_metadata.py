@@ -2,7 +2,7 @@
 
 import base64
 import zlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import TypeVar
 
 import msgspec
@@ -61,6 +61,23 @@ def create_update_schema(schema: dict[str, TensorSpec], manifest: RunManifest) -
         name: spec if spec.is_buffer or has_declared_buffers(manifest) else schema[name]
         for name, spec in mark_buffers(schema, manifest.model_metadata).items()
     }
+
+
+def restrict_buffers(
+    schema: Mapping[str, TensorSpec], optional_names: Collection[str]
+) -> dict[str, TensorSpec]:
+    """Mark every unmarked float of `schema` as no buffer, except `optional_names`."""
+    weight_names = set(list_unmarked_floats(schema)).difference(optional_names)
+    return {
+        name: TensorSpec(spec.dtype, spec.shape, False) if name in weight_names else spec
+        for name, spec in schema.items()
+    }
+
+
+def list_unmarked_floats(schema: Mapping[str, TensorSpec]) -> list[str]:
+    return [
+        name for name, spec in schema.items() if spec.dtype in FLOAT_DTYPE_NAMES and spec.is_buffer is None
+    ]
 
 
 class AdapterLayout(msgspec.Struct, frozen=True):

@@ -15,6 +15,7 @@ from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import CorruptionError, InputError, RequestRefusedError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.manifest import TensorSpec
+from bodega.protocol.model_metadata import restrict_buffers
 from bodega.protocol.store_messages import MAX_BATCH_BYTES, BlobKey
 from bodega.protocol.tensors import UpdateValidator
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
@@ -66,6 +67,7 @@ class BlobStorage:
         self._directory = data_directory / "blobs"
         self._disk = disk
         self._schema = schema
+        self.optional_buffer_names: tuple[str, ...] | None = None  # From the ledger; see RaiseClusterVersion.
         self._max_update_bytes = compute_max_update_bytes(schema)
         self._settings = settings
         self._get_reserved_bytes = get_reserved_bytes
@@ -396,7 +398,11 @@ class BlobStorage:
 
     def _create_validator(self, info: BlobInfo) -> UpdateValidator | None:
         """Only aggregators write models, and the store does not look inside them."""
-        return None if info.session_id is None else UpdateValidator(self._schema, info.byte_count)
+        if info.session_id is None:
+            return None
+        names = self.optional_buffer_names
+        schema = self._schema if names is None else restrict_buffers(self._schema, names)
+        return UpdateValidator(schema, info.byte_count)
 
     def _check_header_size(self, info: BlobInfo) -> None:
         """Call it after the validator has seen the header, whose errors are more specific."""

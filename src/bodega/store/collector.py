@@ -161,6 +161,8 @@ class Collector:
             ),
         )
         self._contact_deadline = math.inf
+        # The store admits no blob before its first pass, so none is validated without these names.
+        self._storage.optional_buffer_names = retention.optional_buffer_names
         self._record_downloads(retention.downloaded_versions, retention.challenge != self._challenge)
         self._mark, self._challenge = retention.mark, retention.challenge
         self.session_owners.update(retention.session_owners)
