@@ -35,7 +35,7 @@ With one server's data from the previous run of 0.3.0 and its checkpoints delete
 **What remains.** Both runs are from 0.3.0 or earlier, no shard of the foreign registry has a checkpoint, the data appears before this release has run on all voters or on a learner, and a group has nothing to compare:
 all its replicas are foreign, one side has compacted its log (beyond 64 MiB), or no early command has the same index and term in both. In the last case, the logs look like those of one run whose first leader committed nothing.
 
-**Tests.** `tests/node/test_run_identity.py`, `tests/raft/test_foreign_logs.py`, `test_upgrade_waits_until_the_data_of_another_run_is_moved_away`, and the tests of adopted logs in `tests/raft/test_branches.py`.
-
 **Cost.** A new field in `cluster.toml`, `node.toml` and `metadata`, and one entry per group at the upgrade. A server that is restored from its own run's image
 of before the upgrade also moves its logs aside, copies them from its peers, and is reported until they are deleted. A poll's answer has a new field of under 1 KiB. One foreign log stops its group at the upgrade until the operator removes it.
+
+**Closed** by the [explicit migration](migration-of-released-data.md), which replaced the adoption at the start and the comparison of the first entries. Its tests are in `tests/cluster/test_migration.py` and `tests/node/test_run_identity.py`.

@@ -16,6 +16,8 @@ So does `audit` until version 0 is published. The fix's tester showed that it ha
 The earlier release put no digest of the trained weights into a node's directory or the credentials, so every server and member has the same inputs in both runs, and the second must work.
 Only the cluster directory differs, and only the operator's commands read it. The upgrade steps therefore ask for one `audit`.
 
-**Tests.** `test_damaged_copy_does_not_become_version_0` and the following in `tests/cluster/test_initial_model.py`. The last is an expected failure.
+**Tests.** `test_damaged_copy_does_not_become_version_0` and the following in `tests/cluster/test_initial_model.py`.
 
 **Cost.** `init` and each aggregator hash the model once. One new field in the manifest.
+
+**Later.** The [explicit migration](migration-of-released-data.md) and the finalization both make that comparison, so it no longer depends on an audit.

@@ -6,4 +6,4 @@ A model testing the operator's tools found it. After an audit of a cold copy fro
 
 **Fix.** It refuses, before it writes anything, if the stores' format files show that only earlier releases have opened them. A later change of format needs its own evidence.
 
-**Test.** `test_audit_does_not_convert_a_stopped_cluster_of_an_earlier_release`. **Cost.** After an upgrade, `up` must precede the first `audit`.
+**Test.** `test_audit_and_up_refuse_a_cluster_of_an_earlier_release_until_its_migration`. **Cost.** The [explicit migration](migration-of-released-data.md) must precede the first `audit`.

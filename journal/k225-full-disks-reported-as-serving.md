@@ -13,3 +13,5 @@ A model testing the fix found two more cases: two of three stores that hang, and
 
 The next tester left a quota with room for the probe's 512 bytes but not for an update, and `status` was healthy again. A store now also reports a write that failed for lack of space, until it completes an update or 15 s have passed
 (`test_receipt_follows_a_successful_sync`). Such a quota shows only while a member uploads.
+
+Three later suspicions held, with given reports of the processes. Stores with hung reads counted toward the quorum. A leaderless group was called electing while its voters' syncs failed, and empty, with the advice to restore, while full disks kept its logs from opening. `status` now names the disks.

@@ -15,3 +15,5 @@ The processes exit at the EOF of a pipe from the audit, and hold the start lock 
 **Two regressions.** A model testing the fix ran `node remove` during an audit. It moved the data within the temporary copy and archived the real directories, so the cluster had no ledger afterwards.
 `node add`, `node remove` and the operator's `model` commands are now refused meanwhile, and no command saves a topology from the copy (`test_other_commands_keep_no_change_of_the_temporary_copy`). And a data directory that was a dangling link was copied as empty (`test_dangling_data_symlink_is_a_finding`).
 Another tester's `member revoke` reached only the copy's ledger. It now goes to the nodes' configuration, as in any stopped cluster.
+
+`force-recovery` and `node replace` were not refused either, which the same test now covers.

@@ -17,6 +17,6 @@ Both histories also reuse a term for different commands. So the comparison of [K
 
 **What remains.** If the entries were only on one intact server and on the replaced disk, no majority shows them. Unless two logs without markers then have different first commands at one term and index, the logs equal those of a correct group with an uncommitted tail, and the fork wins.
 
-**Test.** `tests/raft/test_adopted_forks.py`, with a strict xfail for what remains.
-
 **Cost.** A poll's answer from an adopted log has up to 192 more positions. The group waits until the operator moves the restored `data/` away.
+
+**Closed** by the [explicit migration](migration-of-released-data.md), which replaced this fix. It overwrites no command without the operator's decision (`tests/cluster/test_migration_checks.py`).

@@ -9,3 +9,5 @@ A model testing the operator's tools deleted one store's directory in a backup.
 **Test.** `test_a_store_without_data_is_a_finding`. **Cost.** None.
 
 **Limits.** A model testing the fix found that a cluster that was never started gets this finding too, and that a store with only its `format` file does not.
+
+**Second fix.** The ledger decides. Without a model version no store is expected to hold anything. With one, a store is a finding if it has no `blobs/`, or an empty one although it signed for the newest version.

@@ -17,14 +17,30 @@ become a voter after the move confirmed its old lineage. A peer with a later cha
 that missed both the move and its own removal did so too, even with the later topology within reach, because a replica with a mark asked no witness. A sole voter that returned forked in the same way.
 Now a replica with a mark also waits for one round of the witnesses, and for a majority of the desired voters, unless it has peers and all of them have answered.
 
-If neither reaches a newer process, no fix is possible. Take the voters a, b and c. In one history a is cut off and b restarts, and the group must resume. In the other, c is cut off, d replaces it,
-b moves away and returns, and b reaches only c. Both b and c have the same disks, marks and messages in the two histories, so they resume in both. The later logs refuse that branch, and the first contact reports it.
-Expected failures show both limits.
+**That hole was wrongly called impossible to close.** The argument let b acknowledge the replacement of c, and then gave it an earlier mark. A machine's mark does not go back. With true marks, b must stop before it stores the change,
+and scripted groups showed two ways to get there, and two related losses:
 
-**Tests.** `tests/simulation/test_old_topologies.py`, and
-`test_earlier_machine_is_not_confirmed_by_a_peer_that_became_a_voter_after_the_move` and the tests of a removed voter in `tests/raft/test_restart_rules.py`.
+| Voters in b's log | History | Fix |
+|---|---|---|
+| a, b, c, d | a and d remove c. b recovers elsewhere from those two and returns, and c alone confirms it. | The confirmations must intersect a majority after any one removal too: two peers of four voters, three of six. Odd sizes had that. |
+| a, b, c | a appends the voters a and b as b stops. b recovers elsewhere from a alone and returns, and c confirms it. | The entry names c, and a recovery polls c unless the entry is known to be committed. So c learns the new lineage. |
+| a, b, c | a appends that entry and is cut off. b and c commit more. b loses its disk and recovers from a alone. This needs no return. | The same poll reaches c. |
+| a, b, d | d's promotion commits on b and d. b loses its disk and recovers from a, which lacks the promotion and all that followed. | With two voters, a recovery also polls the learners. |
+
+A further change cannot commit without b or a peer that confirms it, because they are a majority of the voters before it, or b is one of two. A first fix kept c as a learner for one step, and polled it unconditionally. A reboot just after the commit then waited for the dead voter,
+which `test_restart_during_the_replacement_of_a_dead_voter_needs_no_override` showed. The rules hold once no replica of the group runs 0.4.0.
+
+**What no program can do.** Let M be servers that could serve by themselves at some time t. Later the group replaces enough of them that M is a minority. Then every server of M returns to its state at t, and reaches no process that has run since.
+Compare a history in which nothing was replaced: M was cut off at t, and then lost power or was paused. Each server of M has the same state and receives the same messages in both. Clocks do not separate them, since an outage may last as long.
+In the second history the group must serve, so in the first it serves too. With disks alone, M must be all the voters of that time, because a replica without a mark waits for every recovering peer. If memory returns too, as in a snapshot of a running virtual machine,
+a majority of them is enough, and it may include a voter that was cut off since t. A witness outside M that must always answer would only become a member of M, and its loss would stop a group that has all of its voters.
+This case is in the [fault model](../docs/guarantees.md#fault-model).
+
+**Tests.** `tests/simulation/test_old_topologies.py`, `tests/raft/test_earlier_machines.py`, and the tests of earlier machines and removed voters in `tests/raft/test_restart_rules.py`.
 
 **Cost.** Three new waits, all ended by `force-recovery`: up to 2 s if a witness does not answer; a single
 server without a mark waits about 30 s if no other node answers; and a replica waits while a majority of its desired voters is down. The first version made
 the audit of a stopped single server time out, because it starts no other node. The audit now waives the witnesses.
 That wait also had no limit at first, and a model reviewing the fix showed a single server waiting for a dead aggregator.
+
+Of two voters, one that restarts without a mark also waits for the learners. The membership has one more field.

@@ -24,3 +24,5 @@ A majority of the members cannot decide either. Under 0.3.0 each chose its own l
 **Tests.** `test_store_refuses_other_buffers_than_those_of_the_initial_model` and its neighbors in `tests/client/test_buffers.py`.
 
 **Cost.** A statistic that is not named like BatchNorm's must be declared in the initial model. New fields in the manifest and the schema.
+
+**Later.** The operator names the undeclared buffers at the finalization, and the stores refuse all others; see the [explicit migration](migration-of-released-data.md).

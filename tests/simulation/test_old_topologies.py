@@ -356,18 +356,3 @@ def test_sole_voter_that_returns_to_an_earlier_machine_asks_its_witnesses(run_wi
         assert await list_fork_descriptions(cluster) == []
 
     run_with_cluster(scenario)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K3: an isolated old image cannot know its age")
-def test_isolated_old_image_of_a_sole_voter_does_not_serve(run_with_cluster):
-    async def scenario(cluster):
-        await copy_and_move(cluster, [1], [1, 2, 3])
-        for server in cluster.servers.values():
-            server.kill(loses_power=True)
-        for server in cluster.get_node_servers("server-1"):
-            restore_files(server, "data", "run")
-            server.start()
-        await asyncio.sleep(60)
-        assert not has_leading_replica(get_registry(cluster, 1))
-
-    run_with_cluster(scenario)
