@@ -14,8 +14,8 @@ from tests.integrations.known_gap import check_gap, expect_gap
 require_modules("torch", "transformers", "accelerate")
 
 
-def run_ranks(module_name, *arguments):
-    command = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node=2"]
+def run_ranks(module_name, *arguments, rank_count=2):
+    command = [sys.executable, "-m", "torch.distributed.run", f"--nproc-per-node={rank_count}"]
     command += ["--rdzv-backend=c10d", "--rdzv-endpoint=127.0.0.1:0", "--local-addr=127.0.0.1"]
     command += ["-m", f"tests.integrations.{module_name}", *arguments]
     return subprocess.check_output(command, cwd=REPOSITORY_PATH, text=True)
@@ -59,3 +59,11 @@ def test_statistics_do_not_count_the_substitute_for_an_empty_batch(counting_clus
     assert sum(map(bool, counting_run.fetch_counts())) == 1
     batch_count = int(re.search(r"num_batches_tracked=(\d+)", output)[1])
     check_gap(batch_count == 1, f"the statistics have {batch_count} batches, but one was trained")
+
+
+def test_random_tasks_are_exact_on_three_ranks(counting_cluster, counting_run, tmp_path):
+    from tests.integrations.random_member import Scenario
+
+    run_ranks("random_member", get_credentials_path(counting_cluster), tmp_path, "8", rank_count=3)
+    weights = zip(*(Scenario(seed).weights for seed in range(8)), strict=True)
+    assert counting_run.fetch_counts() == pytest.approx([sum(map(sum, lists)) for lists in weights], abs=0.1)

@@ -43,7 +43,7 @@ def write_records(path, texts):
 
 def read_code_blocks(heading, *languages):
     pages = "".join((REPOSITORY_PATH / "docs" / name).read_text() for name in PAGE_NAMES)
-    section = re.search(rf"^## {heading}\n(.*?)(?=^##+ |\Z)", pages, re.DOTALL | re.MULTILINE)[1]
+    section = re.search(rf"^##+ {heading}\n(.*?)(?=^##+ |\Z)", pages, re.DOTALL | re.MULTILINE)[1]
     blocks = re.findall(r"^```(\w+)\n(.*?)^```", section, re.DOTALL | re.MULTILINE)
     return [code for language, code in blocks if language in languages]
 
@@ -102,6 +102,15 @@ def is_port_open(port):
 def test_pytorch_section():
     require_modules("torch")
     check_trained_model(run_section("PyTorch"), "trained.safetensors")
+
+
+def test_own_loop_section():
+    require_modules("torch")
+    (code,) = read_code_blocks("Your own loop", "python")
+    Path("train_pytorch.py").write_text(code)
+    Path("byte_model.py").write_text(read_code_blocks("PyTorch", "python")[0])
+    output = subprocess.check_output(["bash", "-ec", *read_code_blocks("PyTorch", "sh")], text=True)
+    check_trained_model(output, "trained.safetensors")
 
 
 def test_hugging_face_section():

@@ -138,13 +138,13 @@ def test_repeated_records_are_refused_before_their_step(counting_run):
             next(iter_steps(dataset, optimizer, batch_size=2, sampler=[0, 0]))
 
         optimizer = torch.optim.SGD(model.parameters(), lr=1)
-        steps = iter_steps(dataset, optimizer, batch_size=2, sampler=[0, 1, 2, 1])
+        steps = iter_steps(dataset, optimizer, batch_size=2, sampler=[0, 1])
         compute_gradients(model, next(steps))
         optimizer.step()
         with pytest.raises(bodega.InputError, match="at most once per iteration"):
             optimizer.step()
         with pytest.raises(bodega.InputError, match="a second time"):
-            next(steps)
+            next(iter_steps(dataset, torch.optim.SGD(model.parameters()), batch_size=2, sampler=[2, 1]))
         assert submit_weights(task, model).record_count == 2
         train_remaining_records(client)
     assert counting_run.fetch_counts() == ONCE_EACH
@@ -225,7 +225,7 @@ def test_record_counts_when_all_of_its_windows_are_trained(counting_run, event):
             load_weights(task, model)
             optimizer = torch.optim.SGD(model.parameters(), lr=1)
             dataset = TaskDataset(task, split_row=split_row)
-            steps = iter_steps(dataset, optimizer, batch_size=5, shuffle=True, drop_last=event == "drop_last")
+            steps = iter_steps(dataset, optimizer, batch_size=2, shuffle=True, drop_last=event == "drop_last")
             for step_index, batches in enumerate(steps):
                 compute_gradients(model, batches)
                 if (event, step_index) != ("skipped_step", 1):
@@ -243,7 +243,9 @@ def test_partly_trained_record_is_refused_unless_the_lease_is_lost(counting_run)
         task = next(client.iter_tasks())
         load_weights(task, model)
         optimizer = torch.optim.SGD(model.parameters(), lr=1)
-        steps = iter_steps(TaskDataset(task, split_row=lambda row: [row["id"]] * 2), optimizer, batch_size=3)
+        window_counts = iter([1])
+        dataset = TaskDataset(task, split_row=lambda row: [row["id"]] * next(window_counts, 4))
+        steps = iter_steps(dataset, optimizer, batch_size=3)
         compute_gradients(model, next(steps))
         optimizer.step()
         with pytest.raises(bodega.InputError, match="only some windows of 1 records"):
@@ -260,14 +262,14 @@ def test_partly_trained_record_is_completed_in_a_new_session(counting_run):
         task = next(client.iter_tasks())
         load_weights(task, model)
         optimizer = torch.optim.SGD(model.parameters(), lr=1)
-        dataset = TaskDataset(task, split_row=lambda row: [row["id"]] * 2)
+        dataset = TaskDataset(task, split_row=lambda row: [row["id"]] * 4)
         for step_index, batches in enumerate(iter_steps(dataset, optimizer, batch_size=3)):
             compute_gradients(model, batches)
             optimizer.step()
             if step_index == 0:
                 counting_run.expire_session(task, has_rival=False)
         assert submit_weights(task, model).accepted
-    assert counting_run.fetch_counts() == [2] * RECORD_COUNT
+    assert counting_run.fetch_counts() == [4] * RECORD_COUNT
 
 
 def test_step_at_learning_rate_zero_is_refused(counting_run):
@@ -284,7 +286,7 @@ def test_step_at_learning_rate_zero_is_refused(counting_run):
 @pytest.mark.parametrize(
     ("operations", "message"),
     [
-        ("backward step backward", "computed after optimizer.step"),
+        ("backward step backward", "2 batches had 1 backward passes"),
         ("backward zero_grad backward step", "cleared between two batches"),
         ("backward backward zero_grad step", "no parameter has a gradient"),
     ],
@@ -311,6 +313,7 @@ def test_step_without_the_gradient_of_a_batch_is_refused(counting_run, operation
             dataset, optimizer = start_task(task, model)
             for batches in iter_steps(dataset, optimizer, batch_size=4, accumulation_steps=2):
                 compute_gradients(model, [torch.cat(batches)])
+                batches.mark_trained()
                 optimizer.step()
             submit_weights(task, model)
     assert counting_run.fetch_counts() == ONCE_EACH
@@ -353,7 +356,7 @@ def test_buffers_of_modules_without_parameters_are_exchanged_or_frozen(start_new
         (lambda ids: ids, {}, 5),
         (lambda ids: (ids, 0), {}, 5),
         (lambda ids: {"input_ids": ids, "attention_mask": ids < 3}, {}, 3),
-        (lambda ids: {"input_ids": ids, "labels": ids.masked_fill(ids > 1, -100)}, {}, 2),
+        (lambda ids: {"input_ids": ids, "labels": ids.masked_fill(ids > 1, -100)}, {}, 5),
         (lambda ids: ids, {"count_tokens": torch.count_nonzero}, 4),
         (lambda ids: ids.float(), {}, None),
     ],

@@ -187,6 +187,8 @@ class TaskRecords:
         self.initial_mark_count = 0  # At the start of the current attempt.
         self._is_reloaded = False  # The model was loaded after the attempt's latest mark.
         self.owner_pid = os.getpid()
+        # One per open loop of a connector. It makes the loop's outstanding marks before a submission.
+        self.loop_finalizers: list[Callable[[], None]] = []
         self.token_count: int | None = None  # None unless the trainer has stated any.
         # What the trainer's reason to decline a record may depend on, besides its text.
         self.has_read_rows = self.has_read_record_indexes = False

@@ -95,6 +95,11 @@ class TaskState:
         return self._first_session.has_ended
 
     @property
+    def follows_declined_task(self) -> bool:
+        """Whether the client's previous task declined all of its records."""
+        return self._claims.claimer.was_task_declined
+
+    @property
     def has_optimizer_steps(self) -> bool:
         """Whether a PyTorch optimizer has stepped since the client's first task began."""
         return count_process_steps() != self._initial_step_count

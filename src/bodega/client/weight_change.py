@@ -30,6 +30,8 @@ def create_weight_change(state: TaskState, arguments: SubmitArguments, may_chang
     delta, weights, buffer_names, buffer_values, _ = arguments
     if state.records.is_sealed:  # The caller gets the first submission's verdict, or an error.
         return WeightChange({}, None, may_change)
+    for finish_loop in list(state.records.loop_finalizers):
+        finish_loop()
     if weights is not None:
         if delta is not None or buffer_values is not None:
             raise InputError("submit(weights=...) takes neither delta nor buffer_values; it computes both")

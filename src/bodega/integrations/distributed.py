@@ -53,17 +53,15 @@ class Ranks:
             raise error
         return _decode_outcome(messages[0])
 
-    def call_on_all(self, function: Callable[[], None]) -> None:
-        """Run `function` on every rank. If it raises on one, every rank raises."""
+    def call_on_all(self, function: Callable[[], ResultT]) -> list[ResultT]:
+        """Run `function` on every rank, and return all results. If it raises on one, every rank raises."""
         if self.count == 1:
-            function()
-            return
-        _, error = _capture_outcome(function)
-        messages = self.gather_values(_encode_outcome(None, error))
+            return [function()]
+        result, error = _capture_outcome(function)
+        messages = self.gather_values(_encode_outcome(result, error))
         if error is not None:
             raise error
-        for message in messages:
-            _decode_outcome(message)
+        return list(map(_decode_outcome, messages))
 
     def broadcast_tensor(self, tensor: torch.Tensor) -> None:
         """Give `tensor` the value that it has on rank 0."""

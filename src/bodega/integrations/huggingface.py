@@ -13,11 +13,17 @@ from bodega.client.gradient_monitor import GradientMonitor
 from bodega.client.optimizer_steps import has_learning_rate
 from bodega.client.parameter_set import list_parameters
 from bodega.client.task_state import SubmitResult
-from bodega.integrations.collation import collate_batch
+from bodega.integrations.collator_probe import collate_batch
 from bodega.integrations.distributed import AnyTask, as_distributed_task
+from bodega.integrations.optimizer_step import check_learning_rate
+from bodega.integrations.probed_dataset import (
+    MAX_PASS_ATTEMPTS,
+    RowSplitter,
+    TaskDataset,
+    mark_batches,
+    zero_new_gradients,
+)
 from bodega.integrations.running_statistics import RunningStatistics
-from bodega.integrations.step_tracker import check_learning_rate, mark_batches
-from bodega.integrations.task_dataset import MAX_PASS_ATTEMPTS, RowSplitter, TaskDataset, zero_new_gradients
 from bodega.integrations.token_counts import TokenCounter, count_batch_tokens
 from bodega.integrations.trainer_isolation import copy_arguments, copy_optimizer_options, isolate_model
 from bodega.integrations.weights import Submission, load_weights, submit_weights

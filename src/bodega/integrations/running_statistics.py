@@ -1,39 +1,59 @@
-"""Removes the batches of a skipped step from BatchNorm's statistics, which the forward pass updates."""
+"""Removes untrained batches from normalization layers' running statistics, which the forward pass updates."""
 
-import operator
+import contextlib
+from collections.abc import Iterator
 
 import torch
-from torch.nn.modules.batchnorm import _BatchNorm
 
-_COUNTER_NAME = "num_batches_tracked"
+from bodega.integrations.optimizer_step import StepFlag
+
+_STATISTIC_NAMES = {"running_mean", "running_var", "num_batches_tracked"}
 
 
 class RunningStatistics:
+    """Covers all buffers of the layers that have one named like BatchNorm's. No method reads the device."""
+
     def __init__(self, model: torch.nn.Module | None) -> None:
-        self._snapshots: dict[torch.nn.Module, dict[str, torch.Tensor]] = {
-            module: {}
+        self._layers = [
+            module
             for module in (() if model is None else model.modules())
-            if _is_batch_norm(module) and getattr(module, _COUNTER_NAME, None) is not None
-        }
+            if any(name in _STATISTIC_NAMES for name, _ in module.named_buffers(recurse=False))
+        ]
+        self._snapshot: dict[tuple[int, str], torch.Tensor] = {}
+
+    def __bool__(self) -> bool:
+        return bool(self._layers)
 
     def save_snapshot(self) -> None:
-        for layer in self._snapshots:
-            self._snapshots[layer] = {
-                name: buffer.detach().clone()
-                for name, buffer in layer.named_buffers()
-                if not torch.nn.parameter.is_lazy(buffer)
-            }
+        self._snapshot = self._copy_buffers()
 
-    def restore_snapshot(self) -> None:
-        """Change only the layers that have counted a batch since `save_snapshot`."""
-        for layer, snapshot in self._snapshots.items():
-            if int(getattr(layer, _COUNTER_NAME)) > int(snapshot[_COUNTER_NAME]):
-                for name, value in snapshot.items():
-                    # A scripted layer has no `get_buffer`, and a child module's buffer has a dotted name.
-                    operator.attrgetter(name)(layer).data.copy_(value)
+    def restore_snapshot(self, unless: StepFlag = False) -> None:
+        self._restore_buffers(self._snapshot, unless)
 
+    @contextlib.contextmanager
+    def exclude_batches(self) -> Iterator[None]:
+        """Forward passes in this context leave no trace. Run their backward passes inside it too."""
+        snapshot = self._copy_buffers()
+        try:
+            yield
+        finally:
+            self._restore_buffers(snapshot, unless=False)
 
-def _is_batch_norm(module: torch.nn.Module) -> bool:
-    if isinstance(module, torch.jit.ScriptModule):  # It keeps only the name of its class.
-        return "BatchNorm" in getattr(module, "original_name", "")
-    return isinstance(module, _BatchNorm)
+    def _list_buffers(self) -> dict[tuple[int, str], torch.Tensor]:
+        return {
+            (layer_number, name): buffer
+            for layer_number, layer in enumerate(self._layers)
+            for name, buffer in layer.named_buffers()
+            if not torch.nn.parameter.is_lazy(buffer)
+        }
+
+    def _copy_buffers(self) -> dict[tuple[int, str], torch.Tensor]:
+        return {key: buffer.detach().clone() for key, buffer in self._list_buffers().items()}
+
+    def _restore_buffers(self, snapshot: dict[tuple[int, str], torch.Tensor], unless: StepFlag) -> None:
+        if unless is True:
+            return
+        buffers = self._list_buffers()
+        for key, saved in snapshot.items():
+            values = buffers[key].data
+            values.copy_(saved if unless is False else torch.where(unless.to(values.device), values, saved))

@@ -42,6 +42,7 @@ class TaskAccount:
 
     def __init__(self, records: TaskRecords | None) -> None:
         self.dataset_number = 0  # Of the only dataset that may still be used.
+        self.loop_finalizers = records.loop_finalizers if records else []
         self._attempt_number = 0
         self._get_records = weakref.ref(records) if records else lambda: None
         self._loads: weakref.WeakKeyDictionary[torch.nn.Module, _Load] = weakref.WeakKeyDictionary()
@@ -79,9 +80,14 @@ class TaskAccount:
                     records.record_load()
             return records.attempt_number, records.mark_count
 
+        previous_attempt_number = self._attempt_number
         self._attempt_number, mark_count = as_distributed_task(task).call_task(update_records)
         self._loads[model] = _Load(mark_count)
         for account in _list_accounts():
+            is_continued = account is self and self._attempt_number == previous_attempt_number
+            if account.loop_finalizers and not is_continued and model in account._loads:
+                with contextlib.suppress(InputError):  # It concerns the attempt that this load ends.
+                    account.finish_loops()
             if account is not self:
                 account.record_overwrite(list_trainable_parameters(model), _OTHER_TASK_REASON)
         for module in model.modules():
@@ -90,6 +96,11 @@ class TaskAccount:
                 name for name, value in module.named_parameters(recurse=False) if value.requires_grad
             ]:
                 module._load_state_dict_pre_hooks[_HOOK_ID] = _CheckpointHook(self, module, names)
+
+    def finish_loops(self) -> None:
+        """Finish the loops over `iter_steps` whose generators are still open after `break`."""
+        for finish_loop in list(self.loop_finalizers):
+            finish_loop()
 
     def record_overwrite(self, parameters: Iterable[torch.Tensor], reason: str) -> None:
         ids, records = set(map(id, parameters)), self._get_records()

@@ -3,7 +3,10 @@
 from collections.abc import Callable, Mapping
 from typing import Any, TypeAlias
 
+import numpy as np
 import torch
+
+from bodega.integrations.batch_fields import find_field, find_tokens
 
 TokenCounter: TypeAlias = Callable[[Any], int | None]
 
@@ -23,6 +26,14 @@ def count_batch_tokens(batch: Any) -> int | None:
     if isinstance(labels, torch.Tensor) and labels.shape == ids.shape:
         return int((labels != _IGNORED_LABEL).sum())
     return ids.numel()
+
+
+def count_unpadded_tokens(batch: Any) -> int | None:
+    """Return None unless the batch has token ids. Padding counts unless an `attention_mask` excludes it."""
+    if (ids := find_tokens(batch)) is None or ids.ndim < 2:
+        return None
+    mask = find_field(batch, "attention_mask", ids.shape)
+    return int(ids.size if mask is None else np.count_nonzero(mask))
 
 
 def sum_token_counts(counts: list[int | None]) -> int | None:

@@ -105,6 +105,7 @@ def submit_weights(
     task = as_distributed_task(task)
     check_rank_count(model, task.ranks.count)
     account = get_account(task)
+    task.ranks.call_on_all(account.finish_loops)
     task.ranks.call_on_all(lambda: account.check_model(model))
     if task.ranks.count > 1:
         parameters = {name: tensor for name, tensor in list_tensors(model).items() if tensor.requires_grad}

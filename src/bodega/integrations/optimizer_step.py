@@ -1,0 +1,71 @@
+"""Whether an optimizer step changes the weights, determined without reading the device."""
+
+import contextlib
+from collections.abc import Iterable, Iterator
+from typing import Any, TypeAlias
+
+import torch
+
+from bodega.protocol.errors import InputError
+
+# Whether a step was applied: a bool, or a boolean scalar on the device.
+StepFlag: TypeAlias = bool | torch.Tensor
+
+
+def list_optimizer_parameters(optimizer: torch.optim.Optimizer) -> list[torch.Tensor]:
+    return [parameter for group in optimizer.param_groups for parameter in group["params"]]
+
+
+def has_learning_rate(optimizer: torch.optim.Optimizer) -> bool:
+    """A learning rate that is a tensor on an accelerator is not read, and counts as positive."""
+    rates = (group.get("lr") for group in optimizer.param_groups)
+    return any(not getattr(rate, "is_cpu", True) or rate != 0 for rate in rates)
+
+
+def check_learning_rate(optimizer: torch.optim.Optimizer) -> None:
+    if not has_learning_rate(optimizer):
+        raise InputError(
+            "a step at learning rate 0 would make its records done without changing the model; "
+            "start a warmup above 0, and end a decay above 0"
+        )
+
+
+def read_scale(scaler: Any, device: torch.device) -> torch.Tensor:
+    """Return a copy of a GradScaler's scale on `device`. `get_scale` would synchronize with the device."""
+    return scaler.scale(torch.ones((), dtype=torch.float32, device=device))
+
+
+def is_step_applied(scale_before: torch.Tensor, scale_after: torch.Tensor) -> torch.Tensor:
+    """A GradScaler lowers its scale exactly when it skips a step, until the scale underflows."""
+    return (scale_after >= scale_before) & (scale_before >= torch.finfo(torch.float32).tiny)
+
+
+def step_with_scaler(optimizer: torch.optim.Optimizer, scaler: Any) -> StepFlag:
+    """Run the optimizer's step, through `scaler` unless that is None or disabled."""
+    if scaler is None or not scaler.is_enabled():
+        optimizer.step()
+        return True
+    device = list_optimizer_parameters(optimizer)[0].device
+    scale_before = read_scale(scaler, device)
+    scaler.step(optimizer)
+    scaler.update()
+    return is_step_applied(scale_before, read_scale(scaler, device))
+
+
+@contextlib.contextmanager
+def zero_new_gradients(parameters: Iterable[torch.Tensor]) -> Iterator[None]:
+    """Backward passes in this context add 0 to the gradients of `parameters`."""
+    is_active, hooks = True, list[Any]()
+
+    def replace_gradient(gradient: torch.Tensor) -> torch.Tensor | None:
+        return torch.zeros_like(gradient) if is_active else None
+
+    try:
+        hooks += (
+            parameter.register_hook(replace_gradient) for parameter in parameters if parameter.requires_grad
+        )
+        yield
+    finally:
+        is_active = False  # KeyboardInterrupt may leave a hook on a parameter.
+        for hook in hooks:
+            hook.remove()

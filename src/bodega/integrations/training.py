@@ -1,0 +1,250 @@
+"""`train_model`: the library's own training loop, which owns a task from the load to the submission."""
+
+import contextlib
+import dataclasses
+import warnings
+import weakref
+from collections.abc import Callable
+from typing import Any, Literal, NamedTuple
+
+import torch
+
+from bodega.integrations.batch_fields import move_to_device
+from bodega.integrations.collation import CollatedBatch, Collator, PaddingCollator
+from bodega.integrations.distributed import AnyTask, as_distributed_task
+from bodega.integrations.optimizer_step import (
+    StepFlag,
+    check_learning_rate,
+    has_learning_rate,
+    list_optimizer_parameters,
+    step_with_scaler,
+    zero_new_gradients,
+)
+from bodega.integrations.running_statistics import RunningStatistics
+from bodega.integrations.step_loader import Plan, StepLoader
+from bodega.integrations.task_dataset import RowSplitter, TaskDataset
+from bodega.integrations.token_counts import TokenCounter
+from bodega.integrations.weights import Submission, start_attempt, submit_weights
+from bodega.protocol.errors import InputError
+
+# The loss scale needs several steps to settle, so it outlives a task.
+_default_scalers: weakref.WeakKeyDictionary[torch.nn.Module, Any] = weakref.WeakKeyDictionary()
+_used_optimizers: weakref.WeakSet[torch.optim.Optimizer] = weakref.WeakSet()
+
+
+class StepResult(NamedTuple):
+    """The argument of `after_step`. Reading a tensor's value synchronizes with its device."""
+
+    step_number: int  # Within the task, from 0.
+    loss: torch.Tensor  # Its mean over the ranks is the step's loss.
+    applied: StepFlag  # False if the GradScaler has skipped the step.
+
+
+def train_model(
+    task: AnyTask,
+    model: torch.nn.Module,
+    *,
+    compute_loss: Callable[[Any, Any], torch.Tensor],
+    create_optimizer: Callable[[list[torch.nn.Parameter]], torch.optim.Optimizer],
+    transform: Callable[[Any], Any] | None = None,
+    split_row: RowSplitter | None = None,
+    batch_size: int = 8,
+    accumulation_steps: int = 1,
+    pack_length: int | None = None,
+    collate_fn: Collator | None = None,
+    shuffle: bool = True,
+    drop_last: bool = False,
+    max_steps: int | None = None,
+    loss_reduction: Literal["mean", "sum"] = "mean",
+    max_grad_norm: float | None = None,
+    create_scheduler: Callable[[torch.optim.Optimizer, int], Any] | None = None,
+    autocast_dtype: torch.dtype | None = None,
+    scaler: Any = None,
+    after_step: Callable[[StepResult], object] | None = None,
+    count_tokens: TokenCounter | None = None,
+    wait: bool = True,
+    **loader_options: Any,
+) -> Submission:
+    """Load the task's weights into `model`, train each of its records once, and submit the change.
+
+    A record is done exactly when each of its items was given to `compute_loss(model, batch)` in one applied
+    step of an accepted update. An exception abandons the attempt; another call starts the task again.
+
+    `create_optimizer(parameters)` and `create_scheduler(optimizer, step_count)` return new objects for each
+    task. `loss_reduction` says whether `compute_loss` returns the mean or the sum over its batch; a step's
+    gradient is that of the mean or the sum over all of its batches and ranks. `autocast_dtype=torch.float16`
+    implies a GradScaler, unless `scaler` is given. `after_step` may log, evaluate, or call `task.stop()`.
+
+    `transform`, `split_row` and `pack_length` are those of TaskDataset, `wait` is that of `submit_weights`,
+    and `loader_options`, such as `num_workers` and `pin_memory`, are passed to DataLoader.
+    """
+    distributed_task = as_distributed_task(task)
+    options = _StepOptions(
+        compute_loss,
+        create_optimizer,
+        create_scheduler,
+        loss_reduction,
+        max_grad_norm,
+        autocast_dtype,
+        after_step,
+    )
+    trainer = _Trainer(model, options, scaler, distributed_task.ranks.count)
+    start_attempt(task, model)
+    try:
+        dataset = TaskDataset(task, transform, split_row=split_row, pack_length=pack_length)
+        loader = StepLoader(
+            dataset,
+            batch_size=batch_size,
+            accumulation_steps=accumulation_steps,
+            collate_fn=PaddingCollator() if collate_fn is None and not pack_length else collate_fn,
+            count_tokens=count_tokens,
+            **loader_options,
+        )
+        plan = loader.plan_steps(shuffle=shuffle, drop_last=drop_last, max_steps=max_steps)
+        for pass_plan in loader.iter_passes(plan):
+            if not dataset.trained_item_count:
+                trainer.create_optimizer(len(pass_plan))
+            trainer.train_plan(loader, pass_plan)
+    except BaseException as error:
+        _default_scalers.pop(model, None)  # It may be in the middle of a step.
+        if distributed_task.local_task is not None:
+            distributed_task.local_task.abandon_attempt(f"train_model was interrupted by {error!r}")
+        raise
+    finally:
+        trainer.release_memory()
+    return submit_weights(task, model, wait=wait)
+
+
+@dataclasses.dataclass(frozen=True)
+class _StepOptions:
+    compute_loss: Callable[[Any, Any], torch.Tensor]
+    create_optimizer: Callable[[list[torch.nn.Parameter]], torch.optim.Optimizer]
+    create_scheduler: Callable[[torch.optim.Optimizer, int], Any] | None
+    loss_reduction: str
+    max_grad_norm: float | None
+    autocast_dtype: torch.dtype | None
+    after_step: Callable[[StepResult], object] | None
+
+    def __post_init__(self) -> None:
+        if self.loss_reduction not in ("mean", "sum"):
+            raise InputError(f"loss_reduction={self.loss_reduction!r} must be 'mean' or 'sum'")
+        if self.max_grad_norm is not None and not self.max_grad_norm > 0:
+            raise InputError(
+                f"max_grad_norm={self.max_grad_norm!r} must be positive, or None for no clipping"
+            )
+        if self.autocast_dtype not in (None, torch.float16, torch.bfloat16):
+            raise InputError(
+                f"autocast_dtype={self.autocast_dtype!r} must be torch.float16, torch.bfloat16 or None"
+            )
+        if not callable(self.create_optimizer):
+            raise _create_optimizer_error(f"create_optimizer is a {type(self.create_optimizer).__name__}")
+
+
+def _create_optimizer_error(cause: str) -> InputError:
+    return InputError(
+        f"{cause}; pass a function that returns a new optimizer, such as "
+        "create_optimizer=lambda parameters: torch.optim.AdamW(parameters, lr=1e-4)"
+    )
+
+
+class _Trainer:
+    """Runs the optimizer steps of one attempt. It never reads a value from the device."""
+
+    def __init__(self, model: torch.nn.Module, options: _StepOptions, scaler: Any, rank_count: int) -> None:
+        self._parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]
+        if not self._parameters:
+            raise InputError("the model has no parameter with requires_grad")
+        if rank_count > 1 and not hasattr(model, "no_sync"):
+            raise InputError(
+                f"the task has {rank_count} ranks, whose gradients must be averaged; pass "
+                "torch.nn.parallel.DistributedDataParallel(model)"
+            )
+        self._model: Any = model
+        self._options = options
+        self._rank_count = rank_count
+        self._device = next(model.parameters()).device
+        if scaler is None and options.autocast_dtype == torch.float16:
+            scaler = _default_scalers.setdefault(model, torch.GradScaler(self._device.type))
+        self._scaler = scaler
+        self._statistics = RunningStatistics(model)
+        self._optimizer: Any = None
+        self._scheduler: Any = None
+        self._step_number = self._scheduled_step_count = 0
+
+    def create_optimizer(self, step_count: int) -> None:
+        """A warmup that starts at learning rate 0 gets one more step, and its first one is left out."""
+        self._step_number, self._scheduled_step_count = 0, step_count
+        self._create_optimizer_and_scheduler(step_count)
+        if self._scheduler is not None and not has_learning_rate(self._optimizer):
+            self._create_optimizer_and_scheduler(step_count + 1)
+            self._start_scheduler()
+
+    def train_plan(self, loader: StepLoader, plan: Plan) -> None:
+        for step in loader.iter_steps(plan):
+            result = self._run_step(step)
+            loader.finish_step(step, result.applied)
+            self._step_number += 1
+            # The steps that finish split records may exceed the schedule. They keep its last learning rate.
+            if self._scheduler is not None and self._step_number < self._scheduled_step_count:
+                (self._start_scheduler if self._step_number == 1 else self._scheduler.step)()
+            if self._options.after_step is not None:
+                self._options.after_step(result)
+
+    def release_memory(self) -> None:
+        """The gradients and the optimizer's state are not needed to submit, or to retry after an error."""
+        self._model.zero_grad()
+        self._optimizer = self._scheduler = None
+
+    def _create_optimizer_and_scheduler(self, step_count: int) -> None:
+        self._optimizer = optimizer = self._options.create_optimizer(list(self._parameters))
+        if not isinstance(optimizer, torch.optim.Optimizer):
+            raise _create_optimizer_error(f"create_optimizer returned a {type(optimizer).__name__}")
+        if optimizer in _used_optimizers:
+            raise _create_optimizer_error(
+                "a reused optimizer's state would carry records into a second update"
+            )
+        if set(map(id, self._parameters)).isdisjoint(map(id, list_optimizer_parameters(optimizer))):
+            raise _create_optimizer_error("the optimizer has none of the model's trainable parameters")
+        _used_optimizers.add(optimizer)
+        create_scheduler = self._options.create_scheduler
+        self._scheduler = create_scheduler(optimizer, step_count) if create_scheduler else None
+
+    def _start_scheduler(self) -> None:
+        with warnings.catch_warnings(action="ignore"):  # PyTorch warns if the optimizer has not stepped yet.
+            self._scheduler.step()
+
+    def _run_step(self, step: list[CollatedBatch]) -> StepResult:
+        check_learning_rate(self._optimizer)
+        self._optimizer.zero_grad()
+        if self._scaler is not None:
+            self._statistics.save_snapshot()
+        losses = [self._run_backward_pass(batch, is_last=batch is step[-1]) for batch in step]
+        if self._options.max_grad_norm is not None:
+            if self._scaler is not None:
+                self._scaler.unscale_(self._optimizer)
+            parameters = list_optimizer_parameters(self._optimizer)
+            torch.nn.utils.clip_grad_norm_(parameters, self._options.max_grad_norm)
+        applied = step_with_scaler(self._optimizer, self._scaler)
+        self._statistics.restore_snapshot(unless=applied)
+        return StepResult(self._step_number, sum(losses[1:], losses[0]), applied)
+
+    def _run_backward_pass(self, batch: CollatedBatch, is_last: bool) -> torch.Tensor:
+        """Add the batch's gradient, and return its term of the step's loss."""
+        dtype = self._options.autocast_dtype
+        with contextlib.ExitStack() as contexts:
+            if self._rank_count > 1 and not is_last:
+                contexts.enter_context(self._model.no_sync())
+            if batch.is_filler:
+                contexts.enter_context(zero_new_gradients(self._parameters))
+                contexts.enter_context(self._statistics.exclude_batches())
+            with torch.autocast(self._device.type, dtype) if dtype else contextlib.nullcontext():
+                loss = self._options.compute_loss(self._model, move_to_device(batch.data, self._device))
+            if not (isinstance(loss, torch.Tensor) and loss.numel() == 1 and loss.requires_grad):
+                raise InputError(
+                    f"compute_loss returned {loss!r:.80}, expected a scalar tensor that requires a gradient; "
+                    "to leave out an item, return None from transform"
+                )
+            fraction = batch.step_fraction if self._options.loss_reduction == "mean" else not batch.is_filler
+            loss = loss * (fraction * self._rank_count)  # DDP divides the gradients by the number of ranks.
+            (loss if self._scaler is None else self._scaler.scale(loss)).backward()
+        return loss.detach()

@@ -1,0 +1,250 @@
+# ruff: noqa: E402
+import functools
+import itertools
+import operator
+
+import pytest
+
+from tests.integrations.extras import require_modules
+
+require_modules("torch")
+
+import torch
+from torch.overrides import TorchFunctionMode
+
+import bodega
+from bodega.integrations.pytorch import DeclaredBatch, submit_weights, train_model
+from tests.integrations.counting import RECORD_COUNT
+from tests.integrations.counting_model import CountingModel, NormalizingModel
+from tests.integrations.random_member import train_with_seed
+from tests.integrations.test_pytorch import ONCE_EACH
+
+
+def compute_loss(model, ids):
+    return model(ids)["loss"]
+
+
+train_counters = functools.partial(
+    train_model,
+    compute_loss=compute_loss,
+    create_optimizer=functools.partial(torch.optim.SGD, lr=1),
+    transform=operator.itemgetter("id"),
+    loss_reduction="sum",
+)
+
+
+@pytest.fixture
+def client(counting_run):
+    with counting_run.create_client() as client:
+        yield client
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_each_record_is_wholly_in_the_update_and_done_or_in_neither(counting_run, client, seed):
+    expected_counts = train_with_seed(client, seed)
+    assert counting_run.fetch_counts() == expected_counts
+
+
+def test_workers_and_background_submissions(counting_run, client):
+    model = CountingModel()
+    futures = [train_counters(task, model, num_workers=2, wait=False) for task in client.iter_tasks(16)]
+    assert sum(future.result().record_count for future in futures) == RECORD_COUNT
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+@pytest.mark.parametrize("error_type", [torch.OutOfMemoryError, KeyboardInterrupt])
+def test_exception_abandons_the_attempt(counting_run, client, error_type):
+    def fail_in_third_step(result):
+        if result.step_number == 2:
+            raise error_type
+
+    task, model = next(client.iter_tasks()), CountingModel()
+    with pytest.raises(error_type):
+        train_counters(task, model, after_step=fail_in_third_step)
+    with pytest.raises(bodega.InputError, match=f"interrupted by {error_type.__name__}"):
+        submit_weights(task, model)
+    assert train_counters(task, model).record_count == RECORD_COUNT
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_gradient_is_that_of_the_mean_over_the_tokens_of_a_step(counting_run, client):
+    def compute_mean_loss(model, batch):
+        return -model.counts[batch["input_ids"][batch["attention_mask"] == 1]].mean()
+
+    lengths = [1 + index % 4 for index in range(RECORD_COUNT)]
+    train_model(
+        next(client.iter_tasks()),
+        CountingModel(),
+        compute_loss=compute_mean_loss,
+        create_optimizer=lambda parameters: RoundingOptimizer(parameters, lr=sum(lengths)),
+        transform=lambda row: {"input_ids": [row["id"]] * lengths[row["id"]]},
+        batch_size=7,
+        accumulation_steps=8,
+    )
+    assert counting_run.fetch_counts() == lengths
+
+
+class RoundingOptimizer(torch.optim.SGD):
+    """Keeps the shared cluster's counters at integers."""
+
+    def step(self):
+        super().step()
+        self.param_groups[0]["params"][0].data.round_()
+
+
+def test_gradient_is_clipped_after_it_is_unscaled(counting_run, client):
+    train_counters(
+        next(client.iter_tasks()),
+        CountingModel(),
+        compute_loss=lambda model, ids: 100 * compute_loss(model, ids),
+        create_optimizer=lambda parameters: RoundingOptimizer(parameters, lr=1),
+        batch_size=9,
+        max_grad_norm=3,
+        scaler=torch.GradScaler("cpu"),
+    )
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+@pytest.mark.parametrize(("batch_size", "expected_rates"), [(15, [1, 1, 2]), (45, [1])])
+def test_warmup_and_decay_have_no_step_at_learning_rate_zero(
+    counting_run, client, batch_size, expected_rates
+):
+    def create_scheduler(optimizer, step_count):
+        return torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: min(step, step_count - step))
+
+    task = next(client.iter_tasks())
+    train_counters(task, CountingModel(), batch_size=batch_size, create_scheduler=create_scheduler)
+    assert sorted(counting_run.fetch_counts()) == sorted(expected_rates * batch_size)
+
+
+@pytest.mark.parametrize("batch_size", [5, RECORD_COUNT])
+def test_fp16_makes_progress_and_keeps_skipped_batches_out_of_the_statistics(
+    counting_run, client, batch_size
+):
+    def compute_half_loss(model, ids):
+        model(ids)
+        outputs = torch.nn.functional.linear(model.counts[ids, None], torch.ones(1, 1))
+        assert outputs.dtype == torch.float16
+        return -(outputs.float() * 64).sum()  # Its gradient overflows at a loss scale above 2**9.
+
+    model, options = NormalizingModel(), {"batch_size": batch_size, "autocast_dtype": torch.float16}
+    options["create_optimizer"] = functools.partial(torch.optim.SGD, lr=1 / 64)
+    results = [
+        train_counters(task, model, compute_loss=compute_half_loss, **options) for task in client.iter_tasks()
+    ]
+    assert [result.record_count for result in results] == ([10, 35] if batch_size == 5 else [RECORD_COUNT])
+    assert model.normalization.num_batches_tracked == RECORD_COUNT // batch_size
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_loss_that_is_never_finite_trains_nothing_after_the_scale_underflows(counting_run, client):
+    with pytest.raises(bodega.InputError, match="gradients are not finite"):
+        train_counters(
+            next(client.iter_tasks()),
+            CountingModel(),
+            compute_loss=lambda model, ids: compute_loss(model, ids) * torch.nan,
+            scaler=(scaler := torch.GradScaler("cpu")),
+        )
+    assert scaler.get_scale() == 0
+    assert client.get_statistics().trained_record_count == 0
+
+
+class ReadCounter(TorchFunctionMode):
+    """Counts the calls that would synchronize with an accelerator, apart from those on the items' ids."""
+
+    read_count = 0
+
+    def __torch_function__(self, function, types, arguments=(), options=None):
+        names = {"item", "tolist", "numpy", "cpu", "equal", "__bool__", "__int__", "__float__", "__index__"}
+        self.read_count += function.__name__ in names and arguments[0].dtype != torch.int64
+        return function(*arguments, **options or {})
+
+
+def test_no_step_reads_the_device(client):
+    counter, read_counts = ReadCounter(), []
+    with counter:
+        train_counters(
+            next(client.iter_tasks()),
+            NormalizingModel(),
+            create_optimizer=functools.partial(torch.optim.SGD, lr=1, fused=True),
+            batch_size=5,
+            max_grad_norm=1000,
+            scaler=torch.GradScaler("cpu"),
+            after_step=lambda _: read_counts.append(counter.read_count),
+        )
+    assert read_counts == read_counts[:1] * 9
+    assert counter.read_count > read_counts[0]
+
+
+def test_collator_that_drops_an_item_is_refused_before_its_step(client):
+    def collate_ids(ids):
+        return torch.tensor(ids[next(call_numbers) == 2 :])
+
+    call_numbers, results, task = itertools.count(), [], next(client.iter_tasks())
+    with pytest.raises(bodega.InputError, match="7 rows for 8 items"):
+        train_counters(task, CountingModel(), collate_fn=collate_ids, after_step=results.append)
+    assert (len(results), next(call_numbers)) == (2, 3)
+
+
+def test_collator_may_declare_what_it_keeps_and_declines(counting_run, client):
+    def collate_ids(ids):
+        kept = [position for position, value in enumerate(ids) if value % 3][:2]
+        declined = [position for position, value in enumerate(ids) if not value % 3]
+        return DeclaredBatch(torch.tensor(ids)[kept], kept, declined)
+
+    for task in client.iter_tasks():
+        train_counters(task, CountingModel(), collate_fn=collate_ids)
+    assert counting_run.fetch_counts() == [index % 3 > 0 for index in range(RECORD_COUNT)]
+    assert client.get_statistics().declined_record_count == 15
+
+
+@pytest.mark.parametrize("options", [{"drop_last": True}, {"max_steps": 1}])
+def test_last_record_is_trained_although_its_first_windows_are_none(counting_run, options):
+    with counting_run.create_client([0]) as client:
+        options = options | {"transform": None, "split_row": lambda row: [None, None, row["id"]]}
+        assert train_counters(next(client.iter_tasks()), CountingModel(), batch_size=2, **options).accepted
+
+
+def test_rows_of_a_text_that_the_transform_declines_share_a_task(counting_run, tmp_path):
+    def encode_row(row):
+        seen_ids.append(row["id"])
+        return row["id"] if len(seen_ids) == 20 else None
+
+    rows, seen_ids = [{"text": "declined by the transform", "id": index} for index in range(20)], []
+    with bodega.Client(counting_run.credentials, rows, tmp_path) as client:
+        results = [
+            train_counters(task, CountingModel(), transform=encode_row) for task in client.iter_tasks()
+        ]
+    assert (len(results), sorted(seen_ids)) == (2, list(range(20)))
+    assert sum(counting_run.fetch_counts()) == 1
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ({"compute_loss": lambda model, ids: None}, "compute_loss returned None"),
+        ({"compute_loss": lambda model, ids: model.counts[ids]}, "expected a scalar"),
+        (
+            {"create_optimizer": lambda _: torch.optim.SGD(CountingModel().parameters())},
+            "none of the model's",
+        ),
+        ({"create_optimizer": functools.partial(torch.optim.SGD, lr=0)}, "learning rate 0"),
+        ({"create_optimizer": torch.optim.SGD(CountingModel().parameters())}, "create_optimizer is a SGD"),
+        ({"loss_reduction": "none"}, "loss_reduction='none'"),
+        ({"max_grad_norm": 0}, "max_grad_norm=0"),
+        ({"batch_size": 0}, "batch_size=0"),
+        ({"pack_length": 8}, "packing needs items that are sequences"),
+        ({"epochs": 2}, "epochs"),
+    ],
+)
+def test_invalid_argument_is_refused(client, options, message):
+    with pytest.raises(bodega.InputError, match=message):
+        train_counters(task := next(client.iter_tasks()), CountingModel(), **options)
+    assert task.record_count == 0
+
+
+def test_optimizer_of_an_earlier_task_is_refused(client):
+    optimizer = torch.optim.SGD((model := CountingModel()).parameters(), lr=1)
+    train_counters(next(client.iter_tasks(8)), model, create_optimizer=lambda _: optimizer)
+    with pytest.raises(bodega.InputError, match="reused optimizer"):
+        train_counters(next(client.iter_tasks(8)), model, create_optimizer=lambda _: optimizer)
