@@ -4,6 +4,9 @@ import { randomInt } from "node:crypto";
 import { computeDigest, uploadBlob } from "./blobs.js";
 import { CallError } from "./connection.js";
 
+const RELEASE = "node-example";
+/** The member features of docs/protocol.md that this client implements. */
+const FEATURES = [];
 const TagState = { won: 1, contested: 2 };
 const RENEWALS_PER_LEASE = 5;
 const MAX_CLOCK_RATIO = 1.005;
@@ -24,7 +27,7 @@ export class Session {
   static async open(router, manifest) {
     const testTag = Buffer.from(manifest.tags.test_tag, "base64");
     const request = { type: "OpenSession", test_tag: testTag, opening_id: BigInt(randomInt(1, 2 ** 48)) };
-    request.certificate = router.certificate;
+    Object.assign(request, { certificate: router.certificate, features: FEATURES, release: RELEASE });
     const sentAt = performance.now();
     const response = await router.callGateway(request);
     const session = new Session(router, response.session_id, response.lease_seconds, manifest.aggregation === "mean");
@@ -109,6 +112,7 @@ export class Session {
           digest: computeDigest(data),
           blob_receipts: await uploadBlob(this.#router, `update.${this.#id}.${updateId}`, data),
           claims: [{ shard, receipt, ranges: new Uint8Array(ranges.buffer) }],
+          features: FEATURES,
         });
       },
       ["conflict"],
@@ -129,7 +133,7 @@ export class Session {
 
   async #renewLease() {
     const sentAt = performance.now();
-    const request = { type: "RenewSession", session_id: this.#id, progress: this.#progress };
+    const request = { type: "RenewSession", session_id: this.#id, progress: this.#progress, release: RELEASE };
     request.send_time_ms = BigInt(Math.ceil(this.#ledgerOffsetMs + MAX_CLOCK_RATIO * sentAt));
     this.#confirmLease(await this.#router.callGateway(request), sentAt);
   }

@@ -17,6 +17,7 @@ _COMMANDS = {
     "up": ("lifecycle:start_cluster", "Start every local process that is not running."),
     "down": ("lifecycle:stop_cluster", "Stop every local process."),
     "upgrade": ("lifecycle:upgrade_cluster", "Finalize an upgrade of the servers."),
+    "feature": ("feature:manage_features", "Require features of the members' clients."),
     "serve": ("lifecycle:serve_node", "Run one machine's share of the cluster."),
     "migrate": ("migrate:migrate_data", "Check and convert data of release 0.3.0 or earlier."),
     "status": ("status:show_status", "Print health and progress."),

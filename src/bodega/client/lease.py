@@ -12,6 +12,7 @@ from collections.abc import Callable
 from bodega.protocol.errors import BodegaError, NoProgressError, OutcomeUnknownError
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.ledger_messages import MAX_CLOCK_DRIFT, Lease, RenewSession
+from bodega.protocol.versions import RELEASE
 from bodega.transport.router import Router
 
 LEASE_STATE_BYTES = 64
@@ -115,7 +116,7 @@ async def renew_lease(
     async def attempt_renewal(slack_seconds: float) -> None:
         send_time = lease.get_time()
         send_time_ms = lease.bound_ledger_time_ms(send_time)
-        request = RenewSession(lease.session_id, lease.progress, send_time_ms)
+        request = RenewSession(lease.session_id, lease.progress, send_time_ms, RELEASE)
         try:
             with contextlib.suppress(OutcomeUnknownError):
                 reply = await router.call_leader(request, lease_seconds, slack_seconds=slack_seconds)

@@ -15,6 +15,7 @@ from bodega.client.renewal_process import RenewalProcess
 from bodega.client.submission import request_verdict
 from bodega.protocol.buffers import BlobData
 from bodega.protocol.errors import BodegaError, SessionExpiredError
+from bodega.protocol.features import SUPPORTED_FEATURES
 from bodega.protocol.identity import TlsIdentity
 from bodega.protocol.ledger_messages import (
     AcceptUpdate,
@@ -26,6 +27,7 @@ from bodega.protocol.ledger_messages import (
 )
 from bodega.protocol.shard_messages import ClaimReceipt, ClaimTags
 from bodega.protocol.tags import TagArray
+from bodega.protocol.versions import RELEASE
 from bodega.transport.blobs import compute_digest
 from bodega.transport.router import Router
 
@@ -70,6 +72,7 @@ class Session:
         self._tasks: list[asyncio.Task[None]] = []
         self._ended = asyncio.Event()
         self._end_cause: BodegaError = SessionExpiredError("the session was closed")
+        self.required_features: tuple[str, ...] = ()  # Of the run, when the session opened.
         self.was_closed = False  # Whether `close` ended it, before any expiry was known.
 
     async def __aenter__(self) -> Self:
@@ -109,11 +112,13 @@ class Session:
             send_time = self._lease.get_time()
             runtime = self._router.runtime
             opening_id, certificate = runtime.random.randrange(1, 2**53), runtime.network.get_certificate()
-            lease = await self._router.call_leader(OpenSession(self._test_tag, opening_id, certificate))
+            request = OpenSession(self._test_tag, opening_id, certificate, SUPPORTED_FEATURES, RELEASE)
+            lease = await self._router.call_leader(request)
         except BaseException:
             await self.close()
             raise
         self._history.observe_mark(lease.mark)
+        self.required_features = lease.required_features
         self._lease.start_lease(lease, send_time)
         self._tasks.append(asyncio.create_task(self._renew_lease()))
 
@@ -169,7 +174,15 @@ class Session:
         ]
         digest = await compute_digest(update)
         request = AcceptUpdate(
-            self.session_id, update_id, base_version, claims, digest, [], self._history.get_marks(), work
+            self.session_id,
+            update_id,
+            base_version,
+            claims,
+            digest,
+            [],
+            self._history.get_marks(),
+            work,
+            features=SUPPORTED_FEATURES,
         )
         request.rebased_version = rebased_version
         verdict = await request_verdict(self._router, request, update, slack_seconds)

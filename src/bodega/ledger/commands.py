@@ -125,6 +125,10 @@ class ClusterVersionCommand(msgspec.Struct, array_like=True, tag=21):
     optional_buffer_names: tuple[str, ...] | None = None  # See RaiseClusterVersion.
 
 
+class FeatureCommand(msgspec.Struct, array_like=True, tag=22):
+    name: str
+
+
 Command = (
     TickCommand
     | CloseCommand
@@ -141,6 +145,7 @@ Command = (
     | MemberNamesCommand
     | NormLimitsCommand
     | ClusterVersionCommand
+    | FeatureCommand
 )
 
 # The commands of release 0.4.0. Never change this table.

@@ -9,10 +9,12 @@ import msgspec
 
 from bodega.ledger import commands
 from bodega.ledger.aggregation_backlog import AggregationBacklog
+from bodega.ledger.client_releases import ClientReleases
 from bodega.ledger.clock import LedgerClock
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.downloads import ModelDownloads
 from bodega.ledger.feed import LOST_HISTORY_MESSAGE, FeedServer
+from bodega.ledger.required_features import RequiredFeatures
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
 from bodega.ledger.submissions import Submissions
@@ -54,6 +56,7 @@ _CONTROL_COMMANDS = (
     commands.TopologyCommand,
     commands.RevokeCommand,
     commands.ClusterVersionCommand,
+    commands.FeatureCommand,
 )
 
 _LeaseRequest = tuple[commands.Opening | commands.Renewal, asyncio.Future[Any]]
@@ -77,7 +80,9 @@ class LedgerLeader:
         self._network = context.runtime.network
         self._admitted_members: set[Peer] = set()  # Their certificates have been checked.
         self._get_unix_time = context.runtime.get_unix_time
-        self._submissions = Submissions(context, state, leadership)
+        self._features = RequiredFeatures(context.config.manifest, state.live, leadership)
+        self._client_releases = ClientReleases(state.live)
+        self._submissions = Submissions(context, state, leadership, self._features)
         self._downloads = ModelDownloads()
         self._backlog = AggregationBacklog(state.live, database)
         self._settings = settings
@@ -156,6 +161,9 @@ class LedgerLeader:
         if peer not in self._admitted_members:
             self._check_admission(peer, request.certificate)
             self._admitted_members.add(peer)
+        if error := self._features.find_error(request.features):
+            await self._leadership.confirm_leadership()
+            raise error
         pending = self._pending_openings[peer.member_number]
         session_count = self._state.member_session_counts[peer.member_number] + len(pending)
         opening = commands.Opening(peer.member_number, peer.name, request.opening_id)
@@ -166,7 +174,7 @@ class LedgerLeader:
             raise RequestRefusedError(message, retry_after_seconds=1.0)
         pending[key] += 1
         try:
-            return await self._request_lease(opening)
+            return await self._request_lease(opening, request.release)
         finally:
             pending[key] -= 1
             if not pending[key]:
@@ -176,7 +184,8 @@ class LedgerLeader:
         session = self._live.sessions.get(request.session_id)
         deadline_ms = session.deadline_ms if session else 0
         lease = await self._request_lease(
-            commands.Renewal(request.session_id, peer.member_number, request.progress, request.send_time_ms)
+            commands.Renewal(request.session_id, peer.member_number, request.progress, request.send_time_ms),
+            request.release,
         )
         if session:
             now = asyncio.get_running_loop().time()
@@ -378,6 +387,9 @@ class LedgerLeader:
             command = commands.ClusterVersionCommand(request.version, request.optional_buffer_names)
             await self._ungated_leadership.propose_command(commands.encode_command(command))
 
+    async def enable_feature(self, peer: Peer, request: messages.EnableFeature) -> None:
+        await self._features.enable_feature(request.name)
+
     async def certify_member(self, peer: Peer, request: CertifyMember) -> str:
         member, secret, public_key = (
             request.applicant,
@@ -416,6 +428,7 @@ class LedgerLeader:
                 member_name=session.member_name,
                 accepted_record_count=session.accepted_record_count,
                 remaining_lease_seconds=(session.deadline_ms - live.time_ms) / 1000,
+                release=self._client_releases.get_release(session_id),
             )
             for session_id, session in listed_sessions.items()
         ]
@@ -452,8 +465,13 @@ class LedgerLeader:
             published_count < number <= self._live.update_count for number in self._awaited_update_numbers
         )
 
-    async def _request_lease(self, request: commands.Opening | commands.Renewal) -> Any:
-        return _raise_if_error(await self._enqueue_lease_request(request))
+    async def _request_lease(
+        self, request: commands.Opening | commands.Renewal, release: str
+    ) -> messages.Lease:
+        lease: messages.Lease = _raise_if_error(await self._enqueue_lease_request(request))
+        lease.required_features = self._features.list_committed()
+        self._client_releases.record_release(lease.session_id, release)
+        return lease
 
     def _check_topology_version(self, version: int) -> None:
         if self._live.get_topology(self._config.topology).version < version:

@@ -82,6 +82,7 @@ class LiveState(msgspec.Struct):
     # Append the fields of cluster version 5 here. They must keep their defaults until that version starts,
     # because a checkpoint of version 4 omits them.
     optional_buffer_names: tuple[str, ...] | None = None  # See RaiseClusterVersion.
+    enabled_features: tuple[str, ...] = ()  # See protocol/features.py.
     member_names: dict[int, str] = {}  # By member number. Never mutated.
 
     @property
@@ -127,6 +128,7 @@ class LiveState(msgspec.Struct):
             self.control.topology,
             self.control.revoked_members,
             cluster_version=self.cluster_version,
+            enabled_features=self.enabled_features,
         )
 
     def get_topology(self, default: Topology) -> Topology:

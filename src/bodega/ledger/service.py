@@ -55,6 +55,7 @@ _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awa
     messages.WatchControlState: LedgerLeader.watch_control_state,
     messages.SetTopology: LedgerLeader.set_topology,
     messages.RaiseClusterVersion: LedgerLeader.raise_cluster_version,
+    messages.EnableFeature: LedgerLeader.enable_feature,
     messages.RevokeMember: LedgerLeader.revoke_member,
     CertifyMember: LedgerLeader.certify_member,
     RecordMemberNames: LedgerLeader.record_member_names,

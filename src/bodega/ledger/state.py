@@ -18,6 +18,7 @@ from bodega.ledger.commands import (
     Command,
     DiscardCommand,
     EnrollCommand,
+    FeatureCommand,
     ForgetVersionCommand,
     MemberNamesCommand,
     NormLimitsCommand,
@@ -117,6 +118,9 @@ class LedgerState:
                 changes = {kind.value: limit for kind, limit in command.changes.items()}
                 self.live.outliers.limits = msgspec.structs.replace(self.live.outliers.limits, **changes)
                 return self.live.outliers.limits
+            case FeatureCommand():
+                self.live.enabled_features = tuple(sorted({*self.live.enabled_features, command.name}))
+                return None
             case EnrollCommand():
                 return self._enroll_member(command)
             case MemberNamesCommand():

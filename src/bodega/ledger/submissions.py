@@ -10,6 +10,7 @@ from bodega.ledger import commands
 from bodega.ledger.incarnations import Copies, StoreIncarnations
 from bodega.ledger.outlier_rule import OutlierRule
 from bodega.ledger.ranges import contains_ranges
+from bodega.ledger.required_features import RequiredFeatures
 from bodega.ledger.retained_models import MAX_RETAINED_BYTES
 from bodega.ledger.state import LedgerState
 from bodega.ledger.update_decider import UpdateDecider
@@ -32,12 +33,15 @@ from bodega.transport.service import ServiceContext
 
 
 class Submissions:
-    def __init__(self, context: ServiceContext, state: LedgerState, leadership: Leadership) -> None:
+    def __init__(
+        self, context: ServiceContext, state: LedgerState, leadership: Leadership, features: RequiredFeatures
+    ) -> None:
         self.incarnations = StoreIncarnations(context.router, context.runtime.random)
         self.is_store_low_on_space: dict[str, bool] = {}
         self._config = context.config
         self._state = state
         self._leadership = leadership
+        self._features = features
         manifest = context.config.manifest
         rule = OutlierRule(state.updates.outliers, context.config.model_schema, manifest.initial_model_norm)
         self._decider = UpdateDecider(state, rule)
@@ -78,11 +82,12 @@ class Submissions:
             if verdict := self._state.find_verdict(request.session_id, member_number, request.update_id):
                 return verdict
             copies = await self.incarnations.find_copies(key, copies)
-        if self._has_quorum(copies):
+        feature_error = self._features.find_error(request.features)
+        if not feature_error and self._has_quorum(copies):
             return await self._propose_update(command, request.rebased_version)
         await self._leadership.confirm_leadership()
         verdict = self._state.find_verdict(request.session_id, member_number, request.update_id)
-        return verdict or _create_quorum_error(key)
+        return verdict or feature_error or _create_quorum_error(key)
 
     def _propose_update(self, command: commands.AcceptCommand, rebased_version: int) -> Awaitable[object]:
         if not self._logs_decisions():

@@ -16,6 +16,7 @@ from bodega.protocol.blobs import (
 )
 from bodega.protocol.contributions import LostLease, MemberTotals
 from bodega.protocol.errors import ErrorBody
+from bodega.protocol.features import FeatureName, FeatureNames, ReleaseName
 from bodega.protocol.history import START_MARK, HistoryMark
 from bodega.protocol.identity import Role
 from bodega.protocol.outliers import Limit, LimitKind, NormLimits, Outlier
@@ -34,7 +35,7 @@ from bodega.protocol.request import (
 from bodega.protocol.shard_messages import ClaimReceipt
 from bodega.protocol.store_messages import BlobKey
 from bodega.protocol.topology import LEDGER_GROUP, ControlState, ProcessInfo, Topology
-from bodega.protocol.versions import LATEST_CLUSTER_VERSION
+from bodega.protocol.versions import LATEST_CLUSTER_VERSION, UNREPORTED_RELEASE
 from bodega.protocol.weights import UpdateWeight
 
 CertificateChain: TypeAlias = Annotated[str, msgspec.Meta(max_length=16_384)]  # PEM.
@@ -57,15 +58,21 @@ class Lease(msgspec.Struct):
     lease_seconds: float  # From `ledger_time_ms`, or from a renewal's `send_time_ms` if that is earlier.
     mark: HistoryMark = START_MARK
     ledger_time_ms: int = 0  # When the request was applied.
+    required_features: tuple[str, ...] = ()  # See features.py.
 
 
 class OpenSession(LedgerRequest[Lease]):
-    """Fails with TagKeyMismatchError unless `test_tag` is the manifest's."""
+    """Fails with TagKeyMismatchError unless `test_tag` is the manifest's.
+
+    Fails with InputError if `features` lacks one that the run requires.
+    """
 
     roles = MEMBERS
     test_tag: bytes
     opening_id: Count = 0  # Random. Unless it is 0, a retry returns the same session while that is open.
     certificate: CertificateChain = ""  # The member's. It shows the ledger that the operator admitted it.
+    features: FeatureNames = ()  # Those that the client implements.
+    release: ReleaseName = UNREPORTED_RELEASE
 
 
 class RenewSession(LedgerRequest[Lease]):
@@ -83,6 +90,7 @@ class RenewSession(LedgerRequest[Lease]):
     session_id: Count
     progress: Count
     send_time_ms: Count | None = None
+    release: ReleaseName = UNREPORTED_RELEASE
 
 
 class CloseSession(LedgerRequest[None]):
@@ -159,6 +167,7 @@ class AcceptUpdate(LedgerRequest[Verdict]):
     work: Count = 0  # The tokens that were trained, or 0 if unknown. Ignored unless that is the run's unit.
     # Unless it is 0, the float deltas are the trained weights minus this version. See GetRebaseVersion.
     rebased_version: Count = 0
+    features: FeatureNames = ()  # Checked as by OpenSession, unless the update already has a verdict.
 
 
 class AcceptMemberUpdate(LedgerRequest[Verdict]):
@@ -496,6 +505,13 @@ class RaiseClusterVersion(LedgerRequest[None]):
     optional_buffer_names: tuple[str, ...] | None = None
 
 
+class EnableFeature(LedgerRequest[None]):
+    """Require a member feature for the rest of the run."""
+
+    roles = OPERATORS
+    name: FeatureName
+
+
 class RevokeMember(LedgerRequest[None]):
     """Refuse the member from now on. Its sessions get no more renewals, and expire."""
 
@@ -512,6 +528,7 @@ class SessionSummary(msgspec.Struct):
     member_name: str
     accepted_record_count: int
     remaining_lease_seconds: float
+    release: str | None = None  # None until the session's first request to this leader.
 
 
 class LedgerSummary(msgspec.Struct):

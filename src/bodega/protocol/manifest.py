@@ -99,3 +99,4 @@ class RunManifest(msgspec.Struct, frozen=True):
     has_fixed_buffers: bool = False  # Every update has exactly the buffers that the initial model implies.
     # The following are absent from the files of releases up to 0.4.0.
     initial_cluster_version: int = CLUSTER_VERSION_4  # The ledger's first entry starts it.
+    required_features: tuple[str, ...] = ()  # See features.py. The ledger has those that were enabled later.

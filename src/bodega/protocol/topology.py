@@ -163,6 +163,7 @@ class ControlState(Membership, frozen=True, kw_only=True):
     """What every server process follows from the ledger. `LiveState.get_control_state` builds it."""
 
     cluster_version: int = CLUSTER_VERSION_4
+    enabled_features: tuple[str, ...] = ()  # Required of members in addition to those in the manifest.
 
     @property
     def digest(self) -> int:

@@ -1,0 +1,38 @@
+"""The member features that the leader demands when a session opens and when an update is accepted."""
+
+from collections.abc import Iterable
+
+from bodega.ledger.commands import FeatureCommand, encode_command
+from bodega.ledger.live_state import LiveState
+from bodega.protocol import features
+from bodega.protocol.errors import InputError
+from bodega.protocol.manifest import RunManifest
+from bodega.protocol.versions import CLUSTER_VERSION_5, RELEASE, check_cluster_version
+from bodega.raft.interface import Leadership
+
+
+class RequiredFeatures:
+    """For one term. A feature counts from its proposal, so no later entry is from a client without it."""
+
+    def __init__(self, manifest: RunManifest, live: LiveState, leadership: Leadership) -> None:
+        self._initial_features = manifest.required_features
+        self._live = live
+        self._leadership = leadership
+        self._proposed_features = set(self.list_committed())
+
+    def list_committed(self) -> tuple[str, ...]:
+        return self._initial_features + self._live.enabled_features
+
+    def find_error(self, client_features: Iterable[str]) -> InputError | None:
+        """The caller confirms its leadership before it returns the error, which commits the proposals."""
+        return features.find_feature_error(self._proposed_features, client_features)
+
+    async def enable_feature(self, name: str) -> None:
+        check_cluster_version(self._live.cluster_version, CLUSTER_VERSION_5, "enabling a feature")
+        if name not in features.SUPPORTED_FEATURES:
+            supported_names = ", ".join(features.SUPPORTED_FEATURES) or "none"
+            raise InputError(f"release {RELEASE} has no feature {name!r}; it has: {supported_names}")
+        if name not in self._initial_features:
+            applied = self._leadership.propose_command(encode_command(FeatureCommand(name)))
+            self._proposed_features.add(name)
+            await applied
