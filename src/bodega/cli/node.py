@@ -7,7 +7,7 @@ import click
 
 from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import PATH, print_progress
-from bodega.cluster import nodes, recovery, renewal
+from bodega.cluster import drain, nodes, recovery, renewal
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import MAX_LOCAL_NODE_COUNT
 from bodega.cluster.launcher import launch_cluster, wait_until_serving
@@ -78,6 +78,63 @@ def replace_node(cluster: ClusterDirectory, node: str, timeout_seconds: float) -
     For another address, use `node add`, then `node remove`.
     """
     asyncio.run(_start_nodes(cluster, asyncio.run(nodes.replace_node(cluster, node)), timeout_seconds))
+
+
+@manage_nodes.command("check-stop")
+@cluster_argument
+@click.argument("node_names", metavar="NODE...", nargs=-1, required=True)
+@click.option(
+    "--timeout-seconds",
+    type=click.FloatRange(min=0),
+    default=5.0,
+    show_default=True,
+    help="How long to wait for it to become safe.",
+)
+def check_stop(cluster: ClusterDirectory, node_names: tuple[str, ...], timeout_seconds: float) -> None:
+    """Exit with 0 if the cluster would go on serving without these nodes, and otherwise with 1."""
+
+    async def wait_until_safe() -> None:
+        async with cluster.connect_as_operator() as router:
+            await drain.wait_until_safe_to_stop(router, node_names, timeout_seconds)
+
+    cluster.check_started()
+    asyncio.run(wait_until_safe())
+    print_progress(f"It is safe to stop {', '.join(node_names)}.")
+
+
+@manage_nodes.command("drain")
+@cluster_argument
+@click.argument("node_names", metavar="NODE...", nargs=-1, required=True)
+@click.option("--cancel", is_flag=True, help="End a drain without a restart.")
+@click.option(
+    "--timeout-seconds",
+    type=click.FloatRange(min=0),
+    default=60.0,
+    show_default=True,
+    help="How long to wait for it to become safe, and again for the leaders to move.",
+)
+def drain_nodes(
+    cluster: ClusterDirectory, node_names: tuple[str, ...], cancel: bool, timeout_seconds: float
+) -> None:
+    """Wait until nodes are safe to stop, and move their leaders and members to other nodes.
+
+    Their data stays. The drain ends when they restart.
+    """
+
+    async def change_drain() -> None:
+        async with cluster.connect_as_operator() as router:
+            if cancel:
+                await drain.set_drained(router, node_names, False)
+                print_progress(f"Ended the drain of {', '.join(node_names)}.")
+                return
+            if not await drain.drain_nodes(router, node_names, timeout_seconds):
+                print_progress(
+                    "Nothing was drained. Processes of release 0.4.0 hand over at SIGTERM instead."
+                )
+            print_progress(f"It is safe to stop {', '.join(node_names)}.")
+
+    cluster.check_started()
+    asyncio.run(change_drain())
 
 
 @manage_nodes.command("force-recovery")

@@ -105,6 +105,7 @@ class Diagnosis:
             *self._check_processes(),
             *self._check_ledger(summary, control),
             *self._check_moves(),
+            *self._check_drains(),
             *self._check_disks(),
             *self._check_slow_nodes(),
             *self._check_certificate(),
@@ -345,6 +346,16 @@ class Diagnosis:
                 "Check the aggregators' logs, load and network. More aggregators share a large model's work.",
             )
         if control is not None:
+            if names := [
+                name
+                for name, status in self._poll.statuses.items()
+                if status.max_cluster_version < control.cluster_version
+            ]:
+                yield Problem(
+                    f"Refused by their peers, because their release lacks cluster version "
+                    f"{control.cluster_version}: {_format_names(names)}.",
+                    "Install this release on their machines, and restart them.",
+                )
             for member in self._cluster.list_members():
                 if member.revoked and member.number not in control.revoked_members:
                     yield Problem(
@@ -373,6 +384,16 @@ class Diagnosis:
             yield Problem(
                 f"Holding no data until they respond: {_format_names(topology.inactive_processes)}.",
                 "Start them, or take their node out with `bodega node remove`.",
+            )
+
+    def _check_drains(self) -> Iterator[Problem]:
+        statuses, processes = self._poll.statuses, self._topology.processes
+        if nodes := sorted(
+            {processes[n].node for n in statuses.keys() & processes if statuses[n].is_drained}
+        ):
+            yield Problem(
+                f"Drained: {_format_names(nodes)}.",
+                f"Restart them, or run `bodega node drain {self._path} {' '.join(nodes)} --cancel`.",
             )
 
     def _check_disks(self) -> Iterator[Problem]:

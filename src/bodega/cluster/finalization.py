@@ -6,30 +6,22 @@ log the new version, so no process of an earlier release is running when the fir
 
 import asyncio
 
+from msgspec.structs import replace
+
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initial_version import check_initial_version
 from bodega.cluster.optional_buffers import select_optional_buffers
+from bodega.cluster.releases import list_finalization_blockers
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import BodegaError, ConflictError
 from bodega.protocol.ledger_messages import RaiseClusterVersion, WatchControlState
 from bodega.protocol.process_messages import PinClusterVersion
-from bodega.protocol.topology import Topology
 from bodega.protocol.versions import LATEST_CLUSTER_VERSION
+from bodega.runtime.config_file import write_config_file
 from bodega.transport.router import Router
 
 _STATUS_TIMEOUT_SECONDS = 5.0
 _LEDGER_TIMEOUT_SECONDS = 30.0
-
-
-def list_finalization_blockers(topology: Topology, poll: StatusPoll) -> list[str]:
-    """Describe each process of `topology` that is not known to support LATEST_CLUSTER_VERSION."""
-    blockers = []
-    for name in topology.processes:
-        if (status := poll.statuses.get(name)) is None:
-            blockers.append(f"{name} does not answer")
-        elif status.max_cluster_version < LATEST_CLUSTER_VERSION:
-            blockers.append(f"{name} runs release {status.release}")
-    return blockers
 
 
 async def finalize_upgrade(
@@ -57,9 +49,9 @@ async def finalize_upgrade(
             "remove its node. Nothing was changed."
         )
     await check_initial_version(cluster, router, must_be_published=True)
-    if failures := list(
-        filter(None, await asyncio.gather(*(_pin_version(router, n) for n in topology.processes)))
-    ):
+    _pin_directory(cluster)
+    results = await asyncio.gather(*(_pin_version(router, name) for name in topology.processes))
+    if failures := list(filter(None, results)):
         raise ConflictError(
             f"the finalization was interrupted: {'; '.join(failures)}. The other processes can no longer go "
             "back. Start every process with this release, and repeat the command."
@@ -67,6 +59,15 @@ async def finalize_upgrade(
     request = RaiseClusterVersion(LATEST_CLUSTER_VERSION, list(topology.processes.values()), buffer_names)
     await router.call_leader(request, _LEDGER_TIMEOUT_SECONDS)
     return True
+
+
+def _pin_directory(cluster: ClusterDirectory) -> None:
+    """An earlier release then refuses cluster.toml, and the files of each node that is added or replaced."""
+    with cluster.lock_files():
+        config = cluster.read_config()
+        plan = replace(config.plan, pinned_cluster_version=LATEST_CLUSTER_VERSION)
+        config = replace(config, format_version=plan.config_format_version, plan=plan)
+        write_config_file(cluster.config_path, config)
 
 
 async def _pin_version(router: Router, process_name: str) -> str | None:

@@ -32,10 +32,13 @@ class ClusterPlan(msgspec.Struct, frozen=True, omit_defaults=True):
     shared_tag_key: bytes = b""  # Only with the shared-key scheme.
     settings: dict[str, dict[str, Any]] = {}
     requires_run_id: bool = False  # See NodeConfig.
+    pinned_cluster_version: int = 0  # Set when the finalization of an upgrade starts.
 
     @property
     def config_format_version(self) -> int:
-        is_latest = self.manifest.initial_cluster_version >= CLUSTER_VERSION_5
+        is_latest = (
+            max(self.manifest.initial_cluster_version, self.pinned_cluster_version) >= CLUSTER_VERSION_5
+        )
         return LATEST_CONFIG_FORMAT_VERSION if is_latest else CONFIG_FORMAT_VERSION
 
     def __repr__(self) -> str:

@@ -11,8 +11,9 @@ from bodega.cluster.diagnosis import MISSING_MODEL_PROBLEM, UNREACHABLE_MODEL_PR
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.forks import list_readmission_targets, list_removed_peers
 from bodega.cluster.members import MemberReport, build_member_reports
+from bodega.cluster.releases import UpgradeReport, build_upgrade_report
 from bodega.node import layout
-from bodega.node.status_poll import StatusPoll
+from bodega.node.status_poll import UPLOAD_REFUSAL_METRICS, StatusPoll
 from bodega.node.topology_restore import is_topology_lost
 from bodega.protocol.errors import ConflictError, InputError, RetryableError
 from bodega.protocol.ledger_messages import (
@@ -31,6 +32,7 @@ _HANDSHAKE_SECONDS = 0.01  # A first poll makes one TLS handshake per process, a
 _FOLLOW_UP_TIMEOUT_SECONDS = 1.5
 _SETTLE_ATTEMPT_COUNT = 3
 _SETTLE_DELAY_SECONDS = 0.1
+_HEALTH_POLL_SECONDS = 0.25
 _CONFIRMATION_SECONDS = 5.0  # Longer than an election.
 
 
@@ -46,6 +48,8 @@ class ProcessReport(msgspec.Struct):
     is_ready: bool  # It responds, and none of its replicas is recovering.
     cpu_seconds: float | None
     leader_of: list[str]
+    release: str | None = None  # None unless it responds.
+    is_drained: bool = False
 
 
 class GroupReport(msgspec.Struct):
@@ -77,6 +81,7 @@ class ClusterStatus(msgspec.Struct):
     problems: list[Problem]
     processes: list[ProcessReport]
     groups: list[GroupReport]
+    upgrade: UpgradeReport | None = None  # None unless the ledger's leader answers.
 
 
 class Observation(NamedTuple):
@@ -106,23 +111,24 @@ async def fetch_confirmed_status(cluster: ClusterDirectory) -> ClusterStatus:
     return observation.status
 
 
+async def wait_until_healthy(cluster: ClusterDirectory, timeout_seconds: float) -> ClusterStatus:
+    """Return the first status that serves without a problem, or the last one after `timeout_seconds`."""
+    loop = asyncio.get_running_loop()
+    deadline = loop.time() + timeout_seconds
+    async with cluster.connect_as_operator() as router:
+        while True:
+            observation = await _observe_with_upload_check(cluster, router)
+            if (observation.status.is_healthy and _is_conclusive(observation)) or loop.time() >= deadline:
+                return observation.status
+            await asyncio.sleep(_HEALTH_POLL_SECONDS)
+
+
 async def _observe_with_upload_check(cluster: ClusterDirectory, router: Router) -> Observation:
     """Not for `up` and `node add`: they wait for `is_serving`, and the remedies for full disks need both."""
     observation, topology = await _observe_through_router(cluster, router), router.topology
-    names = _find_refusing_processes(
-        observation.poll, "has_lost_ledger_contact", "lacks_update_space", "is_disk_full", "has_hung_reads"
-    )
+    names = observation.poll.find_refusing_processes(*UPLOAD_REFUSAL_METRICS)
     observation.status.is_serving &= topology.is_blob_quorum(observation.poll.statuses.keys() - names)
     return observation
-
-
-def _find_refusing_processes(poll: StatusPoll, *metric_names: str) -> set[str]:
-    """Return the processes that report a failing disk or one of `metric_names`."""
-    return {
-        name
-        for name, status in poll.statuses.items()
-        if not poll.has_working_disk(name) or any(map(status.metrics.get, metric_names))
-    }
 
 
 def _is_conclusive(observation: Observation) -> bool:
@@ -260,7 +266,7 @@ def _build_status(
     has_gateway = not gateways or any(
         stores.difference(poll.list_cut_off_peers(name)) for name in gateways if name in poll.statuses
     )
-    refusing_names = _find_refusing_processes(poll, "has_lost_ledger_contact")
+    refusing_names = poll.find_refusing_processes("has_lost_ledger_contact")
     can_upload = topology.is_blob_quorum(topology.processes.keys() - refusing_names)
 
     has_outlier = summary is not None and (
@@ -271,8 +277,9 @@ def _build_status(
     def get_ledger_count(metric_name: str, confirmed_count: int | None) -> int | None:
         return confirmed_count if summary else poll.get_current_metric(LEDGER_GROUP, metric_name)
 
+    manifest = cluster.read_config().plan.manifest
     return ClusterStatus(
-        run_id=cluster.read_config().plan.manifest.run_id,
+        run_id=manifest.run_id,
         is_serving=has_model and has_gateway and can_upload and are_groups_serving(poll, groups),
         is_healthy=not problems,
         done_tag_count=poll.sum_current_metric(topology.replicas, "done_tag_count"),
@@ -296,6 +303,7 @@ def _build_status(
         problems=problems,
         processes=processes,
         groups=groups,
+        upgrade=build_upgrade_report(manifest, poll, summary, control) if summary and control else None,
     )
 
 
@@ -336,4 +344,6 @@ def _report_process(
         and all(poll.is_caught_up(group, process.name) for group in hosted_groups),
         cpu_seconds=status.cpu_seconds if status else None,
         leader_of=[group.name for group in groups if group.leader == process.name],
+        release=status.release if status else None,
+        is_drained=status is not None and status.is_drained,
     )

@@ -11,7 +11,13 @@ from bodega.protocol.errors import BodegaError, UnreachableError
 from bodega.protocol.gateway_messages import WatchGroups, WatchRecords
 from bodega.protocol.health_messages import Ping
 from bodega.protocol.identity import Peer
-from bodega.protocol.process_messages import GetProcessStatus, GetTopology, OfferTopology, PinClusterVersion
+from bodega.protocol.process_messages import (
+    GetProcessStatus,
+    GetTopology,
+    OfferTopology,
+    PinClusterVersion,
+    SetDrained,
+)
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, parse_shard_group
 from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS, compute_batch_delay
 from bodega.runtime.tasks import cancel_tasks
@@ -42,6 +48,7 @@ class GatewayService:
             OfferTopology,
             GetProcessStatus,
             PinClusterVersion,
+            SetDrained,
             Ping,
         ]
         self.forwarder = Forwarder(

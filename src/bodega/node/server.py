@@ -23,6 +23,7 @@ from bodega.protocol.process_messages import (
     OfferTopology,
     PinClusterVersion,
     ProcessStatus,
+    SetDrained,
 )
 from bodega.protocol.topology import ControlState, ProcessRole, Topology
 from bodega.protocol.versions import LATEST_CLUSTER_VERSION, RELEASE
@@ -92,12 +93,14 @@ class ServerProcess:
             OfferTopology: self._adopt_topology,
             GetProcessStatus: self._get_status,
             PinClusterVersion: self._pin_cluster_version,
+            SetDrained: self._set_drained,
         }
         notification_handlers = self.registry.get_notification_handlers() if self.registry else {}
         self.rpc_server = RpcServer(runtime.network, handlers, notification_handlers, self.context.credits)
         if self.registry:
             self.rpc_server.choose_queue = self.registry.choose_queue
         self.rpc_server.accepts_members = info.role not in (ProcessRole.REGISTRY, ProcessRole.STORE)
+        self.rpc_server.get_cluster_version = lambda: self.context.cluster_version
         self.rpc_server.is_node_removed = lambda node: node in router.topology.removed_nodes
         if info.role == ProcessRole.GATEWAY:
             self.rpc_server.forwarder = cast("GatewayService", self.service).forwarder
@@ -135,6 +138,7 @@ class ServerProcess:
                 "defect_count": len(self.context.router.health.own_report.defects),
                 "revoked_member_count": len(self.rpc_server.revoked_members),
                 "connection_count": len(self.rpc_server.connections),
+                "member_call_count": self.rpc_server.count_member_calls(),
                 **self.certificate_metrics,
                 **self._self_check.metrics,
                 **self.context.credits.get_metrics(),
@@ -145,6 +149,7 @@ class ServerProcess:
             release=RELEASE,
             max_cluster_version=LATEST_CLUSTER_VERSION,
             cluster_version=self.context.cluster_version,
+            is_drained=self.context.router.health.is_drained,
         )
 
     async def _publish_reports(self) -> None:
@@ -164,6 +169,9 @@ class ServerProcess:
         self.rpc_server.revoke_members(control.revoked_members)
         self.context.control.state = control
         self.context.control.changed.notify_waiters()
+
+    async def _set_drained(self, peer: Peer, request: SetDrained) -> None:
+        self.context.router.health.set_drained(request.is_drained)
 
     async def _pin_cluster_version(self, peer: Peer, request: PinClusterVersion) -> None:
         await self._control_follower.pin_version(request.version)

@@ -13,6 +13,9 @@ from bodega.protocol.topology import LEDGER_GROUP
 from bodega.raft.status import ReplicaStatus
 from bodega.transport.router import Router
 
+# A store refuses uploads while one of these is not 0.
+UPLOAD_REFUSAL_METRICS = ("has_lost_ledger_contact", "lacks_update_space", "is_disk_full", "has_hung_reads")
+
 
 class Replica(NamedTuple):
     process_name: str
@@ -103,6 +106,14 @@ class StatusPoll:
         """Return False too if the process did not answer."""
         status = self.statuses.get(process_name)
         return status is not None and not status.metrics.get("is_disk_failing")
+
+    def find_refusing_processes(self, *metric_names: str) -> set[str]:
+        """Return the processes that report a failing disk or one of `metric_names`."""
+        return {
+            name
+            for name, status in self.statuses.items()
+            if not self.has_working_disk(name) or any(map(status.metrics.get, metric_names))
+        }
 
     def get_current_metric(self, group: str, name: str) -> int | None:
         """Return a value of the group's replicated state, or None if the replicas that answer may lag."""

@@ -10,7 +10,7 @@ from bodega.protocol.manifest import RunManifest, TensorSpec
 from bodega.protocol.topology import Topology
 
 CONFIG_FORMAT_VERSION = 1
-# Of the servers' and operator's files in a run that starts at cluster version 5. Release 0.4.0 refuses it.
+# Of the servers' and operator's files that are written at cluster version 5. Release 0.4.0 refuses it.
 LATEST_CONFIG_FORMAT_VERSION = 2
 
 # Settings that a configuration written by version 0.1.0 may hold, and that no longer have an effect.

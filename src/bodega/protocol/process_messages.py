@@ -52,6 +52,7 @@ class ProcessStatus(msgspec.Struct):
     release: str = UNREPORTED_RELEASE
     max_cluster_version: int = CLUSTER_VERSION_4  # The latest that its release can run.
     cluster_version: int = CLUSTER_VERSION_4  # The latest that it has learned from the ledger.
+    is_drained: bool = False
 
 
 class GetProcessStatus(Request[ProcessStatus]):
@@ -63,6 +64,13 @@ class PinClusterVersion(Request[None]):
 
     roles = OPERATORS
     version: Annotated[int, msgspec.Meta(le=LATEST_CLUSTER_VERSION)]
+
+
+class SetDrained(Request[None]):
+    """A drained process is used only if no other can do its work. A restart ends the drain."""
+
+    roles = OPERATORS
+    is_drained: bool
 
 
 class DeliverRaftPayload(Request[None]):

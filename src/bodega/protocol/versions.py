@@ -13,6 +13,19 @@ CLUSTER_VERSION_4 = 4  # The behavior and the formats of release 0.4.0.
 CLUSTER_VERSION_5 = 5
 LATEST_CLUSTER_VERSION = CLUSTER_VERSION_5
 
+_ALPN_VERSION_SEPARATOR = "/cluster-"
+
+
+def list_alpn_protocols(run_id: str, is_server: bool) -> list[str]:
+    """Two servers select the latest cluster version that both support. Release 0.4.0 offers only the last."""
+    protocol = f"bodega-run-{run_id}"
+    versions = range(LATEST_CLUSTER_VERSION, CLUSTER_VERSION_4, -1) if is_server else ()
+    return [*(f"{protocol}{_ALPN_VERSION_SEPARATOR}{version}" for version in versions), protocol]
+
+
+def read_peer_version(alpn_protocol: str) -> int:
+    return int(alpn_protocol.partition(_ALPN_VERSION_SEPARATOR)[2] or CLUSTER_VERSION_4)
+
 
 def check_cluster_version(cluster_version: int, required_version: int, operation: str) -> None:
     """Raise UpgradeNotFinalizedError, which names `operation`, below `required_version`."""

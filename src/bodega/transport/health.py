@@ -27,6 +27,7 @@ class HealthTable:
     def __init__(self, get_process: Callable[[str], ProcessInfo | None]) -> None:
         self.changed = ChangeSignal()  # Notified when `is_suspect` or `own_report` may have changed.
         self.own_report = HealthReport()
+        self.is_drained = False
         self.local_delay_seconds = 0.0  # How much of a peer's silence the event loop's lag explains.
         self._loop_lag_seconds = 0.0
         self._get_process = get_process
@@ -78,8 +79,13 @@ class HealthTable:
             self._gateway_suspects = suspects
             self.changed.notify_waiters()
 
+    def set_drained(self, is_drained: bool) -> None:
+        self.is_drained = is_drained
+        self.report_defect(Defect.NO_ROUTE, is_drained)
+
     def report_defect(self, defect: Defect, is_present: bool) -> None:
         """Add `defect` to this process's own report, or remove it."""
+        is_present |= self.is_drained and defect is Defect.NO_ROUTE
         defects = set(self.own_report.defects) - {defect} | ({defect} if is_present else set())
         self._set_own_report(msgspec.structs.replace(self.own_report, defects=tuple(sorted(defects))))
 

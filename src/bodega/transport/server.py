@@ -14,6 +14,7 @@ from bodega.protocol import limits
 from bodega.protocol.errors import (
     AccessDeniedError,
     BodegaError,
+    FormatVersionError,
     InputError,
     OutcomeUnknownError,
     RequestRefusedError,
@@ -26,6 +27,7 @@ from bodega.protocol.ledger_messages import WatchControlState
 from bodega.protocol.process_messages import GetTopology, RequestCredit
 from bodega.protocol.request import Request
 from bodega.protocol.revocations import is_member_revoked
+from bodega.protocol.versions import CLUSTER_VERSION_4, read_peer_version
 from bodega.runtime.network import Network
 from bodega.runtime.tasks import cancel_tasks
 from bodega.transport.call_times import (
@@ -118,6 +120,7 @@ class RpcServer:
         self.accepts_members = True  # Otherwise their requests must come through a gateway.
         self.forwarder: Forwarder | None = None
         self.is_node_removed: Callable[[str], bool] = lambda node: False
+        self.get_cluster_version: Callable[[], int] = lambda: CLUSTER_VERSION_4
         # For a run that shares its authority with an earlier one. A member must then select the run by ALPN,
         # and a server's certificate must have the run's dnQualifier.
         self.requires_alpn = False
@@ -143,6 +146,9 @@ class RpcServer:
                 connection.abort_connection()
                 connection.credits.cancel_connection(connection)
             await cancel_tasks(self.tasks)
+
+    def count_member_calls(self) -> int:
+        return sum(c.call_count for c in self.connections if c.peer.role == Role.MEMBER)
 
     def is_revoked(self, peer: Peer) -> bool:
         return peer.member_number > 0 and is_member_revoked(
@@ -210,8 +216,22 @@ class ServerConnection(FramedConnection):
             subject = transport.get_extra_info("peercert")["subject"]
             if (("dnQualifier", qualifier),) not in subject:
                 self.fail_connection(AccessDeniedError(f"{self.peer.name} has a certificate of another run"))
+        if self.peer.role in SERVER_ROLES:
+            self._check_peer_version(transport)
         self.close_if_revoked()
         self.send_report()
+
+    def _check_peer_version(self, transport: asyncio.BaseTransport) -> None:
+        """Isolate a server of an earlier release whose disk is from before the finalization."""
+        cluster_version = self._server.get_cluster_version()
+        ssl_object = transport.get_extra_info("ssl_object")
+        if (
+            ssl_object
+            and (protocol := ssl_object.selected_alpn_protocol())
+            and read_peer_version(protocol) < cluster_version
+        ):
+            message = f"{self.peer.name} runs a release without {cluster_version=}; upgrade bodega there"
+            self.fail_connection(FormatVersionError(message))
 
     def send_report(self) -> None:
         if (report := self._server.report) != self._sent_report:

@@ -15,9 +15,10 @@ import msgspec
 
 from bodega.protocol.config import Credentials, NodeConfig
 from bodega.protocol.errors import AccessDeniedError, InputError, TagKeyMismatchError
-from bodega.protocol.identity import SHARED_SERVER_NAMES, Peer, Role, TlsIdentity
+from bodega.protocol.identity import SERVER_ROLES, SHARED_SERVER_NAMES, Peer, Role, TlsIdentity
 from bodega.protocol.limits import HANDSHAKE_TIMEOUT_SECONDS, IDLE_TIMEOUT_SECONDS
 from bodega.protocol.topology import ProcessInfo, ProcessRole
+from bodega.protocol.versions import list_alpn_protocols
 from bodega.runtime.disk import Disk
 from bodega.runtime.environment import Runtime
 from bodega.runtime.network import Listener, ProtocolFactory
@@ -90,7 +91,7 @@ class TlsNetwork:
             context.minimum_version = ssl.TLSVersion.TLSv1_3
             context.verify_mode = ssl.CERT_REQUIRED
             if identity.run_id:
-                context.set_alpn_protocols([f"bodega-run-{identity.run_id}"])
+                context.set_alpn_protocols(list_alpn_protocols(identity.run_id, role in SERVER_ROLES))
         self.load_identity(identity)
 
     def load_identity(self, identity: TlsIdentity) -> None:
