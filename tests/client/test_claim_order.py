@@ -1,9 +1,13 @@
-"""The order of a claim's tags must not be that of the source."""
+"""The order of a claim's tags, and that of the claims, must not be that of the source."""
 
 import asyncio
 
+import numpy as np
+import pytest
+
 from bodega.protocol.shard_messages import ClaimTags
 from bodega.protocol.tags import decode_tags
+from bodega.simulation.deterministic.processes import compute_simulated_tags
 from tests.client.simulated import LEASE_SECONDS, create_texts, simulate
 
 
@@ -24,3 +28,19 @@ async def test_claims_are_sorted_by_tag_without_shuffling(harness):
     for claim in harness.list_requests(client, ClaimTags):
         tag_words = decode_tags(claim.tags)[:, 0].tolist()
         assert tag_words == sorted(tag_words)
+
+
+@pytest.mark.parametrize("shuffle", [True, False])
+@pytest.mark.parametrize(("record_count", "max_records"), [(200, 20), (16_000, 1000)])
+@simulate(shard_count=1)
+async def test_sequence_of_claims_hides_the_order_of_the_source(harness, shuffle, record_count, max_records):
+    texts = create_texts(record_count)
+    source_indexes = {tag.tobytes(): index for index, tag in enumerate(compute_simulated_tags(texts))}
+    async with harness.create_client(texts, shuffle=shuffle) as client:
+        await harness.train_all(client, max_records, batch_size=max_records)
+    pairs = [
+        (claim_number, source_indexes[tag.tobytes()])
+        for claim_number, claim in enumerate(harness.list_requests(client, ClaimTags))
+        for tag in decode_tags(claim.tags)
+    ]
+    assert abs(np.corrcoef(np.transpose(pairs))[0, 1]) < 0.3

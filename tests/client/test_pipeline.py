@@ -226,14 +226,16 @@ async def test_mirrors_finish_together_without_deadlock(harness):
 
 @pytest.mark.parametrize("shuffle", [True, False])
 @simulate(shard_count=1)
-async def test_batches_mix_the_whole_source_unless_shuffling_is_off(harness, shuffle):
+async def test_task_draws_on_the_whole_source_and_is_ascending_without_shuffling(harness, shuffle):
     async with harness.create_client(create_texts(16_000), shuffle=shuffle) as client:
         task = await anext(client.iter_tasks(1000))
         batches = [batch.record_indexes async for batch in task.iter_batches(50)]
     if shuffle:
         assert min(max(indexes) - min(indexes) for indexes in batches) > 4000
     else:
-        assert [index for indexes in batches for index in indexes] == list(range(1000))
+        record_indexes = [index for indexes in batches for index in indexes]
+        assert record_indexes == sorted(record_indexes)
+        assert record_indexes[-1] - record_indexes[0] > 4000
 
 
 @simulate(shard_count=1)

@@ -6,8 +6,7 @@ import itertools
 
 import pytest
 
-from bodega.client.pipeline import backlog, watcher
-from bodega.client.pipeline import freed_tags as overflow_lookups
+from bodega.client.pipeline import key_index, overflow_lookups, watcher
 from bodega.client.pipeline.backlog import Backlog
 from bodega.client.session import Session
 from bodega.protocol.shard_messages import ClaimTags, LookUpTags, ReadOverflowFilter, TagState
@@ -85,26 +84,14 @@ async def test_loading_client_takes_over_overflowed_records(
         )
 
 
-@pytest.mark.parametrize(
-    "max_retained_count",
-    [
-        len(SHARED_TEXTS),
-        pytest.param(
-            100,
-            marks=pytest.mark.xfail(
-                strict=True, raises=TimeoutError, reason="K102: fingerprints are evicted"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("max_resident_count", [10_000, 100])
 @simulate(shard_count=2)
 async def test_loading_client_takes_over_records_of_all_shards(
-    harness, tmp_path, monkeypatch, max_retained_count
+    harness, tmp_path, monkeypatch, max_resident_count
 ):
-    monkeypatch.setattr(backlog, "_MAX_RETAINED_FINGERPRINT_COUNT", max_retained_count)
+    monkeypatch.setattr(key_index, "_RUN_BYTES", 8 * max_resident_count)
     async with restart_after_expiries(harness, tmp_path) as client:
-        if client.get_statistics().taken_over_record_count < len(SHARED_TEXTS):
-            raise TimeoutError("records are unclaimed after 30 s")
+        assert client.get_statistics().taken_over_record_count == len(SHARED_TEXTS)
 
 
 @simulate()
@@ -124,24 +111,12 @@ async def test_taken_over_records_are_claimed_again_after_a_lost_lease(harness):
         assert set(await harness.look_up_texts(survivor, SHARED_TEXTS)) == {TagState.CONTESTED}
 
 
-@pytest.mark.parametrize(
-    "search_seconds",
-    [
-        5,
-        pytest.param(
-            20,
-            marks=pytest.mark.xfail(
-                strict=True, raises=TimeoutError, reason="K83: a search reads the whole queue"
-            ),
-        ),
-    ],
-)
 @simulate(shard_count=1)
-async def test_one_slow_search_covers_many_pages_of_freed_tags(harness, monkeypatch, search_seconds):
+async def test_one_slow_search_covers_many_pages_of_freed_tags(harness, monkeypatch):
     free_matching_entries = Backlog.free_matching_entries
 
     async def search_slowly(*arguments):
-        await asyncio.sleep(search_seconds)  # About 1 s per 10 million records.
+        await asyncio.sleep(5)
         await free_matching_entries(*arguments)
 
     monkeypatch.setattr(Backlog, "free_matching_entries", search_slowly)
@@ -194,27 +169,23 @@ async def test_slow_overflow_lookup_delays_no_takeover_of_listed_tags(
     assert await count_takeovers_beside_slow_shard(harness, monkeypatch, slow_request_type, 5) == 5
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K251: overflow lookups run one shard at a time"
-)
 @simulate(shard_count=2, settings={"shard": {"max_retained_freed_tags": 5}})
 async def test_slow_overflow_lookup_delays_no_other_overflowed_shard(harness, monkeypatch):
     assert await count_takeovers_beside_slow_shard(harness, monkeypatch, ReadOverflowFilter, 50) == 50
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K206: equal fingerprints count as a takeover")
 @simulate(shard_count=1)
 async def test_record_with_the_fingerprint_of_a_freed_one_does_not_count_as_taken_over(harness):
     class CollidingCorpus(MemoryCorpus):
         async def iter_tags(self):
             tags = compute_simulated_tags(self.texts).copy()
-            tags[-len(SHARED_TEXTS) - 1, 0] = tags[-1, 0] ^ 2**40
+            tags[:20, 0] = tags[-20:, 0] ^ 2**40
             yield tags
 
     corpus = CollidingCorpus(create_texts(3000, "own") + SHARED_TEXTS)
     async with harness.create_client(SHARED_TEXTS) as holder:
         await harness.train_task(await anext(holder.iter_tasks(300)))
-        async with harness.create_client(corpus, shuffle=False) as survivor:
+        async with harness.create_client(corpus) as survivor:
             await anext(survivor.iter_tasks(100))
             await harness.wait_until(lambda: survivor.get_statistics().shared_record_count == 300, 30)
             await holder.close()

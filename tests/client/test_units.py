@@ -6,21 +6,18 @@ import inspect
 import random
 import subprocess
 import sys
-from unittest import mock
 
 import numpy as np
 import pytest
 
 import bodega
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME, compute_fake_delta, create_fake_model
-from bodega.client.pipeline import record_queue
 from bodega.client.pipeline.backlog import create_entries, split_by_shard
-from bodega.client.pipeline.freed_tags import create_fingerprint_matcher
 from bodega.client.pipeline.offset_filter import OffsetFilter
 from bodega.client.pipeline.record_queue import BlockStore, RecordQueue
 from bodega.client.session import encode_offset_ranges
 from bodega.client.state_directory import lock_state_directory
-from bodega.protocol.tags import compute_fingerprints, compute_shards
+from bodega.protocol.tags import compute_shards
 
 
 def create_random_entries(count, first_record_index=0):
@@ -49,43 +46,6 @@ def test_record_queues_match_deques_whatever_spills(tmp_path, max_memory_bytes):
                 assert queue.pop_entries(count)["record_index"].tolist() == popped
             assert len(queue) == len(expected)
     assert list(tmp_path.iterdir()) == []
-
-
-@pytest.mark.parametrize("max_memory_bytes", [0, 2**30])
-@pytest.mark.parametrize("pop_count", [0, 700, 40_000])
-def test_search_leaves_no_match_and_loses_nothing_while_the_queue_is_used(
-    tmp_path, monkeypatch, max_memory_bytes, pop_count
-):
-    monkeypatch.setattr(record_queue, "_SEARCH_STEP_BLOCK_COUNT", 256)
-    entries = create_random_entries(200_000)
-    freed_indexes = [150, 2047, 2048, 9000, 9001, *range(20_000, 200_000, 7000), 199_999]
-    matcher = create_fingerprint_matcher(compute_fingerprints(entries["tag"][freed_indexes]).tobytes())
-    with contextlib.closing(BlockStore(tmp_path, max_memory_bytes)) as store:
-        queue, record_count = RecordQueue(store, random.Random(0)), len(entries)
-        queue.append_entries(entries)
-        popped, removed = queue.pop_entries(100)["record_index"].tolist(), []
-        for matches in queue.remove_matching_entries(matcher):
-            removed += matches["record_index"].tolist()
-            popped += queue.pop_entries(pop_count)["record_index"].tolist()
-            queue.append_entries(create_random_entries(300, record_count))
-            record_count += 300
-        remaining = queue.pop_entries(len(queue))["record_index"].tolist()
-    assert set(removed) == set(freed_indexes) - set(popped)
-    assert sorted(popped + removed + remaining) == list(range(record_count))
-
-
-def test_search_of_a_spilled_queue_makes_few_calls_that_release_the_gil(tmp_path):
-    entries = create_random_entries(1_000_000)
-    matcher = mock.Mock(
-        wraps=create_fingerprint_matcher(compute_fingerprints(entries["tag"][::500]).tobytes())
-    )
-    with contextlib.closing(BlockStore(tmp_path, 0)) as store:
-        queue = RecordQueue(store, random.Random(0))
-        queue.append_entries(entries)
-        store._file = mock.Mock(wraps=store._file)
-        removed = np.concatenate(list(queue.remove_matching_entries(matcher)))
-        assert len(store._file.mock_calls) + matcher.call_count < 10
-    assert set(removed["record_index"].tolist()) >= set(range(0, len(entries), 500))
 
 
 @pytest.mark.parametrize("shard_count", [1, 7, 256, 300])

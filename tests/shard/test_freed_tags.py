@@ -2,19 +2,21 @@
 
 import asyncio
 
+import msgspec
 import numpy as np
 import pytest
 
 from bodega.protocol.errors import CorruptionError, FormatVersionError
 from bodega.protocol.limits import FILTER_PAGE_COUNT, MAX_FREED_FINGERPRINTS
-from bodega.protocol.overflow_filter import match_filter
-from bodega.protocol.shard_messages import ListFreedTags, LookUpTags, ReadOverflowFilter
+from bodega.protocol.overflow_filter import FILTER_BYTES, compute_filter_bits, match_filter
+from bodega.protocol.shard_messages import ClaimTags, ListFreedTags, LookUpTags, ReadOverflowFilter
 from bodega.protocol.tags import compute_fingerprints, decode_tags
 from bodega.runtime.checked_file import write_checked_file
+from bodega.shard import freed_set
 from bodega.shard.storage import EXPIRIES_FILE_NAME, EXPIRIES_FORMAT_VERSION
 from tests.shard.shard_harness import create_tags, run_scenario
 
-OTHER_MEMBER = 2
+MEMBER, OTHER_MEMBER = 1, 2
 
 
 def encode_fingerprints(numbers):
@@ -166,3 +168,35 @@ def test_lookup_finds_the_tags_that_overflowed_the_list_also_after_a_restart(tmp
         assert list(is_match) == [True, True, True, False]
 
     run_scenario(tmp_path, scenario, max_retained_freed_tags=3)
+
+
+def test_saturated_filter_makes_no_other_tag_count_as_freed(tmp_path):
+    async def scenario(harness):
+        for start in (0, 4, 8):
+            await free_shared_tags(harness, range(start, start + 4))
+        overflows = harness.leader._storage.expiry_log.overflows
+        overflows[0] = msgspec.structs.replace(overflows[0], overflow_filter=b"\xff" * FILTER_BYTES)
+        result = await harness.send_request(LookUpTags(0, create_tags([0, 99])), OTHER_MEMBER)
+        assert list(result.freed_flags) == [1, 0]
+        claim = ClaimTags(0, await harness.open_session(), create_tags([0, 99, 11]), report_takeovers=True)
+        result = await harness.send_request(claim, MEMBER)
+        assert np.frombuffer(result.takeover_offsets, "<u4").tolist() == [0, 2]
+
+    run_scenario(tmp_path, scenario, max_retained_freed_tags=3)
+
+
+def test_freed_set_is_incomplete_until_its_evicted_tags_are_old(monkeypatch):
+    monkeypatch.setattr(freed_set, "_MAX_TAG_COUNT", 8)
+    monkeypatch.setattr(freed_set, "_MAX_MERGED_TAG_COUNT", 4)
+    tags, tag_set = decode_tags(create_tags(range(12))), freed_set.FreedTagSet()
+    for second in range(6):
+        tag_set.add_tags(tags[2 * second : 2 * second + 2], second)
+    tag_set.remove_old_tags(1)
+    assert (tag_set.is_complete, tag_set.match_tags(tags).tolist()) == (False, [False] * 4 + [True] * 8)
+    tag_set.remove_old_tags(4)
+    assert (tag_set.is_complete, tag_set.match_tags(tags).tolist()) == (True, [False] * 8 + [True] * 4)
+
+
+def test_filter_bits_are_those_of_the_protocol():
+    tags = np.array([[5 << 52 | 63 << 46 | 1 << 40 | 2**63 | 2**19 | 6, 3]], np.uint64)
+    assert [part.tolist() for part in compute_filter_bits(tags)] == [[5], [2**5 | 2**63 | 2**1]]

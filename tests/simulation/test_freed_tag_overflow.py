@@ -2,7 +2,7 @@
 
 import asyncio
 
-from bodega.client.pipeline import freed_tags
+from bodega.client.pipeline import overflow_lookups
 from bodega.protocol.shard_messages import LookUpTags, ReadOverflowFilter, TagState
 from bodega.simulation.deterministic.processes import ClientProfile
 from bodega.transport.member_router import MemberRouter
@@ -41,8 +41,7 @@ def test_busy_client_takes_over_only_the_freed_records_that_dropped_off_the_list
 
 
 def test_lookups_that_start_during_the_search_find_the_freed_records(monkeypatch):
-    monkeypatch.setattr(freed_tags, "_MAX_PENDING_RECORD_COUNT", 2)
-    monkeypatch.setattr(freed_tags, "MAX_CLAIM_TAGS", 2)
+    monkeypatch.setattr(overflow_lookups, "MAX_CLAIM_TAGS", 2)
     assert TagState.UNCLAIMED not in get_states_after_overflow(10, 0.5)
 
 
@@ -54,8 +53,8 @@ def test_takeover_after_an_overflow_meets_its_deadline_with_hundreds_of_lookups(
         await asyncio.sleep(0.15 * isinstance(request, LookUpTags | ReadOverflowFilter))
         return await call_leader(router, request, *arguments, **options)
 
-    max_count = freed_tags._MAX_UNFILTERED_RECORD_COUNT // freed_tags.MAX_CLAIM_TAGS
-    monkeypatch.setattr(freed_tags, "_MAX_UNFILTERED_RECORD_COUNT", max_count)
-    monkeypatch.setattr(freed_tags, "MAX_CLAIM_TAGS", 1)
+    max_count = overflow_lookups._MAX_UNFILTERED_RECORD_COUNT // overflow_lookups.MAX_CLAIM_TAGS
+    monkeypatch.setattr(overflow_lookups, "_MAX_UNFILTERED_RECORD_COUNT", max_count)
+    monkeypatch.setattr(overflow_lookups, "MAX_CLAIM_TAGS", 1)
     monkeypatch.setattr(MemberRouter, "call_leader", call_slowly)
     assert TagState.UNCLAIMED not in get_states_after_overflow(30, 5.0)

@@ -10,8 +10,8 @@ import pytest
 
 from bodega.aggregation.folding import UpdateAccumulator
 from bodega.client.batch import Mark, TaskRecords
+from bodega.client.pipeline.freed_search import FreedSearch
 from bodega.client.pipeline.offset_filter import OffsetFilter
-from bodega.client.pipeline.record_queue import RecordQueue
 from bodega.gateway import freed_pages
 from bodega.index.run_set import RunSet
 from bodega.ledger.database import LedgerDatabase
@@ -106,7 +106,7 @@ def restart_leases_on_election(monkeypatch):
 
 
 def ignore_freed_tags(monkeypatch):
-    monkeypatch.setattr(RecordQueue, "remove_matching_entries", lambda queue, match_entries: [])
+    monkeypatch.setattr(FreedSearch, "queue_search", lambda search, shard, fingerprints: None)
 
 
 def list_only_shared_freed_tags(monkeypatch):

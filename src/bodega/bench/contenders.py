@@ -95,7 +95,9 @@ class _SuspendableRouter(MemberRouter):
 class _Contender(Session):
     def __init__(self, options: BenchOptions, credentials: Credentials, log: ContentionLog) -> None:
         self.router = _SuspendableRouter(credentials)
-        self._backlog = Backlog(credentials.manifest.shard_count, BlockStore(None, 2**62))
+        self._backlog = Backlog(
+            credentials.manifest.shard_count, BlockStore(None, 2**62), self.router.runtime.random
+        )
         super().__init__(
             self.router,
             credentials.manifest.tags.test_tag,
@@ -121,10 +123,11 @@ class _Contender(Session):
         timeout_seconds: float | None = None,
         skip_disk_reads: bool = False,
         slack_seconds: float = 0.0,
+        report_takeovers: bool = False,
     ) -> ClaimOutcome:
         """Every claim of these scenarios is urgent."""
         send_time = time.monotonic()
-        outcome = await super().claim(shard, tags, timeout_seconds, skip_disk_reads)
+        outcome = await super().claim(shard, tags, timeout_seconds, skip_disk_reads, 0.0, report_takeovers)
         indexes = get_record_indexes(tags)
         for state in np.flatnonzero(np.bincount(outcome.states)).tolist():
             if state != TagState.UNREAD:

@@ -40,6 +40,7 @@ class ClaimOutcome:
     offsets: npt.NDArray[np.uint32]  # One per WON tag. A repeated tag repeats its offset.
     claim_ids: npt.NDArray[np.uint64]  # One per CONTESTED tag.
     ledger_position: int
+    takeover_offsets: npt.NDArray[np.uint32]  # See ClaimResult. Equal to `offsets` if the field is absent.
 
 
 class Session:
@@ -134,6 +135,7 @@ class Session:
         timeout_seconds: float | None = None,
         skip_disk_reads: bool = False,
         slack_seconds: float = 0.0,
+        report_takeovers: bool = False,
     ) -> ClaimOutcome:
         """Raise SessionExpiredError, or OutcomeUnknownError after `timeout_seconds`.
 
@@ -141,7 +143,9 @@ class Session:
         """
         granted_count = self._receipts[shard].granted_count if shard in self._receipts else 0
         try:
-            request = ClaimTags(shard, self.session_id, tags.tobytes(), granted_count, skip_disk_reads)
+            request = ClaimTags(
+                shard, self.session_id, tags.tobytes(), granted_count, skip_disk_reads, report_takeovers
+            )
             result = await self._router.call_leader(request, timeout_seconds, slack_seconds=slack_seconds)
         except SessionExpiredError as error:
             self._mark_ended(error)
@@ -155,6 +159,9 @@ class Session:
             np.frombuffer(result.offsets, "<u4"),
             np.frombuffer(result.claim_ids, "<u8"),
             result.ledger_position,
+            np.frombuffer(
+                result.offsets if result.takeover_offsets is None else result.takeover_offsets, "<u4"
+            ),
         )
 
     async def submit(

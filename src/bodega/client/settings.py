@@ -14,7 +14,8 @@ class ClientSettings(msgspec.Struct, frozen=True, kw_only=True):
     # At the start, shared records wait this long for registration to find unique ones.
     shared_delay_seconds: float = 1.0
 
-    # Mix records from the whole source; False keeps its order within a shard (journal/client-shuffle.md).
+    # False gives the trainer each claim's records in the source's order. Claims always draw on the whole
+    # source, since their sequence would otherwise reveal its order (journal/k72-claim-order.md).
     shuffle: bool = True
 
     # The claims of a trainer above 400 records/s grow, to at most 16 times this.

@@ -1,5 +1,7 @@
 """The Bloom filter of the tags that overflowed a shard's list of freed tags."""
 
+import functools
+
 import numpy as np
 import numpy.typing as npt
 
@@ -13,13 +15,19 @@ FILTER_WORD_COUNT = FILTER_BYTES // 8  # A power of two. A false positive only c
 def compute_filter_bits(tags: TagArray) -> tuple[npt.NDArray[np.intp], npt.NDArray[np.uint64]]:
     """Return the index of each tag's word in a filter, and a mask of three bits."""
     keys = tags[:, 0] ^ tags[:, 1]
-    masks = np.zeros(len(tags), np.uint64)
-    for shift in (40, 46, 52):
-        masks |= np.uint64(1) << (keys >> np.uint64(shift) & np.uint64(63))
-    return (keys & np.uint64(FILTER_WORD_COUNT - 1)).astype(np.intp), masks
+    masks = _compute_masks().take((keys >> np.uint64(40)).view(np.int64) & 2**18 - 1)
+    return keys.view(np.int64) & FILTER_WORD_COUNT - 1, masks
+
+
+@functools.cache
+def _compute_masks() -> npt.NDArray[np.uint64]:
+    """Return the mask for each 18-bit value, which holds the indexes of three bits."""
+    bits = np.uint64(1) << np.arange(64, dtype=np.uint64)
+    masks: npt.NDArray[np.uint64] = (bits[:, None, None] | bits[:, None] | bits).ravel()
+    return masks
 
 
 def match_filter(overflow_filter: bytes, tags: TagArray) -> npt.NDArray[np.bool_]:
     indexes, masks = compute_filter_bits(tags)
-    is_match: npt.NDArray[np.bool_] = np.frombuffer(overflow_filter, "<u8")[indexes] & masks == masks
+    is_match: npt.NDArray[np.bool_] = np.frombuffer(overflow_filter, "<u8").take(indexes) & masks == masks
     return is_match

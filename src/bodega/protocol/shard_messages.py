@@ -49,6 +49,8 @@ class ClaimResult(msgspec.Struct):
     receipt: ClaimReceipt
     ledger_position: int  # The shard has saved every ledger event up to here.
     mark: HistoryMark = START_MARK  # The answer holds while the ledger's history contains it.
+    # With `report_takeovers`: those of `offsets` whose tags a recent expiry freed. Release 0.4.0 omits it.
+    takeover_offsets: bytes | None = None
 
 
 class ClaimTags(ShardRequest[ClaimResult]):
@@ -59,6 +61,7 @@ class ClaimTags(ShardRequest[ClaimResult]):
     tags: bytes
     granted_count: Count = 0  # Of the caller's newest receipt. HistoryLostError if the shard has fewer.
     skip_disk_reads: bool = False  # Answer without waiting for the disk.
+    report_takeovers: bool = False
 
 
 class LookupResult(msgspec.Struct):

@@ -25,6 +25,7 @@ from bodega.protocol.shard_messages import FreedTagPage, TagState
 from bodega.protocol.tags import FINGERPRINT_DTYPE, TAG_BYTES, TagArray, compute_fingerprints, decode_tags
 from bodega.raft.interface import Leadership
 from bodega.shard.claim_table import ClaimTable
+from bodega.shard.freed_set import FreedTagSet
 from bodega.shard.settings import ShardSettings
 from bodega.shard.state import Session
 
@@ -58,6 +59,12 @@ class ExpiryLog:
         self._settings = settings
         self._clock_seconds = expiries[-1].clock_seconds if expiries else 0.0
         self._clock_step_time = asyncio.get_running_loop().time()
+        self.freed_set = FreedTagSet()
+        for expiry in expiries:
+            if expiry.overflow_filter:
+                self.freed_set.record_loss(expiry.clock_seconds)
+            else:
+                self.freed_set.add_tags(decode_tags(expiry.tags), expiry.clock_seconds)
 
     @property
     def start_position(self) -> int:
@@ -79,6 +86,7 @@ class ExpiryLog:
             position += session.open_tag_count
             if not session.open_tag_count or position <= self.stop_position:
                 continue
+            self.freed_set.add_tags(decode_tags(session.select_open_tags()), self._clock_seconds)
             if position <= min_position:
                 excess_sessions[position] = session
             else:
@@ -89,6 +97,7 @@ class ExpiryLog:
             self._record_overflow(itertools.chain(self.expiries[:excess_count], new_expiries))
             del self.expiries[:excess_count]
         min_clock_seconds = self._clock_seconds - self._settings.freed_tag_retention_seconds
+        self.freed_set.remove_old_tags(min_clock_seconds)
         for expiries in (self.expiries, self.overflows):
             del expiries[: bisect.bisect_left(expiries, min_clock_seconds, key=attrgetter("clock_seconds"))]
 
@@ -119,6 +128,8 @@ class ExpiryLog:
         is_freed = np.zeros(len(tags), np.bool_)
         for overflow in self.overflows:
             is_freed |= match_filter(overflow.overflow_filter, tags)
+        if self.freed_set.is_complete:  # A false positive of a filter would be claimed before its turn.
+            is_freed[is_freed] = self.freed_set.match_tags(tags[is_freed])
         is_freed &= np.frombuffer(states, np.uint8) == TagState.UNCLAIMED.value
         return is_freed.tobytes()
 

@@ -302,6 +302,11 @@ class ShardLeader:
         self._counters["done_answers_total"] += decision.states.count(TagState.DONE)
         self._counters["unread_tags_total"] += len(skipped_indexes)
         mac = sign_claims(self._context.config.receipt_key, session_id, self._shard, tail.granted_count)
+        takeover_offsets = None
+        if claim.request.report_takeovers:
+            won_tags = tags[np.frombuffer(decision.states, np.uint8) == TagState.WON.value]
+            was_freed = self._storage.expiry_log.freed_set.match_tags(won_tags)
+            takeover_offsets = np.frombuffer(decision.offsets, "<u4")[was_freed].tobytes()
         return ClaimResult(
             decision.states,
             decision.offsets,
@@ -309,6 +314,7 @@ class ShardLeader:
             ClaimReceipt(tail.granted_count, mac),
             self._state.progress.ledger_position,
             mark=self.history_mark,
+            takeover_offsets=takeover_offsets,
         )
 
     async def _wait_for_position(self, ledger_position: int, timeout_seconds: float | None) -> None:

@@ -3,21 +3,19 @@
 import asyncio
 import enum
 import random
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Mapping
 
 import numpy as np
 import numpy.typing as npt
 
-from bodega.client.pipeline.record_queue import ENTRY_DTYPE, BlockStore, Entries, EntryMatcher, RecordQueue
+from bodega.client.pipeline.indexed_queues import IndexedQueues
+from bodega.client.pipeline.record_queue import ENTRY_DTYPE, BlockStore, Entries, RecordQueue
 from bodega.client.pipeline.record_states import RecordState, RecordStates, StateArray
 from bodega.protocol.errors import InputError
-from bodega.protocol.tags import FINGERPRINT_DTYPE, TagArray, compute_fingerprints, compute_shards
+from bodega.protocol.tags import TagArray, compute_shards
 from bodega.runtime.waiting import ChangeSignal
 
 _MAX_RECORD_COUNT = 2**32
-_MAX_RETAINED_FINGERPRINT_COUNT = 2**22
-_MIN_PAUSED_RECORD_COUNT = 2**20  # One step of a search, which blocks the event loop for about 0.2 s.
-_SEARCH_PAUSE_SECONDS = 0.02
 
 
 class Stage(enum.IntEnum):
@@ -27,7 +25,7 @@ class Stage(enum.IntEnum):
     FREED = 3  # The claim that held them has ended.
 
 
-_UNASKED_STAGES = (Stage.UNIQUE, Stage.SHARED)
+UNASKED_STAGES = (Stage.UNIQUE, Stage.SHARED)
 
 
 def split_by_shard(entries: Entries, shard_count: int) -> Iterator[tuple[int, Entries]]:
@@ -65,7 +63,7 @@ class Backlog:
         self,
         shard_count: int,
         store: BlockStore,
-        shuffle_generator: random.Random | None = None,
+        shuffle_generator: random.Random,
         states: RecordStates | None = None,
     ) -> None:
         self.shard_count = shard_count
@@ -82,19 +80,20 @@ class Backlog:
         self.declined_record_count = 0  # Not done, but this client will not train them.
         self.taken_over_record_count = 0
         self.saved_positions = [0] * shard_count  # The highest ledger position seen from each shard.
-        self.search_counts = [0] * shard_count  # Starts and ends of searches for freed tags: odd during one.
+        # Counts the starts and ends of each shard's searches for freed tags, so it is odd during one.
+        self.search_counts = np.zeros(shard_count, np.int64)
         self._excluded_record_count = 0
-        self._freed_fingerprints: dict[int, npt.NDArray[np.unsignedinteger]] = {}  # By shard, sorted.
-        self._queues = [
-            [
-                RecordQueue(store, None if stage == Stage.FREED else shuffle_generator)
-                for _ in range(shard_count)
-            ]
-            for stage in Stage
-        ]
+        # Called with the shard and entries of records that reach an unasked stage for the first time.
+        self.on_entries_loaded: Callable[[int, Entries], None] = lambda shard, entries: None
+        self._search_lock = asyncio.Lock()  # A search would miss the entries that another one moves.
+        self._unasked_queues = IndexedQueues(store, shuffle_generator)
+        self._queues = {
+            Stage.UNREGISTERED: [RecordQueue(store, shuffle_generator) for _ in range(shard_count)],
+            Stage.FREED: [RecordQueue(store) for _ in range(shard_count)],
+        }
 
     def add_tags(self, tags: TagArray, states: StateArray, is_kept: npt.NDArray[np.bool_]) -> None:
-        for stage in (Stage.UNREGISTERED, *_UNASKED_STAGES):
+        for stage in (Stage.UNREGISTERED, *UNASKED_STAGES):
             is_selected = is_kept & (states == RecordState[stage.name].value)
             entries = create_entries(tags, self.record_count, is_selected)
             for shard, shard_entries in split_by_shard(entries, self.shard_count):
@@ -112,24 +111,10 @@ class Backlog:
             self.is_tagging or self.registered_record_count + self._excluded_record_count < self.record_count
         )
 
-    def retain_freed_fingerprints(self, shard: int, data: bytes) -> None:
-        """Keep `data` for `append_new_entries`. Over the limit, the oldest shard entries are evicted."""
-        retained, fingerprints = self._freed_fingerprints, np.frombuffer(data, FINGERPRINT_DTYPE)
-        while retained and sum(map(len, retained.values())) > _MAX_RETAINED_FINGERPRINT_COUNT:
-            del retained[next(iter(retained))]
-        merged = np.concatenate([retained.pop(shard, fingerprints[:0]), fingerprints])
-        retained[shard] = np.sort(merged, kind="stable")
-
-    def clear_freed_fingerprints(self) -> None:
-        self._freed_fingerprints.clear()
-
     def append_new_entries(self, stage: Stage, shard: int, entries: Entries) -> None:
-        """Queue entries that no search has read. Registered ones with a retained fingerprint go to FREED."""
-        if stage != Stage.UNREGISTERED and (freed := self._freed_fingerprints.get(shard)) is not None:
-            fingerprints = compute_fingerprints(entries["tag"])
-            is_freed = freed.take(freed.searchsorted(fingerprints), mode="clip") == fingerprints
-            self.append_entries(Stage.FREED, shard, entries.compress(is_freed))
-            entries = entries.compress(~is_freed)
+        """Queue entries that no search for freed tags has covered."""
+        if stage in UNASKED_STAGES and len(entries):
+            self.on_entries_loaded(shard, entries)
         self.append_entries(stage, shard, entries)
 
     def set_states(self, entries: Entries, states: StateArray | RecordState) -> None:
@@ -145,51 +130,47 @@ class Backlog:
             self.append_entries(stage, shard, shard_entries)
 
     def append_entries(self, stage: Stage, shard: int, entries: Entries) -> None:
-        self._queues[stage][shard].append_entries(entries)
+        if stage in UNASKED_STAGES:
+            self._unasked_queues.append_entries((stage, shard), entries)
+        else:
+            self._queues[stage][shard].append_entries(entries)
         self._add_count(stage, shard, len(entries))
 
     def pop_entries(self, stage: Stage, shard: int, max_count: int) -> Entries:
-        entries = self._queues[stage][shard].pop_entries(max_count)
+        if stage in UNASKED_STAGES:
+            entries = self._unasked_queues.pop_entries((stage, shard), max_count)
+        else:
+            entries = self._queues[stage][shard].pop_entries(max_count)
         self._add_count(stage, shard, -len(entries))
         return entries
 
-    async def free_matching_entries(self, shard: int, match_entries: EntryMatcher) -> None:
+    async def free_matching_entries(self, fingerprints: Mapping[int, bytearray]) -> None:
         """UNIQUE is searched too, because the hint that another member has registered a tag may be lost."""
-        self.search_counts[shard] += 1
-        for stage in (Stage.SHARED, Stage.UNIQUE):
-            for entries in self._queues[stage][shard].remove_matching_entries(match_entries):
-                if len(entries):
-                    self._add_count(stage, shard, -len(entries))
-                    self.append_entries(Stage.FREED, shard, entries)
-                await self.pause_search(shard)
-        self.search_counts[shard] += 1
+        async with self._search_lock:
+            self.search_counts[list(fingerprints)] += 1
+            removals = self._unasked_queues.remove_entries(UNASKED_STAGES, fingerprints)
+            async for (stage, shard), entries in removals:
+                self._add_count(Stage(stage), shard, -len(entries))
+                self.append_entries(Stage.FREED, shard, entries)
+            self.search_counts[list(fingerprints)] += 1
 
-    def iter_unasked_entries(self, shard: int) -> Iterator[Entries]:
-        """Yield the entries in short steps, and leave them queued. No other search may run meanwhile."""
-        visited_entries: list[Entries] = []
-
-        def match_nothing(entries: Entries) -> list[int]:
-            visited_entries.append(entries.copy() if entries.flags.writeable else entries)
-            return []
-
-        for stage in _UNASKED_STAGES:
-            for _ in self._queues[stage][shard].remove_matching_entries(match_nothing):
-                yield from visited_entries
-                visited_entries.clear()
-
-    async def demote_matching_entries(self, shard: int, match_entries: EntryMatcher) -> None:
-        """Move entries from UNIQUE to SHARED. No other search may run meanwhile."""
-        for entries in self._queues[Stage.UNIQUE][shard].remove_matching_entries(match_entries):
-            if len(entries):
+    async def demote_matching_entries(self, fingerprints: Mapping[int, bytearray]) -> None:
+        """Move the entries that have one of their shard's `fingerprints` from UNIQUE to SHARED."""
+        async with self._search_lock:
+            removals = self._unasked_queues.remove_entries([Stage.UNIQUE], fingerprints)
+            async for (_, shard), entries in removals:
                 self._add_count(Stage.UNIQUE, shard, -len(entries))
                 self.append_entries(Stage.SHARED, shard, entries)
                 self.set_states(entries, RecordState.SHARED)
-            await self.pause_search(shard)
 
-    async def pause_search(self, shard: int) -> None:
-        """A poll or claim takes many iterations of the event loop, and must not wait for a step in each."""
-        is_long = self.counts[_UNASKED_STAGES, shard].sum() > _MIN_PAUSED_RECORD_COUNT
-        await asyncio.sleep(_SEARCH_PAUSE_SECONDS if is_long else 0)
+    def iter_unasked_tags(self, shard: int) -> Iterator[tuple[TagArray, npt.NDArray[np.bool_]]]:
+        """See `IndexedQueues.iter_tags`. SHARED comes last, to include the entries demoted meanwhile."""
+        for stage in UNASKED_STAGES:
+            yield from self._unasked_queues.iter_tags((stage, shard))
+
+    def close(self) -> None:
+        self._unasked_queues.close()
+        self.store.close()
 
     def record_saved_position(self, shard: int, ledger_position: int) -> None:
         self.saved_positions[shard] = max(self.saved_positions[shard], ledger_position)

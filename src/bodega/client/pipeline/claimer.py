@@ -338,6 +338,7 @@ class Claimer:
                 call.entries["tag"],
                 skip_disk_reads=stage == Stage.UNIQUE,
                 slack_seconds=slack_seconds,
+                report_takeovers=stage == Stage.FREED,
             )
             self.calls.remove_call(call)
             backlog, shard, entries = self._backlog, call.shard, call.entries
@@ -360,7 +361,7 @@ class Claimer:
             backlog.skipped_record_count += len(done) + len(outcome.offsets) - len(won)
 
             if stage == Stage.FREED:
-                backlog.taken_over_record_count += len(won)
+                backlog.taken_over_record_count += int(np.isin(won["offset"], outcome.takeover_offsets).sum())
             else:
                 self._win_ratio = (self._win_ratio + len(won) / len(entries)) / 2
             backlog.changed.notify_waiters()

@@ -88,7 +88,7 @@ class Engine:
         self._backlog = Backlog(
             shard_count,
             BlockStore(state_directory, settings.max_queue_memory_bytes),
-            router.runtime.random if settings.shuffle else None,
+            router.runtime.random,
             self._states,
         )
         self.changed = self._backlog.changed
@@ -377,7 +377,7 @@ class Engine:
             self.settings.close_timeout_seconds,
         )
         await cancel_tasks([*self._submissions, *([self._pipeline] if self._pipeline else [])])
-        self._backlog.store.close()
+        self._backlog.close()
         if self._states:
             await self._states.save()
 

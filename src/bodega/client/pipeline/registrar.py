@@ -82,10 +82,6 @@ class Registrar:
 
     def _pop_first_entries(self, shard: int) -> Entries:
         backlog, settings = self._backlog, self._settings
-        if not settings.shuffle:
-            return backlog.pop_entries(
-                Stage.UNREGISTERED, shard, min(settings.register_tag_count, _FIRST_REQUEST_TAG_COUNT)
-            )
         entries = backlog.pop_entries(Stage.UNREGISTERED, shard, settings.register_tag_count)
         if len(entries) > _FIRST_REQUEST_TAG_COUNT:
             entries = entries.take(entries["tag"][:, 1].astype(np.uint32).argsort())  # Tags are pseudorandom.

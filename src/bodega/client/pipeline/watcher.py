@@ -11,9 +11,9 @@ import numpy as np
 import numpy.typing as npt
 
 from bodega.client.pipeline.backlog import Backlog, Stage
-from bodega.client.pipeline.freed_tags import create_fingerprint_matcher, fetch_overflowed_fingerprints
+from bodega.client.pipeline.freed_search import FreedSearch
+from bodega.client.pipeline.overflow_lookups import OverflowLookups
 from bodega.client.pipeline.record_queue import Entries, decode_entries
-from bodega.protocol.errors import RetryableError
 from bodega.protocol.gateway_messages import ClaimIds, RecordNotices, WatchRecords
 from bodega.protocol.limits import MAX_WATCHED_CLAIMS
 from bodega.protocol.shard_messages import FreedTags
@@ -25,12 +25,8 @@ from bodega.transport.member_router import MemberRouter
 _WAIT_SECONDS = 8.0
 _MIN_POLL_SECONDS = 0.5  # A poll that lacks newer claims is replaced no sooner than this.
 _MAX_POLL_COUNT = 2  # The newest, and the one that it replaces, whose answer may be on its way.
-# A search reads a shard's whole queue of unique records, so it waits until the hints name this share of them.
+# Sharing hints only order the work, so they are applied in batches of this share of a shard's unique records.
 _MIN_HINTED_FRACTION = 0.02
-# A search for freed tags first waits about as long as it takes, so that one covers many pages of them.
-_SEARCH_DELAY_SECONDS_PER_RECORD = 1e-7
-# While the source is loading, the lookup after an overflow is repeated for a shard's default retention time.
-_OVERFLOW_REPEAT_SECONDS, _OVERFLOW_RETENTION_SECONDS = 10.0, 120.0
 # An idle client claims its contested records again in batches, so that a takeover queues behind only few.
 _MIN_RECHECK_RECORD_COUNT = 16_384
 _RECHECK_BATCH_COUNT = 16  # Each batch reads all of its shard's contested records.
@@ -58,10 +54,8 @@ class ClaimWatcher:
         self._freed_positions = np.zeros(backlog.shard_count, "<u8")
         self._uses_sharing_hints = uses_sharing_hints
         self._shared_fingerprints = [bytearray() for _ in range(backlog.shard_count)]
-        self._unsearched_fingerprints: dict[int, bytearray] = {}  # Of freed tags, by shard.
-        self._overflowed_shards: set[int] = set()  # Their lists had a gap, so a lookup is due.
-        self._gap_times: dict[int, float] = {}  # By shard: when its latest gap was reported.
-        self._search_lock = asyncio.Lock()
+        self._freed_search = FreedSearch(backlog)
+        self._overflow_lookups = OverflowLookups(router, backlog, self._freed_search.queue_search)
         self._polls: list[asyncio.Task[None]] = []
         self._is_client_idle = False
         self._is_recheck_due = False
@@ -87,9 +81,8 @@ class ClaimWatcher:
     async def run(self) -> None:
         changed = self._backlog.changed
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._clear_fingerprints_after_loading())
-            tasks.create_task(self._run_overflow_lookups(tasks))
-            tasks.create_task(self._run_searches())
+            tasks.create_task(self._overflow_lookups.run())
+            tasks.create_task(self._freed_search.run())
             tasks.create_task(self._run_rechecks())
             while True:
                 await changed.wait_until(
@@ -204,73 +197,16 @@ class ClaimWatcher:
 
     def _record_freed_tags(self, shard: int, freed: FreedTags) -> None:
         self._freed_positions[shard] = freed.position
-        if freed.fingerprints and self._backlog.is_loading:
-            self._backlog.retain_freed_fingerprints(shard, freed.fingerprints)
         if freed.has_gap:
-            self._gap_times[shard] = asyncio.get_running_loop().time()
-            self._queue_overflow_lookup(shard)
-        self._queue_search(shard, freed.fingerprints)
-
-    def _queue_overflow_lookup(self, shard: int) -> None:
-        self._overflowed_shards.add(shard)
-        self._backlog.changed.notify_waiters()
-
-    def _queue_search(self, shard: int, fingerprints: bytes) -> None:
-        if fingerprints:
-            self._unsearched_fingerprints.setdefault(shard, bytearray()).extend(fingerprints)
-            self._backlog.changed.notify_waiters()
-
-    async def _run_searches(self) -> None:
-        backlog, fingerprints = self._backlog, self._unsearched_fingerprints
-        while True:
-            if not fingerprints:  # Otherwise they have accumulated during the previous search.
-                await backlog.changed.wait_until(lambda: fingerprints)
-                await asyncio.sleep(_SEARCH_DELAY_SECONDS_PER_RECORD * int(backlog.counts.sum(axis=0).max()))
-            for shard in list(fingerprints):
-                async with self._search_lock:
-                    matcher = create_fingerprint_matcher(fingerprints.pop(shard))
-                    await backlog.free_matching_entries(shard, matcher)
-
-    async def _clear_fingerprints_after_loading(self) -> None:
-        await self._backlog.changed.wait_until(lambda: not self._backlog.is_loading)
-        self._backlog.clear_freed_fingerprints()
-
-    async def _run_overflow_lookups(self, tasks: asyncio.TaskGroup) -> None:
-        backlog = self._backlog
-
-        async def repeat_lookup(shard: int) -> None:
-            gap_age_seconds = asyncio.get_running_loop().time() - self._gap_times[shard]
-            timeout_seconds = (
-                _OVERFLOW_REPEAT_SECONDS if gap_age_seconds < _OVERFLOW_RETENTION_SECONDS else None
-            )
-            await backlog.changed.wait_until(lambda: not backlog.is_loading, timeout_seconds)
-            self._queue_overflow_lookup(shard)
-
-        repeats: dict[int, asyncio.Task[None]] = {}  # By shard.
-        while True:
-            await backlog.changed.wait_until(lambda: self._overflowed_shards)
-            for shard in sorted(self._overflowed_shards):
-                self._overflowed_shards.remove(shard)
-                was_loading = backlog.is_loading
-                if shard in repeats:
-                    repeats.pop(shard).cancel()
-                try:
-                    fingerprints = await fetch_overflowed_fingerprints(
-                        self._router, backlog, shard, self._search_lock
-                    )
-                except RetryableError:
-                    self._overflowed_shards.add(shard)
-                    continue
-                self._queue_search(shard, fingerprints)
-                if was_loading:
-                    repeats[shard] = tasks.create_task(repeat_lookup(shard))
-            await asyncio.sleep(_MIN_POLL_SECONDS)
+            self._overflow_lookups.record_gap(shard)
+        self._freed_search.add_listed_fingerprints(shard, freed.fingerprints)
 
     async def _search_backlog(self, notices: RecordNotices) -> None:
         for shard, freed in notices.freed_tags.items():
             if freed.position > self._freed_positions[shard]:
                 self._record_freed_tags(shard, freed)
         hints = np.frombuffer(notices.sharing_hints if self._uses_sharing_hints else b"", SHARING_HINT_DTYPE)
+        due_fingerprints = {}
         for shard in np.unique(hints["shard"]).tolist():
             fingerprints = self._shared_fingerprints[shard]
             fingerprints += hints["fingerprint"][hints["shard"] == shard].tobytes()
@@ -278,10 +214,9 @@ class ClaimWatcher:
             if len(fingerprints) >= _MIN_HINTED_FRACTION * unique_count * FINGERPRINT_DTYPE.itemsize:
                 self._shared_fingerprints[shard] = bytearray()
                 if unique_count:
-                    async with self._search_lock:
-                        await self._backlog.demote_matching_entries(
-                            shard, create_fingerprint_matcher(fingerprints)
-                        )
+                    due_fingerprints[shard] = fingerprints
+        if due_fingerprints:
+            await self._backlog.demote_matching_entries(due_fingerprints)
 
 
 def _encode_difference(claim_ids: dict[int, set[int]], other_ids: dict[int, set[int]]) -> ClaimIds:

@@ -1,0 +1,199 @@
+"""Shuffled queues from which entries can also be removed by fingerprint, without reading the others.
+
+An entry never moves: its position is its block's number and its index in the block, and removing it clears
+its bit in the block's mask. So the index is append-only, and popping entries does not touch it
+(journal/takeover-index.md).
+"""
+
+import asyncio
+import bisect
+import collections
+import dataclasses
+import itertools
+import random
+from collections.abc import AsyncIterator, Container, Iterator, Mapping
+from typing import TypeAlias
+
+import msgspec
+import numpy as np
+import numpy.typing as npt
+
+from bodega.client.pipeline.key_index import KeyArray, KeyIndex
+from bodega.client.pipeline.record_queue import (
+    BLOCK_BYTES,
+    BLOCK_ENTRY_COUNT,
+    ENTRY_BYTES,
+    BlockStore,
+    Entries,
+    StoredBlock,
+    append_shuffled,
+    decode_entries,
+)
+from bodega.protocol.tags import FINGERPRINT_DTYPE, TagArray, compute_fingerprints
+
+QueueId: TypeAlias = tuple[int, int]  # A stage and a shard.
+Fingerprints: TypeAlias = npt.NDArray[np.uint32]
+
+_POSITION_BITS = 33  # Each of 2**32 records may be queued as unique, and again as shared.
+_SHARD_MULTIPLIER = 0x9E3779B1  # Any odd number: it only separates equal fingerprints of different shards.
+_FULL_MASK = 2**BLOCK_ENTRY_COUNT - 1
+_MASK_BYTES = BLOCK_ENTRY_COUNT // 8
+# A smaller pop samples from at least this many entries, or consecutive pops would follow the source's order.
+_MIN_SAMPLED_ENTRY_COUNT = 4 * BLOCK_ENTRY_COUNT
+_STEP_CANDIDATE_COUNT = 16_384
+# Beside a Python trainer, each NumPy call of a scan waits for the GIL, so a step has 4 million entries.
+_STEP_BLOCK_COUNT = 2**15
+
+
+class _Block(msgspec.Struct, gc=False):
+    queue_id: QueueId
+    number: int
+    data: StoredBlock
+    mask: int = 0  # Bit i is set while entry i is queued.
+
+
+@dataclasses.dataclass(slots=True)
+class _Queue:
+    # In random order. A block that a search has emptied stays until its turn.
+    full_blocks: collections.deque[_Block] = dataclasses.field(default_factory=collections.deque)
+    partial_block: _Block | None = None  # It is always in memory, and does not belong to the BlockStore.
+
+    def iter_blocks(self) -> Iterator[_Block]:
+        """Yield the blocks that have entries, in the order in which they are popped."""
+        blocks = itertools.chain(self.full_blocks, [self.partial_block])
+        return (block for block in blocks if block is not None and block.mask)
+
+
+class IndexedQueues:
+    def __init__(self, store: BlockStore, generator: random.Random) -> None:
+        self._store = store
+        self._generator = generator
+        self._index = KeyIndex(store.directory, _POSITION_BITS)
+        self._blocks: list[_Block] = []  # By number.
+        self._queues: dict[QueueId, _Queue] = collections.defaultdict(_Queue)
+
+    def append_entries(self, queue_id: QueueId, entries: Entries) -> None:
+        if not len(entries):
+            return
+        queue, data, start = self._queues[queue_id], memoryview(entries.tobytes()), 0
+        first_position = len(self._blocks) * BLOCK_ENTRY_COUNT
+        positions = np.arange(first_position, first_position + len(entries))
+        if block := queue.partial_block:
+            previous_data = bytearray(self._store.read_block(block.data))
+            free_count = BLOCK_ENTRY_COUNT - len(previous_data) // ENTRY_BYTES
+            positions -= free_count
+            positions[:free_count] -= first_position - (block.number + 1) * BLOCK_ENTRY_COUNT
+            start = free_count * ENTRY_BYTES
+            self._fill_block(queue, block, previous_data + data[:start], BLOCK_ENTRY_COUNT - free_count)
+        for offset in range(start, len(data), BLOCK_BYTES):
+            self._blocks.append(block := _Block(queue_id, len(self._blocks), 0))
+            self._fill_block(queue, block, bytearray(data[offset : offset + BLOCK_BYTES]), 0)
+        prefixes = _compute_prefixes(queue_id[1], compute_fingerprints(entries["tag"]))
+        self._index.add_keys(prefixes | positions.view(np.uint64))
+
+    def pop_entries(self, queue_id: QueueId, max_count: int) -> Entries:
+        queue, blocks, entry_count = self._queues[queue_id], [], 0
+        for block in queue.iter_blocks():
+            blocks.append(block)
+            entry_count += block.mask.bit_count()
+            if entry_count >= max(max_count, _MIN_SAMPLED_ENTRY_COUNT):
+                break
+        entries, is_queued = self._read_entries(blocks), _unpack_masks(blocks)
+        indexes = is_queued.nonzero()[0]
+        if max_count < min(entry_count, _MIN_SAMPLED_ENTRY_COUNT):
+            ranks = np.frombuffer(self._generator.randbytes(8 * entry_count), "<u8")
+            indexes = indexes[ranks.argsort()]
+        is_queued[indexes[:max_count]] = False
+        masks = int.from_bytes(np.packbits(is_queued, bitorder="little").tobytes(), "little")
+        for block in blocks:
+            self._set_mask(block, masks & _FULL_MASK)
+            masks >>= BLOCK_ENTRY_COUNT
+        while queue.full_blocks and not queue.full_blocks[0].mask:
+            queue.full_blocks.popleft()
+        return entries.take(indexes[:max_count])
+
+    async def remove_entries(
+        self, stages: Container[int], fingerprints: Mapping[int, bytes | bytearray]
+    ) -> AsyncIterator[tuple[QueueId, Entries]]:
+        """Remove and yield the entries of `stages` that have one of their shard's `fingerprints`.
+
+        Other tasks may pop and append entries between two steps.
+        """
+        arrays = {shard: np.frombuffer(data, FINGERPRINT_DTYPE) for shard, data in fingerprints.items()}
+        prefixes = np.concatenate([*itertools.starmap(_compute_prefixes, arrays.items())])
+        positions = np.sort(await self._index.find_keys(prefixes) & np.uint64(2**_POSITION_BITS - 1))
+        # A prefix is only a hash. The comparison uses no NumPy call, since each would release the GIL.
+        sorted_fingerprints = {shard: np.sort(array).astype("I").data for shard, array in arrays.items()}
+        for start in range(0, len(positions), _STEP_CANDIDATE_COUNT):
+            removed: dict[QueueId, bytearray] = collections.defaultdict(bytearray)
+            for position in positions[start : start + _STEP_CANDIDATE_COUNT].tolist():
+                number, index = divmod(position, BLOCK_ENTRY_COUNT)
+                stage, shard = (block := self._blocks[number]).queue_id
+                if block.mask >> index & 1 and stage in stages and shard in arrays:
+                    entry = self._store.read_entry(block.data, index)
+                    if _has_fingerprint(entry, sorted_fingerprints[shard]):
+                        removed[block.queue_id] += entry
+                        self._set_mask(block, block.mask ^ 1 << index)
+            for queue_id, data in removed.items():
+                yield queue_id, decode_entries(data)
+            await asyncio.sleep(0)
+
+    def iter_tags(self, queue_id: QueueId) -> Iterator[tuple[TagArray, npt.NDArray[np.bool_]]]:
+        """Yield the tags of the queue's blocks in steps, and whether each is still queued."""
+        blocks = sorted(self._queues[queue_id].iter_blocks(), key=_get_file_position)
+        for start in range(0, len(blocks), _STEP_BLOCK_COUNT):
+            step_blocks = blocks[start : start + _STEP_BLOCK_COUNT]
+            spilled_blocks = [block for block in step_blocks if isinstance(block.data, int)]
+            if resident_blocks := [block for block in step_blocks if not isinstance(block.data, int)]:
+                yield self._read_entries(resident_blocks)["tag"], _unpack_masks(resident_blocks)
+            if spilled_blocks := [block for block in spilled_blocks if block.mask]:
+                positions = list(map(_get_file_position, spilled_blocks))
+                yield self._store.read_spilled_tags(positions), _unpack_masks(spilled_blocks)
+
+    def close(self) -> None:
+        self._index.close()
+
+    def _fill_block(self, queue: _Queue, block: _Block, data: bytearray, first_new_index: int) -> None:
+        if len(data) < BLOCK_BYTES or first_new_index:
+            block.mask |= (1 << len(data) // ENTRY_BYTES) - (1 << first_new_index)
+        else:
+            block.mask = _FULL_MASK  # Most blocks share this object.
+        if len(data) < BLOCK_BYTES:
+            block.data, queue.partial_block = data, block
+        else:
+            block.data, queue.partial_block = self._store.store_block(data), None
+            append_shuffled(queue.full_blocks, block, self._generator)
+
+    def _read_entries(self, blocks: list[_Block]) -> Entries:
+        """Return all entries of `blocks`. Only the last block may be partial, and it is padded."""
+        parts = [self._store.read_block(block.data) for block in blocks]
+        return decode_entries(
+            bytearray().join([*parts[:-1], *(part.ljust(BLOCK_BYTES) for part in parts[-1:])])
+        )
+
+    def _set_mask(self, block: _Block, mask: int) -> None:
+        block.mask = mask
+        if not mask and block is not self._queues[block.queue_id].partial_block:
+            self._store.free_block(block.data)
+            block.data = 0
+
+
+def _get_file_position(block: _Block) -> int:
+    return block.data if isinstance(block.data, int) else -1
+
+
+def _unpack_masks(blocks: list[_Block]) -> npt.NDArray[np.bool_]:
+    masks = b"".join([block.mask.to_bytes(_MASK_BYTES, "little") for block in blocks])
+    return np.unpackbits(np.frombuffer(masks, np.uint8), bitorder="little").view(np.bool_)
+
+
+def _compute_prefixes(shard: int, fingerprints: Fingerprints) -> KeyArray:
+    hashes = fingerprints + np.uint64(shard * _SHARD_MULTIPLIER)
+    prefixes: KeyArray = hashes << np.uint64(_POSITION_BITS)
+    return prefixes
+
+
+def _has_fingerprint(entry: bytes | bytearray, sorted_fingerprints: memoryview) -> bool:
+    fingerprint = int.from_bytes(entry[: FINGERPRINT_DTYPE.itemsize], "little")
+    index = bisect.bisect_left(sorted_fingerprints, fingerprint)
+    return index < len(sorted_fingerprints) and sorted_fingerprints[index] == fingerprint
