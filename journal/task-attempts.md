@@ -33,6 +33,14 @@ Only the chosen option was built; the others were judged against the loops in th
    overwritten afterwards. `client/step_counter.py` gets both from host state. A fused optimizer's overflow flag stays on the device until `submit`.
 6. An update that changes no weight covers no record, unless the caller says so, or an optimizer has stepped the very model of `submit_weights`.
 
+**Cost.** CPU milliseconds per SGD step of a plain loop, for 16 layers of `Linear(512, 512)`, 8 rows and one thread, in three alternating runs of 200 steps on a busy machine.
+What remains of the overhead is below the noise. Nothing was measured on a GPU.
+
+| | In a task | The same process without a task |
+|---|---|---|
+| 0.4.0 | 14.6, 15.8, 15.9 | 13.1, 14.9, 12.1 |
+| These rules | 11.2, 12.4, 12.3 | 11.9, 13.3, 15.8 |
+
 **A wrong guess.** I first applied rule 6 to every delta after a second `load_model`, to catch a retry that finds no batch left. Three existing tests, which
 submit a zero delta on purpose, failed. The new call of `iter_batches` is what shows a retry, so rule 3 covers it, and a zero delta without PyTorch stays the caller's statement.
 
