@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import launch_cluster, stop_cluster
+from bodega.node.parameter_record import RECORD_FILE_NAME
 from bodega.node.supervisor import update_node_config
 from bodega.protocol.manifest import Normalization, RunManifest, TagScheme
 from bodega.runtime.config_file import read_config_file, write_config_file
@@ -39,6 +40,8 @@ _CHECKPOINT_SETTINGS = {"shard": {"checkpoint_log_bytes": 4096}, "ledger": {"che
 def adopt_run(cluster, manifest, topology_version):
     """Give a new cluster the manifest and the keys of the stored run."""
     config = cluster.read_config()
+    for path in list(cluster.path.rglob(RECORD_FILE_NAME)):
+        path.unlink()
     shared = {"manifest": manifest, "topology": replace(config.plan.topology, version=topology_version)}
     shared["requires_run_id"] = False  # As in the configuration files of that release.
     keys = dict.fromkeys(("receipt_key", "fake_trainer_seed", "shared_tag_key"), _PUBLIC_KEY_BYTES)

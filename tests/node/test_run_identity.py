@@ -29,7 +29,8 @@ REGISTRY, STORE = "server-1-registry-1", "server-1-store"
 @pytest.fixture
 def node_directories(tmp_path):
     previous = initialize_cluster(
-        tmp_path / "previous", ClusterOptions(tag_scheme="shared-key", shard_count=1)
+        tmp_path / "previous",
+        ClusterOptions(tag_scheme="shared-key", shard_count=1, registry_process_count=1),
     )
     following = initialize_cluster(tmp_path / "next", ClusterOptions(previous_run_path=previous.path))
     return [cluster.get_node_directory("server-1") for cluster in (previous, following)]

@@ -10,6 +10,7 @@ import msgspec
 
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.forks import describe_forks, list_removed_peers
+from bodega.node.start_refusals import read_refusal
 from bodega.node.status_poll import StatusPoll
 from bodega.node.topology_restore import is_topology_lost
 from bodega.protocol.errors import AccessDeniedError, ConflictError, FormatVersionError, TagKeyMismatchError
@@ -53,6 +54,10 @@ _SERVICE_PROBLEMS = {  # By the metric that is not 0 while the problem lasts.
     "is_disk_failing": Problem(
         "Unable to save data, because syncs to the disk fail or hang",
         "Read the kernel's log on those machines. Repair or replace the disk.",
+    ),
+    "awaits_run_parameters": Problem(
+        "Waiting for the ledger's hosts to confirm the configuration",
+        "Start a majority of those hosts, with the configuration files that `bodega init` wrote.",
     ),
     "has_hung_reads": Problem(
         "Unable to serve blobs, because reads from the disk hang",
@@ -126,6 +131,8 @@ class Diagnosis:
                 "Not running, and another copy of this directory serves on their ports",
                 "Use that copy, or stop it with `bodega down` first. Two copies must never run together.",
             )
+        if refusal := self._find_refusal(process):
+            return "Refusing to start", refusal
         if self._cluster.is_local(process) and process.name not in self._running_names:
             return "Not running", f"Run `bodega up {path} --detach`; logs are in {path}/nodes/*/logs."
         if isinstance(
@@ -151,6 +158,11 @@ class Diagnosis:
             "Check the machine, the network and `bodega serve`. If its disk is lost, run "
             f"`bodega node replace {path} {process.node}`.",
         )
+
+    def _find_refusal(self, process: ProcessInfo) -> str:
+        if self._cluster.is_local(process):
+            return read_refusal(self._cluster.get_node_directory(process.node), process.name)
+        return max((s.start_refusals.get(process.name, "") for s in self._poll.statuses.values()), default="")
 
     def _check_topology(self, control: ControlState | None) -> Iterator[Problem]:
         if control is not None and is_topology_lost(self._topology, control.topology):

@@ -1,6 +1,7 @@
 """The operator's directory.
 
 cluster.toml               The plan, the certificate authority and the operator's identity.
+run-parameters             The fixed fields of cluster.toml; see bodega.protocol.run_parameters.
 members.toml               Every member that was ever added.
 initial-model.safetensors  For aggregator nodes that are added later.
 nodes/<node>/              One machine's share; see bodega.node.layout.
@@ -18,10 +19,12 @@ from bodega.cluster.machines import Machine, is_loopback_host
 from bodega.cluster.planning import OPERATOR, ClusterPlan, plan_credentials
 from bodega.cluster.roster import Member, Roster
 from bodega.node import layout
+from bodega.node.parameter_record import RECORD_FILE_NAME, read_record
 from bodega.node.supervisor import LocalProcess
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError, RequestRefusedError
 from bodega.protocol.identity import Peer, Role, TlsIdentity
+from bodega.protocol.run_parameters import check_run_parameters, compute_run_parameters
 from bodega.protocol.topology import ProcessInfo, Topology
 from bodega.runtime.config_file import create_config_file, read_config_file, write_config_file
 from bodega.transport.certificates import CertificateAuthority, issue_identity
@@ -42,12 +45,16 @@ class ClusterDirectory:
 
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self.path = Path(path).resolve()
-        self.config_path = self.path / "cluster.toml"
+        self.config_path = self.path / layout.CLUSTER_CONFIG_FILE_NAME
         self._members_path = self.path / "members.toml"
 
     def read_config(self) -> ClusterConfig:
         self._check_initialized()
-        return read_config_file(self.config_path, ClusterConfig)
+        config = read_config_file(self.config_path, ClusterConfig)
+        if record := read_record(self.path):
+            parameters = compute_run_parameters(config.plan)
+            check_run_parameters(self.config_path, parameters, record, str(self.path / RECORD_FILE_NAME))
+        return config
 
     def read_topology(self) -> Topology:
         return self.read_config().plan.topology

@@ -33,6 +33,7 @@ from bodega.cluster.roster import Roster
 from bodega.cluster.settings import validate_settings
 from bodega.cluster.tag_keys import TagKeyFile, find_tag_key, generate_key_file, read_tag_manifest
 from bodega.node import layout
+from bodega.node.parameter_record import select_parameters, write_record
 from bodega.protocol.buffers import BufferList
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.encodings import choose_encodings
@@ -52,6 +53,7 @@ from bodega.protocol.manifest import (
     WorkUnit,
 )
 from bodega.protocol.model_metadata import mark_buffers
+from bodega.protocol.run_parameters import compute_run_parameters
 from bodega.protocol.topology import ProcessRole, Topology
 from bodega.protocol.versions import LATEST_CLUSTER_VERSION
 from bodega.raft.storage import bootstrap_replica
@@ -309,6 +311,7 @@ def _write_cluster(
         write_model_file(cluster.path / INITIAL_MODEL_FILE_NAME, model_data)
         for machine in config.machines.values():
             write_node_directory(cluster, config, machine, tag_key)
+        _write_parameter_records(cluster, config.plan)
         _bootstrap_replicas(cluster, config.plan.topology, config.plan.manifest.run_id)
         cluster.write_roster(previous_run.read_roster() if previous_run else Roster(members=[]))
         if previous_run is not None:
@@ -322,6 +325,15 @@ def _write_cluster(
         if not did_exist:
             cluster.path.rmdir()
         raise
+
+
+def _write_parameter_records(cluster: ClusterDirectory, plan: ClusterPlan) -> None:
+    parameters = compute_run_parameters(plan)
+    write_record(Disk(), cluster.path, parameters)
+    for process in plan.topology.processes.values():
+        directory = layout.get_data_directory(cluster.get_node_directory(process.node), process.name)
+        directory.mkdir(parents=True)
+        write_record(Disk(), directory, select_parameters(parameters, process.role))
 
 
 def _bootstrap_replicas(cluster: ClusterDirectory, topology: Topology, run_id: str) -> None:

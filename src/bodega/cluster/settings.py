@@ -6,7 +6,7 @@ from bodega.protocol.config import NodeConfig, convert_settings
 from bodega.protocol.errors import InputError
 
 # Imported by name, because some of these modules load Numba.
-_SETTINGS_TYPES = {
+SETTINGS_TYPES = {
     "aggregator": "bodega.aggregation.settings:AggregatorSettings",
     "healing": "bodega.node.topology_controller:TopologyControllerSettings",
     "index": "bodega.index.manifest:IndexSettings",
@@ -20,11 +20,9 @@ _SETTINGS_TYPES = {
 
 def validate_settings(config: NodeConfig) -> None:
     for section in config.settings:
-        if section not in _SETTINGS_TYPES:
-            raise InputError(
-                f"[settings.{section}] is unknown; the sections are {', '.join(_SETTINGS_TYPES)}"
-            )
-        settings_type = pkgutil.resolve_name(_SETTINGS_TYPES[section])
+        if section not in SETTINGS_TYPES:
+            raise InputError(f"[settings.{section}] is unknown; the sections are {', '.join(SETTINGS_TYPES)}")
+        settings_type = pkgutil.resolve_name(SETTINGS_TYPES[section])
         convert_settings(
             config.settings[section], settings_type, f"[settings.{section}] of node {config.name}"
         )

@@ -12,6 +12,7 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.forks import list_readmission_targets, list_removed_peers
 from bodega.cluster.members import MemberReport, build_member_reports
 from bodega.cluster.releases import UpgradeReport, build_upgrade_report
+from bodega.cluster.run_parameters import compare_cluster_file
 from bodega.node import layout
 from bodega.node.status_poll import UPLOAD_REFUSAL_METRICS, StatusPoll
 from bodega.node.topology_restore import is_topology_lost
@@ -175,6 +176,9 @@ async def _observe_through_router(cluster: ClusterDirectory, router: Router) -> 
         status.is_serving = status.is_healthy = False
         is_model_lost = poll.statuses.keys() >= set(router.topology.get_process_names(ProcessRole.STORE))
         status.problems.insert(0, MISSING_MODEL_PROBLEM if is_model_lost else UNREACHABLE_MODEL_PROBLEM)
+    if problem := await compare_cluster_file(cluster, router, poll):
+        status.is_healthy = False
+        status.problems.insert(0, problem)
     is_lost = control is not None and is_topology_lost(router.topology, control.topology)
     is_lost |= bool(
         list_removed_peers(router.topology, poll) or list_readmission_targets(router.topology, poll)

@@ -21,6 +21,7 @@ from bodega.ledger.live_state import Feed, LiveState
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
 from bodega.protocol import ledger_messages as messages
+from bodega.protocol.config import NodeConfig
 from bodega.protocol.enrollment_messages import CertifyMember
 from bodega.protocol.errors import NotLeaderError, RetryableError
 from bodega.protocol.identity import Peer
@@ -66,15 +67,21 @@ REQUEST_TYPES = tuple(_HANDLERS)
 _SCRUB_BYTES_PER_SECOND = 128 * 2**20
 
 
+def create_ledger_state(config: NodeConfig, database: LedgerDatabase, live: LiveState | None) -> LedgerState:
+    """`live` is None before the first checkpoint."""
+    element_count = sum(math.prod(spec.shape) for spec in config.model_schema.values())
+    live = live or LiveState([Feed() for _ in range(config.manifest.shard_count)])
+    return LedgerState(config.manifest, element_count, live, database)
+
+
 class LedgerService:
     """A raft StateMachine and a GroupService."""
 
-    def __init__(self, context: ServiceContext, database: LedgerDatabase, live: LiveState) -> None:
+    def __init__(self, context: ServiceContext, database: LedgerDatabase, live: LiveState | None) -> None:
         self._context = context
         self._settings = context.config.get_settings("ledger", LedgerSettings)
         self._database = database
-        element_count = sum(math.prod(spec.shape) for spec in context.config.model_schema.values())
-        self._state = LedgerState(context.config.manifest, element_count, live, database)
+        self._state = create_ledger_state(context.config, database, live)
         self._leader: LedgerLeader | None = None
         self._aggregation_lag = AggregationLag()
         self._has_new_checkpoint = asyncio.Event()
@@ -88,9 +95,7 @@ class LedgerService:
             on_failure.callback(database.close)
             live = await database.load_live_state()
             on_failure.pop_all()
-        return cls(
-            context, database, live or LiveState([Feed() for _ in range(context.config.manifest.shard_count)])
-        )
+        return cls(context, database, live)
 
     @property
     def is_leading(self) -> bool:

@@ -82,7 +82,7 @@ class LedgerState:
         self.expiry_position = live.position  # No SessionExpired event has a later position.
         self._earliest_deadline_ms = 0  # A lower bound: renewals and openings only set later ones.
         self._lease_seconds = manifest.lease_seconds
-        self._lease_ms = round(manifest.lease_seconds * 1000 * (1 + MAX_CLOCK_DRIFT)) + _LEASE_MARGIN_MS
+        self.lease_ms = round(manifest.lease_seconds * 1000 * (1 + MAX_CLOCK_DRIFT)) + _LEASE_MARGIN_MS
         self._progress_timeout_ms = manifest.progress_timeout_seconds * 1000
 
     def apply_command(self, index: int, command: Command) -> object:
@@ -132,7 +132,7 @@ class LedgerState:
 
     def is_tick_due(self, elapsed_ms: int) -> bool:
         """Whether a tick without lease requests is worth a log entry, because a lease may end."""
-        if elapsed_ms >= _MAX_TICK_LEASE_FRACTION * self._lease_ms:
+        if elapsed_ms >= _MAX_TICK_LEASE_FRACTION * self.lease_ms:
             return True
         return bool(self.live.sessions) and self._earliest_deadline_ms < self.live.time_ms + elapsed_ms
 
@@ -241,7 +241,7 @@ class LedgerState:
         live.sessions[session_id] = Session(
             opening.member_number,
             opening.member_name,
-            deadline_ms=live.time_ms + self._lease_ms,
+            deadline_ms=live.time_ms + self.lease_ms,
             progress_time_ms=live.time_ms,
             opening_id=opening.opening_id,
             update_id_bound=None if live.rule_version == 2 else (0, ""),
@@ -274,7 +274,7 @@ class LedgerState:
                 f"for {self._progress_timeout_ms / 1000:g} s"
             )
         start_ms = live.time_ms if renewal.send_time_ms is None else min(live.time_ms, renewal.send_time_ms)
-        session.deadline_ms = max(session.deadline_ms, start_ms + self._lease_ms)
+        session.deadline_ms = max(session.deadline_ms, start_ms + self.lease_ms)
         return self._create_lease(renewal.session_id)
 
     def _close_session(self, command: CloseCommand) -> BodegaError | None:
@@ -336,7 +336,7 @@ class LedgerState:
                 live.lost_leases = [*live.lost_leases[1 - _MAX_LOST_LEASE_COUNT :], lost_lease]
 
     def _get_renewal_time(self, session: Session) -> int:
-        return self.live.unix_time - (self.live.time_ms + self._lease_ms - session.deadline_ms) // 1000
+        return self.live.unix_time - (self.live.time_ms + self.lease_ms - session.deadline_ms) // 1000
 
     def _broadcast_event(self, event: LedgerEvent) -> None:
         self.live.position += 1

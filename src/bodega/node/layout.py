@@ -4,6 +4,7 @@ from pathlib import Path
 
 CONFIG_FILE_NAME = "node.toml"
 GATEWAY_CONFIG_FILE_NAME = "gateway.toml"
+CLUSTER_CONFIG_FILE_NAME = "cluster.toml"  # In the operator's directory, whose nodes/ holds local nodes.
 GROUPS_DIRECTORY_NAME = "groups"  # Inside a registry's data directory.
 
 
@@ -44,3 +45,8 @@ def get_pid_path(node_directory: Path, process_name: str) -> Path:
 def get_control_path(node_directory: Path, process_name: str) -> Path:
     """The last control state that the process saw. It outlives the data, whose peers it names."""
     return node_directory / "run" / f"{process_name}.control"
+
+
+def get_refusal_path(node_directory: Path, process_name: str) -> Path:
+    """Why the process last refused to start. A successful start deletes the file."""
+    return node_directory / "run" / f"{process_name}.refusal"

@@ -5,8 +5,6 @@ The conversion only stores the run id, one atomically replaced file at a time, s
 
 import asyncio
 import contextlib
-import shutil
-import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -15,11 +13,10 @@ import xxhash
 from msgspec.structs import replace
 
 from bodega.ledger.commands import PublishCommand, decode_command
-from bodega.ledger.database import DATABASE_FILE_NAME, LedgerDatabase
-from bodega.ledger.settings import LedgerSettings
 from bodega.node import layout, run_identity
 from bodega.node.pid_file import prevent_start
 from bodega.node.process_config import read_process_config
+from bodega.node.stopped_replica import iter_entries, open_database_copy
 from bodega.node.topology_changes import DATA_ROLES
 from bodega.protocol.errors import CorruptionError, InputError
 from bodega.protocol.identity import Peer, Role
@@ -149,14 +146,12 @@ def _summarize_log(log_path: Path, is_ledger: bool) -> LogSummary:
     store = SegmentStore(Disk(), log_path, RaftSettings())
     log, current_term = store.read_log()
     digests, initial_version = [0], None
-    while (index := log.base.index + len(digests)) <= log.last_index:
-        locations = store.plan_read(index)
-        for entry in store.read_entries(locations)[index - locations[0].first_index :]:
-            digests.append(_hash_entry(entry))
-            if is_ledger and initial_version is None and entry.command is not None:
-                command = decode_command(entry.command)
-                if isinstance(command, PublishCommand) and command.model.version == 0:
-                    initial_version = command.model
+    for _, entry in iter_entries(store, log):
+        digests.append(_hash_entry(entry))
+        if is_ledger and initial_version is None and entry.command is not None:
+            command = decode_command(entry.command)
+            if isinstance(command, PublishCommand) and command.model.version == 0:
+                initial_version = command.model
     base_index = max(log.base.index, log.last_index - _MAX_SUMMARY_ENTRY_COUNT)
     terms = [log.get_term(index) for index in range(base_index, log.last_index + 1)]
     digests = [0, *digests[base_index - log.base.index + 1 :]]
@@ -168,14 +163,7 @@ def _hash_entry(entry: Entry) -> int:
 
 
 async def _read_saved_initial_version(state_path: Path) -> ModelVersion | None:
-    """Read a temporary copy of the ledger's database, because SQLite changes the files that it opens."""
-    with tempfile.TemporaryDirectory() as copy_path, contextlib.suppress(CorruptionError):
-        for path in state_path.glob("*"):
-            if path.name.startswith(DATABASE_FILE_NAME):
-                shutil.copyfile(path, Path(copy_path, path.name))
-            else:
-                Path(copy_path, path.name).symlink_to(path.resolve())
-        with contextlib.closing(LedgerDatabase(Path(copy_path), Disk(), LedgerSettings())) as database:
-            if (live := await database.load_live_state()) and live.model:
-                return database.read_models(range(1))[0]
+    with contextlib.suppress(CorruptionError), open_database_copy(state_path) as database:
+        if (live := await database.load_live_state()) and live.model:
+            return database.read_models(range(1))[0]
     return None

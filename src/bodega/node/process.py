@@ -17,17 +17,21 @@ from pathlib import Path
 import uvloop
 from pythonjsonlogger.msgspec import MsgspecFormatter
 
+from bodega.node.control import load_control_state
 from bodega.node.garbage_collector import run_garbage_collector
-from bodega.node.layout import get_audit_directory, get_pid_path
+from bodega.node.layout import get_audit_directory, get_control_path, get_pid_path
 from bodega.node.monitoring import serve_monitoring
 from bodega.node.pid_file import lock_pid_file
 from bodega.node.process_config import read_process_config
 from bodega.node.server import ServerProcess
+from bodega.node.start_refusals import publish_refusal
 from bodega.protocol.errors import BodegaError, InputError
 from bodega.protocol.identity import Role, TlsIdentity
+from bodega.protocol.run_parameters import ConfigMismatchError
 from bodega.runtime.loop_executor import LoopExecutor
 from bodega.runtime.tasks import list_leaf_errors
 from bodega.transport.certificates import read_expiry_time
+from bodega.transport.router import Router
 from bodega.transport.tls import TlsNetwork, bind_to_run, create_network_runtime
 
 logger = logging.getLogger("bodega.node.process")
@@ -91,6 +95,18 @@ async def serve_until_terminated(
     logger.info("stopped %s", process_name)
 
 
+async def report_refusal(node_directory: Path, process_name: str, error: ConfigMismatchError) -> None:
+    config = read_process_config(node_directory, process_name)
+    run_id = config.manifest.run_id if config.requires_run_id else ""
+    control = load_control_state(get_control_path(node_directory, process_name), config.topology, run_id)
+    runtime = create_network_runtime(TlsNetwork(bind_to_run(config), Role.NODE))
+    router = Router(runtime, control.topology, is_server=True)
+    try:
+        await publish_refusal(router, node_directory, process_name, str(error))
+    finally:
+        await router.close()
+
+
 def main() -> None:
     node_directory, process_name = Path(sys.argv[1]).resolve(), sys.argv[2]
     log_handler = logging.StreamHandler()
@@ -114,6 +130,8 @@ def main() -> None:
         uvloop.run(serve_until_terminated(node_directory, process_name, audit_directory))
     except* BodegaError as errors:
         error = list_leaf_errors(errors)[0]
+        if isinstance(error, ConfigMismatchError):
+            uvloop.run(report_refusal(node_directory, process_name, error))
         print(error, file=sys.stderr)  # The launcher shows the last line to the operator.
         sys.exit(2 if isinstance(error, InputError) else 1)
 

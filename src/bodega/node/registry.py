@@ -156,6 +156,7 @@ class RegistryService:
                 self.host.set_group(group, voters, functools.partial(self.open_state_machine, group))
 
     async def open_state_machine(self, group: str, directory: Path) -> StateMachine:
+        await self._context.parameters_accepted.wait()
         if group == LEDGER_GROUP:
             return await ledger_service.LedgerService.open(self._context, directory)
         return await shard_service.ShardService.open(
@@ -232,3 +233,4 @@ class RegistryService:
 
     async def _force_recovery(self, peer: Peer, request: ForceRecovery) -> None:
         self.host.force_recovery(request.group, request.ignored_peers, request.accepts_data_loss)
+        self._context.parameters_accepted.set()  # The ignored peers cannot confirm them either.

@@ -11,6 +11,7 @@ from pathlib import Path
 from bodega.node.layout import GROUPS_DIRECTORY_NAME
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import CorruptionError, InputError
+from bodega.protocol.run_parameters import ConfigMismatchError
 from bodega.raft.segments import SegmentStore, read_metadata
 from bodega.raft.settings import RaftSettings
 from bodega.raft.storage import ReplicaDirectory
@@ -28,9 +29,10 @@ def check_stored_run(data_directory: Path, config: NodeConfig) -> None:
         return
     if (stored_run_id := max(other_run_ids)) or config.requires_run_id:
         origin = f"run {stored_run_id}" if stored_run_id else "another run"
-        raise InputError(
+        raise ConfigMismatchError(
             f"{data_directory} holds data of {origin}, not of run {run_id}. Nothing was changed. "
-            "Move the directory away; the process then copies its data from its peers."
+            "If manifest.run_id was edited, revert the edit. Otherwise move the directory away; the process "
+            "then copies its data from its peers."
         )
     raise InputError(
         f"{data_directory} holds data of release 0.3.0 or earlier. Nothing was changed. Stop all servers and "

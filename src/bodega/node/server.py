@@ -10,8 +10,10 @@ from typing import TYPE_CHECKING, cast
 from bodega.node.control import ControlFollower, load_control_state
 from bodega.node.gateway_reports import follow_gateway_reports
 from bodega.node.layout import get_control_path, get_data_directory
-from bodega.node.run_identity import check_stored_run, claim_store_directory
+from bodega.node.parameter_check import ParameterCheck
+from bodega.node.run_identity import check_stored_run
 from bodega.node.self_check import SelfCheck
+from bodega.node.start_refusals import ReportedRefusals, clear_refusal
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InputError
 from bodega.protocol.health_messages import FindLeaders, GetSyncSeconds
@@ -25,6 +27,7 @@ from bodega.protocol.process_messages import (
     ProcessStatus,
     SetDrained,
 )
+from bodega.protocol.run_parameters import GetRunParameters, ReportStartRefusal
 from bodega.protocol.topology import ControlState, ProcessRole, Topology
 from bodega.protocol.versions import LATEST_CLUSTER_VERSION, RELEASE
 from bodega.runtime.environment import Runtime
@@ -71,8 +74,6 @@ class ServerProcess:
         for directory in (self._control_path.parent, data_directory.parent, data_directory):
             directory.mkdir(mode=0o700, exist_ok=True)
             runtime.disk.sync_directory(directory.parent)
-        if info.role == ProcessRole.STORE:
-            claim_store_directory(runtime.disk, data_directory, config)
 
         self._run_id = config.manifest.run_id if config.requires_run_id else ""
         control = load_control_state(self._control_path, config.topology, self._run_id)
@@ -82,13 +83,20 @@ class ServerProcess:
         self._control_follower = ControlFollower(
             router, self._control_path, control, self._apply_control_state
         )
+        self._parameter_check = check = ParameterCheck(self.context, info.role)
+        self._refusals = ReportedRefusals(router)
         self.service: Service = pkgutil.resolve_name(_SERVICE_CLASSES[info.role])(self.context)
         self.registry = cast("RegistryService", self.service) if info.role == ProcessRole.REGISTRY else None
         self._self_check = SelfCheck(self.context, lambda: self.rpc_server.connections)
+        service_handlers = self.service.get_handlers()
+        if not self.registry:
+            service_handlers = {key: check.guard_handler(value) for key, value in service_handlers.items()}
         handlers: Handlers = {
             FindLeaders: self._find_leaders,
             GetSyncSeconds: self._self_check.get_sync_seconds,
-            **self.service.get_handlers(),
+            **service_handlers,
+            GetRunParameters: check.get_report,
+            ReportStartRefusal: self._refusals.record_refusal,
             GetTopology: self._get_topology,
             OfferTopology: self._adopt_topology,
             GetProcessStatus: self._get_status,
@@ -110,8 +118,11 @@ class ServerProcess:
         """Serve until cancelled."""
         router = self.context.router
         try:
+            await self._parameter_check.check_before_start()
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self.service.run())
+                tasks.create_task(self._parameter_check.run_service(self.service))
+                tasks.create_task(self._parameter_check.check_until_recorded())
+                tasks.create_task(clear_refusal(router, self.context.node_directory, self.info.name))
                 listen_address = self.context.config.get_listen_address(self.info.address)
                 tasks.create_task(self.rpc_server.run(listen_address))
                 tasks.create_task(self._control_follower.run())
@@ -134,7 +145,9 @@ class ServerProcess:
             topology_digest=self.context.router.topology.digest,
             uptime_seconds=self._loop.time() - self._start_time,
             silent_peers=self.context.router.list_silent_peers(MIN_PARTITION_SECONDS),
+            start_refusals=self._refusals.messages,
             metrics={
+                "awaits_run_parameters": float(not self.context.parameters_accepted.is_set()),
                 "defect_count": len(self.context.router.health.own_report.defects),
                 "revoked_member_count": len(self.rpc_server.revoked_members),
                 "connection_count": len(self.rpc_server.connections),

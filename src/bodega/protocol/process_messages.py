@@ -45,6 +45,7 @@ class ProcessStatus(msgspec.Struct):
     topology_version: int
     metrics: dict[str, float]  # A name that ends in _total is a counter; the others are gauges.
     groups: dict[str, GroupStatus] = {}
+    start_refusals: dict[str, str] = {}  # By process name; see ReportStartRefusal.
     claim_latency: LatencyHistogram | None = None
     topology_digest: int = 0
     uptime_seconds: float = 0.0

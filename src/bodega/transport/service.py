@@ -50,6 +50,8 @@ class ServiceContext:
     leader_loads: FairQueue[asyncio.Event] = dataclasses.field(
         default_factory=lambda: FairQueue(_MAX_LOADING_TAG_COUNT, asyncio.Event.set)
     )
+    # Set once the run parameters of `config` may be used; see node/parameter_check.py.
+    parameters_accepted: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
     gateway_contact: GatewayContact = dataclasses.field(default_factory=GatewayContact)
     control: ControlView = dataclasses.field(default_factory=ControlView)
 

@@ -16,6 +16,8 @@ from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.machines import assign_consecutive_ports, create_local_machines
 from bodega.cluster.model import download_newest_model
 from bodega.cluster.planning import OPERATOR
+from bodega.node.layout import get_data_directory
+from bodega.node.parameter_record import select_parameters, write_record
 from bodega.node.process_config import read_process_config
 from bodega.node.registry import RegistryService
 from bodega.node.server import ServerProcess
@@ -24,8 +26,10 @@ from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import GetLedgerSummary, GetModelVersion, ListModelVersions, ListUpdates
 from bodega.protocol.manifest import Aggregation, TagScheme
 from bodega.protocol.process_messages import GetStateDigest
+from bodega.protocol.run_parameters import compute_run_parameters
 from bodega.protocol.tensors import decode_tensors, encode_tensors
 from bodega.raft.interface import StateMachine
+from bodega.runtime.disk import Disk
 from bodega.runtime.environment import Runtime
 from bodega.simulation.deterministic.disk import FaultyDisk
 from bodega.simulation.deterministic.network import Endpoint, NetworkConditions, VirtualNetwork
@@ -75,6 +79,7 @@ class ClusterShape(msgspec.Struct, frozen=True):
     aggregation: Aggregation = Aggregation.SUM
     zone_count: int = 1  # Servers are assigned to zones in turn.
     settings: dict[str, dict[str, Any]] = msgspec.field(default_factory=lambda: SMALL_SETTINGS)
+    varies_settings: bool = False  # Between processes, and between the starts of one process.
 
 
 class SimulatedCluster:
@@ -123,11 +128,15 @@ class SimulatedCluster:
             node_directory = cluster.get_node_directory(process.node)
             config = read_process_config(node_directory, process.name)
             config = msgspec.structs.replace(config, receipt_key=_RECEIPT_KEY)  # It seeds the index's hashes.
+            parameters = select_parameters(compute_run_parameters(config), process.role)
+            write_record(Disk(), get_data_directory(node_directory, process.name), parameters)
             shutil.copytree(node_directory, directory / process.name)
             peer = Peer(Role.GATEWAY if config.is_gateway else Role.NODE, process.node)
             self.servers[process.name] = SimulatedServer(
                 self.network, process.name, peer, config, directory / process.name, self._observe_server
             )
+            if shape.varies_settings:
+                self.servers[process.name].settings_generator = random.Random(f"{process.name} {seed}")
         runtime = Runtime(Endpoint(self.network, self.loop, OPERATOR), FaultyDisk(), self.random)
         self.router = Router(runtime, self.credentials.topology)
 

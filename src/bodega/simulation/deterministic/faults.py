@@ -32,6 +32,7 @@ def choose_shape(seed: int) -> ClusterShape:
         aggregator_count=generator.choice((1, 2)),
         lease_seconds=generator.choice((2.0, 4.0, 8.0)),
         aggregation=Aggregation.MEAN if seed // 16 % 3 == 2 else Aggregation.SUM,
+        varies_settings=seed % 3 == 2,
     )
     if generator.random() < 0.5:
         return shape

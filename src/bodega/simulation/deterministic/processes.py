@@ -26,6 +26,7 @@ from bodega.protocol.shard_messages import LookUpTags
 from bodega.protocol.tags import TAG_BYTES, TagArray, compute_shards, decode_tags
 from bodega.runtime.environment import CallObserver, Runtime
 from bodega.simulation.deterministic.disk import FaultyDisk
+from bodega.simulation.deterministic.local_settings import vary_settings
 from bodega.simulation.deterministic.network import Endpoint, VirtualNetwork
 from bodega.simulation.deterministic.replica_probe import probe_replica
 from bodega.simulation.deterministic.scheduler import ProcessLoop
@@ -106,13 +107,17 @@ class SimulatedServer(SimulatedProcess):
         self.directory = directory
         self.disk = FaultyDisk()
         self.server: ServerProcess | None = None
+        self.settings_generator: random.Random | None = None  # If set, each start has other local settings.
         self._observe_server = observe_server
 
     async def run_main(self, endpoint: Endpoint, generator: random.Random) -> None:
         if not endpoint.loop.is_dead:
             self.disk.mount_directory(self.directory)
             runtime = Runtime(endpoint, self.disk, generator, get_unix_time=endpoint.loop.time)
-            self.server = ServerProcess(self.directory, self.config, self.name, runtime)
+            config = self.config
+            if self.settings_generator is not None:
+                config = vary_settings(config, self.settings_generator)
+            self.server = ServerProcess(self.directory, config, self.name, runtime)
             self._observe_server(self.server)
             await self.server.run()
 

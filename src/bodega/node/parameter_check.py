@@ -1,0 +1,179 @@
+"""Keeps a process from using run parameters that differ from those of its data or of its peers.
+
+A process with a record needs nothing else. One without a record, whose disk is empty or is from release 0.4.0
+or earlier, asks the hosts of the ledger. It *accepts* its file's values, and starts its service, if a host
+runs with them, if a host has release 0.4.0 and cannot tell, or if a majority of the hosts have history and
+agree. It *records* them only if a host has recorded them or all hosts agree, so that until then an edit that
+no evidence has shown can still be reverted.
+"""
+
+import asyncio
+import contextlib
+import logging
+import pkgutil
+from typing import Any
+
+from bodega.node import layout
+from bodega.node.parameter_record import (
+    RECORD_FILE_NAME,
+    check_other_files,
+    read_record,
+    select_parameters,
+    write_record,
+)
+from bodega.node.run_identity import claim_store_directory
+from bodega.protocol.errors import BodegaError, InputError, RequestRefusedError
+from bodega.protocol.identity import Peer
+from bodega.protocol.run_parameters import (
+    GetRunParameters,
+    ParameterReport,
+    check_run_parameters,
+    compute_run_parameters,
+    create_mismatch_error,
+    describe_differences,
+)
+from bodega.protocol.topology import LEDGER_GROUP, ProcessRole
+from bodega.transport.server import Handler
+from bodega.transport.service import Service, ServiceContext
+
+logger = logging.getLogger(__name__)
+
+_TIMEOUT_SECONDS = 2.0
+_STARTING_POLL_SECONDS = 0.2
+_RUNNING_POLL_SECONDS = 2.0
+
+
+class ParameterCheck:
+    """The constructor and both checks raise ConfigMismatchError."""
+
+    def __init__(self, context: ServiceContext, role: ProcessRole) -> None:
+        self._accepted = context.parameters_accepted
+        self._context = context
+        self._role = role
+        is_gateway = role == ProcessRole.GATEWAY
+        get_path = layout.get_gateway_config_path if is_gateway else layout.get_config_path
+        self._path = get_path(context.node_directory)
+        self._parameters = select_parameters(compute_run_parameters(context.config), role)
+        self._has_ledger_history = False
+        self._has_started_service = False
+        record = read_record(context.data_directory)
+        has_run_data = role in (ProcessRole.REGISTRY, ProcessRole.STORE)
+        if record and not has_run_data and record.manifest.run_id != self._parameters.manifest.run_id:
+            record = None  # Such a process may keep its directory for the next run.
+        self._is_recorded = record is not None
+        if record is not None:
+            record_path = context.data_directory / RECORD_FILE_NAME
+            check_run_parameters(self._path, self._parameters, record, str(record_path))
+            self._accept_parameters()
+        elif not is_gateway:  # A gateway never reads a file with the node's secrets.
+            check_other_files(context.node_directory, self._parameters)
+
+    async def check_before_start(self) -> None:
+        if not self._is_recorded:
+            await self._compare_with_peers(has_checked_data=False)
+        if not self._is_recorded and self._role == ProcessRole.REGISTRY:
+            # Imported by name, so that the other roles do not load the ledger and the index.
+            check_stored_state = pkgutil.resolve_name("bodega.node.stored_evidence:check_stored_state")
+            self._has_ledger_history = await check_stored_state(self._context)
+
+    async def check_until_recorded(self) -> None:
+        while not self._is_recorded:
+            await self._compare_with_peers(has_checked_data=True)
+            await asyncio.sleep(_RUNNING_POLL_SECONDS if self._accepted.is_set() else _STARTING_POLL_SECONDS)
+
+    async def get_report(self, peer: Peer, request: GetRunParameters) -> ParameterReport:
+        return self._create_report()
+
+    async def run_service(self, service: Service) -> None:
+        """A registry waits only before it opens a state machine. A gateway forwards without parameters."""
+        if self._role in (ProcessRole.STORE, ProcessRole.AGGREGATOR):
+            await self._accepted.wait()
+        self._has_started_service = True
+        await service.run()
+
+    def guard_handler(self, handler: Handler) -> Handler:
+        """Return a handler that refuses its requests until the parameters are accepted."""
+
+        async def call_handler(peer: Peer, request: Any) -> Any:
+            if not (self._accepted.is_set() and self._has_started_service):
+                raise RequestRefusedError(
+                    f"{self._context.process_name} is comparing its configuration with its peers",
+                    retry_after_seconds=_STARTING_POLL_SECONDS,
+                )
+            return await handler(peer, request)
+
+        # A key service checks its key against the manifest, and works while the registries are down.
+        return handler if self._is_recorded or self._role == ProcessRole.KEY_SERVICE else call_handler
+
+    def _accept_parameters(self) -> None:
+        context = self._context
+        if self._role == ProcessRole.STORE and not self._accepted.is_set():
+            claim_store_directory(context.runtime.disk, context.data_directory, context.config)
+        self._accepted.set()
+
+    def _create_report(self) -> ParameterReport:
+        return ParameterReport(
+            self._parameters, self._is_recorded, self._accepted.is_set(), self._has_ledger_history
+        )
+
+    async def _compare_with_peers(self, has_checked_data: bool) -> None:
+        own_name = self._context.process_name
+        hosts = self._context.router.topology.get_group_hosts(LEDGER_GROUP)
+        answers = await self._fetch_reports([name for name in hosts if name != own_name])
+        reports = {name: report for name, report in answers.items() if report is not None}
+        if own_name in hosts:
+            reports[own_name] = self._create_report()
+        differences = {
+            name: text
+            for name, report in reports.items()
+            if (text := describe_differences(self._parameters, report.parameters, name))
+        }
+        agreeing = [report for name, report in reports.items() if name not in differences]
+        is_confirmed = any(report.is_recorded for report in agreeing)
+        for name, text in differences.items():
+            is_outvoted = reports[name].is_accepted or 2 * len(differences) >= len(hosts)
+            if reports[name].is_recorded or (
+                is_outvoted and not is_confirmed and not self._accepted.is_set()
+            ):
+                raise create_mismatch_error(self._path, text)
+        if is_confirmed or (has_checked_data and len(agreeing) == len(hosts)):
+            await self._record_parameters()
+        elif has_checked_data and (
+            None in answers.values()
+            or any(report.is_accepted for report in agreeing)
+            or 2 * sum(report.has_ledger_history for report in agreeing) > len(hosts)
+        ):
+            self._accept_parameters()
+
+    async def _fetch_reports(self, names: list[str]) -> dict[str, ParameterReport | None]:
+        """Return the answers, up to the first with a record. That of release 0.4.0 is None."""
+        answers: dict[str, ParameterReport | None] = {}
+
+        async def fetch_report(name: str) -> None:
+            with contextlib.suppress(BodegaError):
+                try:
+                    report = await self._context.router.call_process(
+                        name, GetRunParameters(), _TIMEOUT_SECONDS
+                    )
+                except InputError as error:
+                    if type(error) is InputError:  # An unknown method, as opposed to denied access.
+                        answers[name] = None
+                    return
+                answers[name] = report
+                for call in calls if report.is_recorded else ():
+                    call.cancel()
+
+        async with asyncio.TaskGroup() as tasks:
+            calls = [tasks.create_task(fetch_report(name)) for name in names]
+        return answers
+
+    async def _record_parameters(self) -> None:
+        self._is_recorded = True
+        self._accept_parameters()
+        context = self._context
+        try:
+            await asyncio.to_thread(
+                write_record, context.runtime.disk, context.data_directory, self._parameters
+            )
+        except OSError as error:  # The next start asks the peers again.
+            logger.warning("cannot save the run parameters: %s", error)

@@ -1,0 +1,70 @@
+"""Stores the run parameters with each process's data, and compares them with the files on this machine."""
+
+import contextlib
+import logging
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from bodega.node import layout
+from bodega.protocol.config import NodeConfig
+from bodega.protocol.errors import CorruptionError, InputError
+from bodega.protocol.manifest import RunManifest, TensorSpec
+from bodega.protocol.run_parameters import RunParameters, check_run_parameters, compute_run_parameters
+from bodega.protocol.topology import ProcessRole
+from bodega.runtime.checked_file import read_checked_file, write_checked_file
+from bodega.runtime.config_file import read_config_file
+from bodega.runtime.disk import Disk
+
+logger = logging.getLogger(__name__)
+
+RECORD_FILE_NAME = "run-parameters"
+_FORMAT_VERSION = 1
+
+
+class _ClusterPlan(msgspec.Struct):
+    manifest: RunManifest
+    model_schema: dict[str, TensorSpec]
+    receipt_key: bytes
+
+
+class _ClusterFile(msgspec.Struct):
+    """The part of cluster.toml that a node compares itself with."""
+
+    plan: _ClusterPlan
+
+
+def select_parameters(parameters: RunParameters, role: ProcessRole) -> RunParameters:
+    """Leave out the fields that `role` does not use, which its file may lack."""
+    if role in (ProcessRole.GATEWAY, ProcessRole.KEY_SERVICE):
+        return RunParameters(parameters.manifest)
+    return replace(parameters, receipt_key=None) if role == ProcessRole.AGGREGATOR else parameters
+
+
+def read_record(directory: Path) -> RunParameters | None:
+    """Return None if the record is missing or damaged. The peers then supply it."""
+    try:
+        return read_checked_file(directory / RECORD_FILE_NAME, RunParameters, _FORMAT_VERSION)
+    except FileNotFoundError:
+        return None
+    except (OSError, CorruptionError) as error:
+        logger.warning("cannot read the run parameters: %s", error)
+        return None
+
+
+def write_record(disk: Disk, directory: Path, parameters: RunParameters) -> None:
+    write_checked_file(disk, directory / RECORD_FILE_NAME, parameters, _FORMAT_VERSION)
+
+
+def check_other_files(node_directory: Path, parameters: RunParameters) -> None:
+    """Compare node.toml's `parameters` with gateway.toml, and with cluster.toml if the node is below it."""
+    path = layout.get_config_path(node_directory)
+    if (gateway_path := layout.get_gateway_config_path(node_directory)).exists():
+        expected = RunParameters(read_config_file(gateway_path, NodeConfig).manifest)
+        check_run_parameters(path, parameters, expected, str(gateway_path))
+    cluster_path, plan = node_directory.parent.parent / layout.CLUSTER_CONFIG_FILE_NAME, None
+    with contextlib.suppress(InputError):  # It is absent, or only the operator's account may read it.
+        plan = read_config_file(cluster_path, _ClusterFile).plan
+    if plan is not None and plan.manifest.run_id == parameters.manifest.run_id:
+        check_run_parameters(path, parameters, compute_run_parameters(plan), str(cluster_path))

@@ -1,0 +1,65 @@
+"""Tests a registry's run parameters against data that has no record of them."""
+
+import contextlib
+import sqlite3
+
+from bodega.ledger.commands import Command, decode_command
+from bodega.ledger.service import create_ledger_state
+from bodega.ledger.trial_replay import find_contradiction
+from bodega.node.layout import GROUPS_DIRECTORY_NAME, get_config_path
+from bodega.node.stopped_replica import iter_entries, open_database_copy
+from bodega.protocol.errors import CorruptionError
+from bodega.protocol.run_parameters import create_mismatch_error, format_fingerprint
+from bodega.protocol.topology import LEDGER_GROUP, format_shard_group
+from bodega.raft.segments import SegmentStore, read_metadata
+from bodega.raft.settings import RaftSettings
+from bodega.raft.storage import ReplicaDirectory
+from bodega.runtime.disk import Disk
+from bodega.runtime.tasks import run_blocking
+from bodega.shard.storage import derive_index_seed, read_index_seed
+from bodega.transport.service import ServiceContext
+
+_DAMAGE_ERRORS = (OSError, CorruptionError, sqlite3.Error)  # No evidence: the replica repairs such data.
+
+
+async def check_stored_state(context: ServiceContext) -> bool:
+    """Raise ConfigMismatchError for a contradiction. Return whether the process has ledger history."""
+    config, disk = context.config, context.runtime.disk
+    manifest, path = config.manifest, get_config_path(context.node_directory)
+
+    def get_directory(group: str) -> ReplicaDirectory:
+        return ReplicaDirectory(disk, context.data_directory / GROUPS_DIRECTORY_NAME / group)
+
+    if manifest.shard_count != (shard_count := len(context.router.topology.replicas) - 1):
+        raise create_mismatch_error(path, f"{manifest.shard_count=}, but the topology has {shard_count}")
+    for shard in range(shard_count):
+        state_path = get_directory(format_shard_group(shard)).state_path
+        with contextlib.suppress(*_DAMAGE_ERRORS):
+            if read_index_seed(state_path) not in (None, derive_index_seed(config.receipt_key, shard)):
+                fingerprint = format_fingerprint(config.receipt_key)
+                raise create_mismatch_error(
+                    path, f"receipt_key={fingerprint!r}, but {state_path} was written with another key"
+                )
+    directory = get_directory(LEDGER_GROUP)
+    with contextlib.suppress(*_DAMAGE_ERRORS):
+        metadata = read_metadata(directory.log_path)
+        commands = await run_blocking(_read_commands, disk, directory)
+        with open_database_copy(directory.state_path) as database:
+            state = create_ledger_state(config, database, await database.load_live_state())
+            if metadata.is_installing or state.live.applied_index < metadata.base.index:
+                return False
+            if contradiction := find_contradiction(state, commands):
+                raise create_mismatch_error(
+                    path,
+                    f"{manifest.lease_seconds=} and {manifest.progress_timeout_seconds=}, but the ledger in "
+                    f"{directory.path} was written with other run parameters: {contradiction}",
+                )
+            return state.live.applied_index > 0
+    return False
+
+
+def _read_commands(disk: Disk, directory: ReplicaDirectory) -> list[tuple[int, Command]]:
+    store = SegmentStore(disk, directory.log_path, RaftSettings())
+    log, _ = store.read_log()
+    entries = iter_entries(store, log)
+    return [(index, decode_command(entry.command)) for index, entry in entries if entry.command is not None]

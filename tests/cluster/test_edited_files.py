@@ -1,0 +1,90 @@
+"""The commands show why an edited configuration file is refused."""
+
+import contextlib
+import shutil
+
+import pytest
+
+from bodega.cluster.initialize import ClusterOptions, initialize_cluster
+from bodega.cluster.launcher import stop_cluster
+from bodega.node.parameter_record import RECORD_FILE_NAME
+from bodega.node.supervisor import stop_nodes
+from tests.cluster.commands import (
+    check_model,
+    get_status,
+    run_command,
+    start_command,
+    train_texts,
+    wait_until,
+)
+
+DIFFERENCE = "manifest.lease_seconds=5.0, but"
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    options = ClusterOptions(node_count=1, shard_count=1, registry_process_count=1, tag_scheme="shared-key")
+    cluster = initialize_cluster(tmp_path / "cluster", options)
+    yield cluster
+    stop_cluster(cluster)
+
+
+@contextlib.contextmanager
+def edit_lease(*paths):
+    texts = {path: path.read_text() for path in paths}
+    for path, text in texts.items():
+        path.write_text(text.replace("lease_seconds = 30.0", "lease_seconds = 5.0"))
+    try:
+        yield
+    finally:
+        for path, text in texts.items():
+            path.write_text(text)
+
+
+def run_refused_serve(node_directory):
+    process = start_command("serve", node_directory)
+    _, output = process.communicate(timeout=120)
+    assert process.returncode == 2
+    return output
+
+
+def test_commands_show_the_refusal_until_the_edit_is_reverted(cluster, monkeypatch):
+    node = cluster.get_node_directory("server-1")
+    run_command("up", cluster.path, "--detach")
+    train_texts(cluster, "member", texts := ["first", "second"])
+
+    aggregator = cluster.get_node_directory(cluster.read_topology().processes["aggregator"].node)
+    stop_nodes([aggregator])
+    shutil.rmtree(aggregator / "data")
+    with edit_lease(aggregator / "node.toml"), monkeypatch.context() as patch:
+        assert DIFFERENCE in run_refused_serve(aggregator)
+        patch.setattr(type(cluster), "is_local", lambda self, process: False)  # As on another machine.
+        assert any(DIFFERENCE in problem.action for problem in get_status(cluster).problems)
+
+    stop_cluster(cluster)
+    with edit_lease(node / "gateway.toml"):
+        for arguments, exit_code in ((["up", "--detach"], 2), (["status"], 1)):
+            output = run_command(*arguments, cluster.path, expected_exit_code=exit_code).output
+            assert f"gateway.toml has {DIFFERENCE}" in output
+            assert f"{RECORD_FILE_NAME} has 30.0" in output
+
+    for path in list(cluster.path.rglob(RECORD_FILE_NAME)):  # As release 0.4.0 left the directory.
+        path.unlink()
+    with edit_lease(node / "node.toml"):
+        assert "gateway.toml has 30.0" in run_refused_serve(node)
+    with edit_lease(node / "node.toml", node / "gateway.toml"):
+        assert "cluster.toml has 30.0" in run_refused_serve(node)
+
+    run_command("up", cluster.path, "--detach")
+    check_model(cluster, texts)
+    (cluster.path / RECORD_FILE_NAME).unlink()
+    with edit_lease(cluster.config_path):
+        wait_until(lambda: any(DIFFERENCE in problem.description for problem in get_status(cluster).problems))
+    wait_until(lambda: get_status(cluster).is_healthy)
+
+
+def test_an_edited_cluster_file_issues_no_credentials(cluster, tmp_path):
+    arguments = ["member", "add", cluster.path, "alice", "--output", tmp_path / "alice.toml"]
+    with edit_lease(cluster.config_path):
+        assert DIFFERENCE in run_command(*arguments, expected_exit_code=2).output
+    run_command(*arguments)

@@ -1,0 +1,248 @@
+"""An edit of any configuration field is refused or harmless. The fields come from the structs."""
+
+import asyncio
+import enum
+import functools
+import pkgutil
+import shutil
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from bodega.cluster.settings import SETTINGS_TYPES
+from bodega.node import layout
+from bodega.node.parameter_record import RECORD_FILE_NAME
+from bodega.protocol.config import NodeConfig
+from bodega.protocol.errors import InputError
+from bodega.protocol.ledger_messages import CountAcceptedUpdates
+from bodega.protocol.manifest import RunManifest, TagManifest
+from bodega.protocol.run_parameters import GetRunParameters
+from bodega.protocol.topology import LEDGER_GROUP
+from bodega.simulation.deterministic.cluster import SMALL_SETTINGS, ClusterShape
+from bodega.simulation.deterministic.faults import choose_shape, run_random_scenario
+from bodega.simulation.deterministic.runner import run_scenario
+from tests.simulation.scripting import create_texts, get_replicas, start_client, start_load, start_servers
+
+PINNED_FIELDS = ("manifest", "model_schema", "receipt_key")
+NO_CHECKPOINTS = {}
+
+
+def list_field_paths(struct_type):
+    return [
+        (field.name, *path)
+        for field in msgspec.structs.fields(struct_type)
+        for path in (list_field_paths(field.type) if hasattr(field.type, "__struct_fields__") else [()])
+    ]
+
+
+PINNED_PATHS = [path for path in list_field_paths(NodeConfig) if path[0] in PINNED_FIELDS]
+LOCAL_PATHS = [path for path in list_field_paths(NodeConfig) if path[0] not in (*PINNED_FIELDS, "settings")]
+
+
+def change_value(value, name):
+    match value:
+        case bool():
+            return not value
+        case enum.Enum():
+            return next(other for other in type(value) if other != value)
+        case int() | float() | None:
+            return 2 * (value or 1)
+        case str() | bytes():
+            return value + ("x" if isinstance(value, str) else b"x")
+        case dict():
+            return dict(list(value.items())[1:]) if value else {"key": "value"}
+        case list() | tuple() | frozenset():
+            return type(value)([*value, 999 if name == "revoked_members" else "server-1-store"])
+    raise TypeError(f"no edit is defined for {name}={value!r}")
+
+
+def edit_field(config, path, value=None):
+    old_value = getattr(config, path[0])
+    if path[1:]:
+        return replace(config, **{path[0]: edit_field(old_value, path[1:], value)})
+    return replace(config, **{path[0]: change_value(old_value, path[0]) if value is None else value})
+
+
+def edit_section(config, section):
+    values = msgspec.structs.asdict(
+        config.get_settings(section, pkgutil.resolve_name(SETTINGS_TYPES[section]))
+    )
+    values.pop("direct_reads", None)  # The simulator's disk has no O_DIRECT; tests/index covers the setting.
+    return replace(
+        config,
+        settings=config.settings | {section: {name: change_value(v, name) for name, v in values.items()}},
+    )
+
+
+async def restart_servers(cluster, servers, edit_config=lambda config: config, wait_seconds=1.0):
+    """Start them once with the edit. Return the message of each one that refuses."""
+    configs = [server.config for server in servers]
+    failure_count = len(cluster.scheduler.failures)
+    for server in servers:
+        server.kill()
+        server.config = edit_config(server.config)
+        server.start()
+    await asyncio.sleep(wait_seconds)
+    for server, config in zip(servers, configs, strict=True):
+        server.config = config
+    errors = {server.name: server.main_task.exception() for server in servers if server.main_task.done()}
+    errors = {name: getattr(error, "exceptions", [error])[0] for name, error in errors.items()}
+    assert all(isinstance(error, InputError) for error in errors.values()), errors
+    assert len(cluster.scheduler.failures) == failure_count + len(errors)
+    del cluster.scheduler.failures[failure_count:]
+    return {name: str(error) for name, error in errors.items()}
+
+
+def remove_local_evidence(servers):
+    """Leave the data as release 0.4.0 does, and no other configuration file to compare with."""
+    for server in servers:
+        server.kill()
+        (server.data_directory / RECORD_FILE_NAME).unlink(missing_ok=True)
+        layout.get_gateway_config_path(server.directory).unlink(missing_ok=True)
+
+
+def has_record(server):
+    return (server.data_directory / RECORD_FILE_NAME).exists()
+
+
+def edit_lease(lease_seconds):
+    return functools.partial(edit_field, path=("manifest", "lease_seconds"), value=lease_seconds)
+
+
+def check_scenario(scenario, **shape):
+    async def run_on_started_cluster(cluster):
+        await start_servers(cluster)
+        await scenario(cluster)
+
+    failures = run_scenario(run_on_started_cluster, 1, ClusterShape(**shape)).failures
+    assert not failures, "\n".join(failures)
+
+
+def test_the_field_lists_include_nested_fields():
+    assert len(PINNED_PATHS) == len(RunManifest.__struct_fields__) + len(TagManifest.__struct_fields__) + 1
+    assert ("topology", "replicas") in LOCAL_PATHS
+
+
+@pytest.mark.parametrize("scope", ["one node", "all nodes", "empty disk", "no record"])
+def test_every_run_parameter_is_refused_by_name_until_it_is_reverted(scope):
+    async def edit_each_field(cluster):
+        start_load(cluster, seconds=5)
+        await asyncio.sleep(2)
+        nodes = cluster.nodes if scope == "all nodes" else cluster.nodes[:1]
+        servers = [s for node in nodes for s in cluster.get_node_servers(node) if not s.config.is_gateway]
+        if scope in ("empty disk", "no record"):
+            remove_local_evidence(servers)
+        for server in servers if scope == "empty disk" else ():
+            shutil.rmtree(server.data_directory)
+        for path in PINNED_PATHS:
+            refusals = await restart_servers(cluster, servers, functools.partial(edit_field, path=path), 0.2)
+            assert len(refusals) == len(servers), path
+            assert all(".".join(path) in message for message in refusals.values()), refusals
+            assert not any("simulation" in message for message in refusals.values())  # The receipt key.
+        assert await restart_servers(cluster, servers) == {}
+        assert all(map(has_record, servers))
+
+    check_scenario(edit_each_field)
+
+
+@pytest.mark.parametrize("node_count", [1, 4])
+def test_every_other_field_and_every_setting_is_refused_or_harmless(node_count):
+    async def edit_each_field(cluster):
+        start_load(cluster, seconds=60)
+        nodes = [*cluster.nodes, "aggregator-1"][:node_count]
+        servers = [server for node in nodes for server in cluster.get_node_servers(node)]
+        await asyncio.sleep(2)
+        for path in LOCAL_PATHS:
+            await restart_servers(cluster, servers, functools.partial(edit_field, path=path), 2)
+        for section in SETTINGS_TYPES:
+            assert not await restart_servers(
+                cluster, servers, functools.partial(edit_section, section=section), 4
+            )
+        assert await restart_servers(cluster, servers) == {}
+
+    check_scenario(edit_each_field)
+
+
+@pytest.mark.parametrize(
+    "settings", [{"ledger": SMALL_SETTINGS["ledger"]}, NO_CHECKPOINTS], ids=["checkpoints", "log"]
+)
+@pytest.mark.parametrize("lease_seconds", [3.0, 90.0])
+def test_the_stored_ledger_shows_a_lease_that_was_edited_in_every_file(settings, lease_seconds):
+    async def edit_during_upgrade(cluster):
+        client = start_client(
+            cluster, create_texts("record", 100), records_per_update=8, delay_seconds_per_record=0.2
+        )
+        await asyncio.sleep(3)
+        client.set_paused(True)
+        await asyncio.sleep(5)
+        client.set_paused(False)
+        await asyncio.sleep(6)
+        expected_count = await cluster.router.call_leader(CountAcceptedUpdates())
+        remove_local_evidence(servers := list(cluster.servers.values()))
+        refusals = await restart_servers(cluster, servers, edit_lease(lease_seconds), 5)
+        assert refusals.keys() == set(cluster.router.topology.replicas[LEDGER_GROUP])
+        assert all(f"manifest.lease_seconds={lease_seconds}" in message for message in refusals.values())
+        assert await restart_servers(cluster, servers, wait_seconds=6) == {}
+        assert all(map(has_record, servers))
+        assert await cluster.router.call_leader(CountAcceptedUpdates()) >= expected_count > 0
+
+    check_scenario(edit_during_upgrade, lease_seconds=10.0, settings=settings)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_unedited_files_are_accepted_after_random_faults(seed):
+    async def upgrade_after_faults(cluster):
+        await run_random_scenario(cluster)
+        cluster.clear_faults()
+        remove_local_evidence(servers := list(cluster.servers.values()))
+        assert await restart_servers(cluster, servers, wait_seconds=5) == {}
+
+    shape = choose_shape(seed)
+    settings = shape.settings | {"ledger": NO_CHECKPOINTS} if seed % 2 else shape.settings
+    assert run_scenario(upgrade_after_faults, seed, replace(shape, settings=settings)).failures == []
+
+
+def test_a_node_among_peers_of_the_previous_release_runs_without_a_record():
+    async def refuse_unknown_method(peer, request):
+        raise InputError("malformed request")
+
+    async def upgrade_one_node(cluster):
+        start_load(cluster, seconds=5)
+        await asyncio.sleep(2)
+        *others, upgraded = get_replicas(cluster, LEDGER_GROUP)
+        for server in others:
+            server.server.rpc_server.handlers[GetRunParameters] = refuse_unknown_method
+        remove_local_evidence([upgraded])
+        assert await restart_servers(cluster, [upgraded], wait_seconds=3) == {}
+        assert upgraded.server.registry.host.get_state_machine(LEDGER_GROUP)
+        assert not has_record(upgraded)
+        remove_local_evidence(others[:1])
+        [message] = (await restart_servers(cluster, others[:1], edit_lease(4.1))).values()
+        assert f"manifest.lease_seconds=4.1, but {upgraded.name} has 4.0" in message
+        assert await restart_servers(cluster, others) == {}
+        await cluster.wait_until(lambda: has_record(upgraded), 10)
+
+    check_scenario(upgrade_one_node)
+
+
+def test_a_majority_of_empty_disks_waits_for_the_peer_with_the_record():
+    async def edit_while_the_peer_is_down(cluster):
+        start_load(cluster, seconds=5)
+        await asyncio.sleep(2)
+        intact, *emptied = get_replicas(cluster, LEDGER_GROUP)
+        intact.kill()
+        remove_local_evidence(emptied)
+        for server in emptied:
+            server.data_directory.rename(server.directory / "saved")
+        assert await restart_servers(cluster, emptied, edit_lease(9.0), 5) == {}
+        assert all(server.server.get_status().metrics["awaits_run_parameters"] for server in emptied)
+        intact.start()
+        await cluster.wait_until(lambda: all(server.main_task.done() for server in emptied), 10)
+        for server in emptied:
+            assert "manifest.lease_seconds=9.0" in cluster.scheduler.failures.pop()
+            server.kill()
+            shutil.rmtree(server.data_directory)
+            (server.directory / "saved").rename(server.data_directory)
+
+    check_scenario(edit_while_the_peer_is_down)
