@@ -1,5 +1,7 @@
 # When a record counts as trained in PyTorch and Trainer
 
+[The step planner](step-planner.md) has replaced this file's assignment of windows to steps and ranks.
+
 ## Problem
 
 `iter_batches` counts a batch when the loop asks for the next one. A DataLoader asks ahead of training, drops a last batch, and copies an

@@ -1,5 +1,7 @@
 # K143: Each distinct row of a declined text took a task
 
+**Superseded by [the step planner](step-planner.md).** After a task that declined everything, `TaskDataset` now runs `transform` while it reads, once per row, until one is accepted. Only a collator's `declined` still takes a task per row. The rest of this file, with its modules and tests, describes release 0.4.0.
+
 A model reviewing the fix of K33 found it. A text that is always declined, in 50 rows with different ids, took 50 tasks.
 
 **Cause.** The next row got the text's claim only when the task ended, because a trainer may still mark a declined record as trained.

@@ -1,5 +1,7 @@
 # K177: BatchNorm's statistics kept the batches of a skipped step
 
+**Superseded by [the step planner](step-planner.md).** The statistics are now also restored after a partial step, `break` or an exception, at the latest at the submission; a loop that recalibrates them must first close its generator. In a loop over `iter_batches`, `mark_untrained` is the member's statement that the buffers lack the batch. The rest of this file, with its modules and tests, describes release 0.4.0.
+
 A model comparing the guide with the promises found it. A skipped step's records were trained again later, so the statistics had them twice, and an overflow in a forward pass stayed in them.
 
 **Cause.** The forward pass updates the statistics, before anyone knows whether a step follows.
@@ -9,7 +11,7 @@ A TorchScript layer keeps only the name of its class, so it is recognized if tha
 
 **Attempt that failed.** Restoring them when the loop's generator is closed. After `break`, a variable may hold it until the trainer has recalibrated the statistics, which was then undone. Restoring at the submission would do the same.
 
-**What remains** (`tests/integrations/test_known_gaps.py`).
+**What remains**.
 
 - A step that applies only some of its batches keeps the statistics of all. Restoring them would stop all updates in a loop that skips a batch in every step.
 - An iteration of `iter_steps` that ends by `break` or an exception keeps its batches, for that reason.

@@ -1,5 +1,7 @@
 # K194: A filtered item was done if its tokens occurred elsewhere in the batch
 
+**Superseded by [the step planner](step-planner.md).** A filtering collator is now refused unless it declares its items. The rest of this file, with its modules and tests, describes release 0.4.0.
+
 A model testing the members' side found it with a collator that drops short items and truncates long ones. All three headings that a paragraph quoted were done and untrained.
 An item that equals the padding or a separator was lost in the same way.
 
@@ -9,7 +11,7 @@ An item that equals the padding or a separator was lost in the same way.
 
 **Attempt that failed.** Confirming each match separately: a short item's changed tokens occurred in those of a truncated one.
 
-**What remains.** A collator that is not repeatable cannot be probed. If the tokens of all items occur in two of its batches, they all count, because a refusal would also hit one that only pads at random (`tests/integrations/test_known_gaps.py`).
+**What remains.** A collator that is not repeatable cannot be probed. If the tokens of all items occur in two of its batches, they all count, because a refusal would also hit one that only pads at random.
 
 **Tests.** `test_filtered_item_is_left_out_although_its_tokens_occur_in_the_batch` and `test_filter_is_exact_for_items_with_few_distinct_tokens`.
 

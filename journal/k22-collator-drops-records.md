@@ -1,5 +1,7 @@
 # K22: Records that a collator dropped were done
 
+**Superseded by [the step planner](step-planner.md).** A collator is now called once, and must show or declare its items. The rest of this file, with its modules and tests, describes release 0.4.0.
+
 A model testing the connectors found it with three usual collators: one that drops `None`, one that drops long items, and one that packs blocks and drops the rest.
 
 **Cause.** A batch's indexes were taken before the member's collator ran.
@@ -27,7 +29,7 @@ That is tested by collating again with the same random numbers, from the global 
 - Restoring only the global generators refused collators that mask or crop with their own, and lost records with a packer that shuffles with its own.
 - Declining an empty batch unless its pass had trained something declined a packer's valid first batch. With `batch_size=1` it offered filtered records again: 92 and 105 tasks instead of about 32.
 
-**What remains** (`tests/integrations/test_known_gaps.py`). The client sees a collator only as a function of its items.
+**What remains**. The client sees a collator only as a function of its items.
 
 - `value if value > 0 else 0.0` is both a placeholder for a bad record and a correct clamp. A tokenizer that maps an empty text to one token is likewise a filter with a filler row.
   The two programs are the same function, so no fix exists. Such an item counts, unless the attention mask shows that its row is empty.

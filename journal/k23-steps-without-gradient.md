@@ -1,5 +1,7 @@
 # K23: A batch without a gradient counted as trained
 
+**Superseded by [the step planner](step-planner.md).** A step whose batches lack a backward pass is now refused until the loop marks them, and removing rows is the loop's own statement. The rest of this file, with its modules and tests, describes release 0.4.0.
+
 A model testing the connectors showed it with a caught out-of-memory error, `zero_grad(set_to_none=False)`, a callback that clears gradients, and BatchNorm in a loop without an effective step.
 
 **Cause.** Each guard tested one symptom: that a step had run, that a gradient was `None`, or that the whole delta was 0.
@@ -20,7 +22,7 @@ A missing batch goes to a later task, and a missing row is declined. A row is ta
 - Ordinary forward hooks broke `torch.jit.script` of the model and of its copies, so they are hidden from both.
 - Counting the nodes outside the graph finds a discarded forward pass, but refused a model that `torch.compile` had just traced. That test is now skipped in an iteration that compiles.
 
-**What remains** (`tests/integrations/test_known_gaps.py`). The inputs are unknown if the loop changes their values, calls only submodules, or compiles a model other than the one that it passes to `load_weights`.
+**What remains**. The inputs are unknown if the loop changes their values, calls only submodules, or compiles a model other than the one that it passes to `load_weights`.
 The client then sees only reads of the list and backward passes, which are the same within each of these pairs:
 
 | Correct | Loses records | Result |
@@ -53,7 +55,7 @@ The old and the new comparison ran on 50,000 random iterations, two thirds of th
 
 In those 137, the loop passes its first field for only some rows, or passes only that field beside random integers, and a coincidence had covered the other rows. Such a false result also occurs in 586 others, before and after.
 Three other rules misjudged loops that pass all fields of all rows: comparing the inputs in pairs, narrowing each match to the common rows, and keeping only the input with the fewest matches.
-Dropped rows are still done if the model's first input has equal rows, as a mask or a label does, and is passed twice or equals another input (`tests/integrations/test_known_gaps.py`).
+Dropped rows are still done if the model's first input has equal rows, as a mask or a label does, and is passed twice or equals another input.
 For 4 batches of 256 rows, a comparison took 25 ms instead of 21 ms in one run of an earlier version of the rule. Most steps need none.
 
 A model testing the alignment of a call's inputs found it quadratic in loops that call the model twice. With 4,096 rows, three such loops took 3,285, 1,140 and 1,833 ms per step instead of 694, 37 and 70.

@@ -1,5 +1,7 @@
 # K24: Steps were credited to the wrong records
 
+**Superseded by [the step planner](step-planner.md).** A step after an iteration with neither a backward pass nor a statement is now refused. The rest of this file, with its modules and tests, describes release 0.4.0.
+
 A model testing the connectors found three ways, each of which lost records or trained them twice.
 
 | Trigger | Cause | Fix |

@@ -1,5 +1,7 @@
 # K245: An item whose tokens were all masked was trained twice
 
+**Superseded by [the step planner](step-planner.md).** A collator that drops items at random is now refused unless it declares them, and no item is judged by its masks. The rest of this file, with its modules and tests, describes release 0.4.0.
+
 A model testing the connectors saw two batches with random masking in which a kept item counted as left out. A collator that masks tokens and returns class labels reproduced it in 89 of 600 batches of items with 1 to 8 tokens.
 `DataCollatorForLanguageModeling` did not, in 1,800 batches, because its labels have the masked tokens.
 

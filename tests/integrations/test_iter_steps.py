@@ -20,7 +20,7 @@ from accelerate import Accelerator
 from torch.utils.checkpoint import checkpoint
 
 import bodega
-from bodega.integrations.pytorch import iter_steps, load_weights, submit_weights
+from bodega.integrations.pytorch import TaskDataset, iter_steps, load_weights, submit_weights
 from bodega.integrations.task_account import get_account
 from tests.integrations.counting import RECORD_COUNT
 from tests.integrations.counting_model import CountingModel, NormalizingModel
@@ -275,6 +275,27 @@ def test_batch_sampler_chooses_the_batches_unless_it_drops_all(counting_run, loo
     loop.train_steps(iter_steps(loop.dataset, loop.optimizer, batch_size=5, batch_sampler=batches))
     assert loop.submit_and_finish() == record_count
     assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_record_is_trained_although_the_batch_sampler_selects_only_its_absent_windows(counting_run):
+    with counting_run.create_client([0]) as client:
+        loop = Loop(client)
+        dataset = TaskDataset(loop.task, split_row=lambda row: [None, None, row["id"]])
+        loop.train_steps(iter_steps(dataset, loop.optimizer, batch_size=2, batch_sampler=[[0, 1]]))
+        assert submit_weights(loop.task, loop.model).record_count == 1
+
+
+def test_closure_may_zero_the_gradients_of_its_previous_call(loop):
+    def compute_loss():
+        optimizer.zero_grad(set_to_none=False)
+        (loss := (loop.compute_loss(ids) - 3).square()).backward()
+        return loss
+
+    optimizer = torch.optim.LBFGS(loop.model.parameters(), max_iter=3)
+    for batches in iter_steps(loop.dataset, optimizer, batch_size=RECORD_COUNT):
+        (ids,) = batches
+        optimizer.step(compute_loss)
+    assert loop.task.record_count == RECORD_COUNT
 
 
 class Normalization(torch.nn.BatchNorm1d):

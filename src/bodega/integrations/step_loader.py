@@ -116,8 +116,9 @@ class StepLoader:
     def iter_passes(self, plan: Plan, *, repeats_skipped_plan: bool = True) -> Iterator[Plan]:
         """Yield `plan`, and then plans for the rest of the records that the weights hold only a part of.
 
-        With `repeats_skipped_plan`, a plan of which every step was skipped is repeated too, so that a task
-        makes progress while the FP16 loss scale is still too high.
+        A later task would make no more progress than a plan that has only declined items, so the other items
+        of its records follow too. With `repeats_skipped_plan`, so does a plan whose steps were all skipped,
+        as when the FP16 loss scale is still too high.
         """
         dataset, attempt_count = self._dataset, 0
         while plan:
@@ -126,8 +127,9 @@ class StepLoader:
             self.read_step_flags()
             has_progress = dataset.states.count_items(State.UNTRAINED) < untrained_count
             attempt_count = 0 if has_progress else attempt_count + 1
-            if repeats_skipped_plan and self._skipped_step_count and not dataset.trained_item_count:
-                indexes = self._select_untrained(index for step in plan for index in step.list_indexes())
+            is_repeated = repeats_skipped_plan if self._skipped_step_count else has_progress
+            if is_repeated and not dataset.trained_item_count:
+                indexes = self._list_untrained_items(plan)
                 can_continue = dataset.can_start_step
             else:
                 indexes = dataset.list_required_indexes()
@@ -190,8 +192,11 @@ class StepLoader:
                 self._dataset.set_states(step.indexes, State.UNTRAINED)
                 self._skipped_step_count += 1
 
-    def _select_untrained(self, indexes: Iterable[int]) -> list[int]:
-        states = self._dataset.states
+    def _list_untrained_items(self, plan: Plan) -> list[int]:
+        """Return the untrained items of the records that have an item in `plan`."""
+        states, record_ids = self._dataset.states, self._dataset.record_ids
+        planned_ids = {record_ids[index] for step in plan for index in step.list_indexes()}
+        indexes = (index for index, record_id in enumerate(record_ids) if record_id in planned_ids)
         return [index for index in indexes if states.get_state(index) is State.UNTRAINED]
 
     def _validate_batches(self, batches: Iterable[Iterable[int]]) -> list[list[int]]:

@@ -1,6 +1,7 @@
 """Connects the `optimizer.step()` of a member's own loop to the batches of its iteration."""
 
 import contextlib
+import itertools
 import weakref
 from collections.abc import Iterator
 from typing import Any
@@ -145,9 +146,12 @@ class StepTracker:
         check_learning_rate(optimizer)
         closure = options.get("closure") or next(filter(callable, arguments[1:2]), None)
 
+        call_numbers = itertools.count()
+
         def run_closure() -> Any:
             loss = closure()  # type: ignore[misc]
-            self._check_gradients(iteration)
+            if next(call_numbers) == 0:  # L-BFGS calls it again, and each call discards the last gradients.
+                self._check_gradients(iteration)
             return loss
 
         if closure is None:
