@@ -1,13 +1,15 @@
 """The commands show why an edited configuration file is refused."""
 
 import contextlib
+import dataclasses
+import json
 import shutil
 
 import pytest
 
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import stop_cluster
-from bodega.node.parameter_record import RECORD_FILE_NAME
+from bodega.node.parameter_record import RECORD_FILE_NAME, read_record
 from bodega.node.supervisor import stop_nodes
 from tests.cluster.commands import (
     check_model,
@@ -18,22 +20,22 @@ from tests.cluster.commands import (
     wait_until,
 )
 
+OPTIONS = ClusterOptions(node_count=1, shard_count=1, registry_process_count=1, tag_scheme="shared-key")
 DIFFERENCE = "manifest.lease_seconds=5.0, but"
 
 
 @pytest.fixture
 def cluster(tmp_path):
-    options = ClusterOptions(node_count=1, shard_count=1, registry_process_count=1, tag_scheme="shared-key")
-    cluster = initialize_cluster(tmp_path / "cluster", options)
+    cluster = initialize_cluster(tmp_path / "cluster", OPTIONS)
     yield cluster
     stop_cluster(cluster)
 
 
 @contextlib.contextmanager
-def edit_lease(*paths):
+def edit_lease(*paths, lease_seconds=5.0):
     texts = {path: path.read_text() for path in paths}
     for path, text in texts.items():
-        path.write_text(text.replace("lease_seconds = 30.0", "lease_seconds = 5.0"))
+        path.write_text(text.replace("lease_seconds = 30.0", f"lease_seconds = {lease_seconds}"))
     try:
         yield
     finally:
@@ -43,7 +45,10 @@ def edit_lease(*paths):
 
 def run_refused_serve(node_directory):
     process = start_command("serve", node_directory)
-    _, output = process.communicate(timeout=120)
+    try:
+        _, output = process.communicate(timeout=60)
+    finally:
+        process.terminate()
     assert process.returncode == 2
     return output
 
@@ -88,3 +93,31 @@ def test_an_edited_cluster_file_issues_no_credentials(cluster, tmp_path):
     with edit_lease(cluster.config_path):
         assert DIFFERENCE in run_command(*arguments, expected_exit_code=2).output
     run_command(*arguments)
+
+
+def test_the_settings_command_needs_finalization_and_the_next_run_inherits_its_change(tmp_path):
+    cluster = initialize_cluster(tmp_path / "cluster", dataclasses.replace(OPTIONS, cluster_version=4))
+    change = ["settings", cluster.path, "--lease-seconds", 90, "--json"]
+    try:
+        run_command("up", cluster.path, "--detach")
+        assert "--lease-seconds 30\n" in run_command("settings", cluster.path).stdout
+        assert "finalize" in run_command(*change, expected_exit_code=2).output
+        run_command("upgrade", cluster.path, "--finalize")
+        assert json.loads(run_command(*change).stdout) == {
+            "lease_seconds": 90,
+            "progress_timeout_seconds": 3600,
+        }
+    finally:
+        stop_cluster(cluster)
+    following = initialize_cluster(tmp_path / "next", ClusterOptions(previous_run_path=cluster.path))
+    assert following.read_config().plan.manifest.lease_seconds == 90
+
+
+def test_confirm_config_adds_a_record_but_replaces_none(cluster):
+    node = cluster.get_node_directory("server-1")
+    with edit_lease(node / "node.toml", node / "gateway.toml", cluster.config_path):
+        assert DIFFERENCE in run_command("node", "confirm-config", node, expected_exit_code=2).output
+        for path in list(node.rglob(RECORD_FILE_NAME)):
+            path.unlink()
+        run_command("node", "confirm-config", node)
+    assert read_record(node / "data/server-1-registry-1").manifest.lease_seconds == 5

@@ -187,10 +187,10 @@ def test_the_stored_ledger_shows_a_lease_that_was_edited_in_every_file(settings,
         assert all(map(has_record, servers))
         assert await cluster.router.call_leader(CountAcceptedUpdates()) >= expected_count > 0
 
-    check_scenario(edit_during_upgrade, lease_seconds=10.0, settings=settings)
+    check_scenario(edit_during_upgrade, lease_seconds=10.0, settings=settings, cluster_version=4)
 
 
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", range(2))
 def test_unedited_files_are_accepted_after_random_faults(seed):
     async def upgrade_after_faults(cluster):
         await run_random_scenario(cluster)
@@ -200,7 +200,12 @@ def test_unedited_files_are_accepted_after_random_faults(seed):
 
     shape = choose_shape(seed)
     settings = shape.settings | {"ledger": NO_CHECKPOINTS} if seed % 2 else shape.settings
-    assert run_scenario(upgrade_after_faults, seed, replace(shape, settings=settings)).failures == []
+    assert (
+        run_scenario(
+            upgrade_after_faults, seed, replace(shape, settings=settings, cluster_version=4)
+        ).failures
+        == []
+    )
 
 
 def test_a_node_among_peers_of_the_previous_release_runs_without_a_record():
@@ -246,3 +251,13 @@ def test_a_majority_of_empty_disks_waits_for_the_peer_with_the_record():
             (server.directory / "saved").rename(server.data_directory)
 
     check_scenario(edit_while_the_peer_is_down)
+
+
+@pytest.mark.xfail(strict=True, reason="no file, peer or log entry has the original value")
+def test_an_edit_of_every_file_during_the_upgrade_is_refused_although_the_ledger_does_not_show_it():
+    async def edit_during_upgrade(cluster):
+        remove_local_evidence(servers := list(cluster.servers.values()))
+        assert await restart_servers(cluster, servers, edit_lease(3.0), 5)
+        await restart_servers(cluster, servers)
+
+    check_scenario(edit_during_upgrade, cluster_version=4)

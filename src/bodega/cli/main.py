@@ -21,6 +21,7 @@ _COMMANDS = {
     "serve": ("lifecycle:serve_node", "Run one machine's share of the cluster."),
     "migrate": ("migrate:migrate_data", "Check and convert data of release 0.3.0 or earlier."),
     "status": ("status:show_status", "Print health and progress."),
+    "settings": ("settings:change_settings", "Print or change the lease and the progress timeout."),
     "dashboard": ("dashboard:show_dashboard", "Serve a read-only page about the run."),
     "member": ("member:manage_members", "Admit, list and revoke members."),
     "key": ("key:manage_keys", "Back up or install the tag key."),

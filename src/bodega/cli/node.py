@@ -13,6 +13,7 @@ from bodega.cluster.initialize import MAX_LOCAL_NODE_COUNT
 from bodega.cluster.launcher import launch_cluster, wait_until_serving
 from bodega.cluster.machines import MachinesFile
 from bodega.cluster.tag_keys import find_tag_key
+from bodega.node.parameter_record import confirm_parameters
 from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole
 from bodega.runtime.config_file import read_config_file
@@ -135,6 +136,17 @@ def drain_nodes(
 
     cluster.check_started()
     asyncio.run(change_drain())
+
+
+@manage_nodes.command("confirm-config")
+@click.argument("node_directory", metavar="NODE_DIR", type=PATH)
+def confirm_config(node_directory: Path) -> None:
+    """Keep a lease that was edited in node.toml while release 0.4.0 or earlier ran.
+
+    Use it only if every server has already run with the edited values. Otherwise it can lose updates.
+    """
+    confirm_parameters(node_directory)
+    print_progress("The values of node.toml are now those of the run.")
 
 
 @manage_nodes.command("force-recovery")

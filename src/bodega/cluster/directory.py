@@ -25,6 +25,9 @@ from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError, RequestRefusedError
 from bodega.protocol.identity import Peer, Role, TlsIdentity
 from bodega.protocol.run_parameters import check_run_parameters, compute_run_parameters
+from bodega.protocol.run_settings import (
+    RunSettings,
+)
 from bodega.protocol.topology import ProcessInfo, Topology
 from bodega.runtime.config_file import create_config_file, read_config_file, write_config_file
 from bodega.transport.certificates import CertificateAuthority, issue_identity
@@ -70,6 +73,12 @@ class ClusterDirectory:
             if topology.version > config.plan.topology.version:
                 plan = msgspec.structs.replace(config.plan, topology=topology)
                 write_config_file(self.config_path, msgspec.structs.replace(config, plan=plan))
+
+    def save_run_settings(self, settings: RunSettings) -> None:
+        with self.lock_files():
+            config = self.read_config()
+            plan = msgspec.structs.replace(config.plan, run_settings=settings)
+            write_config_file(self.config_path, msgspec.structs.replace(config, plan=plan))
 
     def save_machines(self, machines: list[Machine]) -> None:
         with self.lock_files():

@@ -54,6 +54,9 @@ from bodega.protocol.manifest import (
 )
 from bodega.protocol.model_metadata import mark_buffers
 from bodega.protocol.run_parameters import compute_run_parameters
+from bodega.protocol.run_settings import (
+    get_initial_settings,
+)
 from bodega.protocol.topology import ProcessRole, Topology
 from bodega.protocol.versions import LATEST_CLUSTER_VERSION
 from bodega.raft.storage import bootstrap_replica
@@ -226,9 +229,10 @@ def _validate_options(options: ClusterOptions) -> None:
 def _inherit_options(options: ClusterOptions, previous: ClusterPlan) -> ClusterOptions:
     """Take each option that is not given from the previous run."""
     manifest = previous.manifest
+    run_settings = previous.run_settings or get_initial_settings(manifest)
     values: dict[str, Any] = {
-        "lease_seconds": manifest.lease_seconds,
-        "progress_timeout_seconds": manifest.progress_timeout_seconds,
+        "lease_seconds": run_settings.lease_seconds,
+        "progress_timeout_seconds": run_settings.progress_timeout_seconds,
     }
     if options.machines is None:
         values["shard_count"] = manifest.shard_count

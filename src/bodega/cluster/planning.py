@@ -15,6 +15,9 @@ from bodega.protocol.config import (
 from bodega.protocol.errors import InputError
 from bodega.protocol.identity import Peer, Role, TlsIdentity
 from bodega.protocol.manifest import RunManifest, TensorSpec
+from bodega.protocol.run_settings import (
+    RunSettings,
+)
 from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole, Topology, format_shard_group
 from bodega.protocol.versions import CLUSTER_VERSION_5
 
@@ -32,6 +35,7 @@ class ClusterPlan(msgspec.Struct, frozen=True, omit_defaults=True):
     shared_tag_key: bytes = b""  # Only with the shared-key scheme.
     settings: dict[str, dict[str, Any]] = {}
     requires_run_id: bool = False  # See NodeConfig.
+    run_settings: RunSettings | None = None  # After this directory's last change; the next run inherits them.
     pinned_cluster_version: int = 0  # Set when the finalization of an upgrade starts.
 
     @property

@@ -10,6 +10,9 @@ import msgspec
 from bodega.protocol.errors import check_format_version
 from bodega.protocol.ledger_messages import ModelVersion
 from bodega.protocol.outliers import LimitKind, Outlier
+from bodega.protocol.run_settings import (
+    RunSettings,
+)
 from bodega.protocol.topology import Topology
 from bodega.protocol.versions import CLUSTER_VERSION_4, CLUSTER_VERSION_5, LATEST_CLUSTER_VERSION
 from bodega.protocol.weights import WeightDecision
@@ -123,6 +126,11 @@ class NormLimitsCommand(msgspec.Struct, array_like=True, tag=20):
 class ClusterVersionCommand(msgspec.Struct, array_like=True, tag=21):
     version: int
     optional_buffer_names: tuple[str, ...] | None = None  # See RaiseClusterVersion.
+    settings: RunSettings | None = None  # The manifest's, which no replica reads after this entry.
+
+
+class SettingsCommand(msgspec.Struct, array_like=True, tag=60):
+    changes: dict[str, int | float]  # By field of RunSettings.
 
 
 class FeatureCommand(msgspec.Struct, array_like=True, tag=22):
@@ -144,6 +152,7 @@ Command = (
     | EnrollCommand
     | MemberNamesCommand
     | NormLimitsCommand
+    | SettingsCommand
     | ClusterVersionCommand
     | FeatureCommand
 )

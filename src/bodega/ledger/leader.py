@@ -39,6 +39,10 @@ from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.member_messages import MAX_NAMES_PER_MESSAGE, ListMemberNames, RecordMemberNames
 from bodega.protocol.revocations import is_member_revoked
+from bodega.protocol.run_settings import (
+    ChangeRunSettings,
+    validate_changes,
+)
 from bodega.protocol.topology import ControlState
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.raft.interface import Leadership
@@ -91,7 +95,7 @@ class LedgerLeader:
         self._database = database
         self._leadership = leadership
         self._clock = LedgerClock(
-            settings, context.config.manifest.lease_seconds, asyncio.get_running_loop().time()
+            settings, lambda: state.settings.lease_seconds, asyncio.get_running_loop().time()
         )
         self._is_leading = True
         self._lease_requests: list[_LeaseRequest] = []  # Of the current tick, and what did not fit in it.
@@ -189,7 +193,11 @@ class LedgerLeader:
         )
         if session:
             now = asyncio.get_running_loop().time()
-            self._clock.record_renewal(peer.member_number, session.deadline_ms - deadline_ms, now)
+            # A client times its renewals by the lease that it got at the opening, even after an increase.
+            opening_seconds = self._state.get_opening_settings(request.session_id).lease_seconds
+            extension_seconds = (session.deadline_ms - deadline_ms) / 1000
+            age_seconds = extension_seconds - (lease.lease_seconds - opening_seconds)
+            self._clock.record_renewal(peer.member_number, age_seconds / opening_seconds, now)
         return lease
 
     async def close_session(self, peer: Peer, request: messages.CloseSession) -> None:
@@ -372,6 +380,13 @@ class LedgerLeader:
         await self._wait_until(self._control_signal, has_changed, request.wait_seconds)
         return self._live.get_control_state() if has_changed() else None
 
+    async def change_settings(self, peer: Peer, request: ChangeRunSettings) -> Any:
+        validate_changes(self._state.settings, request.changes)
+        if request.changes:
+            return await self._commit_command(commands.SettingsCommand(request.changes))
+        await self._leadership.confirm_leadership()
+        return self._state.settings
+
     async def set_topology(self, peer: Peer, request: messages.SetTopology) -> None:
         async with self._topology_lock:
             await self._commit_command(commands.TopologyCommand(request.topology))
@@ -384,7 +399,9 @@ class LedgerLeader:
             processes = self._live.get_topology(self._config.topology).processes.values()
             if names := [process.name for process in processes if process not in request.pinned_processes]:
                 raise ConflictError(f"{', '.join(names)} joined during the finalization; repeat the command")
-            command = commands.ClusterVersionCommand(request.version, request.optional_buffer_names)
+            command = commands.ClusterVersionCommand(
+                request.version, request.optional_buffer_names, settings=self._state.settings
+            )
             await self._ungated_leadership.propose_command(commands.encode_command(command))
 
     async def enable_feature(self, peer: Peer, request: messages.EnableFeature) -> None:

@@ -11,6 +11,9 @@ from bodega.protocol.contributions import LostLease, MemberTotals
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.ledger_messages import AcceptedUpdate, LedgerEvent, ModelVersion
 from bodega.protocol.outliers import Outlier
+from bodega.protocol.run_settings import (
+    RunSettings,
+)
 from bodega.protocol.topology import ControlState, Membership, Topology
 from bodega.protocol.versions import CLUSTER_VERSION_4
 from bodega.protocol.weights import UpdateWeight
@@ -81,6 +84,9 @@ class LiveState(msgspec.Struct):
     closed_opening_ids: dict[int, tuple[int, ...]] = {}  # The last ones by member number, oldest first.
     # Append the fields of cluster version 5 here. They must keep their defaults until that version starts,
     # because a checkpoint of version 4 omits them.
+    settings: RunSettings | None = None
+    # Earlier settings that open sessions were opened with, each after the last position at which it applied.
+    superseded_settings: tuple[tuple[int, RunSettings], ...] = ()
     optional_buffer_names: tuple[str, ...] | None = None  # See RaiseClusterVersion.
     enabled_features: tuple[str, ...] = ()  # See protocol/features.py.
     member_names: dict[int, str] = {}  # By member number. Never mutated.

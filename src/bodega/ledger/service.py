@@ -27,6 +27,9 @@ from bodega.protocol.errors import NotLeaderError, RetryableError
 from bodega.protocol.identity import Peer
 from bodega.protocol.member_messages import ListMemberNames, RecordMemberNames
 from bodega.protocol.request import GroupRequest
+from bodega.protocol.run_settings import (
+    ChangeRunSettings,
+)
 from bodega.raft.interface import Leadership
 from bodega.runtime.tasks import unwrap_exception_group
 from bodega.transport.service import ServiceContext
@@ -58,6 +61,7 @@ _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awa
     messages.RaiseClusterVersion: LedgerLeader.raise_cluster_version,
     messages.EnableFeature: LedgerLeader.enable_feature,
     messages.RevokeMember: LedgerLeader.revoke_member,
+    ChangeRunSettings: LedgerLeader.change_settings,
     CertifyMember: LedgerLeader.certify_member,
     RecordMemberNames: LedgerLeader.record_member_names,
     ListMemberNames: LedgerLeader.list_member_names,
@@ -163,7 +167,8 @@ class LedgerService:
         while True:
             try:
                 if self._state.live.cluster_version < initial_version:
-                    await leadership.propose_command(encode_command(ClusterVersionCommand(initial_version)))
+                    command = ClusterVersionCommand(initial_version, settings=self._state.settings)
+                    await leadership.propose_command(encode_command(command))
                 timeline = TimelineCommand(timeline_id, self._state.live.cluster_version)
                 # Not awaited, which would lengthen a failover: it precedes this term's other commands anyway.
                 applied_timeline = leadership.propose_command(encode_command(timeline))

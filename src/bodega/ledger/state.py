@@ -26,6 +26,7 @@ from bodega.ledger.commands import (
     PublishCommand,
     Renewal,
     RevokeCommand,
+    SettingsCommand,
     TaskCommand,
     TickCommand,
     TimelineCommand,
@@ -59,6 +60,11 @@ from bodega.protocol.ledger_messages import (
 )
 from bodega.protocol.manifest import RunManifest
 from bodega.protocol.outliers import Outlier
+from bodega.protocol.run_settings import (
+    RunSettings,
+    apply_changes,
+    get_initial_settings,
+)
 from bodega.protocol.topology import Membership, Topology
 
 _LEASE_MARGIN_MS = 50  # Covers the granularity of the leader's clock.
@@ -80,10 +86,24 @@ class LedgerState:
         self._history = history
         self._opened_session_ids = {(s.member_number, s.opening_id): key for key, s in live.sessions.items()}
         self.expiry_position = live.position  # No SessionExpired event has a later position.
-        self._earliest_deadline_ms = 0  # A lower bound: renewals and openings only set later ones.
-        self._lease_seconds = manifest.lease_seconds
-        self.lease_ms = round(manifest.lease_seconds * 1000 * (1 + MAX_CLOCK_DRIFT)) + _LEASE_MARGIN_MS
-        self._progress_timeout_ms = manifest.progress_timeout_seconds * 1000
+        self._earliest_deadline_ms = 0  # A lower bound of the sessions' deadlines.
+        self._initial_settings = get_initial_settings(manifest)
+
+    @property
+    def settings(self) -> RunSettings:
+        """Before cluster version 5 the log has none, and the record of the run parameters fixes them."""
+        return self.live.settings or self._initial_settings
+
+    @property
+    def lease_ms(self) -> int:
+        return compute_lease_ms(self.settings.lease_seconds)
+
+    def get_opening_settings(self, session_id: int) -> RunSettings:
+        """Return the settings that an open session was opened with."""
+        for last_position, settings in self.live.superseded_settings:
+            if session_id <= last_position:
+                return settings
+        return self.settings
 
     def apply_command(self, index: int, command: Command) -> object:
         previous_index, self.live.applied_index = self.live.applied_index, index
@@ -109,7 +129,10 @@ class LedgerState:
                 self.live.timeline_id = command.timeline_id
                 self.updates.set_rule_version(command.rule_version)
                 return None
+            case SettingsCommand():
+                return self._change_settings(command)
             case ClusterVersionCommand():
+                self.live.settings = self.live.settings or command.settings
                 if command.optional_buffer_names is not None:
                     self.live.optional_buffer_names = command.optional_buffer_names
                 self.updates.set_rule_version(max(self.live.rule_version, command.version))
@@ -178,11 +201,11 @@ class LedgerState:
     def get_member_totals(self) -> dict[int, MemberTotals]:
         """Return copies, in which `last_seen_time` takes the open sessions into account."""
         members = {number: msgspec.structs.replace(totals) for number, totals in self.live.members.items()}
-        for session in self.live.sessions.values():
+        for session_id, session in self.live.sessions.items():
             totals = members.setdefault(session.member_number, MemberTotals())
             if totals.last_seen_time > self.live.unix_time:
                 totals.last_seen_time = 0
-            totals.last_seen_time = max(totals.last_seen_time, self._get_renewal_time(session))
+            totals.last_seen_time = max(totals.last_seen_time, self._get_renewal_time(session_id, session))
         return members
 
     def has_events(self, shard: int, after_position: int) -> bool:
@@ -203,6 +226,22 @@ class LedgerState:
             if isinstance(event, UpdateAccepted):
                 range_byte_count += len(event.ranges)
         return batch
+
+    def _change_settings(self, command: SettingsCommand) -> RunSettings:
+        live = self.live
+        superseded = (*live.superseded_settings, (live.position, self.settings))
+        used_indexes = {bisect.bisect_left(superseded, key, key=_get_position) for key in live.sessions}
+        live.superseded_settings = tuple(superseded[index] for index in sorted(used_indexes))
+        live.settings = apply_changes(self.settings, command.changes)
+        return live.settings
+
+    def _get_lease_seconds(self, session_id: int) -> float:
+        """A client reads the lease's length only at the opening, so it must never get a shorter one."""
+        return max(self.settings.lease_seconds, self.get_opening_settings(session_id).lease_seconds)
+
+    def _get_progress_timeout_seconds(self, session_id: int) -> float:
+        opening_settings = self.get_opening_settings(session_id)
+        return max(self.settings.progress_timeout_seconds, opening_settings.progress_timeout_seconds)
 
     def _apply_tick(self, tick: TickCommand) -> list[Lease | BodegaError]:
         live = self.live
@@ -246,6 +285,7 @@ class LedgerState:
             opening_id=opening.opening_id,
             update_id_bound=None if live.rule_version == 2 else (0, ""),
         )
+        self._earliest_deadline_ms = min(self._earliest_deadline_ms, live.sessions[session_id].deadline_ms)
         self._opened_session_ids[opening.member_number, opening.opening_id] = session_id
         self.member_session_counts[opening.member_number] += 1
         if live.rule_version >= 5 and opening.member_number not in live.member_names:
@@ -254,7 +294,7 @@ class LedgerState:
         return self._create_lease(session_id)
 
     def _create_lease(self, session_id: int) -> Lease:
-        return Lease(session_id, self._lease_seconds, self.live.get_mark(), self.live.time_ms)
+        return Lease(session_id, self._get_lease_seconds(session_id), self.live.get_mark(), self.live.time_ms)
 
     def _renew_session(self, renewal: Renewal) -> Lease | BodegaError:
         live = self.live
@@ -265,17 +305,19 @@ class LedgerState:
             return _create_ownership_error(renewal.session_id)
         if live.control is not None and session.member_number in live.control.revoked_members:
             return AccessDeniedError(f"member {session.member_name!r} has been revoked")
+        timeout_seconds = self._get_progress_timeout_seconds(renewal.session_id)
         if renewal.progress != session.progress:
             session.progress = renewal.progress
             session.progress_time_ms = live.time_ms
-        elif live.time_ms - session.progress_time_ms > self._progress_timeout_ms:
+        elif live.time_ms - session.progress_time_ms > timeout_seconds * 1000:
             return NoProgressError(
                 f"session {renewal.session_id} holds claims but has finished no batch "
-                f"for {self._progress_timeout_ms / 1000:g} s"
+                f"for {timeout_seconds:g} s"
             )
         start_ms = live.time_ms if renewal.send_time_ms is None else min(live.time_ms, renewal.send_time_ms)
-        session.deadline_ms = max(session.deadline_ms, start_ms + self.lease_ms)
-        return self._create_lease(renewal.session_id)
+        lease = self._create_lease(renewal.session_id)
+        session.deadline_ms = max(session.deadline_ms, start_ms + compute_lease_ms(lease.lease_seconds))
+        return lease
 
     def _close_session(self, command: CloseCommand) -> BodegaError | None:
         session = self.live.sessions.get(command.session_id)
@@ -326,7 +368,7 @@ class LedgerState:
         self.updates.format_2.finalize_updates()
         if live.has_left_format_1:
             totals = live.get_totals(session.member_number)
-            seen_time = self._get_renewal_time(session) if is_lost else live.unix_time
+            seen_time = self._get_renewal_time(session_id, session) if is_lost else live.unix_time
             if live.rule_version >= 4 and totals.last_seen_time > live.unix_time:
                 totals.last_seen_time = 0  # A leader's wall clock was ahead.
             totals.last_seen_time = max(totals.last_seen_time, seen_time)
@@ -335,8 +377,10 @@ class LedgerState:
                 lost_lease = LostLease(session_id, session.member_number, live.unix_time, live.position)
                 live.lost_leases = [*live.lost_leases[1 - _MAX_LOST_LEASE_COUNT :], lost_lease]
 
-    def _get_renewal_time(self, session: Session) -> int:
-        return self.live.unix_time - (self.live.time_ms + self.lease_ms - session.deadline_ms) // 1000
+    def _get_renewal_time(self, session_id: int, session: Session) -> int:
+        """The result is inexact between a change of the lease and the session's next renewal."""
+        start_ms = session.deadline_ms - compute_lease_ms(self._get_lease_seconds(session_id))
+        return self.live.unix_time - max(0, self.live.time_ms - start_ms) // 1000
 
     def _broadcast_event(self, event: LedgerEvent) -> None:
         self.live.position += 1
@@ -468,6 +512,10 @@ class LedgerState:
         if control is not None and member_number not in control.revoked_members:
             self.live.control = Membership(control.topology, [*control.revoked_members, member_number])
             self.updates.remove_member(member_number)
+
+
+def compute_lease_ms(lease_seconds: float) -> int:
+    return round(lease_seconds * 1000 * (1 + MAX_CLOCK_DRIFT)) + _LEASE_MARGIN_MS
 
 
 def _create_ownership_error(session_id: int) -> AccessDeniedError:

@@ -7,7 +7,14 @@ memory with the leader's timeouts never contradicts those facts; one with other 
 import heapq
 from collections.abc import Sequence
 
-from bodega.ledger.commands import Command, Opening, PublishCommand, TickCommand, TimelineCommand
+from bodega.ledger.commands import (
+    ClusterVersionCommand,
+    Command,
+    Opening,
+    PublishCommand,
+    TickCommand,
+    TimelineCommand,
+)
 from bodega.ledger.state import LedgerState
 from bodega.protocol.ledger_messages import Lease
 
@@ -17,6 +24,8 @@ _MAX_UNEXPLAINED_TICK_COUNT = 2
 
 def find_contradiction(state: LedgerState, commands: Sequence[tuple[int, Command]]) -> str | None:
     """Replay `commands`, the log with its indexes, on `state`, which is a checkpoint and is not saved."""
+    if state.live.settings is not None:  # The checkpoint has its own timeouts.
+        return None
     checkpoint_index = state.live.applied_index
     return _check_deadlines(
         state, [command for index, command in commands if index <= checkpoint_index]
@@ -53,6 +62,8 @@ def _check_replay(state: LedgerState, commands: list[tuple[int, Command]]) -> st
     # Every value that the leader's lower bound of the deadlines may have had, as a heap.
     deadlines = sorted([live.time_ms, *(session.deadline_ms for session in live.sessions.values())])
     for index, command in commands:
+        if isinstance(command, ClusterVersionCommand) and command.settings is not None:
+            return None if command.settings == state.settings else f"entry {index} has {command.settings}"
         if isinstance(command, PublishCommand) and command.model.last_update_number > live.update_count:
             return (
                 f"entry {index} publishes update {command.model.last_update_number}, "

@@ -38,6 +38,8 @@ from bodega.transport.service import Service, ServiceContext
 
 logger = logging.getLogger(__name__)
 
+# Imported by name, so that only a registry loads the ledger and the index.
+_EVIDENCE_MODULE = "bodega.node.stored_evidence"
 _TIMEOUT_SECONDS = 2.0
 _STARTING_POLL_SECONDS = 0.2
 _RUNNING_POLL_SECONDS = 2.0
@@ -56,6 +58,7 @@ class ParameterCheck:
         self._parameters = select_parameters(compute_run_parameters(context.config), role)
         self._has_ledger_history = False
         self._has_started_service = False
+        self._has_earlier_peer = False  # A host of the ledger runs release 0.4.0.
         record = read_record(context.data_directory)
         has_run_data = role in (ProcessRole.REGISTRY, ProcessRole.STORE)
         if record and not has_run_data and record.manifest.run_id != self._parameters.manifest.run_id:
@@ -72,9 +75,10 @@ class ParameterCheck:
         if not self._is_recorded:
             await self._compare_with_peers(has_checked_data=False)
         if not self._is_recorded and self._role == ProcessRole.REGISTRY:
-            # Imported by name, so that the other roles do not load the ledger and the index.
-            check_stored_state = pkgutil.resolve_name("bodega.node.stored_evidence:check_stored_state")
+            check_stored_state = pkgutil.resolve_name(f"{_EVIDENCE_MODULE}:check_stored_state")
             self._has_ledger_history = await check_stored_state(self._context)
+            if self._has_earlier_peer:
+                await pkgutil.resolve_name(f"{_EVIDENCE_MODULE}:check_granted_leases")(self._context)
 
     async def check_until_recorded(self) -> None:
         while not self._is_recorded:
@@ -120,6 +124,7 @@ class ParameterCheck:
         own_name = self._context.process_name
         hosts = self._context.router.topology.get_group_hosts(LEDGER_GROUP)
         answers = await self._fetch_reports([name for name in hosts if name != own_name])
+        self._has_earlier_peer = None in answers.values()
         reports = {name: report for name, report in answers.items() if report is not None}
         if own_name in hosts:
             reports[own_name] = self._create_report()
@@ -139,7 +144,7 @@ class ParameterCheck:
         if is_confirmed or (has_checked_data and len(agreeing) == len(hosts)):
             await self._record_parameters()
         elif has_checked_data and (
-            None in answers.values()
+            self._has_earlier_peer
             or any(report.is_accepted for report in agreeing)
             or 2 * sum(report.has_ledger_history for report in agreeing) > len(hosts)
         ):

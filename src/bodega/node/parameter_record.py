@@ -8,6 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from bodega.node import layout
+from bodega.node.run_identity import check_stored_run, read_run_ids
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import CorruptionError, InputError
 from bodega.protocol.manifest import RunManifest, TensorSpec
@@ -68,3 +69,23 @@ def check_other_files(node_directory: Path, parameters: RunParameters) -> None:
         plan = read_config_file(cluster_path, _ClusterFile).plan
     if plan is not None and plan.manifest.run_id == parameters.manifest.run_id:
         check_run_parameters(path, parameters, compute_run_parameters(plan), str(cluster_path))
+
+
+def confirm_parameters(node_directory: Path) -> None:
+    """Record node.toml's values for each registry that has data but no record. No record is replaced."""
+    config = read_config_file(path := layout.get_config_path(node_directory), NodeConfig)
+    parameters = compute_run_parameters(config)
+    check_other_files(node_directory, parameters)
+    for record_path in layout.get_data_directory(node_directory, "").glob(f"*/{RECORD_FILE_NAME}"):
+        if record := read_record(record_path.parent):
+            check_run_parameters(path, parameters, record, str(record_path))
+    names = config.topology.get_process_names(ProcessRole.REGISTRY)
+    directories = [layout.get_data_directory(node_directory, name) for name in names]
+    directories = [directory for directory in directories if read_run_ids(directory, config)]
+    if not directories:
+        raise InputError(
+            f"{node_directory} has no registry data; run the command on a server with the ledger"
+        )
+    for directory in directories:
+        check_stored_run(directory, config)
+        write_record(Disk(), directory, parameters)

@@ -5,10 +5,12 @@ import sqlite3
 
 from bodega.ledger.commands import Command, decode_command
 from bodega.ledger.service import create_ledger_state
+from bodega.ledger.state import compute_lease_ms
 from bodega.ledger.trial_replay import find_contradiction
 from bodega.node.layout import GROUPS_DIRECTORY_NAME, get_config_path
 from bodega.node.stopped_replica import iter_entries, open_database_copy
-from bodega.protocol.errors import CorruptionError
+from bodega.protocol.errors import CorruptionError, RetryableError
+from bodega.protocol.ledger_messages import GetLedgerSummary
 from bodega.protocol.run_parameters import create_mismatch_error, format_fingerprint
 from bodega.protocol.topology import LEDGER_GROUP, format_shard_group
 from bodega.raft.segments import SegmentStore, read_metadata
@@ -19,6 +21,7 @@ from bodega.runtime.tasks import run_blocking
 from bodega.shard.storage import derive_index_seed, read_index_seed
 from bodega.transport.service import ServiceContext
 
+_LEADER_TIMEOUT_SECONDS = 3.0  # Longer than an election.
 _DAMAGE_ERRORS = (OSError, CorruptionError, sqlite3.Error)  # No evidence: the replica repairs such data.
 
 
@@ -56,6 +59,19 @@ async def check_stored_state(context: ServiceContext) -> bool:
                 )
             return state.live.applied_index > 0
     return False
+
+
+async def check_granted_leases(context: ServiceContext) -> None:
+    """A leader of release 0.4.0 does not report its lease, but its open sessions give a lower bound."""
+    manifest = context.config.manifest
+    with contextlib.suppress(RetryableError):
+        summary = await context.router.call_leader(GetLedgerSummary(), _LEADER_TIMEOUT_SECONDS)
+        seconds = max((session.remaining_lease_seconds for session in summary.sessions), default=0.0)
+        if seconds > compute_lease_ms(manifest.lease_seconds) / 1000:
+            raise create_mismatch_error(
+                get_config_path(context.node_directory),
+                f"{manifest.lease_seconds=}, but the ledger's leader grants at least {seconds:.1f} s",
+            )
 
 
 def _read_commands(disk: Disk, directory: ReplicaDirectory) -> list[tuple[int, Command]]:

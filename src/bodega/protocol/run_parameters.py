@@ -98,7 +98,7 @@ def check_run_parameters(path: object, actual: RunParameters, expected: RunParam
 def create_mismatch_error(path: object, differences: str) -> ConfigMismatchError:
     return ConfigMismatchError(
         f"{path} has {differences}. Nothing was changed. Revert the edit: these fields keep the values that "
-        "`bodega init` wrote."
+        "`bodega init` wrote. `bodega settings DIR` changes the lease and the progress timeout."
     )
 
 

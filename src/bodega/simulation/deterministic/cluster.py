@@ -28,6 +28,7 @@ from bodega.protocol.manifest import Aggregation, TagScheme
 from bodega.protocol.process_messages import GetStateDigest
 from bodega.protocol.run_parameters import compute_run_parameters
 from bodega.protocol.tensors import decode_tensors, encode_tensors
+from bodega.protocol.versions import LATEST_CLUSTER_VERSION
 from bodega.raft.interface import StateMachine
 from bodega.runtime.disk import Disk
 from bodega.runtime.environment import Runtime
@@ -79,6 +80,7 @@ class ClusterShape(msgspec.Struct, frozen=True):
     aggregation: Aggregation = Aggregation.SUM
     zone_count: int = 1  # Servers are assigned to zones in turn.
     settings: dict[str, dict[str, Any]] = msgspec.field(default_factory=lambda: SMALL_SETTINGS)
+    cluster_version: int = LATEST_CLUSTER_VERSION
     varies_settings: bool = False  # Between processes, and between the starts of one process.
 
 
@@ -119,6 +121,7 @@ class SimulatedCluster:
             lease_seconds=shape.lease_seconds,
             progress_timeout_seconds=shape.progress_timeout_seconds,
             settings=shape.settings,
+            cluster_version=shape.cluster_version,
         )
         cluster = initialize_cluster(directory / "cluster", options)
         self.credentials = msgspec.structs.replace(

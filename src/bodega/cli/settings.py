@@ -1,0 +1,50 @@
+"""`bodega settings`."""
+
+import asyncio
+from typing import get_type_hints
+
+import click
+import msgspec
+
+from bodega.cli.operator_options import cluster_argument
+from bodega.cli.options import json_option, print_json, print_progress
+from bodega.cluster.directory import ClusterDirectory
+from bodega.protocol.run_settings import SETTING_METADATA, ChangeRunSettings, RunSettings
+
+_LEDGER_TIMEOUT_SECONDS = 30.0
+
+
+def _format_option(name: str) -> str:
+    return f"--{name.replace('_', '-')}"
+
+
+_SETTING_OPTIONS: list[click.Parameter] = [
+    click.Option([_format_option(name)], type=value_type, help=SETTING_METADATA[name].description)
+    for name, value_type in get_type_hints(RunSettings).items()
+]
+
+
+@click.command("settings", params=_SETTING_OPTIONS)
+@cluster_argument
+@json_option
+def change_settings(cluster: ClusterDirectory, as_json: bool, **options: float | None) -> None:
+    """Print or change the settings of the running cluster.
+
+    A longer timeout applies at once. A shorter one applies to the sessions that open later.
+    """
+    changes = {name: value for name, value in options.items() if value is not None}
+
+    async def send_changes() -> RunSettings:
+        async with cluster.connect_as_operator() as router:
+            return await router.call_leader(ChangeRunSettings(changes), _LEDGER_TIMEOUT_SECONDS)
+
+    cluster.check_started()
+    settings = asyncio.run(send_changes())
+    if changes:
+        cluster.save_run_settings(settings)
+        print_progress("Changed. An open session keeps at least the timeouts that it was opened with.")
+    if as_json:
+        print_json(settings)
+        return
+    for name, value in msgspec.structs.asdict(settings).items():
+        click.echo(f"{_format_option(name)} {value:.15g}")

@@ -1,0 +1,48 @@
+"""A lease that is edited while a node is upgraded, with peers and a member of release 0.4.0."""
+
+import json
+
+import pytest
+
+from tests.cluster.commands import get_status, run_command, wait_until
+from tests.cluster.test_edited_files import edit_lease, run_refused_serve
+from tests.upgrade.mixed_cluster import CURRENT_PYTHON, MixedCluster
+from tests.upgrade.test_rolling_upgrade import PREVIOUS_PYTHON
+
+pytestmark = pytest.mark.skipif(not PREVIOUS_PYTHON, reason="`make test-upgrade` installs release 0.4.0")
+
+
+def test_the_edit_is_refused_and_the_settings_command_replaces_it(tmp_path):
+    def wait_for_updates(count):
+        target_count = wait_until(lambda: get_status(mixed.cluster).accepted_update_count) + count
+        wait_until(lambda: (get_status(mixed.cluster).accepted_update_count or 0) >= target_count)
+
+    options = ["--tag-scheme", "shared-key", "--registry-processes", 1, "--shards", 1]
+    with MixedCluster(tmp_path, PREVIOUS_PYTHON, *options) as mixed:
+        for node in mixed.nodes:
+            mixed.start_node(node, PREVIOUS_PYTHON)
+        mixed.add_member("member", map(str, range(100_000)))
+        mixed.wait_until_healthy()
+        member = mixed.start_training("member", PREVIOUS_PYTHON, "--records-per-update", 2)
+        wait_for_updates(100)
+
+        mixed.stop_node("server-1")
+        directory = mixed.cluster.get_node_directory("server-1")
+        machine = directory.rename(tmp_path / "machine")  # It cannot read cluster.toml there.
+        for lease_seconds in (20.0, 90.0):
+            with edit_lease(machine / "node.toml", machine / "gateway.toml", lease_seconds=lease_seconds):
+                assert f"manifest.lease_seconds={lease_seconds}" in run_refused_serve(machine)
+        machine.rename(directory)
+        mixed.start_node("server-1", CURRENT_PYTHON)
+        mixed.wait_until_healthy()
+        mixed.replace_release("server-1", PREVIOUS_PYTHON)
+        for node in mixed.nodes:
+            mixed.replace_release(node, CURRENT_PYTHON)
+
+        run_command("upgrade", mixed.path, "--finalize")
+        for lease_seconds in (1, 90):
+            result = run_command("settings", mixed.path, "--lease-seconds", lease_seconds, "--json")
+            assert json.loads(result.stdout)["lease_seconds"] == lease_seconds
+            wait_for_updates(100)
+        assert member.poll() is None
+        assert mixed.wait_until_healthy()["timed_out_session_count"] == 0
