@@ -105,7 +105,7 @@ def test_update_that_grows_with_the_length_of_its_records_is_accepted(
 @pytest.mark.parametrize(("tensor_name", "max_norm"), [("weight", 0.2), ("layer.lora_B.weight", 5.0)])
 def test_update_that_is_small_beside_the_model_may_far_exceed_the_median(ledger, tensor_name, max_norm):
     ledger.start_leading({tensor_name: TensorSpec("F32", [10**6])}, model_norm=10.0)
-    submit_norms(ledger, dict.fromkeys([1, 2, 3], max_norm / 500))
+    submit_norms(ledger, dict.fromkeys([1, 2, 3], max_norm / 1e5))
     assert ledger.submit_update(4, norm=99.0).outlier.max_norm == pytest.approx(max_norm)
 
 

@@ -38,12 +38,12 @@ _ZERO_MODEL_LIMIT_RMS = 10.0
 _MAX_EARLY_RATIO = 4.0  # To another member's accepted update, for a norm above the model limit.
 _MIN_EARLY_MODEL_FRACTION = 0.5  # This fraction of the initial model's norm always passes.
 
-# Other optimizers, batch sizes and unstated record lengths may raise an honest norm by this further factor.
+# Honest norms have differed 10,000-fold by optimizer and record length, so small deltas always pass.
+_SMALL_UPDATE_FRACTION = 0.02  # Of the initial model's norm.
+_SMALL_ADAPTER_UPDATE_RMS = 0.005  # For a LoRA adapter, whose norm lacks the frozen weights.
+
+# Widens the limit on buffers before there is a median, and on integers whose tokens are not stated.
 _UNCERTAINTY_FACTOR = 32.0
-_SMALL_UPDATE_FRACTION = 0.02  # Deltas get that factor up to this fraction of the initial model's norm.
-_SMALL_ADAPTER_UPDATE_RMS = (
-    0.005  # An adapter's norm lacks the frozen weights, so it gets this bound instead.
-)
 
 # The assumed range of the tokens per record of an update that states none.
 _MIN_UNSTATED_TOKENS = 16
@@ -81,7 +81,7 @@ class OutlierRule(Format4OutlierRule):
         return max(
             median,
             min(_compute_token_median(deltas, member_number, sample), self._model_limit / _DEFAULT_RATIO),
-            min(_UNCERTAINTY_FACTOR * median, self._small_update_norm / _DEFAULT_RATIO),
+            self._small_update_norm / _DEFAULT_RATIO,
         )
 
     def _compute_early_limit(self, member_number: int, sample: NormSample) -> float:
@@ -92,7 +92,7 @@ class OutlierRule(Format4OutlierRule):
         other_norm = float(scale_norms(deltas.copy_other_columns(member_number), sample).max(initial=0.0))
         # The others' samples include refused updates, which the largest accepted one bounds.
         ceiling = max(self._model_limit, _MAX_EARLY_RATIO * min(other_norm, scale_norm(largest, sample)))
-        floor = _MIN_EARLY_MODEL_FRACTION * self._model_norm
+        floor = max(_MIN_EARLY_MODEL_FRACTION * self._model_norm, self._small_update_norm)
         if self._is_near_zero or deltas.count_others(member_number) < 2:  # The updates so far may be trials.
             floor = max(floor, _SMALL_MODEL_LIMIT_RMS * self._norm_per_rms)
         limit = _DEFAULT_RATIO * scale_norm(largest, sample, sample.max_token_scaling)
