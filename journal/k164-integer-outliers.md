@@ -25,6 +25,15 @@ Each record has at least one token, so a counter adds per token at most what the
 For 4,096 records without stated tokens, the limit is 1.2 × 10⁵ for integers that the others leave constant, and 3.1 × 10⁷ if they count 128 batches.
 It now refuses a counter that most members never change and another raises by over 30 per record; that run needs a higher `--max-ratio`.
 
-**What remains.** Changes below those limits pass. The ledger has one norm for all integers, and a histogram of tokens over short records has the same norms as a batch counter,
-although a member with long records rightly multiplies the first. Until three other members have a sample, only `--max-buffer-rms` applies, as for buffers (K43).
-The last two tests of `tests/ledger/test_outliers.py` are these expected failures, and the five before them show the fixes.
+**From cluster version 5.** Release 0.4.0 assumed that any counter might count tokens. The limit now follows what the others' counters really add, from the first other sample on.
+
+| A task of 4,096 records, where the others | 0.4.0 | Now |
+|---|---|---|
+| Change no integer | 1.2 × 10⁵ | 30; but 1.2 × 10⁵ if the model has BatchNorm counters, which they may have frozen |
+| Add 128, and no tokens are stated | 3.1 × 10⁷ | 1.2 × 10⁵ |
+| Are one or two | `--max-buffer-rms` | As above |
+| Have not submitted | `--max-buffer-rms` | 30 per token |
+
+Stated tokens scale the others' samples in proportion, which admits token counters and histograms. Without them, only integers to which the others add at least 4 per record are taken for token counters.
+My first version had no margin for unstated tokens, and a real BatchNorm counter over records 200 times as long reached 0.83 of its limit. That margin is now 32-fold.
+Changes below these limits are [in the threat model](plausible-lies.md).

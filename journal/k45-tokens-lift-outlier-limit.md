@@ -11,4 +11,4 @@ An honest task with 32 times the tokens stays below that even if its norm grows 
 
 **Test.** `test_limit_is_scaled_up_for_a_larger_task` in `tests/ledger/test_outliers.py`.
 
-**Cost.** A member with far longer records may need a higher `--max-ratio`. The change starts with [rule version 4](k38-stated-work.md).
+**Cost.** It refused honest members with far longer records, until [the limit followed plausible token counts](honest-norms.md). The change starts with [rule version 4](k38-stated-work.md).

@@ -2,7 +2,7 @@
 
 With D the sum of share * delta over a round, and M the momentum at its start, the round adds
 (1 + beta) * D + beta * M to the weights, and leaves the momentum beta * (D + M). Each update adds its
-share of that at once. ledger/weighting.py keeps the momentum stable by reducing the shares of late updates.
+share of that at once. The ledger keeps the momentum stable by reducing the shares of late updates.
 """
 
 import math
