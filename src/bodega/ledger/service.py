@@ -166,10 +166,10 @@ class LedgerService:
         initial_version = self._context.config.manifest.initial_cluster_version
         while True:
             try:
-                if self._state.live.cluster_version < initial_version:
+                if self._state.live.cluster_version < initial_version:  # The topology below is awaited.
                     command = ClusterVersionCommand(initial_version, settings=self._state.settings)
-                    await leadership.propose_command(encode_command(command))
-                timeline = TimelineCommand(timeline_id, self._state.live.cluster_version)
+                    leadership.propose_command(encode_command(command))
+                timeline = TimelineCommand(timeline_id, max(self._state.live.cluster_version, initial_version))
                 # Not awaited, which would lengthen a failover: it precedes this term's other commands anyway.
                 applied_timeline = leadership.propose_command(encode_command(timeline))
                 if self._state.live.deferred_updates:  # It adds them to the history, which handlers read.
