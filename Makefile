@@ -8,6 +8,8 @@ export PYTEST_XDIST_AUTO_NUM_WORKERS ?= $(shell nproc)
 
 EXTRAS_BIN := .venv-extras/bin
 EXTRAS_INSTALLED := .venv-extras/.installed
+PREVIOUS_COMMIT := e250239  # Release 0.4.0.
+PREVIOUS_INSTALLED := .venv-previous/.installed
 NODE_INSTALLED := examples/node-client/node_modules/.package-lock.json
 # The tests that use the libraries most. The others would double the time of .ci/run.
 LOWEST_TESTS ?= tests/cli tests/cluster/test_dashboard.py tests/cluster/test_enrollment.py \
@@ -16,7 +18,7 @@ LOWEST_TESTS ?= tests/cli tests/cluster/test_dashboard.py tests/cluster/test_enr
 LATEST_TESTS ?= tests/integrations/test_adapter_matrix.py tests/integrations/test_documentation.py \
 	tests/integrations/test_huggingface.py tests/sources
 
-.PHONY: benchmark demo mutation test test-extras test-independent test-latest test-lowest lint environment
+.PHONY: benchmark demo mutation test test-extras test-independent test-latest test-lowest test-upgrade lint environment
 
 demo: $(INSTALLED)
 	$(BIN)/bodega demo
@@ -39,6 +41,10 @@ test-independent: $(INSTALLED)
 	benchmarks/independent_check/run_on_one_host.sh build/independent-check/mean mean 10 70
 	$(BIN)/python benchmarks/independent_check/check_mutations.py build/independent-check/mean/run
 	rm -rf build/independent-check
+
+# A rolling upgrade from the previous release, which is built from this repository's history.
+test-upgrade: $(INSTALLED) $(PREVIOUS_INSTALLED)
+	BODEGA_PREVIOUS_PYTHON=$(CURDIR)/.venv-previous/bin/python $(BIN)/pytest -n 2 tests/upgrade
 
 # PyTorch, Hugging Face, Flower and the Node.js client. Flower pins other versions of our dependencies.
 test-extras: $(EXTRAS_INSTALLED) $(NODE_INSTALLED)
@@ -87,6 +93,14 @@ $(EXTRAS_INSTALLED): pyproject.toml requirements-extras.txt | $(EXTRAS_BIN)/pip
 
 $(EXTRAS_BIN)/pip:
 	$(PYTHON) -m venv .venv-extras
+
+$(PREVIOUS_INSTALLED):
+	rm -rf .venv-previous
+	$(PYTHON) -m venv .venv-previous
+	git archive --prefix source/ $(PREVIOUS_COMMIT) | tar -x -C .venv-previous
+	.venv-previous/bin/pip install --quiet --disable-pip-version-check --only-binary :all: \
+		-r .venv-previous/source/requirements-dev.txt .venv-previous/source
+	touch $@
 
 $(NODE_INSTALLED): examples/node-client/package-lock.json
 	npm ci --prefix examples/node-client --no-audit --no-fund

@@ -7,7 +7,9 @@ import click
 from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import print_progress
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.releases import require_cluster_version
 from bodega.protocol.ledger_messages import EnableFeature
+from bodega.protocol.versions import CLUSTER_VERSION_5
 
 _LEDGER_TIMEOUT_SECONDS = 30.0
 
@@ -28,6 +30,9 @@ def enable_feature(cluster: ClusterDirectory, name: str) -> None:
 
     async def call_ledger() -> None:
         async with cluster.connect_as_operator() as router:
+            await require_cluster_version(
+                router, CLUSTER_VERSION_5, "enabling a feature", _LEDGER_TIMEOUT_SECONDS
+            )
             await router.call_leader(EnableFeature(name), _LEDGER_TIMEOUT_SECONDS)
 
     cluster.check_started()

@@ -3,10 +3,11 @@
 import msgspec
 
 from bodega.node.status_poll import StatusPoll
-from bodega.protocol.ledger_messages import LedgerSummary
+from bodega.protocol.ledger_messages import LedgerSummary, WatchControlState
 from bodega.protocol.manifest import RunManifest
 from bodega.protocol.topology import ControlState, Topology
-from bodega.protocol.versions import LATEST_CLUSTER_VERSION
+from bodega.protocol.versions import LATEST_CLUSTER_VERSION, check_cluster_version
+from bodega.transport.router import Router
 
 
 class UpgradeReport(msgspec.Struct):
@@ -44,3 +45,12 @@ def list_finalization_blockers(topology: Topology, poll: StatusPoll) -> list[str
         elif status.max_cluster_version < LATEST_CLUSTER_VERSION:
             names_by_cause.setdefault(f"release {status.release} runs on", []).append(name)
     return [f"{cause} {', '.join(names)}" for cause, names in names_by_cause.items()]
+
+
+async def require_cluster_version(
+    router: Router, version: int, operation: str, timeout_seconds: float
+) -> None:
+    """Raise UpgradeNotFinalizedError before a request that a leader of an earlier release cannot decode."""
+    control = await router.call_leader(WatchControlState(-1), timeout_seconds)
+    assert control is not None
+    check_cluster_version(control.cluster_version, version, operation)

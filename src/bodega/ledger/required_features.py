@@ -7,7 +7,7 @@ from bodega.ledger.live_state import LiveState
 from bodega.protocol import features
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import RunManifest
-from bodega.protocol.versions import CLUSTER_VERSION_5, RELEASE, check_cluster_version
+from bodega.protocol.versions import RELEASE
 from bodega.raft.interface import Leadership
 
 
@@ -28,7 +28,6 @@ class RequiredFeatures:
         return features.find_feature_error(self._proposed_features, client_features)
 
     async def enable_feature(self, name: str) -> None:
-        check_cluster_version(self._live.cluster_version, CLUSTER_VERSION_5, "enabling a feature")
         if name not in features.SUPPORTED_FEATURES:
             supported_names = ", ".join(features.SUPPORTED_FEATURES) or "none"
             raise InputError(f"release {RELEASE} has no feature {name!r}; it has: {supported_names}")

@@ -169,7 +169,9 @@ class LedgerService:
                 if self._state.live.cluster_version < initial_version:  # The topology below is awaited.
                     command = ClusterVersionCommand(initial_version, settings=self._state.settings)
                     leadership.propose_command(encode_command(command))
-                timeline = TimelineCommand(timeline_id, max(self._state.live.cluster_version, initial_version))
+                timeline = TimelineCommand(
+                    timeline_id, max(self._state.live.cluster_version, initial_version)
+                )
                 # Not awaited, which would lengthen a failover: it precedes this term's other commands anyway.
                 applied_timeline = leadership.propose_command(encode_command(timeline))
                 if self._state.live.deferred_updates:  # It adds them to the history, which handlers read.
