@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 
 MEMBER_COUNT = PROBE_COUNT = 3
-RECORDS_PER_MEMBER = 400_000
+RECORDS_PER_ROUND = 300_000  # Per member, which trains up to 1,000 a second.
 SERVERS = ["server-1", "server-2", "server-3"]
 
 
@@ -60,7 +60,9 @@ def measure_stalls(directory: Path, previous_python: str, round_count: int) -> N
             mixed.start_node(node, previous_python)
         mixed.wait_until_healthy()
         for number in range(MEMBER_COUNT):
-            mixed.add_member(f"member-{number}", (f"{number} {i}" for i in range(RECORDS_PER_MEMBER)))
+            mixed.add_member(
+                f"member-{number}", (f"{number} {i}" for i in range(round_count * RECORDS_PER_ROUND))
+            )
             options = ["--records-per-update", 200, "--delay-seconds-per-record", 0.001]
             mixed.start_training(f"member-{number}", previous_python, *options)
         probes = []

@@ -8,9 +8,9 @@ each runs `bodega serve` in its network namespace (benchmarks/independent_check/
 
 `clipped` is a `mean` run of release 0.2.0 with a clipped update and a deferred one.
 
-released_runs/RELEASE-SCENARIO.tar.xz is such a directory from release 0.1.0 (commit 4c48f5f), 0.2.0 (12c6ecb)
-or 0.3.0 (9b86628), without its logs, with a NETWORK in 127.0.0.0/8. Its certificates last a century, and its
-keys protect nothing.
+released_runs/RELEASE-SCENARIO.tar.xz is such a directory from release 0.1.0 (commit 4c48f5f), 0.2.0
+(12c6ecb), 0.3.0 (9b86628) or 0.4.0 (e250239), without its logs, with a NETWORK in 127.0.0.0/8. Its
+certificates last a century, and its keys protect nothing.
 """
 
 import contextlib

@@ -1,11 +1,14 @@
 import contextlib
 import fcntl
 import tarfile
+import tomllib
 from pathlib import Path
 
 import pytest
 
-from tests.cluster.released_run import continue_run
+from bodega.protocol.errors import FormatVersionError
+from bodega.runtime.checked_file import read_checked_file
+from tests.cluster.released_run import continue_run, finish_run, read_status, run_command
 
 ARCHIVE_DIRECTORY = Path(__file__).with_name("released_runs")
 
@@ -23,3 +26,24 @@ def extract_run(name, directory):
 def test_a_killed_run_of_an_earlier_release_continues_exactly(tmp_path, name):
     with extract_run(name, tmp_path):
         continue_run(tmp_path)
+
+
+def test_a_killed_run_of_release_0_4_0_needs_no_migration_and_continues_after_finalization(tmp_path):
+    cluster_path = tmp_path / "cluster"
+    with extract_run("0.4.0-sum", tmp_path), contextlib.ExitStack() as cleanup:
+        cleanup.callback(run_command, "down", cluster_path)
+        run_command("up", cluster_path, "--detach")
+        upgrade = read_status(tmp_path)["upgrade"]
+        assert (upgrade["cluster_version"], upgrade["finalization_blockers"]) == (4, [])
+        run_command("upgrade", cluster_path, "--finalize")
+        upgrade = read_status(tmp_path)["upgrade"]
+        assert (upgrade["cluster_version"], upgrade["required_features"]) == (5, [])
+        finish_run(tmp_path, (1, 1))
+        assert not run_command("audit", cluster_path)
+    # Release 0.4.0 reads only format version 1 of these files.
+    assert tomllib.loads((cluster_path / "cluster.toml").read_text())["format_version"] == 2
+    control_paths = list(cluster_path.glob("nodes/*/run/*.control"))
+    assert len(control_paths) == 11
+    for path in control_paths:
+        with pytest.raises(FormatVersionError):
+            read_checked_file(path, dict, 1)
