@@ -47,4 +47,5 @@ about half of the weight beside any overstatement: 1/11 each instead of 1/69 amo
 | The first member to state tokens is compared with the second | It had no limit, and stayed in the run's mean, by which members without token counts are weighted. If it is too large, it now leaves all estimates. |
 
 **Cost.** An honest member with most of the run's throughput, in long records, gets less than its part: with four others, 0.6 instead of 0.89 at 32 times their rate.
+With `--long-speedup 8` its loss is 3.87-4.34 instead of 3.90-4.09; it finishes early, and is mostly forgotten either way.
 Splitting its documents into more records lifts that. **Tests.** `test_overstated_token_count_leaves_the_others_half_of_their_shares` and the next two.

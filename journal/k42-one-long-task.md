@@ -77,6 +77,7 @@ The long member's and the others' loss, three seeds, with `--long-fraction`:
 
 The last two rows were measured with the [first form of the limit on tokens](k38-stated-work.md). The loss over all text is FedAvg's within 0.03 for 1/2 and 1/4.
 With 1/8 it is about 0.05 behind, and the long member's own loss far more: the others' many rounds have moved the model further than one round of FedAvg does.
-With four long tasks, the first is rebased, and the others lose 0.05: 2.10-2.29; 2.26-2.52 instead of 2.10-2.30; 2.21-2.47.
+With four long tasks, the first is rebased: 2.14-2.36; 2.22-2.43 instead of 2.10-2.30; 2.21-2.47, which is 0.014 worse over all text.
+With `--scenario mixed --members 6 --records 32768`, rebasing left two seeds unchanged, and raised the third from 1.955 to 1.961.
 
 A member of release 0.4.0 does not ask, and gets the old result. **Tests.** `tests/client/test_rebase.py`, and `test_only_a_large_task_that_missed_rounds_is_rebased`.
