@@ -16,7 +16,7 @@ LOWEST_TESTS ?= tests/cli tests/cluster/test_dashboard.py tests/cluster/test_enr
 	tests/cluster/test_monitoring.py tests/index tests/sources tests/transport \
 	tests/aggregation/test_tensors.py tests/tagging/test_suites.py
 LATEST_TESTS ?= tests/integrations/test_adapter_matrix.py tests/integrations/test_documentation.py \
-	tests/integrations/test_huggingface.py tests/sources
+	tests/integrations/test_huggingface.py tests/integrations/test_trl.py tests/sources
 
 .PHONY: benchmark demo mutation test test-extras test-independent test-latest test-lowest test-upgrade lint environment
 

@@ -80,9 +80,10 @@ class CountingRun:
 
 
 @contextlib.contextmanager
-def open_counting_cluster(directory):
-    model_path = directory / "initial.safetensors"
-    safetensors.numpy.save_file({"counts": np.zeros(RECORD_COUNT, np.float32)}, model_path)
+def open_counting_cluster(directory, model_path=None):
+    if model_path is None:
+        model_path = directory / "initial.safetensors"
+        safetensors.numpy.save_file({"counts": np.zeros(RECORD_COUNT, np.float32)}, model_path)
     options = ClusterOptions(
         shard_count=1,  # So that a slow shard never shortens a task.
         registry_process_count=1,

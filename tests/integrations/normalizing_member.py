@@ -1,4 +1,4 @@
-"""A member for torchrun that trains one batch beside empty ones, and prints BatchNorm's batch count."""
+"""A member for torchrun that trains one batch beside empty ones, and prints each rank's batch count."""
 
 import sys
 
@@ -21,8 +21,7 @@ def main(credentials_path, directory):
     with DistributedClient(credentials_path, rows, directory) as client:
         for task in client.iter_tasks():
             train_task(task, model, args, encode_row)
-    if args.process_index == 0:
-        print(f"num_batches_tracked={int(model.normalization.num_batches_tracked)}")
+    print(f"num_batches_tracked={int(model.normalization.num_batches_tracked)}")
     torch.distributed.destroy_process_group()
 
 

@@ -9,7 +9,6 @@ import pytest
 
 from tests.integrations.counting import RECORD_COUNT
 from tests.integrations.extras import REPOSITORY_PATH, require_modules
-from tests.integrations.known_gap import check_gap, expect_gap
 
 require_modules("torch", "transformers", "accelerate")
 
@@ -53,12 +52,10 @@ def test_transform_may_leave_out_the_batches_of_a_rank(counting_cluster, countin
     assert counting_run.fetch_counts() == [index % 4 == 0 for index in range(RECORD_COUNT)]
 
 
-@expect_gap
 def test_statistics_do_not_count_the_substitute_for_an_empty_batch(counting_cluster, counting_run, tmp_path):
     output = run_ranks("normalizing_member", get_credentials_path(counting_cluster), tmp_path)
     assert sum(map(bool, counting_run.fetch_counts())) == 1
-    batch_count = int(re.search(r"num_batches_tracked=(\d+)", output)[1])
-    check_gap(batch_count == 1, f"the statistics have {batch_count} batches, but one was trained")
+    assert sorted(re.findall(r"num_batches_tracked=(\d+)", output)) == ["0", "1"]
 
 
 def test_random_tasks_are_exact_on_three_ranks(counting_cluster, counting_run, tmp_path):

@@ -119,6 +119,18 @@ def test_hugging_face_section():
     assert all("lora_" in name for name in trained)
 
 
+def test_trl_section():
+    require_modules("torch", "transformers", "accelerate", "peft", "trl")
+    from tests.integrations.chat_model import create_chat_model, create_tokenizer
+
+    for part in (create_chat_model(), create_tokenizer()):
+        part.save_pretrained("HuggingFaceTB/SmolLM2-135M-Instruct")
+    question = {"role": "user", "content": "Which record is this?"}
+    rows = [{"messages": [question, {"role": "assistant", "content": text}]} for text in TEXTS + TEXTS[:10]]
+    Path("chats.jsonl").write_text("".join(json.dumps(row) + "\n" for row in rows))
+    check_trained_model(run_section("TRL"), "adapter/adapter_model.safetensors")
+
+
 def write_dictionary(name):
     """Entries of 63 bytes and a line feed start at multiples of 64, so their offsets end in the digit A."""
     Path(f"{name}.dict.dz").write_bytes(

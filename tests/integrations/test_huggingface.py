@@ -1,5 +1,8 @@
 # ruff: noqa: E402
+import dataclasses
+import inspect
 import itertools
+import re
 
 import pytest
 
@@ -9,11 +12,19 @@ require_modules("torch", "transformers", "accelerate")
 
 import torch
 from accelerate import Accelerator
-from transformers import TrainerCallback, TrainingArguments, default_data_collator
+from torch.overrides import TorchFunctionMode
+from transformers import (
+    Seq2SeqTrainingArguments,
+    Trainer,
+    TrainerCallback,
+    TrainingArguments,
+    default_data_collator,
+)
 
 import bodega
+from bodega.integrations import trainer_options, trainer_plan
 from bodega.integrations.huggingface import train_task
-from bodega.integrations.pytorch import TaskDataset, iter_steps, load_weights, submit_weights
+from bodega.integrations.pytorch import DeclaredBatch, TaskDataset, iter_steps, load_weights, submit_weights
 from tests.integrations.counting import RECORD_COUNT, open_counting_cluster
 from tests.integrations.counting_model import CountingModel, NormalizingModel
 
@@ -34,7 +45,9 @@ def create_arguments(tmp_path):
         "use_cpu": True,
         "disable_tqdm": True,
     }
-    return lambda **options: TrainingArguments(tmp_path, **defaults | options)
+    return lambda arguments_class=TrainingArguments, **options: arguments_class(
+        tmp_path, **defaults | options
+    )
 
 
 def encode_row(row):
@@ -48,9 +61,9 @@ class LabelledModel(CountingModel):
         return super().forward(input_ids)
 
 
-def train_remaining_records(client, args, model=None, **trainer_options):
+def train_remaining_records(client, args, model=None, **options):
     model = model or LabelledModel()
-    return [train_task(task, model, args, encode_row, **trainer_options) for task in client.iter_tasks(22)]
+    return [train_task(task, model, args, encode_row, **options) for task in client.iter_tasks(22)]
 
 
 @pytest.mark.parametrize(
@@ -142,19 +155,24 @@ def test_fifth_task_has_the_settings_of_the_first(counting_run, create_arguments
     assert counting_run.fetch_counts() == ONCE_EACH
 
 
+def add_gradient_scaler(monkeypatch):
+    """fp16=True creates one only on a GPU."""
+    initialize_accelerator = Accelerator.__init__
+
+    def initialize_with_scaler(self, *args, **kwargs):
+        initialize_accelerator(self, *args, **kwargs)
+        self.scaler = torch.amp.GradScaler("cpu")
+
+    monkeypatch.setattr(Accelerator, "__init__", initialize_with_scaler)
+
+
 @pytest.mark.parametrize("fused", [False, True])
 @pytest.mark.parametrize("max_records", [4, 22])
 def test_steps_skipped_by_the_gradient_scaler_do_not_count(
     counting_run, create_arguments, monkeypatch, fused, max_records
 ):
     """The initial scale of 65,536 overflows float16, so the first step of every task is skipped."""
-    initialize_accelerator = Accelerator.__init__
-
-    def initialize_with_scaler(self, *args, **kwargs):
-        initialize_accelerator(self, *args, **kwargs)
-        self.scaler = torch.amp.GradScaler("cpu")  # fp16=True creates one only on a GPU.
-
-    monkeypatch.setattr(Accelerator, "__init__", initialize_with_scaler)
+    add_gradient_scaler(monkeypatch)
     model = LabelledModel()
     model.counts.register_hook(lambda gradient: gradient.half().float())
     optimizer = (torch.optim.SGD, {"lr": 1, "fused": fused})
@@ -175,9 +193,18 @@ def test_options_that_repeat_or_discard_steps_are_refused(counting_run, create_a
             "num_train_epochs": 3,
             "load_best_model_at_end": True,
             "auto_find_batch_size": True,
+            "resume_from_checkpoint": "checkpoint-5",
+            "optim": "galore_adamw_layerwise",
+            "train_sampling_strategy": "weighted",
         }.items():
-            with pytest.raises(bodega.InputError, match=f"{name}={value}"):
+            with pytest.raises(bodega.InputError, match=f"{name}={value!r}"):
                 train_task(task, model, create_arguments(**{name: value}), encode_row)
+        for name in ("fsdp", "deepspeed", "parallelism_config"):
+            setattr(args := create_arguments(), name, True)  # The constructor needs their libraries or GPUs.
+            with pytest.raises(bodega.InputError, match=f"{name}=True"):
+                train_task(task, model, args, encode_row)
+        with pytest.raises(bodega.InputError, match="nor Trainer takes tokenizer"):
+            train_task(task, model, create_arguments(), encode_row, tokenizer=None)
         optimizers = (torch.optim.AdamW(model.parameters()), None)
         with pytest.raises(bodega.InputError, match="does not take optimizers"):
             train_task(task, model, create_arguments(), encode_row, optimizers=optimizers)
@@ -309,13 +336,14 @@ def create_callback(event, action):
 
 
 @pytest.mark.parametrize("event", ["on_pre_optimizer_step", "on_optimizer_step", "on_step_end"])
-def test_progress_can_be_submitted_after_a_callback_raises(counting_run, create_arguments, event):
+def test_exception_of_a_callback_abandons_the_attempt(counting_run, create_arguments, event):
     model, callback = LabelledModel(), create_callback(event, lambda: 1 / 0)
     with counting_run.create_client() as client:
         task = next(client.iter_tasks())
         with pytest.raises(ZeroDivisionError):
             train_task(task, model, create_arguments(), encode_row, callbacks=[callback])
-        assert submit_weights(task, model).accepted
+        with pytest.raises(bodega.InputError, match="interrupted by ZeroDivisionError"):
+            submit_weights(task, model)
         train_remaining_records(client, create_arguments())
     assert counting_run.fetch_counts() == ONCE_EACH
 
@@ -332,12 +360,17 @@ def test_batches_whose_gradients_a_callback_clears_are_trained_later(
     assert counting_run.fetch_counts() == ONCE_EACH
 
 
-def test_records_that_the_collator_drops_are_declined(counting_run, create_arguments):
+def test_collator_that_drops_items_must_declare_them(counting_run, create_arguments):
     def collate_items(items):
-        items = [item for item in items if item["input_ids"][0] % 5 == 0]
-        return default_data_collator(items) if items else None
+        kept = [position for position, item in enumerate(items) if item["input_ids"][0] % 5 == 0]
+        data = default_data_collator([items[position] for position in kept]) if kept else None
+        return DeclaredBatch(data, kept, declined=set(range(len(items))) - set(kept))
 
     with counting_run.create_client() as client:
+        with pytest.raises(bodega.InputError, match="DeclaredBatch"):
+            train_remaining_records(
+                client, create_arguments(), data_collator=lambda items: default_data_collator(items[1:])
+            )
         results = train_remaining_records(client, create_arguments(), data_collator=collate_items)
     assert sum(result.record_count for result in results) == RECORD_COUNT // 5
     assert counting_run.fetch_counts() == [index % 5 == 0 for index in range(RECORD_COUNT)]
@@ -391,3 +424,147 @@ def test_statistics_have_only_the_batches_of_applied_steps(counting_run, create_
             next(client.iter_tasks()), model, args, encode_row, callbacks=[SkippingCallback()]
         )
     assert (result.record_count, model.normalization.num_batches_tracked) == (16, 4)
+
+
+def split_into_windows(row):
+    return [encode_row(row)] * (1 + row["id"] % 6)
+
+
+ONCE_PER_WINDOW = [1 + index % 6 for index in range(RECORD_COUNT)]
+
+
+@pytest.mark.parametrize("event", ["on_step_begin", "on_substep_end", "on_step_end", "on_log"])
+def test_early_stop_finishes_the_split_record(counting_run, create_arguments, event):
+    def request_stop(args, state, control, **_):
+        control.should_training_stop = state.global_step >= 7
+
+    callback, begin_steps = TrainerCallback(), []
+    setattr(callback, event, request_stop)
+    callback.on_train_begin = lambda args, state, control, **_: begin_steps.append(state.global_step)
+    args = create_arguments(per_device_train_batch_size=1, gradient_accumulation_steps=2, logging_steps=1)
+    with counting_run.create_client() as client:
+        results = [
+            train_task(task, LabelledModel(), args, split_row=split_into_windows, callbacks=[callback])
+            for task in client.iter_tasks()
+        ]
+    assert len(begin_steps) == len(results) > 5
+    assert counting_run.fetch_counts() == ONCE_PER_WINDOW
+
+
+@pytest.mark.parametrize("fused", [False, True])
+def test_skipped_step_leaves_no_record_partly_trained(counting_run, create_arguments, monkeypatch, fused):
+    add_gradient_scaler(monkeypatch)
+    model, batch_numbers = LabelledModel(), itertools.count(1)
+    model.counts.register_hook(lambda gradient: gradient if next(batch_numbers) % 7 else gradient + torch.inf)
+    args = create_arguments(per_device_train_batch_size=2, gradient_accumulation_steps=2)
+    optimizer = (torch.optim.SGD, {"lr": 1, "fused": fused})
+    with counting_run.create_client() as client:
+        for task in client.iter_tasks():
+            train_task(task, model, args, split_row=split_into_windows, optimizer_cls_and_kwargs=optimizer)
+    assert counting_run.fetch_counts() == ONCE_PER_WINDOW
+
+
+def test_pass_after_the_end_of_the_schedule_has_a_learning_rate(
+    fractional_cluster, create_arguments, monkeypatch
+):
+    add_gradient_scaler(monkeypatch)
+    model, batch_numbers = LabelledModel(), itertools.count()
+    model.counts.register_hook(lambda gradient: gradient if next(batch_numbers) else gradient + torch.inf)
+    args = create_arguments(per_device_train_batch_size=1, lr_scheduler_type="linear")
+    options = {"optimizer_cls_and_kwargs": (torch.optim.SGD, {"lr": 1, "fused": True})}
+    counting_run = fractional_cluster.start_run()
+    with counting_run.create_client([1]) as client:
+        train_task(next(client.iter_tasks()), model, args, split_row=split_into_windows, **options)
+    assert counting_run.fetch_counts()[1] == pytest.approx(0.5 + 1)
+
+
+def test_steps_read_no_more_tensor_values_than_in_trainer(counting_run, create_arguments, monkeypatch):
+    class ReadCounter(TorchFunctionMode, TrainerCallback):
+        """Counts the reads of scalars, which on a GPU would each wait for the device."""
+
+        read_count = 0
+
+        def __torch_function__(self, function, types, arguments=(), options=None):
+            if function.__name__ in ("item", "tolist", "numpy", "__bool__", "__float__", "__int__"):
+                self.read_count += arguments[0].ndim == 0
+            return function(*arguments, **options or {})
+
+        def on_pre_optimizer_step(self, args, state, control, **_):
+            read_counts.append(self.read_count)
+            self.read_count = 0
+
+    add_gradient_scaler(monkeypatch)
+    args, read_counts = create_arguments(), []
+    items = [encode_row({"id": index, "text": ""}) for index in range(RECORD_COUNT)]
+    with counting_run.create_client() as client, ReadCounter() as counter:
+        train_task(next(client.iter_tasks()), LabelledModel(), args, encode_row, callbacks=[counter])
+        task_counts, read_counts = read_counts, []
+        Trainer(LabelledModel(), args, train_dataset=items, callbacks=[counter]).train()
+    assert task_counts[1:] == read_counts[1:]
+    assert min(read_counts) > 0
+
+
+def test_subclass_fields_need_the_trainer_that_reads_them(counting_run, create_arguments):
+    @dataclasses.dataclass
+    class ScaledArguments(TrainingArguments):
+        loss_factor: int = 3
+
+    class ScalingTrainer(Trainer):
+        def compute_loss(self, *arguments, **options):
+            return super().compute_loss(*arguments, **options) * self.args.loss_factor
+
+    class SamplingTrainer(ScalingTrainer):
+        def _get_train_sampler(self, train_dataset=None):
+            return [0]
+
+    class FilteringTrainer(ScalingTrainer):
+        def __init__(self, train_dataset, **options):
+            super().__init__(train_dataset=[train_dataset[0]], **options)
+
+    class CastingTrainer(ScalingTrainer):
+        def __init__(self, model, **options):
+            super().__init__(model.bfloat16(), **options)
+
+    args = create_arguments(ScaledArguments)
+    with counting_run.create_client() as client:
+        for trainer_class, message in {
+            None: "loss_factor",
+            SamplingTrainer: "SamplingTrainer._get_train_sampler",
+            FilteringTrainer: "replaced its train_dataset",
+            CastingTrainer: "dtypes",
+        }.items():
+            with pytest.raises(bodega.InputError, match=message):
+                train_remaining_records(client, args, trainer_class=trainer_class)
+        train_remaining_records(client, args, trainer_class=ScalingTrainer)
+    assert counting_run.fetch_counts() == [3] * RECORD_COUNT
+
+
+def test_sequence_to_sequence_arguments_need_no_trainer_class(counting_run, create_arguments):
+    with counting_run.create_client() as client:
+        train_remaining_records(client, create_arguments(Seq2SeqTrainingArguments))
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_packed_items_are_trained_once(counting_run, create_arguments):
+    class PackedModel(LabelledModel):
+        def forward(self, input_ids, labels, **_):
+            return super().forward(labels[labels >= 0], labels)
+
+    def encode_tokens(row):
+        return {"input_ids": [row["id"]] * (2 + row["id"] % 6)}
+
+    args = create_arguments(per_device_train_batch_size=2, gradient_accumulation_steps=2)
+    with counting_run.create_client() as client:
+        for task in client.iter_tasks(22):
+            train_task(task, PackedModel(), args, encode_tokens, pack_length=8)
+    assert counting_run.fetch_counts() == ONCE_PER_WINDOW
+
+
+def test_connector_handles_every_field_that_the_replaced_methods_read():
+    """Persistent workers matter only from the second epoch."""
+    methods = (Trainer._get_dataloader, Trainer._get_train_sampler, Trainer.set_initial_training_values)
+    read_names, handled_names = (
+        set(re.findall(r"\bargs\.(\w+)", "".join(map(inspect.getsource, sources))))
+        for sources in (methods, (trainer_options, trainer_plan))
+    )
+    assert read_names - handled_names == {"dataloader_persistent_workers"}

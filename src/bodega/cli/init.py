@@ -91,8 +91,8 @@ from bodega.runtime.config_file import read_config_file
     "model_path",
     type=PATH,
     metavar="FILE",
-    help="The initial model: a safetensors file, or the index or directory of its shards.  "
-    "[default: the fake trainer's]",
+    help="The initial model: a safetensors file, the index or directory of its shards, or the directory of "
+    "a Transformers checkpoint.  [default: the fake trainer's]",
 )
 @click.option(
     "--aggregation",

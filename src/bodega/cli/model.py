@@ -55,7 +55,8 @@ def export_as_operator(
 ) -> None:
     """Write the model with every accepted update as safetensors. Fails if aggregation stalls for 20 s.
 
-    If the run trains a PEFT adapter and FILE is an existing directory, write the files that PEFT loads.
+    In a run of a PEFT adapter or a Transformers checkpoint, FILE may be an existing directory, which gets
+    the files for from_pretrained.
     """
     _check_ledger(cluster)
 

@@ -113,14 +113,7 @@ class PackingCollator:
     pad_token_id: int = 0
 
     def __call__(self, items: list[Any]) -> dict[str, torch.Tensor]:
-        packs: list[list[dict[str, torch.Tensor]]] = []
-        free_length = 0
-        for item in map(self._convert_item, items):
-            if len(item["input_ids"]) > free_length:
-                packs.append([])
-                free_length = self.pack_length
-            packs[-1].append(item)
-            free_length -= len(item["input_ids"])
+        packs = group_into_packs(map(self._convert_item, items), self.pack_length)
         pad_values, batch = {"input_ids": self.pad_token_id, "labels": IGNORED_LABEL}, {}
         for name in packs[0][0]:
             rows = []
@@ -144,6 +137,19 @@ class PackingCollator:
         fields["labels"] = fields.get("labels", fields["input_ids"]).to(torch.int64, copy=True)
         fields["labels"][0] = IGNORED_LABEL
         return fields | {"position_ids": torch.arange(length)}
+
+
+def group_into_packs(items: Iterable[Any], pack_length: int) -> list[list[Any]]:
+    """Group consecutive items by their `input_ids`. A planned batch needs at most its planned rows."""
+    packs: list[list[Any]] = []
+    free_length = 0
+    for item in items:
+        if len(item["input_ids"]) > free_length:
+            packs.append([])
+            free_length = pack_length
+        packs[-1].append(item)
+        free_length -= len(item["input_ids"])
+    return packs
 
 
 def collate_batch(

@@ -95,10 +95,12 @@ class StepLoader:
         plan = plan_steps(
             dataset.record_ids, indexes, self._layout, lengths=dataset.item_lengths, drop_last=drop_last
         )
-        if max_steps is None:
-            return plan
+        return plan if max_steps is None else self.truncate_plan(plan, max_steps)
+
+    def truncate_plan(self, plan: Plan, max_steps: int) -> Plan:
+        """Return the first `max_steps` steps, and the steps that finish the records that those split."""
         check_positive_integer("max_steps", max_steps)
-        return plan[:max_steps] + self.plan_steps(list_split_items(dataset.record_ids, plan, max_steps))
+        return plan[:max_steps] + self.plan_steps(list_split_items(self._dataset.record_ids, plan, max_steps))
 
     def plan_batches(self, batches: Iterable[Iterable[int]]) -> Plan:
         """Plan a batch sampler's batches, on one rank. If it has dropped every item, plan all of them."""

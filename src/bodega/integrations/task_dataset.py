@@ -32,6 +32,9 @@ class TaskDataset(Dataset[Any]):
     items' lengths, and an item with more tokens than that is cut into several.
     """
 
+    _attempt_number: int
+    _states: ItemStates
+
     def __init__(
         self,
         task: AnyTask,
@@ -49,13 +52,7 @@ class TaskDataset(Dataset[Any]):
         self._transform = transform
         self._account = get_account(task)
         self._dataset_number = self._account.open_dataset(task)
-        # A record's id is its task index.
-        self._windows, self.record_ids = self._task.call_task(
-            lambda task: self._read_windows(task, split_row)
-        )
-        self.item_lengths = [len(window.item["input_ids"]) for window in self._windows] if pack_length else []
-        self._attempt_number = self._account.attempt_number
-        self._states = ItemStates(self.record_ids)
+        self._set_windows(*self._task.call_task(lambda task: self._read_windows(task, split_row)))
 
     def __len__(self) -> int:
         return len(self._windows)
@@ -153,11 +150,27 @@ class TaskDataset(Dataset[Any]):
         if token_count is not None:
             task.add_trained_tokens(token_count)
 
+    def replace_items(self, item_lists: Sequence[Sequence[Any]], pack_length: int | None = None) -> None:
+        """Replace each item by zero or more of the same record, before the first step and on all ranks."""
+        self.set_states((index for index, items in enumerate(item_lists) if not items), State.DECLINED)
+        self.pack_length = pack_length
+        self._set_windows(
+            [_TransformedWindow(item) for items in item_lists for item in items],
+            [record_id for record_id, items in zip(self.record_ids, item_lists, strict=True) for _ in items],
+        )
+
     def create_repetition_error(self) -> InputError:
         return InputError(
             f"a step of task {self.task.update_id} would train a record a second time; "
             "train one epoch, and sample without replacement"
         )
+
+    def _set_windows(self, windows: list[Any], record_ids: list[int]) -> None:
+        self._windows: list[Any] = windows
+        self.record_ids: list[int] = record_ids  # A record's id is its task index.
+        self.item_lengths = [len(window.item["input_ids"]) for window in windows] if self.pack_length else []
+        self._attempt_number = self._account.attempt_number
+        self._states = ItemStates(record_ids)
 
     def _check_distinct_and_untrained(self, indexes: Sequence[int]) -> None:
         states = set(map(self.states.get_state, indexes))

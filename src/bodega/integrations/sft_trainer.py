@@ -1,0 +1,117 @@
+"""TRL's SFTTrainer on a task. TRL makes each example's tokens and labels, and the planner packs them.
+
+TRL's own packing does not report which examples a row holds, and puts the parts of a long example into
+unrelated steps. See journal/trainer-connector.md.
+"""
+
+import copy
+import dataclasses
+from collections.abc import Mapping
+from typing import Any
+
+import datasets
+from trl.trainer.sft_trainer import SFTTrainer
+
+from bodega.integrations.batch_fields import IGNORED_LABEL
+from bodega.integrations.collation import Collator, group_into_packs
+from bodega.integrations.task_dataset import TaskDataset
+from bodega.integrations.task_trainer import TaskTrainer
+from bodega.protocol.errors import InputError
+
+_INDEX_COLUMN = "bodega_example_index"  # Identifies the examples that remain after TRL's filter.
+
+
+class SFTTaskTrainer(TaskTrainer, SFTTrainer):
+    def __init__(self, dataset: TaskDataset, **options: Any) -> None:
+        if options.get("processing_class") is None and not options["model"].config.name_or_path:
+            raise InputError("SFTTrainer needs processing_class=tokenizer for a model without a name_or_path")
+        super().__init__(dataset, **options)
+
+    @classmethod
+    def prepare_dataset(cls, dataset: TaskDataset) -> None:
+        """Apply `transform` now, on rank 0, because SFTTrainer reads all examples when it is constructed."""
+
+        def list_examples() -> list[list[Any]]:
+            examples = [dataset[index] for index in range(len(dataset))]
+            for example in examples:
+                if not isinstance(example, Mapping | None):
+                    raise InputError(
+                        f"an example is a {type(example).__name__}, but SFTTrainer needs a mapping with "
+                        "'text', 'messages', or 'prompt' and 'completion'"
+                    )
+            return [[] if example is None else [example] for example in examples]
+
+        dataset.replace_items(dataset.ranks.call_on_first(list_examples))
+
+    def _create_train_dataset(self) -> Any:
+        """The dataset is in memory, so `datasets` writes no record to its cache directory."""
+        examples = [self._task_dataset[index] for index in range(len(self._task_dataset))]
+        names = dict.fromkeys(name for example in examples for name in example)
+        columns = {name: [example.get(name) for example in examples] for name in names}
+        return datasets.Dataset.from_dict(columns, on_mixed_types="use_json")
+
+    def _prepare_dataset(
+        self,
+        dataset: Any,
+        processing_class: Any,
+        args: Any,
+        packing: bool,
+        formatting_func: Any,
+        dataset_name: str,
+    ) -> Any:
+        if dataset is not self._given_dataset:
+            return super()._prepare_dataset(
+                dataset, processing_class, args, packing, formatting_func, dataset_name
+            )
+        if args.shuffle_dataset and args.train_sampling_strategy == "sequential":
+            args.train_sampling_strategy = "random"
+        example_args = copy.copy(args)
+        if packing:
+            example_args.max_length = None
+        item_lists: list[list[Any]] = [[] for _ in range(len(dataset))]
+        dataset = dataset.add_column(_INDEX_COLUMN, list(range(len(dataset))))
+        dataset = super()._prepare_dataset(
+            dataset, processing_class, example_args, False, formatting_func, dataset_name
+        )
+        for example in dataset:
+            index = example.pop(_INDEX_COLUMN)
+            item_lists[index] += filter(_has_label, _cut_example(example, args) if packing else [example])
+        self._task_dataset.replace_items(item_lists, args.max_length if packing else None)
+        self._given_dataset = dataset
+        return dataset
+
+    def _create_collator(self) -> Collator:
+        collate_rows, pack_length = super()._create_collator(), self._task_dataset.pack_length
+        return _PackCollator(collate_rows, pack_length) if pack_length else collate_rows
+
+
+def _has_label(item: Mapping[str, Any]) -> bool:
+    return any(label != IGNORED_LABEL for label in item["labels"])
+
+
+def _cut_example(example: Mapping[str, Any], args: Any) -> list[dict[str, Any]]:
+    """As in TRL, the strategy 'bfd' keeps the first `max_length` tokens, and 'bfd_split' keeps all."""
+    starts = range(0, len(example["input_ids"]), args.max_length)
+    return [
+        {name: example[name][start : start + args.max_length] for name in ("input_ids", "labels")}
+        for start in (starts if args.packing_strategy == "bfd_split" else starts[:1])
+    ]
+
+
+@dataclasses.dataclass(frozen=True)
+class _PackCollator:
+    """Gives TRL's collator a batch's items as rows in the format of `trl.pack_dataset`."""
+
+    collate_rows: Collator
+    pack_length: int
+
+    def __call__(self, items: list[Any]) -> Any:
+        rows = [
+            {
+                "input_ids": [token for item in pack for token in item["input_ids"]],
+                "labels": [label for item in pack for label in item["labels"]],
+                "seq_lengths": [len(item["input_ids"]) for item in pack],
+            }
+            for pack in group_into_packs(items, self.pack_length)
+        ]
+        return self.collate_rows(rows)

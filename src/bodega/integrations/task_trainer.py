@@ -1,0 +1,236 @@
+"""Makes a transformers.Trainer execute the planner's steps, and reports each step to the StepLoader.
+
+The Trainer keeps its loop, loss, optimizer, evaluation, logging and callbacks. Only the source of its batches
+is replaced. See journal/trainer-connector.md.
+"""
+
+import warnings
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import torch
+from transformers import Trainer, TrainerCallback
+from transformers.trainer_callback import CallbackHandler
+
+from bodega.integrations.batch_fields import move_to_device
+from bodega.integrations.collation import CollatedBatch, Collator
+from bodega.integrations.optimizer_step import (
+    StepFlag,
+    check_learning_rate,
+    has_learning_rate,
+    is_step_applied,
+    read_scale,
+    zero_new_gradients,
+)
+from bodega.integrations.running_statistics import RunningStatistics
+from bodega.integrations.step_loader import Plan, StepLoader
+from bodega.integrations.task_dataset import TaskDataset
+from bodega.integrations.token_counts import TokenCounter
+from bodega.integrations.trainer_plan import create_loader, plan_epoch
+from bodega.protocol.errors import InputError
+
+
+class TaskTrainer(Trainer):
+    """Precedes the member's Trainer class in the method resolution order."""
+
+    model: Any
+    callback_handler: Any
+    control: Any
+    lr_scheduler: Any
+
+    def __init__(self, dataset: TaskDataset, **options: Any) -> None:
+        self._task_dataset = dataset
+        self._given_dataset = self._create_train_dataset()
+        super().__init__(train_dataset=self._given_dataset, **options)
+
+    @classmethod
+    def prepare_dataset(cls, dataset: TaskDataset) -> None:
+        """Runs before the construction, which is omitted if `dataset` is then empty."""
+
+    def train_records(self, count_tokens: TokenCounter | None) -> None:
+        """Call `train` once, unless there is no step to run."""
+        input_names = getattr(self.processing_class, "model_input_names", None) or ["input_ids"]
+        self._step_loader = create_loader(
+            self._task_dataset, self.args, self._create_collator(), count_tokens
+        )
+        self._plan = (
+            plan_epoch(self._step_loader, self._task_dataset, self.args, input_names[0])
+            if self._task_dataset
+            else []
+        )
+        if self._plan:
+            self.callback_handler = _StepHandler(
+                self.callback_handler, self._step_loader, self.accelerator.scaler
+            )
+            self.train()
+
+    def _create_train_dataset(self) -> Any:
+        return self._task_dataset
+
+    def _create_collator(self) -> Collator:
+        if self.train_dataset is not self._given_dataset:
+            raise InputError(
+                f"{type(self).__name__} has replaced its train_dataset, but train_task trains the task's "
+                "items; prepare them in transform or split_row"
+            )
+        return self._get_collator_with_removed_columns(self.data_collator, description="Training")
+
+    def get_train_dataloader(self) -> Any:
+        return _PlanLength(self._task_dataset, len(self._plan) * self.args.gradient_accumulation_steps)
+
+    def set_initial_training_values(self, args: Any, dataloader: Any) -> Any:
+        """The plan is one epoch, and already reflects `max_steps` and `num_train_epochs`."""
+        step_count, item_count = len(self._plan), sum(len(step.list_indexes()) for step in self._plan)
+        step_size = self.get_total_train_batch_size(args)
+        return 1, step_count, item_count, item_count, step_size, len(dataloader), step_count
+
+    def create_scheduler(self, num_training_steps: int, optimizer: Any = None) -> Any:
+        """Leave out the first step of a warmup, whose learning rate is 0."""
+        num_training_steps = max(num_training_steps, self.args.max_steps)
+        if not (warmup_steps := self.args.get_warmup_steps(num_training_steps)):
+            return super().create_scheduler(num_training_steps, optimizer)
+        self.args.warmup_steps = min(warmup_steps, num_training_steps)
+        scheduler = super().create_scheduler(num_training_steps + 1, optimizer)
+        if not has_learning_rate(scheduler.optimizer):
+            with warnings.catch_warnings(action="ignore"):  # PyTorch warns that the first value is skipped.
+                scheduler.step()
+        return scheduler
+
+    def _run_epoch(self, **options: Any) -> None:  # type: ignore[override, unused-ignore]
+        """Run the plan, and then any passes that finish split records or repeat skipped steps."""
+        for plan in self._step_loader.iter_passes(self._plan):
+            if plan is not self._plan:
+                self._start_further_pass(plan)
+            self._steps = self._step_loader.iter_steps(plan)
+            options["num_update_steps_per_epoch"] = len(plan)
+            options["steps_in_epoch"] = len(plan) * self.args.gradient_accumulation_steps
+            try:
+                super()._run_epoch(**options)
+            finally:
+                del self._steps  # Ends its workers.
+            self.callback_handler.discard_unfinished_step()
+
+    def _start_further_pass(self, plan: Plan) -> None:
+        if self.state.global_step + len(plan) > self.state.max_steps:
+            self.state.max_steps = self.state.global_step + len(plan)
+            self.lr_scheduler = None  # The current schedule may reach 0 before the pass ends.
+            self.callback_handler.lr_scheduler = self.create_scheduler(len(plan))
+        self.callback_handler.can_stop_within_step = False
+        self.control.should_training_stop = False
+        self.control = self.callback_handler.on_epoch_begin(self.args, self.state, self.control)
+
+    def get_batch_samples(self, epoch_iterator: Any, num_batches: int, device: torch.device) -> Any:
+        """Trainer steps after every `gradient_accumulation_steps` inputs, so a short step gets empty ones."""
+        step = next(self._steps, [])
+        if not step:
+            return [], None
+        if not all(isinstance(batch.data, Mapping) and batch.data for batch in step):
+            raise InputError("data_collator must return a mapping with the model's inputs")
+        self._step_batches, self._step_batch_count = iter(step), len(step)
+        inputs = [dict(batch.data) for batch in step]
+        if self.accelerator.non_blocking:
+            inputs = move_to_device(inputs, device)
+        counted_inputs = [
+            {name: data[name][:0] for name in data.keys() & {"labels"}} if batch.is_filler else data
+            for batch, data in zip(step, inputs, strict=True)
+        ]
+        return [{}] * (num_batches - len(step)) + inputs, self._get_num_items_in_batch(counted_inputs, device)
+
+    def training_step(self, model: torch.nn.Module, inputs: dict[str, Any], *args: Any, **kwargs: Any) -> Any:
+        if not inputs:
+            return torch.zeros((), device=self.args.device)
+        self.current_gradient_accumulation_steps = self._step_batch_count
+        self.callback_handler.add_batch(batch := next(self._step_batches))
+        if not batch.is_filler:
+            return super().training_step(model, inputs, *args, **kwargs)
+        with zero_new_gradients(model.parameters()), self.callback_handler.statistics.exclude_batches():
+            return torch.zeros_like(super().training_step(model, inputs, *args, **kwargs))
+
+    def _track_num_input_tokens(self, inputs: dict[str, Any]) -> None:
+        if inputs:
+            super()._track_num_input_tokens(inputs)
+
+
+class _PlanLength:
+    """Stands in for the training DataLoader, of which Trainer and its callbacks need the length."""
+
+    def __init__(self, dataset: TaskDataset, batch_count: int) -> None:
+        self.dataset = dataset
+        self._batch_count = batch_count
+
+    def __len__(self) -> int:
+        return self._batch_count
+
+    def __iter__(self) -> Iterator[Any]:
+        return self
+
+    def __next__(self) -> Any:
+        raise InputError("only train_task reads the training batches; train_dataloader.dataset has the items")
+
+
+class _StepHandler(CallbackHandler):
+    """Surrounds the member's callbacks, and reports which batches each optimizer step has applied."""
+
+    def __init__(self, handler: CallbackHandler, loader: StepLoader, scaler: Any) -> None:
+        self.__dict__.update(vars(handler))
+        self.statistics = RunningStatistics(self.model)
+        self.can_stop_within_step = True  # False in a further pass, which has to make progress.
+        self._loader = loader
+        self._scaler = scaler
+        self._batches: list[CollatedBatch] = []  # Those that the current gradients contain.
+        self._applied: Any = True
+
+    def add_batch(self, batch: CollatedBatch) -> None:
+        if not self._batches:
+            self.statistics.save_snapshot()
+        self._batches.append(batch)
+
+    def discard_unfinished_step(self) -> None:
+        if self._batches:
+            self.statistics.restore_snapshot()
+            self.model.zero_grad()
+            self._batches = []
+
+    def on_substep_end(self, args: Any, state: Any, control: Any, **objects: Any) -> Any:
+        control, are_gradients_kept = self._call_gradient_event(
+            "on_substep_end", args, state, control, **objects
+        )
+        if not are_gradients_kept:
+            self.discard_unfinished_step()
+        if not self.can_stop_within_step:
+            control.should_training_stop = control.should_epoch_stop = False
+        return control
+
+    def on_pre_optimizer_step(self, args: Any, state: Any, control: Any, **objects: Any) -> Any:
+        control, self._applied = self._call_gradient_event(
+            "on_pre_optimizer_step", args, state, control, **objects
+        )
+        check_learning_rate(self.optimizer)
+        if self._scaler is not None:
+            self._scale = read_scale(self._scaler, args.device)
+        return control
+
+    def on_optimizer_step(self, args: Any, state: Any, control: Any, **objects: Any) -> Any:
+        applied = self._applied
+        if self._scaler is not None:
+            applied = is_step_applied(self._scale, read_scale(self._scaler, args.device)) & applied
+        self.statistics.restore_snapshot(unless=applied)
+        self._loader.finish_step(self._batches, applied)
+        self._batches = []
+        return super().on_optimizer_step(args, state, control, **objects)
+
+    def _call_gradient_event(
+        self, event: str, args: Any, *arguments: Any, **objects: Any
+    ) -> tuple[Any, StepFlag]:
+        """Return the callbacks' control, and a flag that is false if they have cleared the gradients."""
+        methods = (getattr(callback, event) for callback in self.callbacks)
+        if all(getattr(method, "__func__", None) is getattr(TrainerCallback, event) for method in methods):
+            return self.call_event(event, args, *arguments, **objects), True
+        had_gradient = self._has_gradient(args.device)
+        control = self.call_event(event, args, *arguments, **objects)
+        return control, self._has_gradient(args.device) | ~had_gradient
+
+    def _has_gradient(self, device: torch.device) -> torch.Tensor:
+        gradients = (parameter.grad for parameter in self.model.parameters() if parameter.grad is not None)
+        flags = [gradient.any().to(device) for gradient in gradients]
+        return torch.stack(flags).any() if flags else torch.zeros((), dtype=torch.bool, device=device)

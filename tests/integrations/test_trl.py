@@ -1,0 +1,164 @@
+# ruff: noqa: E402
+"""`train_task` with an SFTConfig, compared with SFTTrainer alone."""
+
+import json
+
+import pytest
+
+from tests.integrations.extras import require_modules
+
+require_modules("torch", "transformers", "accelerate", "peft", "trl")
+
+import datasets
+import torch
+import trl
+from transformers import Trainer, TrainerCallback
+
+import bodega
+from bodega.integrations.huggingface import train_task
+from bodega.integrations.pytorch import load_weights, save_initial_model
+from tests.integrations.chat_model import create_tokenizer, list_sequences
+from tests.integrations.counting import open_counting_cluster
+from tests.integrations.sft_member import create_config, create_lora_model, train_sequences
+from tests.integrations.test_distributed import get_credentials_path, run_ranks
+
+RECORD_COUNT = 9
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("sft")
+    save_initial_model(create_lora_model(), model_path := directory / "adapter.safetensors")
+    with open_counting_cluster(directory, model_path) as cluster:
+        yield cluster
+
+
+def create_rows(kind, directory):
+    """The ids are new in each test. The prompts of the last two records have over 40 tokens."""
+    rows = []
+    for index in range(RECORD_COUNT):
+        prompt, completion = f"Question {index}" + "?" * 5 * index, f"Answer {index}" + "!" * (index * 7 % 30)
+        messages = [{"role": "user", "content": prompt}, {"role": "assistant", "content": completion}]
+        ids = list((prompt + completion).encode())
+        fields = {
+            "text": {"text": prompt + completion},
+            "pair": {"prompt": prompt, "completion": completion},
+            "chat": {"messages": messages},
+            "chat pair": {"prompt": messages[:1], "completion": messages[1:]},
+            "tokens": {"input_ids": ids, "completion_mask": [0] * len(prompt) + [1] * len(completion)},
+        }
+        rows.append(fields[kind] | {"id": f"{directory} {index}"})
+    return rows
+
+
+def open_client(cluster, rows, directory):
+    return bodega.Client(cluster.credentials, rows, directory / "state", text_field="id")
+
+
+def create_reference(model, args, rows, **options):
+    dataset = datasets.Dataset.from_list(rows)
+    return trl.SFTTrainer(model, args, train_dataset=dataset, processing_class=create_tokenizer(), **options)
+
+
+def list_reference_sequences(args, rows, **options):
+    batches = create_reference(create_lora_model(), args, rows, **options).get_train_dataloader()
+    return sorted(pair for batch in batches for pair in list_sequences(batch) if max(pair[1]) >= 0)
+
+
+@pytest.mark.parametrize(
+    ("kind", "options", "done_count"),
+    [
+        ("text", {"shuffle_dataset": True}, 9),
+        ("text", {"packing": True, "packing_strategy": "bfd_split", "max_length": 12, "max_steps": 1}, 9),
+        ("pair", {"completion_only_loss": False, "pad_to_multiple_of": 16}, 9),
+        ("pair", {"max_length": 42}, 7),
+        ("pair", {"max_length": 42, "packing": True}, 7),
+        ("pair", {"padding_free": True, "max_length": None}, 9),
+        ("tokens", {"completion_only_loss": True}, 9),
+        ("tokens", {"dataset_kwargs": {"skip_prepare_dataset": True}}, 9),
+        ("chat", {"bf16": True}, 9),
+        ("chat", {"assistant_only_loss": True, "packing": True, "max_length": 128}, 9),
+        ("chat pair", {"packing": True, "packing_strategy": "bfd_split", "max_length": 32}, 9),
+    ],
+    ids=str,
+)
+def test_sequences_and_labels_equal_those_of_trl(cluster, tmp_path, kind, options, done_count):
+    rows, args = create_rows(kind, tmp_path), create_config(tmp_path, **options)
+    for row in rows if args.dataset_kwargs else ():
+        del row["completion_mask"]
+    with open_client(cluster, rows, tmp_path) as client:
+        results, sequences = train_sequences(client, create_lora_model(), args)
+    assert sorted(pair for pair in sequences if max(pair[1]) >= 0) == list_reference_sequences(args, rows)
+    assert sum(result.record_count for result in results if result.accepted) == done_count
+
+
+def test_weights_equal_those_of_trl(cluster, tmp_path):
+    rows, model, reference_model = (
+        create_rows("chat pair", tmp_path),
+        create_lora_model(),
+        create_lora_model(),
+    )
+    args = create_config(tmp_path, train_sampling_strategy="sequential", learning_rate=0.01)
+    task_rows = []
+    with open_client(cluster, rows, tmp_path) as client:
+        load_weights(task := next(client.iter_tasks()), reference_model)
+        result = train_task(
+            task, model, args, lambda row: task_rows.append(row) or row, processing_class=create_tokenizer()
+        )
+    assert result.record_count == RECORD_COUNT
+    create_reference(reference_model, args, task_rows).train()
+    torch.testing.assert_close(model.state_dict(), reference_model.state_dict(), rtol=0, atol=0)
+
+
+def test_two_ranks_train_each_packed_sequence_once(cluster, tmp_path):
+    rows = create_rows("text", tmp_path)
+    options = {"packing": True, "packing_strategy": "bfd_split", "max_length": 9}
+    (records_path := tmp_path / "records.jsonl").write_text("".join(json.dumps(row) + "\n" for row in rows))
+    run_ranks("sft_member", get_credentials_path(cluster), records_path, tmp_path, json.dumps(options))
+    first, second = (json.loads(path.read_text()) for path in tmp_path.glob("rank-*.json"))
+    sequences = sorted((ids, labels) for ids, labels in first + second if max(labels) >= 0)
+    assert sequences == list_reference_sequences(create_config(tmp_path, **options), rows)
+
+
+def test_evaluation_logging_and_formatting_work_in_every_task(cluster, tmp_path):
+    class LoggingCallback(TrainerCallback):
+        def on_log(self, args, state, control, logs, **_):
+            logged_names.extend(logs)
+
+    rows, model, logged_names = create_rows("text", tmp_path), create_lora_model(), []
+    rows[0]["year"], rows[1]["year"] = 1906, "unknown"
+    args = create_config(tmp_path, eval_strategy="epoch", logging_strategy="epoch", packing=True)
+    options = {"eval_dataset": datasets.Dataset.from_list(rows[2:]), "callbacks": [LoggingCallback()]}
+    with open_client(cluster, rows, tmp_path) as client:
+        results, sequences = train_sequences(
+            client, model, args, formatting_func=lambda row: row["text"].upper(), **options
+        )
+    assert sorted(bytes(ids[:-1]).decode() for ids, _ in sequences) == [row["text"].upper() for row in rows]
+    assert logged_names.count("eval_loss") == logged_names.count("mean_token_accuracy") == len(results)
+    assert not any("forward" in vars(module) or module._forward_hooks for module in model.modules())
+
+
+def test_unsupported_options_are_refused_by_name(cluster, tmp_path):
+    model, args = create_lora_model(), create_config(tmp_path)
+    with open_client(cluster, create_rows("text", tmp_path), tmp_path) as client:
+        task = next(client.iter_tasks())
+        for name, value in {
+            "packing_strategy": "wrapped",
+            "model_init_kwargs": {"dtype": "float16"},
+            "chat_template_path": "another/model",
+            "max_length": None,
+        }.items():
+            with pytest.raises(bodega.InputError, match=f"{name}="):
+                train_task(task, model, create_config(tmp_path, packing=True, **{name: value}))
+        for name, value in {
+            "peft_config": model.peft_config["default"],
+            "pack_length": 8,
+            "trainer_class": Trainer,
+        }.items():
+            with pytest.raises(bodega.InputError, match=name):
+                train_task(task, model, args, **{name: value})
+        preference_args = trl.DPOConfig(str(tmp_path), use_cpu=True, num_train_epochs=1)
+        with pytest.raises(bodega.InputError, match=r"'beta'.* of DPOConfig"):
+            train_task(task, model, preference_args)
+        with pytest.raises(bodega.InputError, match="does not support DPOTrainer"):
+            train_task(task, model, preference_args, trainer_class=trl.DPOTrainer)
