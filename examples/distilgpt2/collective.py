@@ -4,6 +4,7 @@ import asyncio
 import collections
 import contextlib
 import json
+import signal
 import subprocess
 import sys
 import tempfile
@@ -15,6 +16,7 @@ import torch
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import launch_cluster, stop_cluster
 from bodega.cluster.model import fetch_model
+from bodega.cluster.status import fetch_confirmed_status
 from bodega.integrations.pytorch import save_initial_model
 from bodega.protocol.ledger_messages import ListUpdates
 
@@ -26,11 +28,20 @@ def read_batches(log_path):
     return [json.loads(line) for line in log_path.read_text().split("\n")[:-1]]
 
 
+def kill_ledger_leader(cluster):
+    """Kill every process of the server that leads the ledger."""
+    reports = asyncio.run(fetch_confirmed_status(cluster)).processes
+    node = next(report.node for report in reports if "ledger" in report.leader_of)
+    for process in cluster.list_local_processes():
+        if process.node == node:
+            cluster.get_local_process(process).send_signal(signal.SIGKILL)
+
+
 def run_members(cluster, directory, member_texts, options, identity_field):
     """Train until every member is done, and return the batches that they logged.
 
-    When the first member is in its third task, it is killed and the last member joins. The first is started
-    again once its lease has expired.
+    When the first member is in its third task, it and a server are killed, and the last member joins. Both
+    are started again after the duration of a lease.
     """
     log_paths = [directory / f"batches-{index}.jsonl" for index in range(len(member_texts))]
     commands = []
@@ -63,8 +74,10 @@ def run_members(cluster, directory, member_texts, options, identity_field):
                 sys.exit(f"the first member exited with code {processes[0].returncode} before its third task")
             time.sleep(0.05)
         processes[0].kill()
+        kill_ledger_leader(cluster)
         processes.append(start_member(commands[-1]))
         time.sleep(LEASE_SECONDS)
+        asyncio.run(launch_cluster(cluster))
         processes[0] = start_member(commands[0])
         for process in processes:
             if exit_code := process.wait(TIMEOUT_SECONDS):
@@ -102,6 +115,7 @@ def train_collectively(model, member_texts, options, deduplicate):
             )
             accepted_ids = asyncio.run(fetch_accepted_update_ids(cluster))
             weights = asyncio.run(fetch_model(cluster))
+            status = asyncio.run(fetch_confirmed_status(cluster))
         finally:
             stop_cluster(cluster)
     model.set_weights({name: torch.from_numpy(array) for name, array in weights.items()})
@@ -113,6 +127,8 @@ def train_collectively(model, member_texts, options, deduplicate):
     expected = collections.Counter(tuple(w["input_ids"]) for text in texts for w in model.split_text(text))
     if trained != expected:
         sys.exit(f"missing windows: {expected - trained}; extra windows: {trained - expected}")
+    if not status.done_tag_count == status.accepted_record_count == len(texts):
+        sys.exit(f"{status.done_tag_count=} and {status.accepted_record_count=}, expected {len(texts)}")
     return {
         "trained_record_count": len(texts),
         "distinct_record_count": len(set(texts)),

@@ -5,6 +5,7 @@ import transformers
 from peft import LoraConfig, get_peft_model
 
 BATCH_SIZE = 8
+LEARNING_RATE = 1e-3
 WINDOW_TOKEN_COUNT = 64
 
 
@@ -57,7 +58,7 @@ def create_arguments(output_directory, seed):
         output_directory,
         num_train_epochs=1,
         per_device_train_batch_size=BATCH_SIZE,
-        learning_rate=1e-3,
+        learning_rate=LEARNING_RATE,
         lr_scheduler_type="constant",
         save_strategy="no",
         use_cpu=True,

@@ -2,34 +2,43 @@
 
 import argparse
 import json
-import tempfile
 
-from language_model import LanguageModel, create_arguments
+import torch
+from language_model import BATCH_SIZE, LEARNING_RATE, LanguageModel
 
 import bodega
-from bodega.integrations.huggingface import train_task
+from bodega.integrations.pytorch import train_model
 
 
-def train_member(options, output_directory):
+def train_member(options):
     model = LanguageModel(options.model, options.seed)
-    args = create_arguments(output_directory, options.seed)
+    model.module.train()
 
-    def log_batch(_module, _args, inputs):
+    def compute_loss(module, batch):
         """Log the model's own input, so that the audit does not rely on the client's accounting."""
-        rows = zip(inputs["input_ids"], inputs["attention_mask"], strict=True)
+        rows = zip(batch["input_ids"], batch["attention_mask"], strict=True)
         windows = [ids[mask == 1].tolist() for ids, mask in rows]
         with open(options.log, "a") as log:
             print(json.dumps({"update_id": task.update_id, "windows": windows}), file=log)
+        return module(**batch).loss
 
-    def split_row(row):
-        return model.split_text(row["text"])
-
-    model.module.register_forward_pre_hook(log_batch, with_kwargs=True)
     with bodega.Client(
         options.credentials, [options.records], options.state_directory, text_field=options.identity_field
     ) as client:
         for task in client.iter_tasks(options.records_per_update):
-            train_task(task, model.module, args, split_row=split_row, data_collator=model.collator)
+            # The optimizer's settings are those of the baselines' Trainer.
+            train_model(
+                task,
+                model.module,
+                compute_loss=compute_loss,
+                create_optimizer=lambda parameters: torch.optim.AdamW(
+                    parameters, LEARNING_RATE, weight_decay=0
+                ),
+                max_grad_norm=1.0,
+                split_row=lambda row: model.split_text(row["text"]),
+                transform=lambda window: window | {"labels": window["input_ids"]},
+                batch_size=BATCH_SIZE,
+            )
 
 
 if __name__ == "__main__":
@@ -38,5 +47,4 @@ if __name__ == "__main__":
         parser.add_argument(name)
     for name in ("records_per_update", "seed"):
         parser.add_argument(name, type=int)
-    with tempfile.TemporaryDirectory() as directory:
-        train_member(parser.parse_args(), directory)
+    train_member(parser.parse_args())
