@@ -1,31 +1,13 @@
 """Counts the tokens of a collated batch, by which a `mean` run weights an update."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from typing import Any, TypeAlias
 
 import numpy as np
-import torch
 
 from bodega.integrations.batch_fields import find_field, find_tokens
 
 TokenCounter: TypeAlias = Callable[[Any], int | None]
-
-_IGNORED_LABEL = -100
-
-
-def count_batch_tokens(batch: Any) -> int | None:
-    """Return None unless the batch has token ids. Padding counts unless a mask or the labels reveal it."""
-    if isinstance(batch, Mapping):
-        ids, mask, labels = map(batch.get, ("input_ids", "attention_mask", "labels"))
-    else:
-        ids, mask, labels = batch[0] if isinstance(batch, list | tuple) and batch else batch, None, None
-    if not (isinstance(ids, torch.Tensor) and ids.ndim >= 2 and ids.dtype in (torch.int32, torch.int64)):
-        return None
-    if isinstance(mask, torch.Tensor) and mask.shape == ids.shape:
-        return int(mask.count_nonzero())
-    if isinstance(labels, torch.Tensor) and labels.shape == ids.shape:
-        return int((labels != _IGNORED_LABEL).sum())
-    return ids.numel()
 
 
 def count_unpadded_tokens(batch: Any) -> int | None:
