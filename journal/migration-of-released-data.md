@@ -57,3 +57,12 @@ which no old disk has. It needs no migration, because backups are taken from a f
 ## Checks
 
 `tests/cluster/test_migration.py`, `test_migration_checks.py` and `test_released_run.py`.
+
+These ran once each, with the real releases, three servers and 1,200 records. Each then trained only its new records and passed the audit.
+
+| Case | Result |
+|---|---|
+| One server has a backup that 0.3.0 or 0.2.0 audited | Refused, naming that server; migrated once its `data/` was gone |
+| The same with 0.1.0 | Migrated. That audit logged no command, so its logs were exact prefixes of the others. |
+| 0.3.0 lost a server, went on, and was idle for 70 s | Migrated with `--without` and no `--confirm`. The two servers served without the third. |
+| 0.3.0, then 0.4.0, then this release node by node | No migration was asked for, and a member of 0.4.0 trained after each step. |
