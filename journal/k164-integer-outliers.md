@@ -32,8 +32,9 @@ It now refuses a counter that most members never change and another raises by ov
 | Change no integer | 1.2 × 10⁵ | 30; but 1.2 × 10⁵ if the model has BatchNorm counters, which they may have frozen |
 | Add 128, and no tokens are stated | 3.1 × 10⁷ | 1.2 × 10⁵ |
 | Are one or two | `--max-buffer-rms` | As above |
-| Have not submitted | `--max-buffer-rms` | 30 per token |
+| Have not submitted | `--max-buffer-rms` | 30 per token, if every integer is a BatchNorm counter or `position_ids` |
 
 Stated tokens scale the others' samples in proportion, which admits token counters and histograms. Without them, only integers to which the others add at least 4 per record are taken for token counters.
 My first version had no margin for unstated tokens, and a real BatchNorm counter over records 200 times as long reached 0.83 of its limit. That margin is now 32-fold.
+It also limited the first update of any model. The [independent check](independent-check.md) refuted that: its checksum tensor rightly changes by 1.6 × 10¹², and its first member was refused.
 Changes below these limits are [in the threat model](plausible-lies.md).

@@ -75,7 +75,7 @@ The long member's and the others' loss, three seeds, with `--long-fraction`:
 | 1/4 | 3.43-3.58; 2.07-2.10 | 3.14-3.21; 2.09-2.10 | 2.96-2.98; 2.15 |
 | 1/8 | 4.21-4.38; 1.95-1.96 | 4.01-4.14; 1.95-1.96 | 3.36-3.38; 2.00 |
 
-The last two rows were measured with the [first form of the limit on tokens](k38-stated-work.md). The loss over all text is FedAvg's within 0.03 for 1/2 and 1/4.
+The loss over all text is FedAvg's within 0.03 for 1/2 and 1/4.
 With 1/8 it is about 0.05 behind, and the long member's own loss far more: the others' many rounds have moved the model further than one round of FedAvg does.
 With four long tasks, the first is rebased: 2.14-2.36; 2.22-2.43 instead of 2.10-2.30; 2.21-2.47, which is 0.014 worse over all text.
 With `--scenario mixed --members 6 --records 32768`, rebasing left two seeds unchanged, and raised the third from 1.955 to 1.961.

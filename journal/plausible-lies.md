@@ -11,6 +11,7 @@ In each row below, both runs give them identical inputs, and correctness needs o
 |---|---|---|
 | K38 | A member has 300 records of 5,000 tokens, and a fast machine. It must weigh 50 times as much as the others. | It has 300 records of 100 tokens, a slow machine, and states 50 times as many. Tags have a fixed size, and a loss that is averaged over tokens gives a delta of the same size. |
 | K43 | The first update of an LSTM is 1.7 times the model's norm, after 6,400 steps on long records (measured). | The same delta comes from a learning rate that is too high for the data. |
+| K43, integers | The run's first update changes a checksum tensor by 10¹², as the independent check does. | A tensor of that name is a counter, and has been corrupted. |
 | Unstated tokens | After three SGD members, an AdamW member with long records has 1,900 times their norm (measured, LoRA). | A member with the others' records has diverged by that factor. |
 | K164 | A counter of a rare event rises by 20 for one member only. | A bug adds 20 to a constant integer. |
 

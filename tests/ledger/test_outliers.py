@@ -244,7 +244,7 @@ def test_token_histogram_with_a_norm_below_the_record_count_is_accepted(ledger):
         assert ledger.submit_update(member, integer_norm=token_count / 32, work=token_count).accepted
 
 
-@pytest.mark.parametrize("other_count", range(3))
+@pytest.mark.parametrize("other_count", [1, 2])
 def test_huge_integer_change_is_refused_before_three_members_have_submitted(ledger, other_count):
     submit_norms(ledger, dict.fromkeys([1, 2][:other_count], 4.0), "integer_norm")
     assert submit_norms(ledger, {3: 1e12}, "integer_norm") == [False]
@@ -260,6 +260,7 @@ def test_batch_counter_is_accepted_although_the_others_have_frozen_theirs(ledger
     assert all(submit_norms(ledger, {1: 0.0, 2: 0.0, 3: 0.0, 4: 700.0}, "integer_norm"))
 
 
-def test_model_of_integers_has_no_ratio_limit_on_its_first_update(ledger):
-    ledger.start_leading({"sum": TensorSpec("I64", [100])})
-    assert ledger.submit_update(1, norm=0.0, integer_norm=1e10).accepted
+@pytest.mark.parametrize(("name", "is_accepted"), [("checksum", True), ("norm.num_batches_tracked", False)])
+def test_first_change_of_integers_is_limited_if_their_meaning_is_known(ledger, name, is_accepted):
+    ledger.start_leading({"weight": SCHEMA["weight"], name: TensorSpec("I64", [])})
+    assert ledger.submit_update(1, integer_norm=1e10).accepted == is_accepted

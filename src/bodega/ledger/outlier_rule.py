@@ -50,12 +50,16 @@ _MIN_UNSTATED_TOKENS = 16
 _MAX_UNSTATED_TOKENS = 2**13
 _MIN_TOKEN_COUNTER_RATE = 4.0  # Integers that change by this much per record may be counting tokens.
 _BATCH_COUNTER_SUFFIX = "num_batches_tracked"  # Of PyTorch's BatchNorm.
+_KNOWN_INTEGER_SUFFIXES = (_BATCH_COUNTER_SUFFIX, "position_ids")
 
 
 class OutlierRule(Format4OutlierRule):
     def __init__(self, samples: NormSamples, schema: Mapping[str, TensorSpec], model_norm: float) -> None:
         super().__init__(samples, sum(math.prod(spec.shape) for spec in schema.values()), model_norm)
-        self._has_floats = any(spec.dtype in FLOAT_DTYPE_NAMES for spec in schema.values())
+        integer_names = [
+            name for name, spec in schema.items() if spec.dtype not in {*FLOAT_DTYPE_NAMES, "BOOL"}
+        ]
+        self._has_unknown_integers = not all(name.endswith(_KNOWN_INTEGER_SUFFIXES) for name in integer_names)
         self._has_batch_counters = any(name.endswith(_BATCH_COUNTER_SUFFIX) for name in schema)
         is_adapter = any("lora_" in name for name in schema)
         self._small_update_norm = (
@@ -111,8 +115,8 @@ class OutlierRule(Format4OutlierRule):
         integers, record_count = self._samples.integers, sample.record_count
         token_count = sample.work if sample.has_plausible_work else _MAX_UNSTATED_TOKENS * record_count
         if not integers.count_others(member_number):
-            # Without floats the integers are the weights, whose scale is unknown.
-            return max(token_count, record_count, self._norm_per_rms) if self._has_floats else math.inf
+            # An unknown tensor may be a checksum or a quantized weight, whose scale nothing shows yet.
+            return math.inf if self._has_unknown_integers else max(token_count, record_count)
         median = _compute_token_median(integers, member_number, sample)
         if not sample.work:
             may_count_tokens = median >= _MIN_TOKEN_COUNTER_RATE * record_count
