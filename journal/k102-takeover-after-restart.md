@@ -11,7 +11,10 @@ A shard whose list overflowed was at first looked up again only once loading had
 
 **Tests.** The first three of tests/client/test_takeover.py.
 
-**Cost.** Up to about 4 million fingerprints (16 MiB) during loading, and up to 13 more lookups after an overflow.
+**Second fix.** Beyond 4 million retained fingerprints, those of some shards were evicted. Now they spill to disk in the sorted runs of the [takeover index](takeover-index.md), and newly loaded
+records are matched with them in sorted batches (`test_loading_client_takes_over_records_of_all_shards`).
 
-**Still open.** Beyond 4 million fingerprints, those of some shards are evicted, and their records are claimed in the normal order (strict xfail: `test_loading_client_takes_over_records_of_all_shards`).
-And a record is taken over only once it is loaded, since a claim needs its tag. Without the saved record states it must also be registered again, which during tagging waits for a full request.
+**Cost.** During loading, up to 32 MiB of memory and 8 bytes of disk per freed tag, and up to 13 more lookups after an overflow.
+
+**Still open.** After a restart, a record is taken over only once it is loaded again, since a claim needs its tag. Without the saved record states it must also be registered again.
+Closing that needs an index that outlives the process, and a corpus that can verify and read a record before those in front of it. Neither was built.

@@ -4,11 +4,12 @@
 
 **Cause.** The lookup of [K83](k83-late-takeover.md) held the lock of all shards' searches during its calls.
 
-**Fix.** It holds the lock only while it reads the queue. It downloads the filter before, and looks up the matching records afterwards.
+**First fix.** It held the lock only while it read the queue. But lookups ran one shard at a time, so a slow one still delayed the overflowed tags of the next.
 
-**Still open.** Lookups run one shard at a time, so a slow one delays the overflowed tags of the next (strict xfail: `test_slow_overflow_lookup_delays_no_other_overflowed_shard`).
-Concurrent lookups were not tried: on a slow link, their pages would share the bandwidth and miss the timeout of 5 s. If over 524,288 records match a filter, the excess is looked up under the lock, which bounds the memory.
+**Fix.** Each shard's lookup is a task of its own (`client/pipeline/overflow_lookups.py`). Entries [no longer move](takeover-index.md), so reading a queue needs no lock against searches. Only one step of a scan runs at a time,
+which bounds the memory, and no call is made meanwhile. Matching records wait in a queue that spills.
 
-**Test.** `test_slow_overflow_lookup_delays_no_takeover_of_listed_tags`.
+Concurrent downloads share a slow link, so all shards together have at most 16 pages in flight, which take 8 s at 1 Mbit/s (computed). The timeout is 10 s. Each running lookup holds a filter of 4 MiB, so at most 16 run:
+only 16 slow shards that have all overflowed can delay another.
 
-**Cost.** A lookup keeps up to 12 MiB more of pending entries.
+**Tests.** `test_slow_overflow_lookup_delays_no_takeover_of_listed_tags`, `test_slow_overflow_lookup_delays_no_other_overflowed_shard`.

@@ -19,10 +19,10 @@ A search reads the shared records first, and does not wait again for fingerprint
 That case still took 31 to 35 s in three runs, because each iteration of the event loop ran a step of a search, so that a poll took seconds. With a pause of 20 ms after each step of a long search, it took 11 s,
 and 9 s with the leader killed (one run each; the pause has no test). Its waiting records are the client's only shared ones, which is the easiest case.
 
-**Tests.** `test_one_slow_search_covers_many_pages_of_freed_tags`, `tests/simulation/test_freed_tag_overflow.py`, and the last two of `tests/shard/test_freed_tags.py`.
+**Tests.** `test_one_slow_search_covers_many_pages_of_freed_tags`, `tests/simulation/test_freed_tag_overflow.py`, and `tests/shard/test_freed_tags.py`.
 
 **Cost.** A new request, two new reply fields, and a new trailing field in a shard's saved list; older files open unchanged. Overflow blocks the event loop for 0.12 s per million tags. Afterwards a replica holds up to 8 MiB more,
 and each client transfers up to 4 MiB per shard, plus its matching tags. False positives, which grow with the overflow, are claimed early. A member can test a tag against the filter offline, which a lookup answered only online.
 
-**Still open.** The searches take time in proportion to the queue: two or three passes, each of 6 to 10 s for 42 million records when client and cluster share three cores.
-A client with more records, or less CPU, misses the 30 s (strict xfail: `test_one_slow_search_covers_many_pages_of_freed_tags`). That needs an index of the queue by fingerprint.
+**Replaced.** Those searches took time in proportion to the queue: two or three passes, each of 6 to 10 s for 42 million records.
+An [index by fingerprint](takeover-index.md) has replaced them, with their delay and pauses.

@@ -17,7 +17,9 @@ Seconds for one search of every shard, single runs on a loaded machine, beside a
 | 50 million; 3 | Unfinished at the run's limit of 50 s | 32 | 22 |
 | 50 million; 67 | The same | 21 | 21 |
 
-**Tests.** `test_search_of_a_spilled_queue_makes_few_calls_that_release_the_gil`, `test_records_are_taken_over_while_a_step_blocks_the_event_loop`.
+**Tests.** `test_search_reads_only_the_entries_of_the_freed_tags`, `test_records_are_taken_over_while_a_step_blocks_the_event_loop`.
 
 **Cost.** Without a busy trainer those searches took 0.9, 5.3 and 2.4 s, against 0.6, 2.8 and 2.2. They need up to 80 MB more, and a step blocks the client's loop for about 0.1 s.
 A read error of the spill file ends the client with SIGBUS instead of an exception. Each `AsyncClient` has a thread. At 50 million records the margin is small, and a step that holds the GIL in one call for 30 s still delays a takeover.
+
+An [index by fingerprint](takeover-index.md) has since replaced that search.

@@ -44,3 +44,16 @@ async def test_sequence_of_claims_hides_the_order_of_the_source(harness, shuffle
         for tag in decode_tags(claim.tags)
     ]
     assert abs(np.corrcoef(np.transpose(pairs))[0, 1]) < 0.3
+
+
+@simulate(shard_count=1)
+async def test_updates_that_share_a_claim_hide_the_order_of_the_source(harness):
+    tasks = []
+    async with harness.create_client(create_texts(400), shuffle=False) as client:
+        client._engine.set_demand(400)
+        await harness.wait_until(lambda: client.get_statistics().hot_record_count == 400, 30)
+        async for task in client.iter_tasks(50):
+            tasks.append([index async for batch in task.iter_batches(8) for index in batch.record_indexes])
+            await task.submit(harness.compute_delta(create_texts(50)))
+    assert len(tasks) == 8
+    assert all(indexes == sorted(indexes) and indexes[-1] - indexes[0] > 200 for indexes in tasks)

@@ -20,11 +20,13 @@ SHARED_TEXTS = create_texts(300, "shared")
 
 
 class DelayedCorpus(MemoryCorpus):
-    """Yields the tags of SHARED_TEXTS 15 s after the others."""
+    """Yields the tags of SHARED_TEXTS `delay_seconds` after the others."""
+
+    delay_seconds = 15
 
     async def iter_tags(self):
         yield compute_simulated_tags(self.texts[: -len(SHARED_TEXTS)])
-        await asyncio.sleep(15)
+        await asyncio.sleep(self.delay_seconds)
         yield compute_simulated_tags(SHARED_TEXTS)
 
 
@@ -43,6 +45,16 @@ async def test_restarted_client_takes_over_records_that_it_loads_late(
         await anext(restarted.iter_tasks(100))
         await asyncio.sleep(25)
         assert restarted.get_statistics().taken_over_record_count == len(SHARED_TEXTS)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K102: a takeover waits until the record is loaded"
+)
+@simulate(shard_count=1)
+async def test_restarted_client_takes_over_records_that_it_has_not_loaded(harness, tmp_path, monkeypatch):
+    monkeypatch.setattr(DelayedCorpus, "delay_seconds", 45)
+    async with restart_after_expiries(harness, tmp_path) as client:
+        assert client.get_statistics().taken_over_record_count == len(SHARED_TEXTS)
 
 
 class UnfinishedCorpus(DelayedCorpus):

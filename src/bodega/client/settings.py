@@ -14,7 +14,7 @@ class ClientSettings(msgspec.Struct, frozen=True, kw_only=True):
     # At the start, shared records wait this long for registration to find unique ones.
     shared_delay_seconds: float = 1.0
 
-    # False gives the trainer each claim's records in the source's order. Claims always draw on the whole
+    # False gives the trainer each task's records in the source's order. Claims always draw on the whole
     # source, since their sequence would otherwise reveal its order (journal/k72-claim-order.md).
     shuffle: bool = True
 

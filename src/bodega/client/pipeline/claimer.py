@@ -77,6 +77,10 @@ class Claimer:
         self._needs_probes = False
         self._stalled = ChangeSignal()
 
+        # Only for `shuffle=False`: the records that the current task may still take, and how many of them
+        # are at the front of the hot queue in the source's order.
+        self._task_capacity = self._sorted_count = 0
+
         self._win_ratio = 1.0
         self._consumption = Consumption(settings.lookahead_seconds)
 
@@ -90,8 +94,18 @@ class Claimer:
             self._find_shard_index(stage) is not None for stage in (Stage.UNIQUE, Stage.SHARED)
         )
 
+    def start_task(self) -> None:
+        self._task_capacity, self._sorted_count = self.max_update_records, 0
+
     def take_entries(self, max_count: int) -> Entries:
+        if not self._settings.shuffle and self._sorted_count < max_count:
+            # Sorting more than one task's records would let the sequence of updates reveal their order.
+            entries = self.hot_queue.pop_entries(max(max_count, self._task_capacity))
+            self.hot_queue.prepend_entries(self._restore_source_order(entries))
+            self._sorted_count = len(entries)
         entries = self.hot_queue.pop_entries(max_count)
+        self._task_capacity -= len(entries)
+        self._sorted_count -= len(entries)
         self._consumption.record_take(len(entries))
         self._backlog.changed.notify_waiters()
         return entries
@@ -348,12 +362,12 @@ class Claimer:
             won["offset"] = outcome.offsets
             won = self._offset_filters[shard].remove_duplicates(self._restore_source_order(won))
             self._mark_done_duplicates(shard)
-            self.hot_queue.append_entries(self._restore_source_order(won))
+            self.hot_queue.append_entries(won)
             self.held_record_count += len(won)
             if len(outcome.claim_ids):
                 contested = entries.compress(outcome.states == TagState.CONTESTED)
                 self._watcher.add_entries(shard, contested, outcome.claim_ids)
-            if len(unread := self._restore_source_order(entries.compress(outcome.states == TagState.UNREAD))):
+            if len(unread := entries.compress(outcome.states == TagState.UNREAD)):
                 has_missed_search = backlog.search_counts[shard] != search_count or search_count % 2
                 backlog.append_entries(Stage.FREED if has_missed_search else Stage.SHARED, shard, unread)
             done = entries.compress(outcome.states == TagState.DONE)

@@ -258,6 +258,8 @@ class Engine:
             self._watcher.set_client_idle(False)
         await self._raise_source_error()
         if not self.is_stopping and not self._is_settled():
+            if self._claimer:
+                self._claimer.start_task()
             return self._claimer
         await self._wait_for_submissions()
         await self.check_running()
