@@ -47,7 +47,7 @@ def change_value(value, name):
         case enum.Enum():
             return next(other for other in type(value) if other != value)
         case int() | float() | None:
-            return 2 * (value or 1)
+            return 2 * value if value else 2**30  # As a limit, 0 selects a default of some GiB.
         case str() | bytes():
             return value + ("x" if isinstance(value, str) else b"x")
         case dict():

@@ -141,12 +141,12 @@ def drain_nodes(
 @manage_nodes.command("confirm-config")
 @click.argument("node_directory", metavar="NODE_DIR", type=PATH)
 def confirm_config(node_directory: Path) -> None:
-    """Keep a lease that was edited in node.toml while release 0.4.0 or earlier ran.
+    """Declare that data of release 0.4.0 or earlier was written with the values in node.toml.
 
-    Use it only if every server has already run with the edited values. Otherwise it can lose updates.
+    Use it only if every server last ran with these values. Otherwise it can lose updates.
     """
     confirm_parameters(node_directory)
-    print_progress("The values of node.toml are now those of the run.")
+    print_progress("The values of node.toml are now those of the run. Restart the node.")
 
 
 @manage_nodes.command("force-recovery")

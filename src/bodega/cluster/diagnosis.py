@@ -57,7 +57,8 @@ _SERVICE_PROBLEMS = {  # By the metric that is not 0 while the problem lasts.
     ),
     "awaits_run_parameters": Problem(
         "Waiting for the ledger's hosts to confirm the configuration",
-        "Start a majority of those hosts, with the configuration files that `bodega init` wrote.",
+        "Start all of those hosts, with the files that `bodega init` wrote. If one is lost, run "
+        "`bodega node confirm-config NODE_DIR` on another.",
     ),
     "has_hung_reads": Problem(
         "Unable to serve blobs, because reads from the disk hang",

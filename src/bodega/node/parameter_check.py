@@ -2,9 +2,9 @@
 
 A process with a record needs nothing else. One without a record, whose disk is empty or is from release 0.4.0
 or earlier, asks the hosts of the ledger. It *accepts* its file's values, and starts its service, if a host
-runs with them, if a host has release 0.4.0 and cannot tell, or if a majority of the hosts have history and
-agree. It *records* them only if a host has recorded them or all hosts agree, so that until then an edit that
-no evidence has shown can still be reverted.
+runs with them, or has release 0.4.0 and cannot report its own. It *records* them, and also accepts them, if
+a host has recorded them or all hosts agree. A majority is not enough, because the data of a single host may
+be the only evidence of an edit.
 """
 
 import asyncio
@@ -56,7 +56,6 @@ class ParameterCheck:
         get_path = layout.get_gateway_config_path if is_gateway else layout.get_config_path
         self._path = get_path(context.node_directory)
         self._parameters = select_parameters(compute_run_parameters(context.config), role)
-        self._has_ledger_history = False
         self._has_started_service = False
         self._has_earlier_peer = False  # A host of the ledger runs release 0.4.0.
         record = read_record(context.data_directory)
@@ -76,7 +75,7 @@ class ParameterCheck:
             await self._compare_with_peers(has_checked_data=False)
         if not self._is_recorded and self._role == ProcessRole.REGISTRY:
             check_stored_state = pkgutil.resolve_name(f"{_EVIDENCE_MODULE}:check_stored_state")
-            self._has_ledger_history = await check_stored_state(self._context)
+            await check_stored_state(self._context)
             if self._has_earlier_peer:
                 await pkgutil.resolve_name(f"{_EVIDENCE_MODULE}:check_granted_leases")(self._context)
 
@@ -116,9 +115,7 @@ class ParameterCheck:
         self._accepted.set()
 
     def _create_report(self) -> ParameterReport:
-        return ParameterReport(
-            self._parameters, self._is_recorded, self._accepted.is_set(), self._has_ledger_history
-        )
+        return ParameterReport(self._parameters, self._is_recorded, self._accepted.is_set())
 
     async def _compare_with_peers(self, has_checked_data: bool) -> None:
         own_name = self._context.process_name
@@ -143,11 +140,7 @@ class ParameterCheck:
                 raise create_mismatch_error(self._path, text)
         if is_confirmed or (has_checked_data and len(agreeing) == len(hosts)):
             await self._record_parameters()
-        elif has_checked_data and (
-            self._has_earlier_peer
-            or any(report.is_accepted for report in agreeing)
-            or 2 * sum(report.has_ledger_history for report in agreeing) > len(hosts)
-        ):
+        elif has_checked_data and (self._has_earlier_peer or any(report.is_accepted for report in agreeing)):
             self._accept_parameters()
 
     async def _fetch_reports(self, names: list[str]) -> dict[str, ParameterReport | None]:

@@ -25,8 +25,8 @@ _LEADER_TIMEOUT_SECONDS = 3.0  # Longer than an election.
 _DAMAGE_ERRORS = (OSError, CorruptionError, sqlite3.Error)  # No evidence: the replica repairs such data.
 
 
-async def check_stored_state(context: ServiceContext) -> bool:
-    """Raise ConfigMismatchError for a contradiction. Return whether the process has ledger history."""
+async def check_stored_state(context: ServiceContext) -> None:
+    """Raise ConfigMismatchError for a contradiction."""
     config, disk = context.config, context.runtime.disk
     manifest, path = config.manifest, get_config_path(context.node_directory)
 
@@ -50,15 +50,13 @@ async def check_stored_state(context: ServiceContext) -> bool:
         with open_database_copy(directory.state_path) as database:
             state = create_ledger_state(config, database, await database.load_live_state())
             if metadata.is_installing or state.live.applied_index < metadata.base.index:
-                return False
+                return
             if contradiction := find_contradiction(state, commands):
                 raise create_mismatch_error(
                     path,
                     f"{manifest.lease_seconds=} and {manifest.progress_timeout_seconds=}, but the ledger in "
                     f"{directory.path} was written with other run parameters: {contradiction}",
                 )
-            return state.live.applied_index > 0
-    return False
 
 
 async def check_granted_leases(context: ServiceContext) -> None:

@@ -50,7 +50,6 @@ class ParameterReport(msgspec.Struct):
     parameters: RunParameters
     is_recorded: bool  # They are final, and are stored with the process's data.
     is_accepted: bool  # The process's service runs with them.
-    has_ledger_history: bool  # It has no record, but ledger entries that do not contradict them.
 
 
 class GetRunParameters(Request[ParameterReport]):
