@@ -20,7 +20,12 @@ from bodega.bench.population import get_session_count
 from bodega.bench.testbed import Testbed, start_testbed
 from bodega.bench.workers import start_workers
 from bodega.cluster.model import fetch_model
-from bodega.protocol.ledger_messages import GetAggregationState, GetModelVersion, ModelVersion
+from bodega.protocol.ledger_messages import (
+    GetAggregationState,
+    GetModelVersion,
+    ListModelVersions,
+    ModelVersion,
+)
 from bodega.protocol.limits import MAX_WAIT_SECONDS
 from bodega.transport.accepted_updates import list_updates
 
@@ -43,7 +48,10 @@ async def run_model(options: BenchOptions) -> dict[str, object]:
             logger.info("checking the records and the model")
             violations = await find_violations(testbed, [log.records for log in logs])
             updates = await list_updates(testbed.router, 0, 2**31)
-            if wrong_count := model.count_wrong_blocks(await fetch_model(testbed.cluster), updates):
+            versions: list[ModelVersion] = []
+            while page := await testbed.router.call_leader(ListModelVersions(len(versions))):
+                versions += page
+            if wrong_count := model.count_wrong_blocks(await fetch_model(testbed.cluster), updates, versions):
                 violations["wrong_model_block"] = wrong_count
     return {"violation_count": sum(violations.values()), "violations": violations, **figures}
 

@@ -13,7 +13,7 @@ import numpy as np
 import numpy.typing as npt
 import xxhash
 
-from bodega.protocol.ledger_messages import AcceptedUpdate
+from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from bodega.protocol.tensors import Tensors
 from bodega.simulation.history.mean_model import replay_mean
 
@@ -48,13 +48,15 @@ class StandInModel:
         window = self._sequence[_compute_offset(update_id) :]
         return self._split_values(window) | {_EXACT_TENSOR_NAME: self._get_exact_delta(update_id)}
 
-    def count_wrong_blocks(self, weights: Tensors, updates: Sequence[AcceptedUpdate]) -> int:
+    def count_wrong_blocks(
+        self, weights: Tensors, updates: Sequence[AcceptedUpdate], versions: Sequence[ModelVersion] = ()
+    ) -> int:
         """Compare `weights` with a replay of `updates`. The exact tensor counts as one block."""
         exact_deltas = (self._get_exact_delta(update.update_id) for update in updates)
-        expected_values = replay_mean((_EXACT_ELEMENT_COUNT,), updates, exact_deltas)
+        expected_values = replay_mean((_EXACT_ELEMENT_COUNT,), updates, exact_deltas, versions)
         wrong_count = int(not np.allclose(weights[_EXACT_TENSOR_NAME], expected_values, 1e-9, 1e-15))
         unit_vectors = (np.eye(1, _OFFSET_COUNT, _compute_offset(update.update_id))[0] for update in updates)
-        coefficients = replay_mean((_OFFSET_COUNT,), updates, unit_vectors)
+        coefficients = replay_mean((_OFFSET_COUNT,), updates, unit_vectors, versions)
         change = np.concatenate([weights[name] for name in self._ranges]) - self._compute_initial_values()
         start = 0
         for block in np.array_split(change, math.ceil(len(change) / _CHECKED_BLOCK_ELEMENTS)):
