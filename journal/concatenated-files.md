@@ -30,9 +30,9 @@ once before its upgrade and once after it.
 |---|---|
 | The first header again, in any case | An invalid record, which `skip_invalid` skips |
 | All of its names are in the first header, or the reverse | Always an error, since the rows after it would be misread |
-| It shares another name, follows a mark, has a word where the previous record had a number, or is the only column | Refused, unless the format is declared |
+| It shares another name, follows a mark, has a word where the previous record had a number, is the only column, or no different row has that name in the same column | Refused, unless the format is declared |
 
-Still unnoticed: a header without a mark that shares only the text column's name, in a table without numbers, and one that shares no name. They are valid rows of the first table.
+Still unnoticed: a header that shares no name, and one without a mark that shares only the text column, at the same index, in a table without numbers. They are valid rows of the first table.
 
 **Cost.** Rows whose text has at most 64 characters are searched for the column's name. Parsing a million such rows took 2.08-2.38 CPU-s against 1.77-2.01, and a million of 330
 characters 3.43-4.15 against 3.51-4.11 (three alternating runs each, on busy cores).

@@ -84,6 +84,7 @@ def test_a_repeated_header_is_an_invalid_record(tmp_path, header):
         ("id,text\n1,a\n\ufefftext,year\n", ["a", "year"]),
         ("id,text\n1,a\ntext,year\n", ["a", "year"]),
         ("id,text\n1,a\nnumber,text\n", ["a", "text"]),
+        ("source,text\nweb,a\ntext,label\nb,news\n", ["a", "label", "news"]),
         ("key,text,year\nx,a,1900\ntext,title,year\n", ["a", "title"]),
     ],
 )

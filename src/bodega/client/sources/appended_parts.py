@@ -4,7 +4,7 @@ Each part may start with a byte-order mark of its own, and each part of a table 
 """
 
 import re
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from bodega.client.sources.streams import InvalidFileError
 
@@ -26,12 +26,20 @@ class HeaderDetector:
 
     MAX_NAME_LENGTH = 64  # A row whose selected value is longer is data.
 
-    def __init__(self, header: Sequence[str], text_index: int, declaration_hint: str | None) -> None:
+    def __init__(
+        self,
+        header: Sequence[str],
+        text_index: int,
+        declaration_hint: str | None,
+        read_all_rows: Callable[[], Iterable[list[str]]],
+    ) -> None:
         """`declaration_hint` is None if the format is declared, which makes a doubtful row a record."""
         self.text_name = _normalize_name(header[text_index])
         self._header = [name.casefold() for name in header]
         self._names = set(map(_normalize_name, header))
         self._declaration_hint = declaration_hint
+        self._read_all_rows = read_all_rows
+        self._data_indexes = {text_index}  # The columns in which records may have the value `text_name`.
 
     def check_row(
         self, line: int, values: list[str], previous_record: list[str], *, follows_mark: bool
@@ -54,13 +62,28 @@ class HeaderDetector:
             previous_value[:1].isdigit() and value[:1].isalpha()
             for previous_value, value in zip(previous_record, values, strict=False)
         )
-        if self._declaration_hint and (is_repetition or follows_mark or replaces_number or shared_count > 1):
+        if self._declaration_hint and (
+            is_repetition
+            or follows_mark
+            or replaces_number
+            or shared_count > 1
+            or self._is_only_row_with_name(values)
+        ):
             raise InvalidFileError(
                 line,
                 f"the row could be a second header; if so, {_SEPARATE_FILES_HINT}; "
                 f"otherwise {self._declaration_hint}",
             )
         return None
+
+    def _is_only_row_with_name(self, values: list[str]) -> bool:
+        """A value such as the type `text` recurs in its column in other rows, and a header does not."""
+        index = list(map(_normalize_name, values)).index(self.text_name)
+        if index not in self._data_indexes and any(
+            row[index : index + 1] == [values[index]] and row != values for row in self._read_all_rows()
+        ):
+            self._data_indexes.add(index)
+        return index not in self._data_indexes
 
 
 def _normalize_name(name: str) -> str:

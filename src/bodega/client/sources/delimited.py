@@ -142,7 +142,12 @@ class _TableReader:
             field_count = len(header)
             line = line_reader.row_line_number = first_line + reader.line_num
             is_checked, has_several_fields = self._content.source_file.is_dialect_declared, len(paths) > 1
-            headers = HeaderDetector(header, text_index, None if is_checked else self._describe_declaration())
+            headers = HeaderDetector(
+                header,
+                text_index,
+                None if is_checked else self._describe_declaration(),
+                lambda: (row.values for row in self._read_ahead(self._dialect)),
+            )
             max_name_length = max(HeaderDetector.MAX_NAME_LENGTH, *map(len, header))
             rejects_marked_rows = identity_version < MARK_REMOVAL_IDENTITY_VERSION and 0 in paths_by_index
             previous_record: list[str] = []
@@ -213,10 +218,13 @@ class _TableReader:
             reasons += [UNQUOTED_HINT, *(f"also, {ambiguity.description}" for ambiguity in ambiguities)]
         raise InvalidFileError(line, "; ".join(reasons)) from None
 
-    def _find_ambiguities(self, dialect: Dialect) -> list[Ambiguity]:
+    def _read_ahead(self, dialect: Dialect) -> Iterator[TableRow]:
         lookahead = _TableReader(self._content, self._options, is_lookahead=True)
         lookahead._dialect, lookahead._paths_by_index = dialect, self._paths_by_index
-        rows = lookahead._iter_table_rows()
+        return lookahead._iter_table_rows()
+
+    def _find_ambiguities(self, dialect: Dialect) -> list[Ambiguity]:
+        rows = self._read_ahead(dialect)
         if (header := next(rows, None)) is None:
             raise InvalidFileError(1, "the file was emptied while it was read")
         return find_ambiguities(header, rows, dialect, self._paths_by_index)
