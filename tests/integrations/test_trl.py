@@ -113,6 +113,7 @@ def test_weights_equal_those_of_trl(cluster, tmp_path):
 def test_two_ranks_train_each_packed_sequence_once(cluster, tmp_path):
     rows = create_rows("text", tmp_path)
     options = {"packing": True, "packing_strategy": "bfd_split", "max_length": 9}
+    options |= {"train_sampling_strategy": "group_by_length", "accelerator_config": {"split_batches": True}}
     (records_path := tmp_path / "records.jsonl").write_text("".join(json.dumps(row) + "\n" for row in rows))
     run_ranks("sft_member", get_credentials_path(cluster), records_path, tmp_path, json.dumps(options))
     first, second = (json.loads(path.read_text()) for path in tmp_path.glob("rank-*.json"))
@@ -127,7 +128,9 @@ def test_evaluation_logging_and_formatting_work_in_every_task(cluster, tmp_path)
 
     rows, model, logged_names = create_rows("text", tmp_path), create_lora_model(), []
     rows[0]["year"], rows[1]["year"] = 1906, "unknown"
-    args = create_config(tmp_path, eval_strategy="epoch", logging_strategy="epoch", packing=True)
+    args = create_config(
+        tmp_path, eval_strategy="epoch", logging_strategy="epoch", packing=True, debug="underflow_overflow"
+    )
     options = {"eval_dataset": datasets.Dataset.from_list(rows[2:]), "callbacks": [LoggingCallback()]}
     with open_client(cluster, rows, tmp_path) as client:
         results, sequences = train_sequences(
