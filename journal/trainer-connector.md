@@ -24,6 +24,9 @@ Whether an FP16 step was applied follows from the scale before and after it, as 
 Callbacks that clear the gradients to skip a step are common, and 0.4.0 promised that their records return. If a callback defines `on_pre_optimizer_step` or `on_substep_end`, the connector computes on the device
 whether any gradient is nonzero before and after it. Comparing the tensors' version counters would be cheaper, but misses `grad.data.zero_()`. The flag of `on_substep_end` is read at once, since it may differ between ranks.
 
+The first version counted a batch as soon as it was passed to `training_step`. A subclass that returns early from that method, as after running out of memory, then made records done without a gradient.
+A batch now counts once `accelerator.backward` has returned for it and the model has a gradient tensor; anything else abandons the attempt.
+
 ## TRL
 
 `SFTTrainer` tokenizes, labels, filters and packs its whole dataset in its constructor. The connector lets it do all but the packing, with an index column that shows which examples remain.

@@ -568,3 +568,30 @@ def test_connector_handles_every_field_that_the_replaced_methods_read():
         for sources in (methods, (trainer_options, trainer_plan))
     )
     assert read_names - handled_names == {"dataloader_persistent_workers"}
+
+
+class SkippingTrainer(Trainer):
+    def training_step(self, model, inputs, *arguments):
+        is_last_batch = self.accelerator.sync_gradients
+        return torch.zeros(()) if is_last_batch else super().training_step(model, inputs, *arguments)
+
+
+class ClearingTrainer(Trainer):
+    def compute_loss(self, model, *arguments, **options):
+        model.zero_grad()
+        return super().compute_loss(model, *arguments, **options)
+
+
+class DetachingTrainer(Trainer):
+    def compute_loss(self, *arguments, **options):
+        return super().compute_loss(*arguments, **options).detach().requires_grad_()
+
+
+@pytest.mark.parametrize("trainer_class", [SkippingTrainer, ClearingTrainer, DetachingTrainer])
+def test_training_step_that_loses_a_gradient_is_refused(counting_run, create_arguments, trainer_class):
+    args = create_arguments(gradient_accumulation_steps=2)
+    with counting_run.create_client() as client:
+        with pytest.raises(bodega.InputError, match="training_step has"):
+            train_remaining_records(client, args, trainer_class=trainer_class)
+        train_remaining_records(client, args)
+    assert counting_run.fetch_counts() == ONCE_EACH

@@ -9,24 +9,18 @@ from collections.abc import Iterator, Mapping
 from typing import Any
 
 import torch
-from transformers import Trainer, TrainerCallback
-from transformers.trainer_callback import CallbackHandler
+from transformers import Trainer
 
 from bodega.integrations.batch_fields import move_to_device
-from bodega.integrations.collation import CollatedBatch, Collator
+from bodega.integrations.collation import Collator
 from bodega.integrations.optimizer_step import (
-    StepFlag,
-    check_learning_rate,
     has_learning_rate,
-    is_step_applied,
-    read_scale,
-    zero_new_gradients,
 )
-from bodega.integrations.running_statistics import RunningStatistics
-from bodega.integrations.step_loader import Plan, StepLoader
+from bodega.integrations.step_loader import Plan
 from bodega.integrations.task_dataset import TaskDataset
 from bodega.integrations.token_counts import TokenCounter
 from bodega.integrations.trainer_plan import create_loader, plan_epoch
+from bodega.integrations.trainer_steps import StepHandler
 from bodega.protocol.errors import InputError
 
 
@@ -59,7 +53,7 @@ class TaskTrainer(Trainer):
             else []
         )
         if self._plan:
-            self.callback_handler = _StepHandler(
+            self.callback_handler = StepHandler(
                 self.callback_handler, self._step_loader, self.accelerator.scaler
             )
             self.train()
@@ -140,11 +134,10 @@ class TaskTrainer(Trainer):
         if not inputs:
             return torch.zeros((), device=self.args.device)
         self.current_gradient_accumulation_steps = self._step_batch_count
-        self.callback_handler.add_batch(batch := next(self._step_batches))
-        if not batch.is_filler:
-            return super().training_step(model, inputs, *args, **kwargs)
-        with zero_new_gradients(model.parameters()), self.callback_handler.statistics.exclude_batches():
-            return torch.zeros_like(super().training_step(model, inputs, *args, **kwargs))
+        batch = next(self._step_batches)
+        with self.callback_handler.train_batch(batch, self.accelerator):
+            loss = super().training_step(model, inputs, *args, **kwargs)
+        return torch.zeros_like(loss) if batch.is_filler else loss
 
     def _track_num_input_tokens(self, inputs: dict[str, Any]) -> None:
         if inputs:
@@ -166,71 +159,3 @@ class _PlanLength:
 
     def __next__(self) -> Any:
         raise InputError("only train_task reads the training batches; train_dataloader.dataset has the items")
-
-
-class _StepHandler(CallbackHandler):
-    """Surrounds the member's callbacks, and reports which batches each optimizer step has applied."""
-
-    def __init__(self, handler: CallbackHandler, loader: StepLoader, scaler: Any) -> None:
-        self.__dict__.update(vars(handler))
-        self.statistics = RunningStatistics(self.model)
-        self.can_stop_within_step = True  # False in a further pass, which has to make progress.
-        self._loader = loader
-        self._scaler = scaler
-        self._batches: list[CollatedBatch] = []  # Those that the current gradients contain.
-        self._applied: Any = True
-
-    def add_batch(self, batch: CollatedBatch) -> None:
-        if not self._batches:
-            self.statistics.save_snapshot()
-        self._batches.append(batch)
-
-    def discard_unfinished_step(self) -> None:
-        if self._batches:
-            self.statistics.restore_snapshot()
-            self.model.zero_grad()
-            self._batches = []
-
-    def on_substep_end(self, args: Any, state: Any, control: Any, **objects: Any) -> Any:
-        control, are_gradients_kept = self._call_gradient_event(
-            "on_substep_end", args, state, control, **objects
-        )
-        if not are_gradients_kept:
-            self.discard_unfinished_step()
-        if not self.can_stop_within_step:
-            control.should_training_stop = control.should_epoch_stop = False
-        return control
-
-    def on_pre_optimizer_step(self, args: Any, state: Any, control: Any, **objects: Any) -> Any:
-        control, self._applied = self._call_gradient_event(
-            "on_pre_optimizer_step", args, state, control, **objects
-        )
-        check_learning_rate(self.optimizer)
-        if self._scaler is not None:
-            self._scale = read_scale(self._scaler, args.device)
-        return control
-
-    def on_optimizer_step(self, args: Any, state: Any, control: Any, **objects: Any) -> Any:
-        applied = self._applied
-        if self._scaler is not None:
-            applied = is_step_applied(self._scale, read_scale(self._scaler, args.device)) & applied
-        self.statistics.restore_snapshot(unless=applied)
-        self._loader.finish_step(self._batches, applied)
-        self._batches = []
-        return super().on_optimizer_step(args, state, control, **objects)
-
-    def _call_gradient_event(
-        self, event: str, args: Any, *arguments: Any, **objects: Any
-    ) -> tuple[Any, StepFlag]:
-        """Return the callbacks' control, and a flag that is false if they have cleared the gradients."""
-        methods = (getattr(callback, event) for callback in self.callbacks)
-        if all(getattr(method, "__func__", None) is getattr(TrainerCallback, event) for method in methods):
-            return self.call_event(event, args, *arguments, **objects), True
-        had_gradient = self._has_gradient(args.device)
-        control = self.call_event(event, args, *arguments, **objects)
-        return control, self._has_gradient(args.device) | ~had_gradient
-
-    def _has_gradient(self, device: torch.device) -> torch.Tensor:
-        gradients = (parameter.grad for parameter in self.model.parameters() if parameter.grad is not None)
-        flags = [gradient.any().to(device) for gradient in gradients]
-        return torch.stack(flags).any() if flags else torch.zeros((), dtype=torch.bool, device=device)
