@@ -39,7 +39,7 @@ def list_leading_nodes(cluster):
     return [leader.peer.name for leader in leaders if leader]
 
 
-def test_drained_node_has_no_leader_or_member_and_its_restart_loses_no_lease():
+def test_drained_node_has_no_leader_and_its_restart_loses_no_lease():
     async def restart_nodes(cluster):
         cluster.clear_faults()
         for number in range(6):
@@ -49,7 +49,6 @@ def test_drained_node_has_no_leader_or_member_and_its_restart_loses_no_lease():
             await drain_nodes(cluster.router, [node], TIMEOUT_SECONDS)
             assert node not in list_leading_nodes(cluster)
             for server in cluster.get_node_servers(node):
-                assert server.server.rpc_server.count_member_calls() == 0
                 server.kill()
             await asyncio.sleep(1.0)
             cluster.clear_faults()

@@ -117,7 +117,7 @@ def check_stop(cluster: ClusterDirectory, node_names: tuple[str, ...], timeout_s
 def drain_nodes(
     cluster: ClusterDirectory, node_names: tuple[str, ...], cancel: bool, timeout_seconds: float
 ) -> None:
-    """Wait until nodes are safe to stop, and move their leaders and members to other nodes.
+    """Wait until nodes are safe to stop, and move their leaders and uploads to other nodes.
 
     Their data stays. The drain ends when they restart.
     """
@@ -129,9 +129,7 @@ def drain_nodes(
                 print_progress(f"Ended the drain of {', '.join(node_names)}.")
                 return
             if not await drain.drain_nodes(router, node_names, timeout_seconds):
-                print_progress(
-                    "Nothing was drained. Processes of release 0.4.0 hand over at SIGTERM instead."
-                )
+                print_progress("Nothing was drained: gateways and processes of 0.4.0 hand over at SIGTERM.")
             print_progress(f"It is safe to stop {', '.join(node_names)}.")
 
     cluster.check_started()

@@ -1,4 +1,8 @@
-"""Prepares nodes for a planned stop: waits until it is safe, and moves leaders and members away."""
+"""Prepares nodes for a planned stop: waits until it is safe, and moves leaders and uploads away.
+
+Gateways are not drained. Their members wait less if they move when the connection closes; see
+journal/rolling-upgrades.md.
+"""
 
 import asyncio
 from collections.abc import Callable, Collection
@@ -8,12 +12,11 @@ from bodega.cluster.stop_safety import list_stop_blockers
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import ConflictError, InputError
 from bodega.protocol.process_messages import SetDrained
-from bodega.protocol.topology import Topology
+from bodega.protocol.topology import ProcessRole, Topology
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.transport.router import Router
 
-_POLL_INTERVAL_SECONDS = 0.1
-_MEMBER_GRACE_SECONDS = 10.0  # A member that reaches only this node's gateway never leaves it.
+_POLL_INTERVAL_SECONDS = 0.25
 
 
 async def wait_until_safe_to_stop(router: Router, nodes: Collection[str], timeout_seconds: float) -> None:
@@ -31,9 +34,6 @@ async def drain_nodes(router: Router, nodes: Collection[str], timeout_seconds: f
     """Return the drained processes once they lead no group and can stop safely. A failure ends the drain."""
     await wait_until_safe_to_stop(router, nodes, timeout_seconds)
 
-    def list_busy_processes(poll: StatusPoll) -> list[str]:
-        return [n for n, s in poll.statuses.items() if n in names and s.metrics.get("member_call_count")]
-
     def list_blockers(poll: StatusPoll) -> list[str]:
         """Safety is checked again, because another node may have been drained at the same time."""
         leaders = {group: poll.find_leader(group) for group in router.topology.replicas}
@@ -45,7 +45,6 @@ async def drain_nodes(router: Router, nodes: Collection[str], timeout_seconds: f
 
     try:
         names = await set_drained(router, nodes, True)
-        await _poll_until_empty(router, list_busy_processes, _MEMBER_GRACE_SECONDS)
         if blockers := await _poll_until_empty(router, list_blockers, timeout_seconds):
             raise ConflictError(f"cannot drain {', '.join(nodes)}: {'; '.join(blockers)}")
     except BaseException:
@@ -62,6 +61,7 @@ async def set_drained(router: Router, nodes: Collection[str], is_drained: bool) 
         name
         for name, process in router.topology.processes.items()
         if process.node in nodes
+        and process.role != ProcessRole.GATEWAY
         and name in poll.statuses
         and poll.statuses[name].max_cluster_version >= CLUSTER_VERSION_5
     ]

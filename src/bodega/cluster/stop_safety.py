@@ -9,14 +9,12 @@ from bodega.protocol.topology import ProcessRole, Topology
 def list_stop_blockers(topology: Topology, poll: StatusPoll, nodes: Collection[str]) -> list[str]:
     """Describe what would stall claims, renewals, uploads or downloads if `nodes` stopped now.
 
-    A drained process counts as stopped. Aggregation and tagging may pause, since they lose nothing.
+    A drained node counts as stopped. Aggregation and tagging may pause, since they lose nothing.
     """
     stopping = {name for name, process in topology.processes.items() if process.node in nodes}
-    remaining = {
-        name
-        for name, status in poll.statuses.items()
-        if name not in stopping and poll.has_working_disk(name) and not status.is_drained
-    }
+    working = [process for name, process in topology.processes.items() if poll.has_working_disk(name)]
+    drained_nodes = {process.node for process in working if poll.statuses[process.name].is_drained}
+    remaining = {process.name for process in working if process.node not in drained_nodes} - stopping
     blockers = []
     if groups := [
         group

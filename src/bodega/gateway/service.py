@@ -16,7 +16,6 @@ from bodega.protocol.process_messages import (
     GetTopology,
     OfferTopology,
     PinClusterVersion,
-    SetDrained,
 )
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, parse_shard_group
 from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS, compute_batch_delay
@@ -48,7 +47,6 @@ class GatewayService:
             OfferTopology,
             GetProcessStatus,
             PinClusterVersion,
-            SetDrained,
             Ping,
         ]
         self.forwarder = Forwarder(

@@ -151,7 +151,6 @@ class ServerProcess:
                 "defect_count": len(self.context.router.health.own_report.defects),
                 "revoked_member_count": len(self.rpc_server.revoked_members),
                 "connection_count": len(self.rpc_server.connections),
-                "member_call_count": self.rpc_server.count_member_calls(),
                 **self.certificate_metrics,
                 **self._self_check.metrics,
                 **self.context.credits.get_metrics(),

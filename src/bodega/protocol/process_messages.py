@@ -68,7 +68,10 @@ class PinClusterVersion(Request[None]):
 
 
 class SetDrained(Request[None]):
-    """A drained process is used only if no other can do its work. A restart ends the drain."""
+    """A drained process is used only if no other can do its work. A restart ends the drain.
+
+    Gateways do not take this request.
+    """
 
     roles = OPERATORS
     is_drained: bool

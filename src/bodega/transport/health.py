@@ -85,7 +85,6 @@ class HealthTable:
 
     def report_defect(self, defect: Defect, is_present: bool) -> None:
         """Add `defect` to this process's own report, or remove it."""
-        is_present |= self.is_drained and defect is Defect.NO_ROUTE
         defects = set(self.own_report.defects) - {defect} | ({defect} if is_present else set())
         self._set_own_report(msgspec.structs.replace(self.own_report, defects=tuple(sorted(defects))))
 

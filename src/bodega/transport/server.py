@@ -147,9 +147,6 @@ class RpcServer:
                 connection.credits.cancel_connection(connection)
             await cancel_tasks(self.tasks)
 
-    def count_member_calls(self) -> int:
-        return sum(c.call_count for c in self.connections if c.peer.role == Role.MEMBER)
-
     def is_revoked(self, peer: Peer) -> bool:
         return peer.member_number > 0 and is_member_revoked(
             peer.member_number, peer.name, self.revoked_members
