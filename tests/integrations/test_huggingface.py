@@ -553,10 +553,13 @@ def test_packed_items_are_trained_once(counting_run, create_arguments):
     def encode_tokens(row):
         return {"input_ids": [row["id"]] * (2 + row["id"] % 6)}
 
-    args = create_arguments(per_device_train_batch_size=2, gradient_accumulation_steps=2)
+    args = create_arguments(
+        per_device_train_batch_size=2, gradient_accumulation_steps=2, eval_strategy="epoch"
+    )
+    eval_dataset = [{"input_ids": [1] * 20}]
     with counting_run.create_client() as client:
         for task in client.iter_tasks(22):
-            train_task(task, PackedModel(), args, encode_tokens, pack_length=8)
+            train_task(task, PackedModel(), args, encode_tokens, pack_length=8, eval_dataset=eval_dataset)
     assert counting_run.fetch_counts() == ONCE_PER_WINDOW
 
 

@@ -92,6 +92,15 @@ def test_sequences_and_labels_equal_those_of_trl(cluster, tmp_path, kind, option
     assert sum(result.record_count for result in results if result.accepted) == done_count
 
 
+def test_chat_without_an_assistant_turn_is_declined(cluster, tmp_path):
+    rows, args = create_rows("chat", tmp_path), create_config(tmp_path, assistant_only_loss=True)
+    rows[0]["messages"].pop()
+    with open_client(cluster, rows, tmp_path) as client:
+        results, sequences = train_sequences(client, create_lora_model(), args)
+    assert sorted(sequences) == list_reference_sequences(args, rows[1:])
+    assert sum(result.record_count for result in results) == RECORD_COUNT - 1
+
+
 def test_weights_equal_those_of_trl(cluster, tmp_path):
     rows, model, reference_model = (
         create_rows("chat pair", tmp_path),
@@ -128,6 +137,7 @@ def test_evaluation_logging_and_formatting_work_in_every_task(cluster, tmp_path)
 
     rows, model, logged_names = create_rows("text", tmp_path), create_lora_model(), []
     rows[0]["year"], rows[1]["year"] = 1906, "unknown"
+    rows[0]["checksum"] = 2**64 - 1
     args = create_config(
         tmp_path, eval_strategy="epoch", logging_strategy="epoch", packing=True, debug="underflow_overflow"
     )

@@ -1,5 +1,6 @@
 """Hugging Face: trains one task with transformers.Trainer or a subclass, such as TRL's SFTTrainer."""
 
+import functools
 from collections.abc import Callable, Mapping
 from typing import Any, Literal, TypeAlias, overload
 
@@ -10,7 +11,7 @@ from bodega.client.task_state import SubmitResult
 from bodega.integrations.collation import PackingCollator
 from bodega.integrations.distributed import AnyTask, as_distributed_task
 from bodega.integrations.model_tensors import list_trainable_parameters
-from bodega.integrations.task_dataset import RowSplitter, TaskDataset
+from bodega.integrations.task_dataset import RowSplitter, TaskDataset, cut_item
 from bodega.integrations.task_trainer import TaskTrainer
 from bodega.integrations.token_counts import TokenCounter
 from bodega.integrations.trainer_isolation import copy_arguments, copy_optimizer_options, isolate_model
@@ -77,12 +78,12 @@ def train_task(
     if pack_length is not None and is_sft_config(args):
         raise InputError(f"SFTTrainer does not take {pack_length=}; set packing and max_length in SFTConfig")
     if pack_length is not None and trainer_options.get("data_collator") is None:
-        trainer_options["data_collator"] = PackingCollator(pack_length)
+        trainer_options["data_collator"] = functools.partial(_pack_items, pack_length)
     combined_class = _combine_classes(trainer_class, is_sft_config(args))
     start_attempt(task, model)
     try:
         dataset = TaskDataset(task, transform, split_row=split_row, pack_length=pack_length)
-        combined_class.prepare_dataset(dataset)
+        combined_class.prepare_dataset(dataset, args)
         if dataset and dataset.can_start_step:
             with isolate_model(model):
                 _create_trainer(combined_class, dataset, model, args, trainer_options).train_records(
@@ -93,6 +94,11 @@ def train_task(
             distributed_task.local_task.abandon_attempt(f"train_task was interrupted by {error!r}")
         raise
     return submit_weights(task, model, wait=wait)
+
+
+def _pack_items(pack_length: int, items: list[Any]) -> dict[str, torch.Tensor]:
+    """The items of an evaluation, unlike the task's, may still be longer than `pack_length`."""
+    return PackingCollator(pack_length)([piece for item in items for piece in cut_item(item, pack_length)])
 
 
 def _combine_classes(trainer_class: Any, is_sft: bool) -> type[TaskTrainer]:

@@ -4,6 +4,7 @@ TRL's own packing does not report which examples a row holds, and puts the parts
 unrelated steps. See journal/trainer-connector.md.
 """
 
+import contextlib
 import copy
 import dataclasses
 from collections.abc import Mapping
@@ -18,6 +19,7 @@ from bodega.integrations.task_dataset import TaskDataset
 from bodega.integrations.task_trainer import TaskTrainer
 from bodega.protocol.errors import InputError
 
+_INPUT_ROLES = ("system", "developer", "user", "tool")
 _INDEX_COLUMN = "bodega_example_index"  # Identifies the examples that remain after TRL's filter.
 
 
@@ -28,7 +30,7 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
         super().__init__(dataset, **options)
 
     @classmethod
-    def prepare_dataset(cls, dataset: TaskDataset) -> None:
+    def prepare_dataset(cls, dataset: TaskDataset, args: Any) -> None:
         """Apply `transform` now, on rank 0, because SFTTrainer reads all examples when it is constructed."""
 
         def list_examples() -> list[list[Any]]:
@@ -39,7 +41,10 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
                         f"an example is a {type(example).__name__}, but SFTTrainer needs a mapping with "
                         "'text', 'messages', or 'prompt' and 'completion'"
                     )
-            return [[] if example is None else [example] for example in examples]
+            return [
+                [] if example is None or (args.assistant_only_loss and _lacks_answer(example)) else [example]
+                for example in examples
+            ]
 
         dataset.replace_items(dataset.ranks.call_on_first(list_examples))
 
@@ -47,8 +52,8 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
         """The dataset is in memory, so `datasets` writes no record to its cache directory."""
         examples = [self._task_dataset[index] for index in range(len(self._task_dataset))]
         names = dict.fromkeys(name for example in examples for name in example)
-        columns = {name: [example.get(name) for example in examples] for name in names}
-        return datasets.Dataset.from_dict(columns, on_mixed_types="use_json")
+        columns = [_create_column(name, [example.get(name) for example in examples]) for name in names]
+        return datasets.concatenate_datasets(columns, axis=1)
 
     def _prepare_dataset(
         self,
@@ -83,6 +88,23 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
     def _create_collator(self) -> Collator:
         collate_rows, pack_length = super()._create_collator(), self._task_dataset.pack_length
         return _PackCollator(collate_rows, pack_length) if pack_length else collate_rows
+
+
+def _lacks_answer(example: Mapping[str, Any]) -> bool:
+    """TRL takes a chat without assistant tokens for a fault of the template. An unknown role may be one."""
+    turns = (example.get(name) for name in ("messages", "prompt", "completion"))
+    messages = [message for turn in turns if isinstance(turn, list) for message in turn]
+    return bool(messages) and all(
+        isinstance(message, Mapping) and message.get("role") in _INPUT_ROLES for message in messages
+    )
+
+
+def _create_column(name: str, values: list[Any]) -> Any:
+    """Values that have no Arrow type, such as integers above 2**63, are stored as JSON."""
+    for features in (None, datasets.Features({name: datasets.Json()})):
+        with contextlib.suppress(OverflowError, TypeError, ValueError):
+            return datasets.Dataset.from_dict({name: values}, features, on_mixed_types="use_json")
+    raise InputError(f"a datasets.Dataset cannot store the field {name!r}; convert or remove it in transform")
 
 
 def _has_label(item: Mapping[str, Any]) -> bool:

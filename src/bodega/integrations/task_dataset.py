@@ -201,7 +201,7 @@ class TaskDataset(Dataset[Any]):
             if self.pack_length or (not windows and task._state.follows_declined_task):
                 items = [item for item in map(self._transform_window, row_windows) if item is not None]
                 if self.pack_length:
-                    items = [piece for item in items for piece in _cut_item(item, self.pack_length)]
+                    items = [piece for item in items for piece in cut_item(item, self.pack_length)]
                 row_windows = map(_TransformedWindow, items)
             windows += row_windows
             if len(windows) == len(record_ids):
@@ -214,7 +214,7 @@ def _can_start_step(task: Task) -> bool:
     return task.is_lease_valid and not task.is_over
 
 
-def _cut_item(item: Any, max_length: int) -> list[dict[str, Any]]:
+def cut_item(item: Any, max_length: int) -> list[dict[str, Any]]:
     """Return all of the item's tokens, in pieces of `max_length` and a shorter last one."""
     fields = list_token_fields(item)
     starts = range(0, len(fields["input_ids"]), max_length)

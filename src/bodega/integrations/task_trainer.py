@@ -38,7 +38,7 @@ class TaskTrainer(Trainer):
         super().__init__(train_dataset=self._given_dataset, **options)
 
     @classmethod
-    def prepare_dataset(cls, dataset: TaskDataset) -> None:
+    def prepare_dataset(cls, dataset: TaskDataset, args: Any) -> None:
         """Runs before the construction, which is omitted if `dataset` is then empty."""
 
     def train_records(self, count_tokens: TokenCounter | None) -> None:
