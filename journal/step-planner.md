@@ -65,6 +65,23 @@ On a GPU it is read when the loop ends, and abandons the attempt.
 Two ways to accept a `continue` before the backward pass without a statement were considered and dropped. A forward pass in the skipped iteration is also what a prefetcher that embeds its batches has.
 A later backward pass during the iteration over the current list is also what a prefetcher of single batches has.
 
+### What the first contract gave up
+
+A model that tried to refute the contract found programs that 0.4.0 documented or refused, and that now lost records silently. Of 24 done records, a loop body that removed rows had trained 21, a rollback by `copy_` 20, and a step before the last backward pass 12.
+I had argued that such programs cannot be told from correct ones. That is true, but it is a reason to refuse both until the caller says which it is, not to accept both. Each now meets a rule on the host:
+
+| Program | Refused because | Statement |
+|---|---|---|
+| Removed rows | The rows at the model's input are no multiple of the batches' (`input_counter.py`) | `batches.mark_trained()` |
+| A backward pass after the step | The rows were not counted | The same |
+| A rollback in place, or a restore after a load | The version counters of all trained parameters advanced outside a step | `edit_weights` |
+| A plain loop's step on a stale gradient | The gradients are the same tensors with the same version counters | `batch.mark_trained()` |
+| A loss of another model, or `zero_grad` in `compute_loss` | The gradients are `None` | |
+| `[CLS][SEP]` in an item's row | Only the longest rows of a batch can be truncations | `DeclaredBatch` |
+
+Host state does not show a write through `.data` or to only some parameters, a stale gradient that is clipped or zeroed in place, or rows that bypass the loaded model or are repeated up to the batch's size.
+With a process group, writes before the first step are allowed, because DDP's constructor makes them.
+
 ## Ctrl-C
 
 A trace function raised `KeyboardInterrupt` at every eleventh line of 0.4.0's connector during two steps. One of 266 interrupts left a gradient hook that referred to a half-constructed object, and the next backward pass raised `AttributeError`.

@@ -62,6 +62,10 @@ ACCEPTED_COLLATORS = {
     "chunks and pads": (lambda items: torch.nn.functional.pad(concatenate_ids(items), (0, 2)).view(4, 9), 34),
     "masks": (lambda items: mask_tokens(pad_items(items)), 34),
     "flattens and masks": (lambda items: mask_tokens({"input_ids": concatenate_ids(items)[None]}), 34),
+    "returns a tensor per item": (lambda items: [torch.tensor(item["input_ids"]) for item in items], 34),
+    "zips": (lambda items: tuple(zip(*((item["input_ids"], 1) for item in items), strict=True)), 34),
+    "puts the labels first": (lambda items: (torch.arange(4), pad_without_mask(items)), 34),
+    "nests": (lambda items: torch.nested.nested_tensor([item["input_ids"] for item in items]), 34),
     "returns the items": (list, 34),
     "truncates": (truncate_items, 27),
     "truncates and masks": (lambda items: mask_tokens(truncate_items(items)), 27),
@@ -176,3 +180,28 @@ def test_packed_items_have_the_loss_that_they_have_alone():
     expected_loss = sum(model(ids, labels=ids, num_items_in_batch=1).loss for ids in rows)
     assert batch["input_ids"].shape == (2, 20)
     torch.testing.assert_close(model(**batch, use_cache=False, num_items_in_batch=1).loss, expected_loss)
+
+
+@pytest.mark.parametrize("placeholder", [[1, 2], [1, 2, 2], [2]])
+def test_placeholder_of_special_tokens_is_no_slice_of_its_item(placeholder):
+    items = [{"input_ids": [1, *item["input_ids"], 2]} for item in create_items()]
+    with pytest.raises(bodega.InputError, match="DeclaredBatch"):
+        collate_once(lambda items: pad_items([{"input_ids": placeholder}, *items[1:]]), items)
+
+
+def test_list_has_one_array_per_untokenized_item_unless_it_may_be_a_filtered_batch():
+    assert collate_once(lambda texts: [torch.zeros(3, 2) for _ in texts], list("abcd")).indexes == [
+        0,
+        1,
+        2,
+        3,
+    ]
+    with pytest.raises(bodega.InputError, match="1 rows for 2 items"):
+        collate_once(lambda _: [torch.zeros(1, 2), torch.zeros(1, 2)], list("ab"))
+
+
+def test_padding_collator_loses_neither_fractions_nor_fields():
+    assert pad_items([[1, 0], [0.25, 0.75]]).tolist() == [[1, 0], [0.25, 0.75]]
+    assert pad_items([[], [3]]).dtype == torch.int64
+    with pytest.raises(bodega.InputError, match="different fields"):
+        pad_items([{"input_ids": [1]}, {"input_ids": [1], "labels": [1]}])

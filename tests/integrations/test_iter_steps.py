@@ -20,7 +20,7 @@ from accelerate import Accelerator
 from torch.utils.checkpoint import checkpoint
 
 import bodega
-from bodega.integrations.pytorch import TaskDataset, iter_steps, load_weights, submit_weights
+from bodega.integrations.pytorch import TaskDataset, edit_weights, iter_steps, load_weights, submit_weights
 from bodega.integrations.task_account import get_account
 from tests.integrations.counting import RECORD_COUNT
 from tests.integrations.counting_model import CountingModel, NormalizingModel
@@ -234,6 +234,104 @@ def test_gradients_that_are_computed_as_zero_count(loop):
             (loop.compute_loss(ids) - 1).relu().backward()
         loop.optimizer.step()
     assert loop.submit_and_finish() == RECORD_COUNT
+
+
+@pytest.mark.parametrize("is_compiled", [False, True])
+@pytest.mark.parametrize(("removed_count", "call_count"), [(1, 1), (1, 2), (5, 1)])
+def test_removed_rows_are_refused_before_the_step(loop, removed_count, call_count, is_compiled):
+    if is_compiled:
+        loop.model = torch.compile(loop.model, backend="eager")
+        load_weights(loop.task, loop.model)
+    for (ids,) in itertools.islice(loop.iter_steps(1), 1):
+        with pytest.raises(bodega.InputError, match="rows, but the step's batches have 5"):
+            loop.train_steps([[ids[removed_count:]] * call_count])
+    assert loop.task.record_count == 0
+
+
+def test_rows_may_be_transposed_and_evaluated(counting_run, loop):
+    for (ids,) in loop.iter_steps(1):
+        with torch.no_grad():
+            loop.compute_loss(ids[1:])
+        loop.model(input_ids=ids[None])["loss"].backward()
+        loop.optimizer.step()
+    assert loop.submit_and_finish() == RECORD_COUNT
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_backward_pass_after_the_step_is_refused_if_the_rows_are_unknown(loop):
+    for (ids,) in itertools.islice(loop.iter_steps(1), 1):
+        loop.model.forward(ids[:2])["loss"].backward()
+        loop.optimizer.step()
+        loop.model.forward(ids[2:])["loss"].backward()
+    with pytest.raises(bodega.InputError, match="computed after optimizer"):
+        submit_weights(loop.task, loop.model)
+
+
+@pytest.mark.parametrize("later_step_count", [0, 1])
+def test_rollback_in_place_is_refused(loop, later_step_count):
+    loop.train_steps(itertools.islice(steps := loop.iter_steps(), 1))
+    counts = loop.model.counts.detach().clone()
+    loop.train_steps(itertools.islice(steps, 1))
+    loop.model.counts.detach().copy_(counts)
+    loop.train_steps(itertools.islice(steps, later_step_count))
+    with pytest.raises(bodega.InputError, match="written outside an optimizer step"):
+        submit_weights(loop.task, loop.model)
+
+
+def test_restore_in_place_after_a_second_load_is_refused(loop):
+    loop.train_steps(itertools.islice(loop.iter_steps(), 1))
+    counts = loop.model.counts.detach().clone()
+    loop.dataset, loop.optimizer = start_task(loop.task, loop.model)
+    loop.model.counts.detach().copy_(counts)
+    loop.train_steps(loop.iter_steps())
+    with pytest.raises(bodega.InputError, match="written outside an optimizer step"):
+        submit_weights(loop.task, loop.model)
+
+
+def test_retry_from_saved_arrays_is_refused_without_load_weights(loop):
+    task, model = next(loop.client.iter_tasks()), CountingModel()
+    for step_count in (2, None):
+        model.load_state_dict({"counts": torch.zeros(RECORD_COUNT)})
+        loop.model, loop.optimizer = model, torch.optim.SGD(model.parameters(), lr=1)
+        loop.dataset = TaskDataset(task, lambda row: row["id"])
+        loop.train_steps(itertools.islice(loop.iter_steps(), step_count))
+    with pytest.raises(bodega.InputError, match="written outside an optimizer step"):
+        task.submit({"counts": model.counts.detach().numpy()})
+
+
+def test_all_weights_may_be_written_inside_edit_weights(counting_run, loop):
+    for batches in loop.iter_steps():
+        with edit_weights(loop.task, loop.model):
+            loop.model.counts.detach().add_(1)
+            loop.train_steps([batches])
+            loop.model.counts.detach().sub_(1)
+    assert loop.submit_and_finish() == RECORD_COUNT
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+@pytest.mark.parametrize("set_to_none", [False, True])
+def test_step_of_a_plain_loop_on_a_stale_gradient_is_refused(loop, set_to_none):
+    load_weights(task := next(loop.client.iter_tasks()), loop.model)
+    for index, batch in enumerate(task.iter_batches(5)):
+        if index != 3:
+            loop.optimizer.zero_grad(set_to_none)
+            loop.compute_loss([row["id"] for row in batch.rows]).backward()
+        loop.optimizer.step()
+    with pytest.raises(bodega.InputError, match="of 5 records"):
+        submit_weights(task, loop.model)
+
+
+class ScriptableModel(CountingModel):
+    def forward(self, input_ids):
+        return self.counts[input_ids]
+
+
+@pytest.mark.parametrize("loop", [ScriptableModel], indirect=True)
+def test_model_can_be_scripted_during_an_iteration(loop):
+    for (ids,) in itertools.islice(loop.iter_steps(1), 1):
+        for model in (loop.model, copy.deepcopy(loop.model)):
+            assert torch.jit.script(model)(ids).equal(loop.model(ids))
+    assert not loop.model._forward_pre_hooks
 
 
 def prefetch_steps(steps, copy_batches):

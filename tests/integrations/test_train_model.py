@@ -230,6 +230,14 @@ def test_rows_of_a_text_that_the_transform_declines_share_a_task(counting_run, t
         ),
         ({"create_optimizer": functools.partial(torch.optim.SGD, lr=0)}, "learning rate 0"),
         ({"create_optimizer": torch.optim.SGD(CountingModel().parameters())}, "create_optimizer is a SGD"),
+        ({"compute_loss": lambda _, ids: compute_loss(CountingModel(), ids)}, "depends on no parameter"),
+        (
+            {
+                "compute_loss": lambda model, ids: model.zero_grad() or compute_loss(model, ids),
+                "accumulation_steps": 2,
+            },
+            "cleared the gradients",
+        ),
         ({"loss_reduction": "none"}, "loss_reduction='none'"),
         ({"max_grad_norm": 0}, "max_grad_norm=0"),
         ({"batch_size": 0}, "batch_size=0"),
@@ -248,3 +256,14 @@ def test_optimizer_of_an_earlier_task_is_refused(client):
     train_counters(next(client.iter_tasks(8)), model, create_optimizer=lambda _: optimizer)
     with pytest.raises(bodega.InputError, match="reused optimizer"):
         train_counters(next(client.iter_tasks(8)), model, create_optimizer=lambda _: optimizer)
+
+
+def test_rollback_in_after_step_is_refused(client):
+    def restore_checkpoint(result):
+        checkpoints.append(model.counts.detach().clone())
+        if result.step_number == 2:
+            model.counts.detach().copy_(checkpoints[0])
+
+    model, checkpoints = CountingModel(), []
+    with pytest.raises(bodega.InputError, match="written outside an optimizer step"):
+        train_counters(next(client.iter_tasks()), model, after_step=restore_checkpoint)

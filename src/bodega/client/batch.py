@@ -62,6 +62,11 @@ Say which, during the loop or now, and submit again:
     batch.mark_trained()    # The delta contains the batch.
     batch.mark_untrained()  # It does not; a later task gets the records."""
 
+_WATCHED_MODEL_REASON = (
+    "all trained parameters were written outside an optimizer step, as when a checkpoint is restored. If "
+    "the write keeps exactly this task's steps, make it inside `with edit_weights(task, model):`"
+)
+
 _RELOADED_MESSAGE = """\
 update {update_id} was not sent: the model was loaded again after {record_count} records were trained, and \
 training went on, so it is unknown whether the delta contains them. Say what the load is for:
@@ -320,6 +325,8 @@ class TaskRecords:
             if record_count:
                 raise InputError(message.format(update_id=self._update_id, record_count=record_count))
 
+        if self.steps.is_watched_model_overwritten():
+            self.abandon_attempt(_WATCHED_MODEL_REASON)
         self.check_not_abandoned()
         unfinished = (batch.task_indexes for batch in self._unfinished_batches if batch.was_read)
         check_count(self._count_marks(Mark.UNFINISHED, unfinished), _UNFINISHED_MESSAGE)

@@ -5,13 +5,14 @@ batch, so that `submit` must ask for an explicit one (journal/task-attempts.md).
 is read, and a step does not synchronize with the device.
 """
 
+import contextlib
 import contextvars
 import functools
 import operator
 import sys
 import threading
 import weakref
-from collections.abc import Set
+from collections.abc import Iterable, Iterator, Set
 from typing import Any
 
 from bodega.protocol.errors import InputError
@@ -28,6 +29,9 @@ class StepCounter:
     def __init__(self) -> None:
         self.has_automatic_marks = False  # Only then are the steps numbered.
         self.parameter_ids: set[int] = set()  # Of the optimizers that have stepped in this attempt.
+        self.watched_ids: set[int] = set()  # Of the parameters whose steps a connector marks.
+        self._is_watched_model_overwritten = False
+        self._is_write_allowed = False
         self._optimizers: weakref.WeakSet[Any] = weakref.WeakSet()
         self._retired_optimizers: weakref.WeakSet[Any] = weakref.WeakSet()
         self._skip_flags: list[Any] = []  # By step number: a bool, or a tensor that stays on its device.
@@ -53,11 +57,23 @@ class StepCounter:
 
     def reset(self) -> None:
         self.parameter_ids, self._optimizers = set(), weakref.WeakSet()
-        self.ignore_writes()
-
-    def ignore_writes(self) -> None:
-        """State that the writes to the parameters since their last step have undone no step."""
+        self.watched_ids, self._is_watched_model_overwritten = set(), False
         self._parameter_lists, self._versions = {}, {}
+
+    @contextlib.contextmanager
+    def allow_writes(self) -> Iterator[None]:
+        """State that the writes to the parameters in this context undo no step."""
+        was_allowed, self._is_write_allowed = self._is_write_allowed, True
+        try:
+            yield
+        finally:
+            self._is_write_allowed = was_allowed
+        self._versions = {}
+        for parameters in list(self._parameter_lists.values()):
+            self.record_versions(parameters)
+
+    def record_versions(self, parameters: Iterable[Any]) -> None:
+        self._versions.update({id(tensor): tensor._version for tensor in parameters if tensor.requires_grad})
 
     def bind_context(self) -> None:
         """Count the steps of the calling thread or asyncio task for no other client's task."""
@@ -79,6 +95,11 @@ class StepCounter:
             self._check_versions(parameters)
         return self._overwritten_step_count
 
+    def is_watched_model_overwritten(self) -> bool:
+        """Return whether all watched parameters of an optimizer were written outside a step."""
+        self.count_overwritten_steps()
+        return self._is_watched_model_overwritten
+
     def start_step(self, optimizer: Any) -> None:
         if optimizer in self._retired_optimizers:
             raise InputError(
@@ -93,17 +114,30 @@ class StepCounter:
         if optimizer not in self._optimizers:
             self.parameter_ids.update(map(id, _list_parameters(optimizer)))
             self._optimizers.add(optimizer)
-        if self.has_automatic_marks and (is_counted or id(optimizer) in self._parameter_lists):
-            parameters = _list_parameters(optimizer)
-            self._versions.update({id(parameter): parameter._version for parameter in parameters})
+        parameters, is_counted = _list_parameters(optimizer), is_counted and self.has_automatic_marks
+        self.record_versions(parameters)
+        if is_counted or not self.watched_ids.isdisjoint(map(id, parameters)):
             self._parameter_lists[id(optimizer)] = parameters
             if is_counted:
                 self._skip_flags.append(_compute_skip_flag(optimizer))
 
     def _check_versions(self, parameters: list[Any]) -> None:
+        if self._is_write_allowed:
+            return
+        if self._are_all_written(
+            [parameter for parameter in parameters if id(parameter) in self.watched_ids]
+        ):
+            self._is_watched_model_overwritten = True
+        if self._are_all_written(parameters):
+            counted_ids = {
+                id(parameter) for stepped in self._parameter_lists.values() for parameter in stepped
+            }
+            if counted_ids.issuperset(map(id, parameters)):  # Otherwise they are another task's.
+                self._overwritten_step_count = self.step_count
+
+    def _are_all_written(self, parameters: list[Any]) -> bool:
         versions = ((self._versions.get(id(parameter)), parameter._version) for parameter in parameters)
-        if parameters and all(previous not in (None, current) for previous, current in versions):
-            self._overwritten_step_count = self.step_count
+        return bool(parameters) and all(previous not in (None, current) for previous, current in versions)
 
 
 class _StepHooks:
@@ -112,6 +146,10 @@ class _StepHooks:
         self.counters: weakref.WeakSet[StepCounter] = weakref.WeakSet()
         self.lock = threading.Lock()
         self._has_gradient: dict[int, bool] = {}  # By the id of an optimizer, during its step.
+        # By optimizer: a weak reference to each gradient of its last step, and that tensor's version counter.
+        self._applied_gradients: weakref.WeakKeyDictionary[Any, list[tuple[Any, int]]] = (
+            weakref.WeakKeyDictionary()
+        )
         module, disable_compiler = sys.modules[_OPTIMIZER_MODULE], sys.modules["torch"]._disable_dynamo
         module.register_optimizer_step_pre_hook(disable_compiler(lambda *call: self._start_step(*call)))
         module.register_optimizer_step_post_hook(disable_compiler(lambda *call: self._finish_step(call[0])))
@@ -121,13 +159,21 @@ class _StepHooks:
         for counter in self._list_counters():
             counter.start_step(optimizer)
         has_closure = any(map(callable, [*arguments, *options.values()]))
+        applied = {
+            (id(reference()), version) for reference, version in self._applied_gradients.get(optimizer, ())
+        }
         self._has_gradient[id(optimizer)] = has_closure or any(
-            parameter.grad is not None for group in optimizer.param_groups for parameter in group["params"]
+            (id(gradient), gradient._version) not in applied for gradient in _iter_gradients(optimizer)
         )
 
     def _finish_step(self, optimizer: Any) -> None:
         counters, reader_counter = self._list_counters(), _reader_counter.get()
         has_gradient = self._has_gradient.pop(id(optimizer), False)
+        if any(counter.has_automatic_marks for counter in counters):
+            gradients = _iter_gradients(optimizer)
+            self._applied_gradients[optimizer] = [
+                (weakref.ref(tensor), tensor._version) for tensor in gradients
+            ]
         for counter in counters:
             is_own_step = counter is reader_counter or reader_counter not in counters
             counter.finish_step(optimizer, is_counted=has_gradient and is_own_step)
@@ -163,6 +209,11 @@ def has_created_optimizer() -> bool:
 def _list_parameters(optimizer: Any) -> list[Any]:
     groups = optimizer.param_groups
     return [parameter for group in groups for parameter in group["params"] if parameter.requires_grad]
+
+
+def _iter_gradients(optimizer: Any) -> Iterator[Any]:
+    gradients = (parameter.grad for group in optimizer.param_groups for parameter in group["params"])
+    return (gradient for gradient in gradients if gradient is not None)
 
 
 def _compute_skip_flag(optimizer: Any) -> Any:

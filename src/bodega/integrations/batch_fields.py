@@ -74,20 +74,24 @@ def find_field(value: Any, name: str, shape: tuple[int, ...]) -> Any:
     return array if array is not None and array.shape == shape else None
 
 
-def count_rows(batch: Any) -> int | None:
-    """Return the length of `input_ids` or else of the batch's first field, or None if it has no field."""
-    if len(getattr(batch, "shape", ())):
-        return int(batch.shape[0])
+def find_first_shape(batch: Any, is_field: bool = False) -> tuple[int, ...]:
+    """Return the shape of `input_ids` or else of the batch's first field, or () if it has no field.
+
+    The shape of a list of items is its length.
+    """
+    if isinstance(batch, torch.Tensor) and batch.is_nested:
+        return (batch.size(0),)
+    if hasattr(batch, "shape"):
+        return tuple(batch.shape)
     if isinstance(batch, Mapping):
         fields = [batch[name] for name in sorted(batch, key=lambda name: name != "input_ids")]
-    elif isinstance(batch, list) and not (batch and len(getattr(batch[0], "shape", ()))):
-        return len(batch)
     elif isinstance(batch, list | tuple):
+        if is_field or (isinstance(batch, list) and not (batch and getattr(batch[0], "ndim", 0) > 0)):
+            return (len(batch),)
         fields = list(batch)
     else:
-        fields = [field for field in getattr(batch, "__dict__", {}).values() if hasattr(field, "shape")]
-    counts = (len(field) if isinstance(field, list | tuple) else count_rows(field) for field in fields)
-    return next((count for count in counts if count is not None), None)
+        fields = [field for field in getattr(batch, "__dict__", {}).values() if hasattr(field, "ndim")]
+    return next(filter(None, (find_first_shape(field, is_field=True) for field in fields)), ())
 
 
 def list_token_fields(item: Any) -> dict[str, Any]:

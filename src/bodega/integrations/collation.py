@@ -5,7 +5,8 @@ a `DeclaredBatch`. The check reads only host memory. See journal/step-planner.md
 """
 
 import dataclasses
-from collections.abc import Callable, Iterable, Mapping, Sequence
+import functools
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
@@ -15,8 +16,8 @@ from torch.utils.data import default_collate
 from bodega.integrations.batch_fields import (
     IGNORED_LABEL,
     copy_containers,
-    count_rows,
     find_field,
+    find_first_shape,
     find_tokens,
     list_token_fields,
 )
@@ -76,7 +77,7 @@ class PaddingCollator:
         pad_values = {"input_ids": self.pad_token_id, "labels": IGNORED_LABEL}
         batch = {
             name: self._pad_values([item[name] for item in items], pad_values.get(name, 0))
-            for name in items[0]
+            for name in _list_field_names(items)
         }
         if "input_ids" in batch and "attention_mask" not in batch:
             masks = [torch.ones(np.shape(item["input_ids"]), dtype=torch.int64) for item in items]
@@ -91,7 +92,9 @@ class PaddingCollator:
         if is_number_list or getattr(first, "ndim", 0) > 0:
             sequences = [torch.as_tensor(value) for value in values]
             longest = max(sequences, key=len)
-            padded = longest.new_full((len(sequences), *longest.shape), pad_value)
+            dtypes = (sequence.dtype for sequence in sequences if len(sequence))
+            dtype = functools.reduce(torch.promote_types, dtypes, longest.dtype)
+            padded = longest.new_full((len(sequences), *longest.shape), pad_value, dtype=dtype)
             for row, sequence in zip(padded, sequences, strict=True):
                 row[: len(sequence)] = sequence
             return padded
@@ -115,7 +118,7 @@ class PackingCollator:
     def __call__(self, items: list[Any]) -> dict[str, torch.Tensor]:
         packs = group_into_packs(map(self._convert_item, items), self.pack_length)
         pad_values, batch = {"input_ids": self.pad_token_id, "labels": IGNORED_LABEL}, {}
-        for name in packs[0][0]:
+        for name in _list_field_names([item for pack in packs for item in pack]):
             rows = []
             for pack in packs:
                 row = torch.cat([item[name] for item in pack])
@@ -137,6 +140,13 @@ class PackingCollator:
         fields["labels"] = fields.get("labels", fields["input_ids"]).to(torch.int64, copy=True)
         fields["labels"][0] = IGNORED_LABEL
         return fields | {"position_ids": torch.arange(length)}
+
+
+def _list_field_names(items: list[Any]) -> list[Any]:
+    for item in items:
+        if set(item) != set(items[0]):
+            raise InputError(f"the items of a batch have different fields: {list(items[0])} and {list(item)}")
+    return list(items[0])
 
 
 def group_into_packs(items: Iterable[Any], pack_length: int) -> list[list[Any]]:
@@ -163,7 +173,7 @@ def collate_batch(
         return CollatedBatch(None, declined_indexes=declined_indexes)
     item_tokens = list(map(_list_unpadded_tokens, items))  # The collator may change its items.
     data = collate_items(list(items))
-    kept = list(range(len(items)))
+    kept, token_part = list(range(len(items))), None
     if isinstance(data, DeclaredBatch):
         kept, declined = _validate_declaration(data, len(items))
         data, declined_indexes = data.data, declined_indexes + [indexes[position] for position in declined]
@@ -171,11 +181,12 @@ def collate_batch(
         PaddingCollator,
         PackingCollator,
     ):
-        _check_contract(data, items, item_tokens)
+        token_part = _check_contract(data, items, item_tokens)
     if not kept:
         return CollatedBatch(None, declined_indexes=declined_indexes)
     kept_tokens = [item_tokens[position] for position in kept]
-    token_count = count_tokens(data) if count_tokens else _count_trained_tokens(data, kept_tokens)
+    token_part = data if token_part is None else token_part
+    token_count = count_tokens(data) if count_tokens else _count_trained_tokens(token_part, kept_tokens)
     kept_indexes = [indexes[position] for position in kept]
     return CollatedBatch(
         data, kept_indexes, declined_indexes, None if token_count is None else int(token_count)
@@ -217,19 +228,45 @@ def _count_trained_tokens(data: Any, item_tokens: list[Any]) -> int | None:
     return min(sum(lengths), batch_token_count)
 
 
-def _check_contract(data: Any, items: list[Any], item_tokens: list[Any]) -> None:
+def _check_contract(data: Any, items: list[Any], item_tokens: list[Any]) -> Any:
+    """Return the part of `data` that has the items, or raise InputError."""
     if isinstance(data, list | tuple) and sorted(map(id, data)) == sorted(map(id, items)):
-        return
-    row_count = count_rows(data)
-    result = f"a {type(data).__name__} without rows" if row_count is None else f"{row_count} rows"
-    if find_tokens(data) is None or any(tokens is None for tokens in item_tokens):
-        if row_count == len(items):
-            return
-    elif _has_row_per_item(data, item_tokens) or _has_all_tokens(data, item_tokens):
-        return
-    else:
+        return data
+    shape = find_first_shape(data)
+    result = f"{shape[0]} rows" if shape else f"a {type(data).__name__} without rows"
+    is_tokenized = all(tokens is not None for tokens in item_tokens)
+    for part in _iter_token_parts(data) if is_tokenized else ():
+        if _has_row_per_item(part, item_tokens) or _has_all_tokens(part, item_tokens):
+            return part
+    if is_tokenized and find_tokens(data) is not None:
         result += f" with {_list_unpadded_tokens(data).size} of {sum(map(np.size, item_tokens))} tokens"
+    elif shape[:1] == (len(items),) or _has_array_per_item(data, len(items)):
+        return data
     raise InputError(_CONTRACT_MESSAGE.format(result=result, item_count=len(items)))
+
+
+def _iter_token_parts(data: Any) -> Iterator[Any]:
+    """Yield the batch and each field of a tuple that has token ids. Ragged rows are yielded padded."""
+    for part in [data, *data] if isinstance(data, list | tuple) else [data]:
+        if find_tokens(part) is not None:
+            yield part
+        rows = part.get("input_ids") if isinstance(part, Mapping) else part
+        rows = rows.unbind() if isinstance(rows, torch.Tensor) and rows.is_nested else rows
+        row_tokens = list(map(find_tokens, rows)) if isinstance(rows, list | tuple) else []
+        if row_tokens and all(np.ndim(tokens) == 1 for tokens in row_tokens):
+            yield PaddingCollator()([{"input_ids": tokens} for tokens in row_tokens])
+
+
+def _has_array_per_item(data: Any, item_count: int) -> bool:
+    """Two or three arrays with fewer rows than there are items may be the fields of a filtered batch."""
+    if (
+        not isinstance(data, list)
+        or len(data) != item_count
+        or not all(hasattr(row, "dtype") for row in data)
+    ):
+        return False
+    may_be_fields = item_count <= 3 and data[0].ndim > 0 and max(map(len, data)) < item_count
+    return len({(row.dtype, row.ndim) for row in data}) == 1 and not may_be_fields
 
 
 def _list_token_variants(data: Any) -> list[Any]:
@@ -245,30 +282,36 @@ def _has_row_per_item(data: Any, item_tokens: list[Any]) -> bool:
     if len(ids) != len(item_tokens):
         return False
     mask = find_field(data, "attention_mask", ids.shape)
-    mask = np.ones(ids.shape, bool) if mask is None else mask != 0
     items = [tokens.tobytes() for tokens in item_tokens]
-    variants = [
-        [_list_row_forms(row[row_mask]) for row, row_mask in zip(variant, mask, strict=True)]
-        for variant in _list_token_variants(data)
-    ]
-    if any(all(map(_is_row_of_item, rows, items)) for rows in variants):
+    variants = [_list_rows(variant, mask) for variant in _list_token_variants(data)]
+    if any(all(map(_Row.has_item, rows, items)) for rows in variants):
         return True
     # The collator may have sorted the rows.
-    matrices = (
-        np.array([[_is_row_of_item(row, item) for item in items] for row in rows]) for rows in variants
-    )
+    matrices = (np.array([list(map(row.has_item, items)) for row in rows]) for rows in variants)
     return any(matches.any(axis=0).all() and matches.any(axis=1).all() for matches in matrices)
 
 
-def _list_row_forms(row: Any) -> list[bytes]:
-    """Return the row, and the row without the run of equal ids at either end, which may be padding."""
-    if not (run_starts := np.flatnonzero(np.diff(row)) + 1).size:
-        return [row.tobytes()]
-    return [row.tobytes(), row[run_starts[0] :].tobytes(), row[: run_starts[-1]].tobytes()]
+class _Row(NamedTuple):
+    """Token ids as int64 bytes. `truncations` are the parts of the row that may be a truncated item."""
+
+    tokens: bytes
+    truncations: list[bytes]
+
+    def has_item(self, item: bytes) -> bool:
+        is_shifted = bool(self.tokens) and self.tokens in (item[8:], item[:-8])
+        return item in self.tokens or is_shifted or any(part and part in item for part in self.truncations)
 
 
-def _is_row_of_item(row_forms: list[bytes], item: bytes) -> bool:
-    return item in row_forms[0] or any(form and form in item for form in row_forms)
+def _list_rows(ids: Any, mask: Any) -> list[_Row]:
+    """Only the longest rows can be truncated. One that is shorter and lacks its item is a placeholder."""
+    sequences = [row.ravel() if mask is None else row[mask[number] != 0] for number, row in enumerate(ids)]
+    max_length, rows = max(map(len, sequences)), []
+    for row in sequences:
+        parts = [row, row[1:], row[:-1]] if len(row) > 2 else [row]  # A special token may have been added.
+        if mask is None and len(row) > 2 and (run_starts := np.flatnonzero(np.diff(row)) + 1).size:
+            parts += [row[run_starts[0] :], row[: run_starts[-1]]]  # A run of equal ids may be padding.
+        rows.append(_Row(row.tobytes(), [part.tobytes() for part in parts if len(row) == max_length]))
+    return rows
 
 
 def _has_all_tokens(data: Any, item_tokens: list[Any]) -> bool:

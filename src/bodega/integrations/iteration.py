@@ -7,7 +7,9 @@ import torch
 from torch.utils._pytree import register_pytree_node
 
 from bodega.integrations.backward_monitor import BackwardMonitor
+from bodega.integrations.batch_fields import find_first_shape
 from bodega.integrations.collation import CollatedBatch
+from bodega.integrations.input_counter import InputCounter
 from bodega.protocol.errors import InputError
 
 _STATEMENT_MESSAGE = """\
@@ -28,6 +30,10 @@ class Iteration:
         self.current_position: int | None = None  # Of the loop body's iteration over the list.
         self._backward_positions: set[int] = set()  # The values of `current_position` in backward passes.
         self._has_cleared_gradients = False
+        self.has_unexplained_late_pass = False  # After the step, and possibly for rows of its batches.
+        self.has_counted_rows = False
+        self.inputs = InputCounter()
+        self._shapes = [find_first_shape(batch.data) or (len(batch.indexes),) for batch in batches]
         self.monitor = BackwardMonitor(parameters, self._record_pass, self._record_clearing)
 
     def close(self) -> None:
@@ -70,7 +76,32 @@ class Iteration:
                 cause = "the gradients were cleared between two batches"
             raise InputError(_STATEMENT_MESSAGE.format(cause=cause))
 
+    def check_row_count(self) -> None:
+        """Raise InputError if the model was called, and not on each row of the batches equally often."""
+        positions, input_shapes = self.list_trained_positions(), self.inputs.shapes
+        if self.is_marked_trained or not (positions and input_shapes):
+            return
+        self.has_counted_rows = True
+        shapes = [self._shapes[position] for position in positions]
+        row_count, input_count = sum(shape[0] for shape in shapes), sum(shape[0] for shape in input_shapes)
+        item_count = sum(len(self.batches[position].indexes) for position in positions)
+        for expected_count in {row_count, item_count} - {0}:
+            # An untrained batch may or may not have had a forward pass.
+            if input_count >= expected_count and (
+                self.untrained_positions or input_count % expected_count == 0
+            ):
+                return
+        is_time_major = sum(sum(shape[1:2]) for shape in input_shapes) == item_count
+        if not is_time_major or all(shape[:1] == shape[1:2] for shape in shapes):
+            raise InputError(
+                f"the model got {input_count} rows, but the step's batches have {row_count}, so records "
+                "could be done without being trained. To leave out an item, return None from transform. If "
+                "the loop only reshapes or repeats rows, call batches.mark_trained() before optimizer.step()"
+            )
+
     def _record_pass(self) -> None:
+        if self.is_finished and not (self.is_marked_trained or self.has_counted_rows):
+            self.has_unexplained_late_pass = True
         if self.current_position is not None:
             self._backward_positions.add(self.current_position)
 

@@ -23,6 +23,7 @@ from bodega.integrations.collation import CollatedBatch, Collator, PackingCollat
 from bodega.integrations.item_states import State
 from bodega.integrations.optimizer_step import StepFlag
 from bodega.integrations.planner import PlannedStep, StepLayout, create_plan, list_split_items, plan_steps
+from bodega.integrations.task_account import get_account
 from bodega.integrations.task_dataset import TaskDataset
 from bodega.integrations.token_counts import TokenCounter, sum_token_counts
 from bodega.protocol.errors import InputError
@@ -65,6 +66,7 @@ class StepLoader:
             )
         if collate_fn is None:
             collate_fn = PackingCollator(dataset.pack_length) if dataset.pack_length else default_collate
+        get_account(dataset.task).watch_parameters()
         self._dataset = dataset
         self._ranks = dataset.ranks
         self._layout = StepLayout(

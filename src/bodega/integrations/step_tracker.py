@@ -29,6 +29,11 @@ _ZEROED_MESSAGE = (
     "batches.mark_trained() before it"
 )
 
+_LATE_PASS_MESSAGE = (
+    "a gradient was computed after optimizer.step(), so the step may lack rows of its batches. If it has all "
+    "of them, call batches.mark_trained() before it"
+)
+
 _READ_AHEAD_MESSAGE = """\
 an earlier iteration of iter_steps had no backward pass. If iter_steps is read ahead, this step would count \
 for the wrong records: iterate over it directly, and prefetch with num_workers and pin_memory. If the loop \
@@ -53,6 +58,9 @@ class StepTracker:
             optimizer = wrapped
         self._get_optimizer: Any = weakref.ref(optimizer)  # Its hooks refer to this tracker.
         self._statistics = RunningStatistics(self._account.find_model(list_optimizer_parameters(optimizer)))
+        self._get_model = self._account.find_model_wrapper(list_optimizer_parameters(optimizer))
+        if self._get_model() is None:
+            self._account.watch_parameters(list_optimizer_parameters(optimizer))
         self._iteration: Iteration | None = None
         self._iteration_resources = contextlib.ExitStack()
         self._step_depth = 0  # An optimizer may call the `step` of its base class.
@@ -83,6 +91,8 @@ class StepTracker:
         parameters = list_optimizer_parameters(optimizer)
         self._iteration = iteration = Iteration(batches, parameters)
         resources.callback(iteration.close)
+        if (model := self._get_model()) is not None:
+            resources.enter_context(iteration.inputs.observe_model(model))
         if is_idle := batches[0].is_filler:
             resources.enter_context(zero_new_gradients(parameters))
         if self._accelerator is not None:
@@ -97,6 +107,8 @@ class StepTracker:
         if self._step_depth:
             self._finish_loop()
             raise InputError("an exception interrupted optimizer.step(); start again with load_weights")
+        if iteration is not None and iteration.has_unexplained_late_pass:
+            raise InputError(_LATE_PASS_MESSAGE)
         if iteration is not None and not iteration.is_finished:
             has_backward = iteration.monitor.pass_count or iteration.monitor.has_gradient()
             self._has_unexplained_iteration |= not has_backward and bool(iteration.list_trained_positions())
@@ -108,8 +120,11 @@ class StepTracker:
         return not is_sealed and self._attempt_number == self._account.attempt_number
 
     def _close_iteration(self) -> None:
-        if self._iteration is not None and not self._iteration.is_finished and self._is_attempt_open():
-            self._statistics.restore_snapshot()
+        if self._iteration is not None and self._is_attempt_open():
+            if not self._iteration.is_finished:
+                self._statistics.restore_snapshot()
+            elif self._iteration.has_unexplained_late_pass:
+                self._abandon_attempt(_LATE_PASS_MESSAGE)
         self._iteration = None
         self._iteration_resources.close()
 
@@ -165,6 +180,7 @@ class StepTracker:
 
     def _check_gradients(self, iteration: Iteration) -> None:
         iteration.check_backward_passes()
+        iteration.check_row_count()
         was_zeroed = False if iteration.is_marked_trained else iteration.monitor.compute_zeroed_flag()
         if (was_zeroed := _read_host_flag(was_zeroed)) is True:
             raise InputError(_ZEROED_MESSAGE)

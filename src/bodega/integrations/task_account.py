@@ -33,6 +33,7 @@ _OTHER_TASK_REASON = "load_weights for another task has overwritten the model; g
 @dataclasses.dataclass
 class _Load:
     mark_count: int  # `TaskRecords.mark_count` at the load.
+    get_wrapper: Callable[[], torch.nn.Module | None]  # The object that `load_weights` got.
     overwrite_reason: str | None = None
     is_being_edited: bool = False
 
@@ -65,9 +66,23 @@ class TaskAccount:
         ids = set(map(id, parameters))
         return next((model for model in reversed(self.models) if ids & _list_trainable_ids(model)), None)
 
+    def find_model_wrapper(self, parameters: Iterable[torch.Tensor]) -> Callable[[], torch.nn.Module | None]:
+        """Return a weak reference to the result of `find_model`, in the wrappers that it was loaded with."""
+        return (
+            (lambda: None)
+            if (model := self.find_model(parameters)) is None
+            else self._loads[model].get_wrapper
+        )
+
+    def watch_parameters(self, parameters: Iterable[torch.Tensor] = ()) -> None:
+        """Refuse the update if these parameters or the loaded models' are overwritten outside a step."""
+        if (records := self._get_records()) and not records.is_sealed:
+            records.steps.watched_ids.update(map(id, parameters), *map(_list_trainable_ids, self.models))
+            records.steps.start()
+
     def record_load(self, task: AnyTask, model: torch.nn.Module, starts_attempt: bool) -> None:
         """Call this on every rank before `model` gets the task's initial weights."""
-        model = unwrap_model(model)
+        get_wrapper, model = weakref.ref(model), unwrap_model(model)
 
         def update_records(task: Task) -> tuple[int, int]:
             if not (records := get_records(task)).is_sealed:
@@ -82,7 +97,7 @@ class TaskAccount:
 
         previous_attempt_number = self._attempt_number
         self._attempt_number, mark_count = as_distributed_task(task).call_task(update_records)
-        self._loads[model] = _Load(mark_count)
+        self._loads[model] = _Load(mark_count, get_wrapper)
         for account in _list_accounts():
             is_continued = account is self and self._attempt_number == previous_attempt_number
             if account.loop_finalizers and not is_continued and model in account._loads:
@@ -112,14 +127,15 @@ class TaskAccount:
 
     @contextlib.contextmanager
     def allow_overwrite(self, model: torch.nn.Module) -> Iterator[None]:
-        load = self._get_load(model)
+        # Under Flower, or after `task.load_model`, no model was loaded by `load_weights`.
+        load = self._get_load(model) if self._loads else _Load(0, weakref.ref(model))
+        steps = records.steps if (records := self._get_records()) else None
         was_being_edited, load.is_being_edited = load.is_being_edited, True
         try:
-            yield
+            with steps.allow_writes() if steps else contextlib.nullcontext():
+                yield
         finally:
             load.is_being_edited = was_being_edited
-        if records := self._get_records():
-            records.steps.ignore_writes()
 
     def check_model(self, model: torch.nn.Module) -> None:
         """Raise InputError unless `model` belongs to the current attempt."""

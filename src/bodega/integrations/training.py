@@ -219,6 +219,11 @@ class _Trainer:
         if self._scaler is not None:
             self._statistics.save_snapshot()
         losses = [self._run_backward_pass(batch, is_last=batch is step[-1]) for batch in step]
+        if not self._has_gradient():
+            raise InputError(
+                "the result of compute_loss depends on no parameter of the optimizer, so records would be "
+                "done without being trained; compute it with the model that compute_loss gets"
+            )
         if self._options.max_grad_norm is not None:
             if self._scaler is not None:
                 self._scaler.unscale_(self._optimizer)
@@ -228,9 +233,14 @@ class _Trainer:
         self._statistics.restore_snapshot(unless=applied)
         return StepResult(self._step_number, sum(losses[1:], losses[0]), applied)
 
+    def _has_gradient(self) -> bool:
+        return any(
+            tensor.grad is not None for group in self._optimizer.param_groups for tensor in group["params"]
+        )
+
     def _run_backward_pass(self, batch: CollatedBatch, is_last: bool) -> torch.Tensor:
         """Add the batch's gradient, and return its term of the step's loss."""
-        dtype = self._options.autocast_dtype
+        dtype, had_gradient = self._options.autocast_dtype, self._has_gradient()
         with contextlib.ExitStack() as contexts:
             if self._rank_count > 1 and not is_last:
                 contexts.enter_context(self._model.no_sync())
@@ -243,6 +253,10 @@ class _Trainer:
                 raise InputError(
                     f"compute_loss returned {loss!r:.80}, expected a scalar tensor that requires a gradient; "
                     "to leave out an item, return None from transform"
+                )
+            if had_gradient and not self._has_gradient():
+                raise InputError(
+                    "compute_loss has cleared the gradients of earlier batches; remove zero_grad()"
                 )
             fraction = batch.step_fraction if self._options.loss_reduction == "mean" else not batch.is_filler
             loss = loss * (fraction * self._rank_count)  # DDP divides the gradients by the number of ranks.

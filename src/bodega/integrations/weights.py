@@ -46,7 +46,7 @@ def start_attempt(task: AnyTask, model: torch.nn.Module) -> None:
 
 
 def edit_weights(task: AnyTask, model: torch.nn.Module) -> contextlib.AbstractContextManager[None]:
-    """Allow `load_state_dict` for a model of `load_weights` within this context.
+    """Allow `load_state_dict`, and writes to all parameters of `model`, within this context.
 
     The caller states that the weights then have the training of exactly the records that the task marks.
     """
@@ -79,6 +79,11 @@ def _load_model(task: AnyTask, model: torch.nn.Module, starts_attempt: bool) -> 
         task.ranks.call_on_all(check_model)
         for name in names:
             task.ranks.broadcast_tensor(tensors[name])
+    # DDP's constructor writes every parameter, and may run after the load.
+    if task.local_task is not None and not (
+        torch.distributed.is_available() and torch.distributed.is_initialized()
+    ):
+        get_records(task.local_task).steps.record_versions(tensors.values())
 
 
 @overload
