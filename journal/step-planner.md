@@ -43,7 +43,7 @@ Abandoning the attempt would lose a task whenever the scale grows, which is ever
 
 The first version accepted any batch with as many rows as items. Four items of 300 tokens, chunked into rows of 256, are four rows and lack 176 tokens. The second also compared lengths, and still accepted a filler row without a mask
 and a copy of another item, both of which 0.4.0 had recognized. Now a tokenized item needs a row that contains it or is a slice of it. So a collator that rewrites tokens, as span corruption does, must return a `DeclaredBatch`.
-For untokenized items only the row count can be checked: a tokenizer that maps a text to one token is the same function as a filter with a filler.
+For untokenized items a placeholder cannot be recognized: a tokenizer that maps a text to one token is the same function as a filter with a filler.
 
 Milliseconds for a batch of 16 items of 100 to 512 tokens, including the collator's own 0.7 to 1.3, in three alternating runs on a shared machine:
 
@@ -77,6 +77,7 @@ I had argued that such programs cannot be told from correct ones. That is true, 
 | A rollback in place, or a restore after a load | The version counters of all trained parameters advanced outside a step | `edit_weights` |
 | A plain loop's step on a stale gradient | The gradients are the same tensors with the same version counters | `batch.mark_trained()` |
 | A loss of another model, or `zero_grad` in `compute_loss` | The gradients are `None` | |
+| A copy in an untokenized item's row | Two rows are equal, as they also are if truncation leaves equal texts | `DeclaredBatch` |
 | `[CLS][SEP]` in an item's row | Only the longest rows of a batch can be truncations | `DeclaredBatch` |
 
 Host state does not show a write through `.data` or to only some parameters, a stale gradient that is clipped or zeroed in place, or rows that bypass the loaded model or are repeated up to the batch's size.

@@ -128,11 +128,11 @@ def test_truncated_items_may_quote_each_other():
     [
         lambda texts: [text.upper() for text in texts],
         lambda texts: {"texts": texts},
-        lambda texts: (np.zeros((len(texts), 5)), None),
+        lambda texts: (np.eye(len(texts), 5), None),
         lambda texts: [torch.zeros(len(texts)), torch.zeros(len(texts)), torch.zeros(len(texts))],
         lambda texts: tuple(zip(*((torch.zeros(7), text) for text in texts), strict=True)),
         lambda texts: types.SimpleNamespace(name="batch", inputs=torch.zeros(len(texts), 2)),
-        lambda texts: {"indexes": torch.arange(3), "input_ids": torch.ones(len(texts), 2).long()},
+        lambda texts: {"indexes": torch.arange(3), "input_ids": torch.eye(len(texts), 2).long()},
     ],
 )
 def test_untokenized_items_need_one_row_each(collate_texts):
@@ -205,3 +205,8 @@ def test_padding_collator_loses_neither_fractions_nor_fields():
     assert pad_items([[], [3]]).dtype == torch.int64
     with pytest.raises(bodega.InputError, match="different fields"):
         pad_items([{"input_ids": [1]}, {"input_ids": [1], "labels": [1]}])
+
+
+def test_untokenized_item_that_a_copy_replaces_is_refused():
+    with pytest.raises(bodega.InputError, match=r"\[0, 2\] are equal"):
+        collate_once(lambda values: {"inputs": torch.tensor([*values[:2], values[0]])}, [1.0, 2.0, -1.0])

@@ -258,6 +258,14 @@ def test_rows_may_be_transposed_and_evaluated(counting_run, loop):
     assert counting_run.fetch_counts() == ONCE_EACH
 
 
+def test_ragged_batch_may_be_concatenated(counting_run, loop):
+    dataset = TaskDataset(loop.task, lambda row: torch.full([1 + row["id"] % 3], row["id"]))
+    for (sequences,) in iter_steps(dataset, loop.optimizer, batch_size=7, collate_fn=list):
+        loop.train_steps([[torch.cat(sequences)]])
+    assert loop.submit_and_finish() == RECORD_COUNT
+    assert counting_run.fetch_counts() == [1 + index % 3 for index in range(RECORD_COUNT)]
+
+
 def test_backward_pass_after_the_step_is_refused_if_the_rows_are_unknown(loop):
     for (ids,) in itertools.islice(loop.iter_steps(1), 1):
         loop.model.forward(ids[:2])["loss"].backward()

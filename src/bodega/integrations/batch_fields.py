@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 import torch
+from torch.utils._pytree import tree_leaves
 
 from bodega.protocol.errors import InputError
 
@@ -92,6 +93,34 @@ def find_first_shape(batch: Any, is_field: bool = False) -> tuple[int, ...]:
     else:
         fields = [field for field in getattr(batch, "__dict__", {}).values() if hasattr(field, "ndim")]
     return next(filter(None, (find_first_shape(field, is_field=True) for field in fields)), ())
+
+
+def are_items_equal(first: Any, second: Any) -> bool:
+    first_values, second_values = map(_list_leaves, (first, second))
+    return len(first_values) == len(second_values) and all(
+        torch.equal(value, other)
+        if torch.is_tensor(value) and torch.is_tensor(other)
+        else np.array_equal(value, other)
+        for value, other in zip(first_values, second_values, strict=True)
+    )
+
+
+def _list_leaves(value: Any) -> list[Any]:
+    return tree_leaves(dict(value) if isinstance(value, Mapping) else value)
+
+
+def group_equal_rows(batch: Any, row_count: int) -> list[list[int]]:
+    """Return the numbers of the rows that are equal in every array of the batch, in groups."""
+    fields = _list_leaves(batch)
+    arrays = (_convert_to_array(field) for field in fields if find_first_shape(field)[:1] == (row_count,))
+    groups: list[list[int]] | None = None
+    for array in (array for array in arrays if array is not None):
+        subgroups: dict[tuple[int, bytes], list[int]] = {}
+        for group in [list(range(row_count))] if groups is None else groups:
+            for number in group:
+                subgroups.setdefault((group[0], array[number : number + 1].tobytes()), []).append(number)
+        groups = [group for group in subgroups.values() if len(group) > 1]
+    return groups or []
 
 
 def list_token_fields(item: Any) -> dict[str, Any]:

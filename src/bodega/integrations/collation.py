@@ -15,10 +15,12 @@ from torch.utils.data import default_collate
 
 from bodega.integrations.batch_fields import (
     IGNORED_LABEL,
+    are_items_equal,
     copy_containers,
     find_field,
     find_first_shape,
     find_tokens,
+    group_equal_rows,
     list_token_fields,
 )
 from bodega.integrations.token_counts import TokenCounter, count_unpadded_tokens
@@ -240,8 +242,15 @@ def _check_contract(data: Any, items: list[Any], item_tokens: list[Any]) -> Any:
             return part
     if is_tokenized and find_tokens(data) is not None:
         result += f" with {_list_unpadded_tokens(data).size} of {sum(map(np.size, item_tokens))} tokens"
-    elif shape[:1] == (len(items),) or _has_array_per_item(data, len(items)):
+    elif _has_array_per_item(data, len(items)):
         return data
+    elif shape[:1] == (len(items),):
+        for group in group_equal_rows(data, len(items)):
+            if not all(are_items_equal(items[group[0]], items[number]) for number in group[1:]):
+                result += f", of which {group} are equal and may be copies of one item,"
+                break
+        else:
+            return data
     raise InputError(_CONTRACT_MESSAGE.format(result=result, item_count=len(items)))
 
 

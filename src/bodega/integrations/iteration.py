@@ -34,6 +34,7 @@ class Iteration:
         self.has_counted_rows = False
         self.inputs = InputCounter()
         self._shapes = [find_first_shape(batch.data) or (len(batch.indexes),) for batch in batches]
+        self._flat_sizes = list(map(_count_flattened_rows, batches))
         self.monitor = BackwardMonitor(parameters, self._record_pass, self._record_clearing)
 
     def close(self) -> None:
@@ -91,6 +92,8 @@ class Iteration:
                 self.untrained_positions or input_count % expected_count == 0
             ):
                 return
+        if input_count and input_count == sum(self._flat_sizes[position] for position in positions):
+            return
         is_time_major = sum(sum(shape[1:2]) for shape in input_shapes) == item_count
         if not is_time_major or all(shape[:1] == shape[1:2] for shape in shapes):
             raise InputError(
@@ -108,6 +111,13 @@ class Iteration:
     def _record_clearing(self) -> None:
         self._has_cleared_gradients = True
         self._backward_positions.clear()
+
+
+def _count_flattened_rows(batch: CollatedBatch) -> int:
+    """Return the length of the concatenation of the batch's items, or 0 if it is unknown."""
+    if batch.token_count is None and isinstance(batch.data, list) and len(batch.data) == len(batch.indexes):
+        return sum(sum(find_first_shape(item)[:1]) for item in batch.data)
+    return batch.token_count or 0
 
 
 class StepBatches(list[Any]):
