@@ -15,10 +15,12 @@ The difficulty is that `member add` works while the cluster is down. A valid cer
 
 A member's number is `generation * 10^12` plus a random part. A revocation adds a hash of the name and each generation so far to the existing set of revoked numbers. The next member
 of that name takes the next generation. No server needs to hear of it first, the set still only grows, and the hash travels wherever revoked numbers already did: the log, the saved control
-states, `node.toml` and the next run. So it needs no new format, and a server of 0.4.0 stores it without effect until it is upgraded. It replaced a guess in `member revoke`, which failed
-if unnamed members existed and the name had been revoked before.
+states, `node.toml` and the next run.
 
 My first version revoked only the generation of the listed member. That misses a name that another copy has added again, so the first unrevoked generation is always included.
+A model testing it found two more faults. A stale copy cannot know the current generation during an outage, so the name now stays pending in `members.toml` until the ledger answers. And I had
+written the hashes at cluster version 4, since they need no new format. But servers of 0.4.0 ignore them, and after a rollback its `member add` used the revoked generation, which locked that
+member out at the next upgrade. A new meaning needs the cluster version as much as a new format does.
 
 From cluster version 5 the ledger also keeps each member's name, from the operator's commands, an enrolment or a session. The member commands merge it with `members.toml`. Both only grow,
 so there is no conflict to resolve. Two copies that add one name during an outage get two members, which are both listed, and revoked together.

@@ -14,10 +14,10 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.invitations import invite_members
 from bodega.cluster.launcher import stop_cluster
 from bodega.cluster.revocation import revoke_credentials
-from bodega.protocol.errors import AccessDeniedError, InputError
+from bodega.protocol.errors import AccessDeniedError, InputError, RequestRefusedError
 from bodega.protocol.limits import MAX_MEMBER_COUNT
 from bodega.transport import certificates
-from tests.cluster.commands import check_model, run_command, train_texts
+from tests.cluster.commands import check_model, get_status, run_command, train_texts
 from tests.sources.corpus_support import write_json_lines
 
 
@@ -147,3 +147,31 @@ def test_credentials_with_another_members_certificate_revoke_nobody(
         )
     run_command("member", "revoke", cluster.path, "--credentials", path)
     assert cluster.read_roster().list_revocation_ids() == [cluster.get_member("library").number]
+
+
+def test_a_revocation_during_an_outage_covers_the_members_of_another_copy(cluster, tmp_path):
+    cluster.add_member("library", tmp_path / "first.toml")
+    copy = copy_operator_files(cluster, "copy")
+    run_command("member", "revoke", cluster.path, "library")
+    run_command("member", "add", cluster.path, "library", "--output", tmp_path / "second.toml")
+    with mock.patch.object(ClusterDirectory, "check_started", side_effect=RequestRefusedError("no leader")):
+        run_command("member", "revoke", copy.path, "library", expected_exit_code=1)
+        run_command("member", "add", copy.path, "library", "--output", tmp_path / "third.toml")
+    assert any("--resend" in problem.action for problem in get_status(copy).problems)
+    run_command("member", "revoke", copy.path, "--resend")
+    with pytest.raises(AccessDeniedError, match="revoked"):
+        train_texts(cluster, "second", ["refused"], tmp_path / "second.toml")
+    train_texts(cluster, "third", ["accepted"], tmp_path / "third.toml")
+
+
+def test_no_name_id_is_written_before_finalization(start_new_cluster, tmp_path):
+    cluster = start_new_cluster(node_count=1, tag_scheme="shared-key", cluster_version=4)
+    copy = copy_operator_files(cluster, "copy")
+    copy.add_member("library", tmp_path / "library.toml")
+    assert "--finalize" in run_command("member", "revoke", copy.path, "library").stderr
+    assert copy.read_roster().list_revocation_ids() == [copy.get_member("library").number]
+    train_texts(cluster, "library", ["record"])
+    assert (
+        "lacks the names"
+        in run_command("member", "revoke", copy.path, "library", expected_exit_code=2).stderr
+    )

@@ -115,20 +115,25 @@ def revoke_member(
         raise click.UsageError("give one of NAME, --credentials and --resend")
     if credentials_path is not None:
         credentials = read_config_file(credentials_path, Credentials)
-        name, is_delivered = (
+        name, result = (
             credentials.name,
             asyncio.run(revocation.revoke_credentials(cluster, credentials)),
         )
     elif name is not None:
-        is_delivered = asyncio.run(revocation.revoke_member(cluster, name))
+        result = asyncio.run(revocation.revoke_member(cluster, name))
     else:
         asyncio.run(exchange_roster(cluster))
         _check_revocation_delivery(cluster)
         print_progress("The ledger has every revocation.")
         return
-    if is_delivered:
+    if result != revocation.RevocationResult.DEFERRED:
         _check_revocation_delivery(cluster)
-        print_progress(f"Revoked {name!r}.")
+        print_progress(
+            f"Revoked {name!r}."
+            if result == revocation.RevocationResult.COMPLETE
+            else f"Revoked the {name!r} that `bodega member list` shows. To cover unused credentials from "
+            "another copy of this directory, repeat this command after `bodega upgrade DIR --finalize`."
+        )
     else:
         print_progress(f"Revoked {name!r} in every node's configuration; `bodega up` will tell the ledger.")
 

@@ -369,12 +369,13 @@ class Diagnosis:
                     f"{control.cluster_version}: {_format_names(names)}.",
                     "Install this release on their machines, and restart them.",
                 )
-            for member in self._cluster.list_members():
-                if member.revoked and member.number not in control.revoked_members:
-                    yield Problem(
-                        f"The ledger does not yet have the revocation of member {member.name!r}.",
-                        f"Run `bodega member revoke {self._path} --resend`.",
-                    )
+            roster = self._cluster.read_roster()
+            names = [m.name for m in roster.members if m.revoked and m.number not in control.revoked_members]
+            for name in dict.fromkeys([*names, *roster.pending_revocations]):
+                yield Problem(
+                    f"The ledger does not yet have the revocation of member {name!r}.",
+                    f"Run `bodega member revoke {self._path} --resend`.",
+                )
             if names := [
                 name
                 for name, status in self._poll.statuses.items()

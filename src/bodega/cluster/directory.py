@@ -10,7 +10,7 @@ nodes/<node>/              One machine's share; see bodega.node.layout.
 import contextlib
 import fcntl
 import os
-from collections.abc import AsyncIterator, Collection, Iterator, Mapping
+from collections.abc import AsyncIterator, Callable, Collection, Iterator, Mapping
 from pathlib import Path
 
 import msgspec
@@ -187,11 +187,14 @@ class ClusterDirectory:
     def list_members(self) -> list[Member]:
         return self.read_roster().members
 
-    def merge_roster(self, names: Mapping[int, str], revocation_ids: Collection[int]) -> None:
-        """See `Roster.merge_members`. Nothing is written if members.toml has all of that."""
-        if (roster := self.read_roster()) != roster.merge_members(names, revocation_ids):
+    def update_roster(self, change: Callable[[Roster], Roster]) -> None:
+        """Nothing is locked or written if `change` has no effect."""
+        if (roster := self.read_roster()) != change(roster):
             with self.lock_files():
-                self.write_roster(self.read_roster().merge_members(names, revocation_ids))
+                self.write_roster(change(self.read_roster()))
+
+    def merge_roster(self, names: Mapping[int, str], revocation_ids: Collection[int]) -> None:
+        self.update_roster(lambda roster: roster.merge_members(names, revocation_ids))
 
     def add_member(self, name: str, output_path: str | os.PathLike[str]) -> Credentials:
         """Write a new member's credentials. The name of a revoked member may be used again."""

@@ -1,6 +1,7 @@
 """Revocation. The operator's directory records it first, so that no outage can lose it."""
 
 import contextlib
+import enum
 import shlex
 from pathlib import Path
 
@@ -25,31 +26,40 @@ from bodega.runtime.config_file import read_config_file
 from bodega.transport.certificates import read_member_number
 
 
-async def revoke_member(cluster: ClusterDirectory, name: str) -> bool:
-    """Return whether the ledger has the revocation.
+class RevocationResult(enum.Enum):
+    DEFERRED = enum.auto()  # It is in every node's configuration, and `up` will deliver it.
+    KNOWN_MEMBERS = enum.auto()  # Below cluster version 5, only known member numbers can be revoked.
+    COMPLETE = enum.auto()
 
-    If not, it is written to every node directory that is present. That covers a cluster on this host;
-    for any other, OutcomeUnknownError is raised.
+
+async def revoke_member(cluster: ClusterDirectory, name: str) -> RevocationResult:
+    """Without the ledger, write the revocation to every node directory that is present.
+
+    That covers a cluster on this host; for any other, OutcomeUnknownError is raised.
     """
-    roster = cluster.read_roster()
-    cluster.merge_roster({}, roster.list_ids_to_revoke(name))
+    cluster.update_roster(lambda roster: roster.start_revocation(name))
     try:
         cluster.check_started()
         async with cluster.connect_as_operator() as router:
             ledger_roster = await pull_roster(cluster, router)
-        # Another copy of the directory may have added the name, or revoked it and added it again.
-        names = {member.number: member.name for member in cluster.list_members()}
-        roster = roster.merge_members(names, ledger_roster.revocation_ids)
-        cluster.merge_roster({}, roster.list_ids_to_revoke(name))
-        cluster.get_member(name)  # Raises InputError for an unknown name.
+        cluster.get_member(name)  # Raises InputError for a name that the ledger does not know either.
+        cluster.update_roster(lambda roster: roster.start_revocation(name))
         await exchange_roster(cluster)
     except RetryableError as error:
         await _defer_revocation(cluster, cluster.get_member(name).name, error)
-        return False
-    return True
+        return RevocationResult.DEFERRED
+    if ledger_roster.names is not None or cluster.get_member(name).is_unnamed:
+        return RevocationResult.COMPLETE
+    if count := sum(member.is_unnamed and not member.revoked for member in cluster.list_members()):
+        raise InputError(
+            f"the member {name!r} of members.toml is revoked, but it lacks the names of {count} members. "
+            "If one may have the same name, revoke it by its name in `bodega member list`, or repeat this "
+            "command after `bodega upgrade DIR --finalize`"
+        )
+    return RevocationResult.KNOWN_MEMBERS
 
 
-async def revoke_credentials(cluster: ClusterDirectory, credentials: Credentials) -> bool:
+async def revoke_credentials(cluster: ClusterDirectory, credentials: Credentials) -> RevocationResult:
     """Like `revoke_member`, for a member that neither members.toml nor the ledger may know."""
     number = read_member_number(cluster.read_config().authority.certificate, credentials.tls.certificate)
     cluster.merge_roster({}, [number])
@@ -57,8 +67,8 @@ async def revoke_credentials(cluster: ClusterDirectory, credentials: Credentials
         await exchange_roster(cluster)
     except RetryableError as error:
         await _defer_revocation(cluster, credentials.name, error)
-        return False
-    return True
+        return RevocationResult.DEFERRED
+    return RevocationResult.COMPLETE
 
 
 async def _defer_revocation(cluster: ClusterDirectory, name: str, error: RetryableError) -> None:

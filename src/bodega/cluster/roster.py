@@ -36,6 +36,9 @@ class Member(msgspec.Struct, frozen=True):
 class Roster(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = CONFIG_FORMAT_VERSION
     revoked_name_ids: list[int] = []  # See protocol/revocations.py.
+    # The names whose revocation still needs the ledger's list of members, and the numbers that each has been
+    # given since. Another copy of the directory may have added members with those names.
+    pending_revocations: dict[str, list[int]] = {}
     members: list[Member]
 
     def list_revocation_ids(self) -> list[int]:
@@ -43,9 +46,7 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True):
 
     def find_member(self, name: str) -> Member | None:
         """Return the last member with `name` that is not revoked, or else the last revoked one."""
-        name = normalize_member_name(name)
-        members = [member for member in reversed(self.members) if normalize_member_name(member.name) == name]
-        return min(members, key=lambda member: member.revoked, default=None)
+        return min(reversed(self._list_members(name)), key=lambda member: member.revoked, default=None)
 
     def merge_members(self, names: Mapping[int, str], revocation_ids: Iterable[int] = ()) -> "Roster":
         """`names` maps member numbers to their names, or to "" where the name is unknown."""
@@ -58,13 +59,15 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True):
             for number, name in all_names.items()
             if number < MIN_NAME_ID
         ]
-        return Roster(members=members, revoked_name_ids=sorted(key for key in all_ids if key >= MIN_NAME_ID))
+        return msgspec.structs.replace(
+            self, members=members, revoked_name_ids=sorted(key for key in all_ids if key >= MIN_NAME_ID)
+        )
 
     def add_members(self, names: list[str]) -> "Roster":
         """Append new members. The name of a revoked member may be used again."""
         if len(self.members) + len(names) > MAX_MEMBER_COUNT:
             raise QuotaExceededError(f"a run can have at most {MAX_MEMBER_COUNT} members")
-        members = list(self.members)
+        members, pending = list(self.members), dict(self.pending_revocations)
         used_names = {normalize_member_name(member.name) for member in members if not member.revoked}
         used_values = {get_registrant_value(member.number) for member in members}
         for name in names:
@@ -74,17 +77,39 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True):
                     f"member {name!r} already exists; `bodega member renew` gives it new credentials"
                 )
             used_names.add(normalize_member_name(name))
-            members.append(Member(_choose_member_number(used_values, self._find_generation(name)), name))
-        return msgspec.structs.replace(self, members=members)
+            is_pending = normalize_member_name(name) in pending
+            number = _choose_member_number(used_values, self._find_generation(name) + is_pending)
+            members.append(Member(number, name))
+            if is_pending:
+                pending[normalize_member_name(name)] = [number]
+        return msgspec.structs.replace(self, members=members, pending_revocations=pending)
 
-    def list_ids_to_revoke(self, name: str) -> list[int]:
-        """Return the ids that refuse every certificate issued for `name` so far; none for an unknown name."""
-        if (member := self.find_member(name)) is None:
-            return []
-        if member.is_unnamed:
-            return [member.number]
-        last_generation = max(self._find_generation(name), member.number // NUMBERS_PER_GENERATION)
-        return [compute_name_id(name, generation) for generation in range(last_generation + 1)]
+    def start_revocation(self, name: str) -> "Roster":
+        """Revoke the listed members with `name`. An unknown name changes nothing."""
+        if not (members := self._list_members(name)):
+            return self
+        pending: dict[str, list[int]] = self.pending_revocations | {normalize_member_name(name): []}
+        roster = self.merge_members({}, [member.number for member in members])
+        return (
+            roster if members[0].is_unnamed else msgspec.structs.replace(roster, pending_revocations=pending)
+        )
+
+    def finish_revocations(self, *, uses_name_ids: bool) -> "Roster":
+        """Revoke the pending names in full. The ledger's members and revocations must have been merged."""
+        ids = []
+        for name, later_numbers in self.pending_revocations.items():
+            numbers = [member.number for member in self._list_members(name)]
+            ids += [number for number in numbers if number not in later_numbers]
+            last_generation = max(self._find_generation(name), max(numbers) // NUMBERS_PER_GENERATION)
+            if later_numbers:
+                last_generation = min(later_numbers) // NUMBERS_PER_GENERATION - 1
+            if uses_name_ids:
+                ids += [compute_name_id(name, generation) for generation in range(last_generation + 1)]
+        return msgspec.structs.replace(self.merge_members({}, ids), pending_revocations={})
+
+    def _list_members(self, name: str) -> list[Member]:
+        name = normalize_member_name(name)
+        return [member for member in self.members if normalize_member_name(member.name) == name]
 
     def _find_generation(self, name: str) -> int:
         """Return the first generation of `name` that is not revoked."""

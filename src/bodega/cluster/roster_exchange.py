@@ -45,6 +45,9 @@ async def exchange_roster(cluster: ClusterDirectory, timeout_seconds: float = LE
     cluster.check_started()
     async with cluster.connect_as_operator() as router:
         ledger_roster = await pull_roster(cluster, router, timeout_seconds)
+        # Release 0.4.0 ignores name ids, and would give a revoked generation to a member that it adds again.
+        uses_name_ids = ledger_roster.names is not None
+        cluster.update_roster(lambda roster: roster.finish_revocations(uses_name_ids=uses_name_ids))
         roster = cluster.read_roster()
         for revocation_id in sorted(set(roster.list_revocation_ids()) - set(ledger_roster.revocation_ids)):
             await router.call_leader(RevokeMember(revocation_id), timeout_seconds)
