@@ -11,6 +11,7 @@ from bodega.protocol.shard_messages import ClaimTags, RegisterTags
 from bodega.protocol.tags import TAG_BYTES
 from tests.client.simulated import MemoryCorpus, create_texts, simulate
 from tests.simulation.test_restore import copy_servers, restore_servers
+from tests.waiting import wait_until
 
 
 @pytest.fixture(autouse=True)
@@ -27,6 +28,8 @@ async def run_member(harness, texts, directory, max_task_count=None, window_size
             assert (await task.submit(harness.compute_delta(task_texts))).accepted
             trained_texts += task_texts
             if max_task_count and len(trained_texts) >= 50 * max_task_count:
+                # A registration with slack may be answered only at the next batch interval.
+                await wait_until(lambda: client.get_statistics().registered_record_count == len(texts))
                 break
     tag_counts = [
         sum(len(request.tags) for request in harness.list_requests(client, request_type)) // TAG_BYTES
