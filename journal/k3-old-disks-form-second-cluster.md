@@ -36,7 +36,26 @@ In the second history the group must serve, so in the first it serves too. With 
 a majority of them is enough, and it may include a voter that was cut off since t. A witness outside M that must always answer would only become a member of M, and its loss would stop a group that has all of its voters.
 This case is in the [fault model](../docs/guarantees.md#fault-model).
 
-**Tests.** `tests/simulation/test_old_topologies.py`, `tests/raft/test_earlier_machines.py`, and the tests of earlier machines and removed voters in `tests/raft/test_restart_rules.py`.
+**The fault model excluded more than that.** It said "images" for "state", and "no process that knows a later topology" for "no process that has run since". A model that tried to refute the argument
+found two losses on real processes, of 500 records each:
+
+| History | Cause | Fix |
+|---|---|---|
+| The old voters' disks go back, and no machine reboots. | A mark that was ahead of its log counted as no mark. | The answers to polls carry the marks, and the group waits. |
+| The old voters start first, and a key service with the later topology 12 s later. | The ledger only logged that it lacked a topology. A leader whose node had been removed was refused its status requests, and so learned nothing. | The leader also asks those that refuse it. It opens no session and accepts no update while it knows a later topology than its own. |
+
+| When to wait | Result |
+|---|---|
+| Any mark is ahead of every log | It blocks a covered fault: a leader's disk is old, and its mark has an entry that it never sent. |
+| A majority's marks are | It misses the case in which two machines of three rebooted. |
+| **That, or one mark has a commit that every log lacks** | Chosen. The mark gains the commit position, at one more write to memory per commit. |
+
+A new run in the same directory finds the previous run's marks, so the mark also has the run id. The mark of a removed replica now stays, since a rollback brings that replica back.
+
+A restore of every server from a cold copy is such a rollback, and on several machines it now needs `force-recovery`. On one host, `up` sees every registry of the newest topology, so waiting could bring no newer log. It logs the
+loss and goes on, which keeps the restore of 0.4.0's guide working.
+
+**Tests.** `tests/raft/test_rolled_back_disks.py`, `tests/simulation/test_old_topologies.py`, `tests/raft/test_earlier_machines.py`, and the tests of earlier machines and removed voters in `tests/raft/test_restart_rules.py`.
 
 **Cost.** Three new waits, all ended by `force-recovery`: up to 2 s if a witness does not answer; a single
 server without a mark waits about 30 s if no other node answers; and a replica waits while a majority of its desired voters is down. The first version made

@@ -10,7 +10,9 @@ from msgspec.structs import replace
 from bodega.cluster.forks import list_removed_peers
 from bodega.cluster.launcher import start_cluster, stop_cluster
 from bodega.cluster.recovery import plan_forced_recovery, plan_readmission
+from bodega.cluster.status import observe_cluster
 from bodega.raft.messages import Branch, BranchMarker, Membership
+from bodega.runtime.volatile_memory import delete_orphaned_pages
 from tests.cluster.commands import check_model, get_status, run_command, train_texts, wait_until
 from tests.cluster.test_topology_changes import FAST_SETTINGS
 
@@ -33,6 +35,7 @@ def restored_cluster(start_new_cluster, tmp_path):
     run_command("node", "add", cluster.path, "--count", 2)
     stop_cluster(cluster)
     shutil.rmtree(cluster.nodes_path)
+    delete_orphaned_pages()  # As a reboot does.
     shutil.copytree(tmp_path / "copy", cluster.nodes_path)
 
     start_cluster(cluster)
@@ -116,6 +119,26 @@ def test_restore_of_a_copy_whose_servers_were_all_removed_needs_the_override(sta
     run_command("up", cluster.path, "--detach", "--timeout-seconds", 60)
     run_command("status", cluster.path)
     train_texts(cluster, "second", TEXTS[50:])
+    check_model(cluster, TEXTS)
+
+
+def test_rolled_back_disks_wait_for_the_override_or_for_up(start_new_cluster, tmp_path):
+    cluster = start_new_cluster(**OPTIONS)
+    stop_cluster(cluster)
+    shutil.copytree(cluster.nodes_path, tmp_path / "copy")
+    run_command("up", cluster.path, "--detach")
+    stop_cluster(cluster)
+    for directory in list(cluster.nodes_path.glob("*/data/*/groups/*")):  # Their parents keep the marks.
+        shutil.rmtree(directory)
+    shutil.copytree(tmp_path / "copy", cluster.nodes_path, dirs_exist_ok=True)
+
+    start_cluster(cluster)
+    wait_until(lambda: len(asyncio.run(observe_cluster(cluster)).poll.list_rolled_back_replicas()) == 6)
+    wait_for_problem(cluster, "ledger, shard-0: the disks were rolled back")
+    run_command("node", "force-recovery", cluster.path, "--group", "ledger", "--accept-data-loss")
+    wait_for_problem(cluster, "for shard-0: the disks were rolled back")
+    run_command("up", cluster.path, "--detach")
+    train_texts(cluster, "first", TEXTS)
     check_model(cluster, TEXTS)
 
 

@@ -61,6 +61,8 @@ CONFIG = NodeConfig(
 class FakeStores:
     """A router to stores that hold every blob."""
 
+    topology = CONFIG.topology
+
     def start_call(self, store, request, timeout_seconds):
         future = asyncio.get_running_loop().create_future()
         future.set_result((True, INCARNATION))

@@ -322,7 +322,7 @@ async def test_damaged_data_is_kept_if_the_other_copy_was_wiped(tmp_path):
         await asyncio.sleep(0.6)
         assert [cluster.get_status(name).role for name in "ab"] == ["recovering"] * 2
         for name in "ab":
-            cluster.hosts[name].force_recovery(GROUP, ["a"])
+            cluster.hosts[name].force_recovery(GROUP, ["a"], accepts_data_loss=True)
         await cluster.commit_commands(1)
         assert list((tmp_path / "a" / GROUP / "damaged" / "log").iterdir())
 

@@ -35,11 +35,13 @@ os.kill(os.getpid(), 9)
     assert MarkStore(Disk(), tmp_path / "other").load_mark() == HighWaterMark()
 
 
-def test_mark_is_deleted_after_its_directory(tmp_path, shared_memory):
-    MarkStore(Disk(), tmp_path / "replica").save_mark(MARK)
+def test_mark_is_deleted_after_the_parent_of_its_directory(tmp_path, shared_memory):
+    (directory := tmp_path / "groups" / "ledger").mkdir(parents=True)
+    MarkStore(Disk(), directory).save_mark(MARK)
+    directory.rmdir()
     Disk().delete_orphaned_pages()
-    assert MarkStore(Disk(), tmp_path / "replica").load_mark() == MARK
-    shutil.rmtree(tmp_path / "replica")
+    assert MarkStore(Disk(), directory).load_mark() == MARK
+    shutil.rmtree(directory.parent)
     Disk().delete_orphaned_pages()
     assert list(shared_memory.glob("*/*")) == []
 

@@ -84,7 +84,9 @@ def test_majority_with_malformed_state_stays_unrepairable_until_recovery_is_forc
             assert sum(samples) >= 90
             assert [cluster.get_status(name).may_be_intact for name in "abc"] == [True, True, False]
             for name in "ab":
-                cluster.hosts[name].force_recovery(GROUP, cluster.get_status(name).waiting_for)
+                cluster.hosts[name].force_recovery(
+                    GROUP, cluster.get_status(name).waiting_for, accepts_data_loss=True
+                )
             cluster.acknowledged.pop()
             await cluster.check_convergence()
             assert all((tmp_path / name / GROUP / "damaged" / "state" / name).exists() for name in "ab")

@@ -15,6 +15,7 @@ from bodega.cluster.status import poll_cluster
 from bodega.node.control import CONTROL_FORMAT_VERSION, SavedControlState
 from bodega.node.layout import get_control_path
 from bodega.node.topology_restore import list_awaited_voters, supersede_lost_topology
+from bodega.protocol.errors import RequestRefusedError
 from bodega.protocol.ledger_messages import FeedCursor, GetModelVersion, SetTopology, WatchControlState
 from bodega.protocol.shard_messages import TagState
 from bodega.protocol.topology import LEDGER_GROUP, Topology
@@ -73,8 +74,8 @@ async def wait_for_placement(cluster, numbers):
     await cluster.wait_until(is_placed, 60)
 
 
-def restore_files(server, *names):
-    server.kill(loses_power=True)
+def restore_files(server, *names, loses_power=True):
+    server.kill(loses_power=loses_power)
     for name in names:
         shutil.rmtree(server.directory / name)
         shutil.copytree(server.directory.with_name(f"copy-{server.name}") / name, server.directory / name)
@@ -353,6 +354,59 @@ def test_sole_voter_that_returns_to_an_earlier_machine_asks_its_witnesses(run_wi
             server.start()
             await asyncio.sleep(1)
         await wait_for_placement(cluster, [1, 2, 3])
+        assert await list_fork_descriptions(cluster) == []
+
+    run_with_cluster(scenario)
+
+
+@pytest.mark.parametrize("removed_nodes", [[], ["server-1", "server-2"]])
+def test_old_voters_accept_nothing_once_they_reach_a_later_topology(run_with_cluster, removed_nodes):
+    async def scenario(cluster):
+        await copy_and_move(cluster, [1, 2, 3], [3, 4, 5])
+        topology = cluster.router.topology
+        processes = {name: p for name, p in topology.processes.items() if p.node not in removed_nodes}
+        later = replace(
+            topology, version=topology.version + 1, processes=processes, removed_nodes=removed_nodes
+        )
+        await cluster.router.call_leader(SetTopology(later))
+        await asyncio.sleep(3)
+        for server in cluster.servers.values():
+            server.kill(loses_power=True)
+        for node in cluster.nodes[:3]:
+            for server in cluster.get_node_servers(node):
+                restore_files(server, "data", "run")
+                server.start()
+        await wait_for_placement(cluster, [1, 2, 3])
+        cluster.get_node_servers("aggregator-1")[0].start()
+        await asyncio.sleep(15)
+        server = cluster.find_leader(LEDGER_GROUP)  # Removed voters refuse each other, and elect nobody.
+        leader = server and get_host(server).get_state_machine(LEDGER_GROUP)._leader
+        for handler in (leader.open_session, leader.accept_update) if leader else ():
+            request = mock.Mock(marks=[], test_tag=cluster.credentials.manifest.tags.test_tag)
+            with pytest.raises(RequestRefusedError, match="lacks topology version"):
+                await handler(mock.Mock(), request)
+        cluster.clear_faults()
+        await asyncio.sleep(30)
+        assert await look_up_record(cluster, "after the copy") == TagState.DONE
+
+    run_with_cluster(scenario)
+
+
+def test_old_voters_whose_machines_did_not_reboot_wait_for_the_later_voters(run_with_cluster):
+    async def scenario(cluster):
+        await copy_and_move(cluster, [1, 2, 3], [3, 4, 5])
+        for server in cluster.servers.values():
+            server.kill()
+        for node in cluster.nodes[:3]:
+            for server in cluster.get_node_servers(node):
+                restore_files(server, "data", "run", loses_power=False)
+                server.start()
+        await asyncio.sleep(40)
+        await poll_cluster(cluster.router)
+        assert len((await poll_cluster(cluster.router)).list_rolled_back_replicas()) == 6
+        cluster.clear_faults()
+        await wait_for_placement(cluster, [3, 4, 5])
+        assert await look_up_record(cluster, "after the copy") == TagState.DONE
         assert await list_fork_descriptions(cluster) == []
 
     run_with_cluster(scenario)

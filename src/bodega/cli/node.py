@@ -158,6 +158,8 @@ def force_recovery(cluster: ClusterDirectory, groups: tuple[str, ...], accept_da
     is lost: a record may be trained twice, or an accepted update may vanish. If the dead peer is in
     fact running, the group may get two leaders. If every restarted replica has kept its disk and can
     read it, nothing is lost. After repairing a disk, wait a minute first: its data is reopened.
+
+    It also confirms a restore of all servers from a copy, which loses the updates since that copy.
     """
     replicas = asyncio.run(recovery.plan_forced_recovery(cluster, groups))
     is_ledger_included = not groups or LEDGER_GROUP in groups
@@ -165,7 +167,8 @@ def force_recovery(cluster: ClusterDirectory, groups: tuple[str, ...], accept_da
     if not replicas and not processes:
         raise click.ClickException("no replica of a leaderless group is waiting for a dead peer")
     for process_name, request in replicas:
-        print_progress(f"{request.group} on {process_name} waits for {', '.join(request.ignored_peers)}")
+        cause = ", ".join(request.ignored_peers) or "the entries that a rollback of the disks has removed"
+        print_progress(f"{request.group} on {process_name} waits for {cause}")
     for node in dict.fromkeys(process.node for process in processes):
         print_progress(f"The ledger is empty, and would be restored from the removed server {node}")
     if not accept_data_loss:

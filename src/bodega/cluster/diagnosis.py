@@ -202,7 +202,7 @@ class Diagnosis:
             )
 
     def _check_groups(self) -> Iterator[Problem]:
-        blocked, failing, empty, electing, recovering = [], [], [], [], []
+        blocked, failing, empty, electing, recovering, rolled_back = [], [], [], [], [], []
         failing_voters: dict[str, None] = {}
         missing_names: dict[str, None] = {}
         for group, voters in self._topology.replicas.items():
@@ -226,6 +226,8 @@ class Diagnosis:
                     f"data/PROCESS/groups/{group}/damaged, and no other replica is known to have all of it.",
                     f"{remedy} the loss with `bodega node force-recovery {self._path}`.",
                 )
+            elif any(replica.status.is_rolled_back for replica in self._poll.get_replicas(group)):
+                rolled_back.append(group)
             elif 2 * len(failing_names := self._list_failing_voters(group)) >= len(voters):
                 failing.append(group)
                 failing_voters |= dict.fromkeys(failing_names)
@@ -239,6 +241,13 @@ class Diagnosis:
                 empty.append(group)
             else:
                 electing.append(group)
+        if rolled_back:
+            yield Problem(
+                f"No leader for {_format_names(rolled_back)}: the disks were rolled back. Their machines "
+                "have committed entries that no responding replica has.",
+                "Start the servers with the newer data, or put that data back. To keep a restored copy and "
+                f"lose the updates since, run `bodega node force-recovery {self._path} --accept-data-loss`.",
+            )
         if failing:
             yield Problem(
                 f"No leader for {_format_names(failing)}: {_format_names(list(failing_voters))} cannot use "

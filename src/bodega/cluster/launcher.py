@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator,
 
 from bodega.cluster.audit_copy import delete_audit_copies
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.recovery import reconcile_topology
+from bodega.cluster.recovery import accept_local_restore, reconcile_topology
 from bodega.cluster.roster_exchange import exchange_roster
 from bodega.cluster.status import Observation, iter_observations
 from bodega.cluster.upgrade import add_gateways, configure_gateways, needs_gateways
@@ -71,6 +71,8 @@ async def wait_until_serving(
                 with contextlib.suppress(ConflictError, RetryableError):
                     async with cluster.connect_as_operator() as router:
                         await reconcile_topology(router)
+            with contextlib.suppress(RetryableError):
+                await accept_local_restore(cluster, observation.poll)
             awaited = [
                 process
                 for process in status.processes

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import Collection
 
 from msgspec.structs import replace
@@ -20,8 +21,10 @@ from bodega.node.topology_restore import (
 )
 from bodega.protocol.errors import BodegaError, ConflictError, InputError, RetryableError
 from bodega.protocol.process_messages import ForceRecovery, OfferTopology
-from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo
+from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole
 from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
+
+logger = logging.getLogger(__name__)
 
 _RETRY_SECONDS = 0.2
 _ELECTION_TIMEOUT_SECONDS = 10.0
@@ -30,7 +33,7 @@ _ELECTION_TIMEOUT_SECONDS = 10.0
 async def plan_forced_recovery(
     cluster: ClusterDirectory, groups: Collection[str]
 ) -> list[tuple[str, ForceRecovery]]:
-    """Return a request for each replica that waits for a dead, damaged or empty peer to start serving."""
+    """Return a request for each replica that waits for a dead, damaged or empty peer, or a newer log."""
     cluster.check_no_audit()
     requests = []
     async with cluster.connect_as_operator() as router:
@@ -41,9 +44,8 @@ async def plan_forced_recovery(
             if (leader := poll.find_leader(group)) is None:
                 absent_peers = poll.list_absent_peers(group)
                 for name, status, _ in poll.get_replicas(group):
-                    if peers := [
-                        p for p in status.waiting_for if status.is_unrepairable or p in absent_peers
-                    ]:
+                    peers = [p for p in status.waiting_for if status.is_unrepairable or p in absent_peers]
+                    if peers or status.is_rolled_back:
                         requests.append((name, ForceRecovery(group, peers)))
             elif group == LEDGER_GROUP:
                 name, topology = leader.process_name, router.topology
@@ -103,6 +105,19 @@ async def reconcile_topology(router: Router, ignored_voters: Collection[str] = (
     else:
         await supersede_lost_topology(router, leader.process_name, router.topology, ignored_voters)
     return leader is not None
+
+
+async def accept_local_restore(cluster: ClusterDirectory, poll: StatusPoll) -> None:
+    """Let rolled-back groups serve if every registry runs from `cluster`, so that none has a newer log."""
+    if not (replicas := poll.list_rolled_back_replicas()):
+        return
+    async with cluster.connect_as_operator() as router:
+        statuses = (await poll_cluster(router)).statuses  # It also finds the newest topology.
+        registries = [p for p in router.topology.processes.values() if p.role == ProcessRole.REGISTRY]
+        if all(process.name in statuses and cluster.is_local(process) for process in registries):
+            for group, name in replicas:
+                logger.info("%s on %s continues from a restored copy; later updates are lost", group, name)
+                await router.call_process(name, ForceRecovery(group, [], accepts_rollback=True))
 
 
 async def _ignore_removed_voters(router: Router, poll: StatusPoll) -> None:

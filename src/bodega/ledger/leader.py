@@ -80,6 +80,7 @@ class LedgerLeader:
         self._ungated_leadership = leadership  # Only for the entry that raises the cluster version.
         leadership = VersionGate(leadership, state.live)
         self._config = context.config
+        self._router = context.router
         self._gateway_contact = context.gateway_contact
         self._network = context.runtime.network
         self._admitted_members: set[Peer] = set()  # Their certificates have been checked.
@@ -162,6 +163,7 @@ class LedgerLeader:
                 "this client tags the test record differently from the run manifest: its tag key, tag "
                 "scheme or Unicode table is wrong, or it needs `bodega refresh` after an earlier run"
             )
+        self._check_topology_version(self._router.topology.version)
         if peer not in self._admitted_members:
             self._check_admission(peer, request.certificate)
             self._admitted_members.add(peer)
@@ -240,6 +242,7 @@ class LedgerLeader:
 
     async def _accept_update(self, member_number: int, request: messages.AcceptUpdate) -> Any:
         await self._check_marks(request.marks)  # Receipts from a lost history are still validly signed.
+        self._check_topology_version(self._router.topology.version)
         return _raise_if_error(await self._submissions.accept_update(member_number, request))
 
     async def list_updates(self, peer: Peer, request: messages.ListUpdates) -> list[messages.AcceptedUpdate]:
@@ -491,6 +494,7 @@ class LedgerLeader:
         return lease
 
     def _check_topology_version(self, version: int) -> None:
+        """A ledger that lacks a topology may continue an old disk, and would lose what it accepts."""
         if self._live.get_topology(self._config.topology).version < version:
             raise RequestRefusedError(f"this ledger lacks topology version {version}")
 

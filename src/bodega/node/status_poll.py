@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from bodega.protocol.errors import BodegaError
+from bodega.protocol.errors import BodegaError, RequestRefusedError
 from bodega.protocol.process_messages import MIN_PARTITION_SECONDS, GetProcessStatus, ProcessStatus
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.raft.status import ReplicaStatus
@@ -60,11 +60,28 @@ class StatusPoll:
         names = collections.Counter(replica.status.leader for replica in self.get_replicas(group))
         return next((name for name, count in names.items() if name and count > voter_count // 2), None)
 
+    def list_refusing_peers(self) -> list[str]:
+        """Return those whose topology may have removed the caller's node. They still answer GetTopology."""
+        return [
+            name
+            for name, error in self.errors.items()
+            if isinstance(error, RequestRefusedError) and error.retry_after_seconds
+        ]
+
     def list_absent_peers(self, group: str) -> list[str]:
         """Return the processes that a replica waits for, and that have not reported a replica of `group`."""
         replicas = self.get_replicas(group)
         awaited_names = {name for replica in replicas for name in replica.status.waiting_for}
         return sorted(awaited_names - {replica.process_name for replica in replicas})
+
+    def list_rolled_back_replicas(self) -> list[tuple[str, str]]:
+        """Return the group and the process name of each."""
+        return [
+            (group, name)
+            for group, replicas in self._replicas.items()
+            for name, status, _ in replicas
+            if status.is_rolled_back
+        ]
 
     def is_group_empty(self, group: str, voters: Iterable[str]) -> bool:
         """Tell whether all `voters` report an empty log."""

@@ -9,7 +9,7 @@ import contextlib
 from collections.abc import Callable
 
 from bodega.node.status_poll import StatusPoll
-from bodega.protocol.errors import BodegaError, RequestRefusedError
+from bodega.protocol.errors import BodegaError
 from bodega.protocol.process_messages import GetTopology, OfferTopology
 from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole
 from bodega.raft.host import ReplicaHost
@@ -83,12 +83,7 @@ class TopologyDiscovery:
 
 async def adopt_newest_topology(router: Router, poll: StatusPoll) -> None:
     gateways = router.topology.get_process_names(ProcessRole.GATEWAY)
-    # A node that has been removed is refused everything but the topology.
-    refusing = [
-        name
-        for name, error in poll.errors.items()
-        if isinstance(error, RequestRefusedError) and error.retry_after_seconds
-    ]
+    refusing = poll.list_refusing_peers()
     versions = {name: status.topology_version for name, status in poll.statuses.items()}
     for name in [*refusing, *versions]:
         if name not in gateways and (name in refusing or versions[name] > router.topology.version):

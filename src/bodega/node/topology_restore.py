@@ -56,7 +56,7 @@ async def _compare_topologies(router: Router, leader: str) -> None:
         for name, status in sorted(poll.statuses.items(), key=lambda item: item[0] not in gateways)
         if status.topology_version >= current.version and status.topology_digest != current.digest
     }
-    for name in holders.values():
+    for name in [*holders.values(), *poll.list_refusing_peers()]:
         topology = await router.call_process(name, GetTopology())
         if name in gateways:  # Its word adds no active process, and changes no address.
             others = {n: p for n, p in topology.processes.items() if p.role in DATA_ROLES}

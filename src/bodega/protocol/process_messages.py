@@ -108,3 +108,4 @@ class ForceRecovery(Request[None]):
     group: str
     ignored_peers: list[str]
     accepts_data_loss: bool = False  # Then no history that comes back replaces this one.
+    accepts_rollback: bool = False  # The logs may end before the marks. `accepts_data_loss` implies it.

@@ -290,12 +290,17 @@ class ReplicaHost:
             replica.stop(error)
 
     def force_recovery(
-        self, group: str, ignored_peers: Sequence[str], accepts_data_loss: bool = False
+        self,
+        group: str,
+        ignored_peers: Sequence[str],
+        accepts_data_loss: bool = False,
+        accepts_rollback: bool = False,
     ) -> None:
         """Recover without `ignored_peers`. If this disk is old, entries that only they hold are lost."""
         if self._get_replica(group) is None:
             raise NotFoundError(f"{self._name} runs no replica of {group=}")
-        self._supervisors[group].force_recovery(RecoveryOverride(tuple(ignored_peers), accepts_data_loss))
+        override = RecoveryOverride(tuple(ignored_peers), accepts_data_loss, accepts_rollback)
+        self._supervisors[group].force_recovery(override)
 
     def receive_payload(self, payload: bytes) -> None:
         """Raises FormatVersionError or InputError, with no effect, if `payload` cannot be read."""

@@ -89,6 +89,13 @@ class Damage(msgspec.Struct, frozen=True, array_like=True):
     is_io_error: bool = False  # No check of the content has failed, so the data may be intact.
 
 
+class MarkedPositions(msgspec.Struct, frozen=True, array_like=True):
+    """How far a replica's log was durable and committed before its restart, by its high-water mark."""
+
+    durable: LogPosition = (0, 0)
+    committed: LogPosition = (0, 0)
+
+
 class Message(msgspec.Struct, array_like=True, gc=False):
     pass
 
@@ -167,6 +174,7 @@ class PollResponse(TermMessage, tag=7):
     # Release 0.4.0 sends and decodes values at these two positions. They are ignored.
     reserved_digests: tuple[object, ...] = ()
     reserved_summary: object = None
+    marked_positions: MarkedPositions = MarkedPositions()  # Set only while the sender is recovering.
 
     @property
     def branch(self) -> Branch:

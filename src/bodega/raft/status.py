@@ -26,6 +26,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     # The peers whose poll answers or log a recovering replica still needs.
     waiting_for: tuple[str, ...] = ()
     is_unrepairable: bool = False  # Then `waiting_for` names the damaged voters, which are too many.
+    is_rolled_back: bool = False  # Then `waiting_for` names the voters whose marks are ahead of every log.
     may_be_intact: bool = False  # Its data was quarantined after an I/O error, and is reopened if needed.
     error: str | None = None
     # How often this process has found the replica damaged, and the last cause. Repair keeps both.

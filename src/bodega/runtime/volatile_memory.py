@@ -24,10 +24,13 @@ def open_page(directory: Path) -> memoryview:
 
 
 def delete_orphaned_pages() -> None:
-    """Delete the pages whose directories no longer exist. Raises OSError."""
+    """Delete the pages whose directories' parents no longer exist. Raises OSError.
+
+    The page of a deleted replica stays, because a rollback of the disk can bring its directory back.
+    """
     for path in _create_user_directory().iterdir():
         with contextlib.suppress(FileNotFoundError):  # Other processes do the same.
-            if (key := path.read_bytes()[PAGE_BYTES:]) and not os.path.exists(key):
+            if (key := path.read_bytes()[PAGE_BYTES:]) and not Path(os.fsdecode(key)).parent.exists():
                 path.unlink()
 
 

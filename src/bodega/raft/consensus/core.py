@@ -32,6 +32,7 @@ from bodega.raft.messages import (
     Heartbeat,
     LineageRequest,
     LogBase,
+    MarkedPositions,
     PollRequest,
     PollResponse,
     Readiness,
@@ -82,10 +83,16 @@ class RaftCore(ReplicaState):
         self.leader: Leader | None = None
         self.campaign: Campaign | None = None
         has_proof = damage is None and log.position >= mark.position
-        self.recovery: Recovery | None = Recovery(self, damage, mark.lineage if has_proof else None)
+        self.recovery: Recovery | None = Recovery(
+            self,
+            damage,
+            mark.lineage if has_proof else None,
+            MarkedPositions(mark.position, mark.commit_position),
+        )
 
         self._mark = mark
         self._has_mark_changed = False
+        self._marked_commit_index = 0
         self._peers_with_known_lineage: set[str] = set()
         self._random = random
         self._voted_for: str | None = None
@@ -128,12 +135,14 @@ class RaftCore(ReplicaState):
 
     def take_mark(self) -> HighWaterMark | None:
         """Return the mark if it has changed. While recovering, the replica promises nothing new."""
-        if not self._has_mark_changed:
+        mark, commit_index = self._mark, self.commit_index
+        if not self._has_mark_changed and commit_index == self._marked_commit_index:
             return None
-        self._has_mark_changed = False
+        self._has_mark_changed, self._marked_commit_index = False, commit_index
         if self.recovery is None:
-            self._mark.term, self._mark.position = self.term, self.log.durable_position
-        return self._mark
+            mark.term, mark.position = self.term, self.log.durable_position
+            mark.commit_position = max(mark.commit_position, (self.log.get_term(commit_index), commit_index))
+        return mark
 
     def take_messages(self) -> list[tuple[str, AnyMessage]]:
         if self.leader is not None:
@@ -315,7 +324,7 @@ class RaftCore(ReplicaState):
                 )
             if self.recovery is None:
                 self.become_follower()
-                self.recovery = Recovery(self, None, None)
+                self.recovery = Recovery(self, None, None, MarkedPositions())
         elif is_superseded(branch, own_branch):
             self.send_message(peer, BranchNotice(own_branch))
         if self.recovery is not None:
@@ -552,6 +561,7 @@ class RaftCore(ReplicaState):
             is_confirmed,
             None if recovery is None else recovery.damage,
             self.branch.commit_index,
+            marked_positions=MarkedPositions() if recovery is None else recovery.marked_positions,
         )
         self.send_message(peer, response)
 
@@ -584,6 +594,8 @@ class RaftCore(ReplicaState):
             self.recovery.request_entries(awaited_peers[0])
         elif phase is Phase.CAUGHT_UP:
             self._mark.lineage = self.incarnation
+            if self._mark.commit_position > self.log.position:  # The operator has accepted a rollback.
+                self._mark.commit_position = (0, 0)
             self._finish_recovery()
         elif phase is Phase.PROVEN:
             if self._mark.term > self.term:

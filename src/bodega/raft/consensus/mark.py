@@ -7,6 +7,8 @@ the mark's position has every committed entry that the replica held, wherever it
 The mark says nothing about a period in which the replica ran on another machine, or without a mark. Such a
 start has no proof, so it polls its peers and begins a new *lineage*, which they record. A proof therefore
 also needs enough peers to confirm that the mark's lineage is the latest that they know.
+
+A mark that is ahead of every voter's log proves the opposite: the disks were rolled back.
 """
 
 import msgspec
@@ -21,6 +23,9 @@ class HighWaterMark(msgspec.Struct, array_like=True, gc=False):
     position: LogPosition = (0, 0)  # Of the last durable entry.
     # The lineages that each peer may be continuing.
     peer_lineages: dict[str, tuple[int, ...]] = {}
+    # Release 0.4.0 ignores the following fields, and saves a mark without them.
+    commit_position: LogPosition = (0, 0)  # Of the last entry that the replica knew to be committed.
+    run_id: str | None = None
 
     def observe_poll(self, peer: str, request: PollRequest) -> bool:
         """Return whether the poll's lineage is confirmed. The peer keeps it, or else takes the nonce."""
@@ -29,3 +34,12 @@ class HighWaterMark(msgspec.Struct, array_like=True, gc=False):
             return True
         self.peer_lineages[peer] = (request.nonce,)
         return False
+
+
+def select_mark(saved_mark: HighWaterMark, run_id: str, log_position: LogPosition) -> HighWaterMark:
+    """Return the mark to start with. That of an earlier run in the same directory proves no rollback."""
+    if saved_mark.run_id == run_id:
+        return saved_mark
+    if saved_mark.run_id is None and log_position >= saved_mark.position:
+        return msgspec.structs.replace(saved_mark, run_id=run_id)
+    return HighWaterMark(peer_lineages=saved_mark.peer_lineages, run_id=run_id)

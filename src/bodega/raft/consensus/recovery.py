@@ -24,6 +24,7 @@ from bodega.raft.messages import (
     FetchRequest,
     FetchResponse,
     LogPosition,
+    MarkedPositions,
     Membership,
     PollRequest,
     PollResponse,
@@ -35,6 +36,7 @@ _FETCH_TIMEOUT_TICKS = 4
 class Phase(enum.Enum):
     POLLING = enum.auto()  # The answers do not cover every quorum that this replica may have joined.
     UNREPAIRABLE = enum.auto()  # A majority is damaged or empty, and may have lost a committed entry.
+    ROLLED_BACK = enum.auto()  # The marks show a committed entry that no answering replica has.
     COPYING = enum.auto()  # The answers are enough, but the durable log is behind the best of them.
     CAUGHT_UP = enum.auto()  # Complete: the durable log has reached the best answer.
     PROVEN = enum.auto()  # Complete: the log reaches the mark, and enough peers confirm its lineage.
@@ -43,7 +45,7 @@ class Phase(enum.Enum):
 class RecoveryStatus(NamedTuple):
     phase: Phase
     # POLLING: those that have not answered, of the peers known so far. UNREPAIRABLE: that majority.
-    # COPYING: the peer that sends its log. Otherwise empty.
+    # ROLLED_BACK: the voters with those marks. COPYING: the peer that sends its log. Otherwise empty.
     awaited_peers: tuple[str, ...] = ()
 
 
@@ -53,8 +55,16 @@ class Recovery:
     `lineage` is that of a high-water mark which the log reaches, or None without such a mark.
     """
 
-    def __init__(self, state: ReplicaState, damage: Damage | None, lineage: int | None) -> None:
+    def __init__(
+        self,
+        state: ReplicaState,
+        damage: Damage | None,
+        lineage: int | None,
+        marked_positions: MarkedPositions,
+    ) -> None:
         self.damage = damage
+        self.marked_positions = marked_positions
+        self.is_rollback_accepted = False
         self.ignored_peers: tuple[str, ...] = ()
         self.peer_branches: dict[str, Branch] = {}  # The latest that each peer has sent.
         self._state = state
@@ -104,7 +114,9 @@ class Recovery:
             # Whatever its term, that log has no entry that this one needs.
             position = min(answer.position, self._log.position)
             if has_diverged(answer.branch, branch):
-                answer = replace(answer, lineage=None, is_lineage_confirmed=False)
+                answer = replace(
+                    answer, lineage=None, is_lineage_confirmed=False, marked_positions=MarkedPositions()
+                )
             answer = replace(answer, position=position, membership=self._log.membership)
         if known is None or known.is_recovering or answer.position < known.position:
             self._answers[peer] = answer
@@ -129,7 +141,8 @@ class Recovery:
                 return RecoveryStatus(Phase.UNREPAIRABLE, damaged_voters)
             return RecoveryStatus(Phase.POLLING, tuple(peers))
         operational_count = sum(p in self._answers and not self._answers[p].is_recovering for p in peers)
-        if len(voters) <= 2 or operational_count < membership.majority_count:
+        needs_all_peers = len(voters) <= 2 or operational_count < membership.majority_count
+        if needs_all_peers:
             # A recovering peer may have an old disk too, so its answer counts only if nobody is missing.
             if missing_peers := tuple(peer for peer in peers if peer not in self._answers):
                 return RecoveryStatus(Phase.POLLING, missing_peers)
@@ -137,6 +150,8 @@ class Recovery:
                 return RecoveryStatus(Phase.UNREPAIRABLE, damaged_voters)
         if witnesses := self._list_missing_witnesses():
             return RecoveryStatus(Phase.POLLING, witnesses)
+        if needs_all_peers and (rolled_back_voters := self._list_rolled_back_voters(membership)):
+            return RecoveryStatus(Phase.ROLLED_BACK, rolled_back_voters)
         donor = self._get_donor()
         if donor is not None and self._log.durable_position < self._get_target():
             return RecoveryStatus(Phase.COPYING, (self._state.leader_name or donor,))
@@ -279,6 +294,23 @@ class Recovery:
         if donor is None or self._answers[donor].position <= self._log.position:
             return self._log.membership
         return self._answers[donor].membership
+
+    def _list_rolled_back_voters(self, membership: Membership) -> tuple[str, ...]:
+        """Return the voters whose marks are ahead of every log, if the missing entries may be committed.
+
+        A minority's marks may be ahead by an uncommitted tail, which must not block the group.
+        """
+        if self.is_rollback_accepted:
+            return ()
+        marks = {peer: answer.marked_positions for peer, answer in self._answers.items()}
+        best_position = max(self._get_target(), self._log.position)
+        later_marks = {
+            name: mark
+            for name, mark in (marks | {self._name: self.marked_positions}).items()
+            if name in membership.voters and max(mark.durable, mark.committed) > best_position
+        }
+        has_lost_commit = any(mark.committed > best_position for mark in later_marks.values())
+        return tuple(later_marks) if has_lost_commit or len(later_marks) >= membership.majority_count else ()
 
     def _list_unrepairable_voters(self, membership: Membership) -> tuple[str, ...]:
         """Return the damaged voters, or else the empty ones, if a majority may have lost an entry."""

@@ -9,7 +9,7 @@ from bodega.protocol.errors import FormatVersionError
 from bodega.raft.consensus.core import RaftCore
 from bodega.raft.consensus.failure_domains import FailureDomains
 from bodega.raft.consensus.log import Log
-from bodega.raft.consensus.mark import HighWaterMark
+from bodega.raft.consensus.mark import HighWaterMark, select_mark
 from bodega.raft.consensus.recovery import Phase
 from bodega.raft.driver.context import ReplicaContext
 from bodega.raft.driver.mark_store import MarkStore
@@ -79,9 +79,8 @@ class ReplicaSupervisor:
         is_io_error = damage is not None and damage.is_io_error
         may_be_intact = is_io_error and await run_blocking(directory.has_quarantined_data)
         marks = await run_blocking(MarkStore, context.disk, directory.path)
-        core = RaftCore(
-            context.name, self._log, term, context.settings, context.random, marks.load_mark(), damage
-        )
+        mark = select_mark(marks.load_mark(), store.metadata.run_id, self._log.position)
+        core = RaftCore(context.name, self._log, term, context.settings, context.random, mark, damage)
         core.is_log_adopted = store.metadata.is_adopted
         self.replica = Replica(context, store, marks, core, may_be_intact)
         self.configure_core()
@@ -202,6 +201,7 @@ class ReplicaSupervisor:
             lagging_peers=() if core.leader is None else core.leader.list_lagging_peers(),
             waiting_for=awaited_peers,
             is_unrepairable=phase is Phase.UNREPAIRABLE,
+            is_rolled_back=phase is Phase.ROLLED_BACK,
             may_be_intact=damage is not None and damage.is_io_error,
             error=self.replica.resource_error or (self._error if core.recovery is not None else None),
         )
