@@ -10,8 +10,9 @@ from msgspec.structs import replace
 
 from bodega.ledger.clock import LedgerClock
 from bodega.protocol.topology import ProcessRole
-from bodega.simulation.deterministic.cluster import ClusterShape
-from bodega.simulation.deterministic.outages import is_in_outage, record_outages
+from bodega.raft.consensus.leader import Leader
+from bodega.simulation.deterministic.cluster import SMALL_SETTINGS, ClusterShape
+from bodega.simulation.deterministic.outages import OutageDetector, record_outages
 from bodega.simulation.deterministic.runner import run_scenario
 from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler
 from bodega.simulation.processes import servers
@@ -100,9 +101,35 @@ def test_a_learner_does_not_count_as_a_voter(failed_indexes, is_outage):
             cluster.servers[names[index]].kill()
         survivor = next(cluster.servers[name] for name in names if cluster.servers[name].server)
         with mock.patch.object(survivor.server.context.router, "topology", moved_topology):
-            assert is_in_outage(cluster) == is_outage
+            assert OutageDetector(cluster).poll_outage() == is_outage
         for index in failed_indexes:
             cluster.servers[names[index]].start()
 
     failures = run_scenario(scenario, 0, ClusterShape(node_count=4, shard_count=1)).failures
     assert not failures, failures[0]
+
+
+@pytest.mark.parametrize("is_promotion_stuck", [False, True])
+def test_a_stuck_promotion_is_no_outage(monkeypatch, is_promotion_stuck):
+    async def scenario(cluster):
+        await start_servers(cluster)
+        recorder = asyncio.create_task(record_outages(cluster))
+        first_voter, second_voter, _ = cluster.router.topology.replicas["shard-0"]
+        with monkeypatch.context() as patch:
+            if is_promotion_stuck:
+                patch.setattr(Leader, "_choose_promoted_learner", lambda _: None)
+            cluster.servers[first_voter].kill()
+            await asyncio.sleep(60)
+            texts = create_texts("record", 5)
+            await (await ScriptedMember(cluster).open_session()).claim_texts(texts)
+            start_client(cluster, texts)
+            await asyncio.sleep(1)
+            cluster.servers[second_voter].kill()
+            await asyncio.sleep(45)
+        recorder.cancel()
+
+    healing = {"failure_timeout_seconds": 2.0, "activation_delay_seconds": 1.0, "idle_poll_seconds": 1.0}
+    shape = ClusterShape(node_count=4, shard_count=1, settings=SMALL_SETTINGS | {"healing": healing})
+    assert [failure[:2] for failure in run_scenario(scenario, 0, shape).failures] == [
+        "P4"
+    ] * is_promotion_stuck

@@ -11,12 +11,14 @@ from bodega.simulation.deterministic.cluster import SimulatedCluster
 from bodega.simulation.deterministic.processes import SimulatedServer
 
 _POLL_SECONDS = 0.1
+_MAX_MOVE_SECONDS = 15.0
 
 
 async def record_outages(cluster: SimulatedCluster) -> None:
     """Extend `cluster.outages` until cancelled."""
+    detector = OutageDetector(cluster)
     while True:
-        start_time, was_in_outage = cluster.scheduler.now, is_in_outage(cluster)
+        start_time, was_in_outage = cluster.scheduler.now, detector.poll_outage()
         await asyncio.sleep(_POLL_SECONDS)
         if was_in_outage:
             if cluster.outages and cluster.outages[-1][1] == start_time:
@@ -24,25 +26,41 @@ async def record_outages(cluster: SimulatedCluster) -> None:
             cluster.outages.append((start_time, cluster.scheduler.now))
 
 
-def is_in_outage(cluster: SimulatedCluster) -> bool:
-    """The faults are tolerable while a working gateway reaches a connected majority of every group."""
-    topologies = (s.server.context.router.topology for s in cluster.servers.values() if s.server)
-    topology = max(topologies, key=lambda topology: topology.version, default=cluster.router.topology)
+class OutageDetector:
+    def __init__(self, cluster: SimulatedCluster) -> None:
+        self._cluster = cluster
+        # By group and intended voters: for how long no fault has hindered the unfinished move.
+        self._move_seconds: dict[tuple[str, ...], float] = {}
 
-    def list_working_nodes(names: list[str]) -> list[str]:
-        return [cluster.servers[name].peer.name for name in names if not _has_failed(cluster.servers[name])]
-
-    def reaches_majority(gateway_node: str, voters: list[str]) -> bool:
-        return any(
-            cluster.network.blocked_links.isdisjoint(itertools.permutations({gateway_node, *nodes}, 2))
-            for nodes in itertools.combinations(list_working_nodes(voters), len(voters) // 2 + 1)
+    def poll_outage(self) -> bool:
+        """The faults are tolerable while a working gateway reaches a connected majority of every group."""
+        cluster = self._cluster
+        topologies = (s.server.context.router.topology for s in cluster.servers.values() if s.server)
+        topology = max(topologies, key=lambda topology: topology.version, default=cluster.router.topology)
+        raft_voters, move_seconds, voter_lists = _find_raft_voters(cluster), {}, []
+        for group, intended_voters in topology.replicas.items():
+            voters, move = raft_voters.get(group, intended_voters), (group, *intended_voters)
+            if learners := [name for name in intended_voters if name not in voters]:
+                nodes = self._list_working_nodes(learners)
+                can_move = len(nodes) == len(learners) and self._reaches_majority(nodes, voters)
+                move_seconds[move] = self._move_seconds.get(move, 0.0) + can_move * _POLL_SECONDS
+            # A promotion that is overdue is a liveness bug, which must not excuse its own consequences.
+            voter_lists.append(intended_voters if move_seconds.get(move, 0.0) > _MAX_MOVE_SECONDS else voters)
+        self._move_seconds = move_seconds
+        return not any(
+            all(self._reaches_majority([node], voters) for voters in voter_lists)
+            for node in self._list_working_nodes(topology.get_process_names(ProcessRole.GATEWAY))
         )
 
-    voters_by_group = topology.replicas | _find_raft_voters(cluster)
-    return not any(
-        all(reaches_majority(node, voters) for voters in voters_by_group.values())
-        for node in list_working_nodes(topology.get_process_names(ProcessRole.GATEWAY))
-    )
+    def _list_working_nodes(self, names: list[str]) -> list[str]:
+        servers = self._cluster.servers
+        return [servers[name].peer.name for name in names if not _has_failed(servers[name])]
+
+    def _reaches_majority(self, source_nodes: list[str], voters: list[str]) -> bool:
+        return any(
+            self._cluster.network.blocked_links.isdisjoint(itertools.permutations({*source_nodes, *nodes}, 2))
+            for nodes in itertools.combinations(self._list_working_nodes(voters), len(voters) // 2 + 1)
+        )
 
 
 def _find_raft_voters(cluster: SimulatedCluster) -> dict[str, list[str]]:
