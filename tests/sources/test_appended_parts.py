@@ -84,7 +84,7 @@ def test_a_repeated_header_is_an_invalid_record(tmp_path, header):
         ("id,text\n1,a\n\ufefftext,year\n", ["a", "year"]),
         ("id,text\n1,a\ntext,year\n", ["a", "year"]),
         ("id,text\n1,a\nnumber,text\n", ["a", "text"]),
-        ("source,text\nweb,a\ntext,label\nb,news\n", ["a", "label", "news"]),
+        ("source,text\nweb,a\ntext,label\nb,news\ntext,topic\n", ["a", "label", "news", "topic"]),
         ("key,text,year\nx,a,1900\ntext,title,year\n", ["a", "title"]),
     ],
 )
@@ -97,5 +97,5 @@ def test_a_possible_header_is_a_record_only_if_the_format_is_declared(tmp_path, 
 def test_values_that_equal_column_names_are_records(tmp_path):
     data = "id,type,text\n1,text,hello\n2,text,id\n\ufeff3,text,text\n,text,last\n".encode()
     assert read_texts(tmp_path / "a.csv", data) == ["hello", "id", "text", "last"]
-    data = b"type,text\nimage,a cat\ntext,hello\ntext,text\n"
-    assert read_texts(tmp_path / "a.csv", data) == ["a cat", "hello", "text"]
+    data = b"type,text\nimage,a cat\ntext,hello\ntext,text\ntext,two words\n"
+    assert read_texts(tmp_path / "a.csv", data) == ["a cat", "hello", "text", "two words"]

@@ -77,10 +77,13 @@ class HeaderDetector:
         return None
 
     def _is_only_row_with_name(self, values: list[str]) -> bool:
-        """A value such as the type `text` recurs in its column in other rows, and a header does not."""
+        """A value such as the type `text` recurs in its column, in a row that has more than names."""
         index = list(map(_normalize_name, values)).index(self.text_name)
         if index not in self._data_indexes and any(
-            row[index : index + 1] == [values[index]] and row != values for row in self._read_all_rows()
+            row[index : index + 1] == [values[index]]
+            and row != values
+            and not all(map(str.isidentifier, row))
+            for row in self._read_all_rows()
         ):
             self._data_indexes.add(index)
         return index not in self._data_indexes
