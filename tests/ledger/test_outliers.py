@@ -11,7 +11,7 @@ from bodega.ledger.update_recorder import MAX_REFUSAL_COUNT
 from bodega.protocol.errors import AccessDeniedError, InputError
 from bodega.protocol.ledger_messages import Rejection
 from bodega.protocol.manifest import TensorSpec
-from bodega.protocol.outliers import LimitKind, Outlier
+from bodega.protocol.outliers import LimitKind, NormLimits, Outlier
 from bodega.protocol.topology import Topology
 from tests.ledger.mean_ledger import SCHEMA, Ledger
 
@@ -114,6 +114,19 @@ def test_models_change_in_a_rebased_delta_does_not_make_it_an_outlier(ledger):
     ledger.publish_model()
     verdicts = [ledger.submit_update(4, norm=norm, rebased_version=1) for norm in (121.0, 120.0)]
     assert [verdict.accepted for verdict in verdicts] == [False, True]
+
+
+def test_a_rebased_delta_cannot_exceed_the_absolute_limit(ledger):
+    submit_norms(ledger, dict.fromkeys([1, 2, 3], 1.0))
+    ledger.publish_model()
+    ledger.live.outliers.limits = NormLimits(max_rms=5.0)
+    verdicts = [ledger.submit_update(4, norm=norm, rebased_version=1) for norm in (51.0, 50.0)]
+    assert [verdict.accepted for verdict in verdicts] == [False, True]
+
+
+def test_no_update_may_change_position_ids(ledger):
+    ledger.start_leading({"weight": TensorSpec("F32", [100]), "position_ids": TensorSpec("I64", [8])}, 10.0)
+    assert submit_norms(ledger, {1: 1.0, 2: 0.0}, "integer_norm") == [False, True]
 
 
 def test_small_updates_never_reduce_another_members_weight(ledger):

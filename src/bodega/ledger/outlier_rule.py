@@ -20,7 +20,7 @@ from bodega.ledger.outliers import (
     scale_norms,
 )
 from bodega.protocol.manifest import TensorSpec
-from bodega.protocol.outliers import NormLimits
+from bodega.protocol.outliers import LimitKind, NormLimits, Outlier
 from bodega.protocol.tensors import FLOAT_DTYPE_NAMES
 
 _DEFAULT_RATIO = NormLimits().max_ratio
@@ -74,6 +74,11 @@ class OutlierRule(Format4OutlierRule):
             (_ZERO_MODEL_LIMIT_RMS if self._is_near_zero else _MIN_LIMIT_RMS) * self._norm_per_rms,
         )
 
+    def find_rms_outlier(self, delta_norm: float) -> Outlier | None:
+        """The operator's absolute limit holds for a whole rebased delta, not for its estimated part."""
+        max_norm = self._samples.state.limits.max_rms * self._norm_per_rms
+        return Outlier(False, delta_norm, max_norm, LimitKind.RMS) if delta_norm > max_norm else None
+
     def _compute_delta_reference(self, member_number: int, sample: NormSample) -> float:
         """Records are verified and tokens are not, so tokens raise the limit only up to the model limit."""
         deltas = self._samples.deltas
@@ -112,6 +117,8 @@ class OutlierRule(Format4OutlierRule):
 
     def _compute_integer_reference(self, member_number: int, sample: NormSample) -> float:
         """A counter grows with the batches, the records or the tokens of a task."""
+        if not (self._has_unknown_integers or self._has_batch_counters):
+            return 0.0  # No training changes position_ids.
         integers, record_count = self._samples.integers, sample.record_count
         token_count = sample.work if sample.has_plausible_work else _MAX_UNSTATED_TOKENS * record_count
         if not integers.count_others(member_number):

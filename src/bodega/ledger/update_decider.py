@@ -53,6 +53,7 @@ class UpdateDecider:
         decided.sample_norm = rule.estimate_own_norm(update, base)
         norms = msgspec.structs.replace(get_update_norms(command), norm=decided.sample_norm)
         decided.outlier = self._outlier_rule.find_outlier(command.member_number, norms)
+        decided.outlier = decided.outlier or self._outlier_rule.find_rms_outlier(command.norm)
         if decided.outlier is None:
             decided.weight, _ = rule.add_update(update, base)
             projection.update_count += 1
