@@ -69,7 +69,7 @@ setting that a newer PEFT adds does not matter.
 
 ## The distilgpt2 comparison
 
-The figures are in `docs/integrations.md`. The audit reads the token ids that reach the model rather than asking the client what it trained.
+The figures are in `docs/huggingface.md`. The audit reads the token ids that reach the model rather than asking the client what it trained.
 
 **The data.** In one pass, averaging gives no more sequential steps than a member takes alone, so with identically distributed text there is little to gain: an earlier trial had
 FedAvg at 3.90 and one member at 3.83. Here each member has its own dictionary, and the held-out set has all six. The data and the task size were chosen once, before any run.
