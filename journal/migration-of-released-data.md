@@ -48,6 +48,7 @@ one is from before the migration, and is moved aside. It covers a backup that wa
 - The listed tensors *may* be buffers; they need not be. Clients of 0.4.0 leave out a statistic that did not change.
 - There is no default. An empty one would stop a correct run, and a full one is the bug.
 - A version 0 that differs stops the migration and the finalization, but not a cluster that is serving. The operator's file may be the damaged one.
+- A missing file skipped the check without a message at first. Both commands now need `--without-initial-model` for that, and `audit` and `model export` warn.
 
 ## A later restore
 

@@ -24,6 +24,7 @@ from bodega.protocol.model_metadata import BUFFER_NAMES_KEY, TRAINABLE_COUNT_KEY
 from bodega.protocol.slices import MIN_SLICE_BYTES
 from bodega.protocol.tensors import encode_tensors
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME
+from tests.cluster.commands import run_command
 from tests.store.store_cluster import run_scenario
 
 
@@ -105,6 +106,10 @@ def test_audit_export_and_finalization_find_a_damaged_version_0_in_a_run_without
         command = [sys.executable, "-m", "bodega", *arguments, cluster.path]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
         assert bool(result.returncode) == ("version 0 differs" in result.stdout + result.stderr) == is_damaged
+    if is_damaged:
+        (cluster.path / INITIAL_MODEL_FILE_NAME).unlink()
+        assert "is missing" in run_command("upgrade", cluster.path, "--finalize", expected_exit_code=2).stderr
+        run_command("upgrade", cluster.path, "--finalize", "--without-initial-model")
 
 
 def test_first_start_of_a_run_without_a_digest_refuses_a_damaged_copy(tmp_path, monkeypatch):

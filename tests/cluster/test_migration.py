@@ -118,6 +118,12 @@ def test_version_0_that_differs_from_the_initial_model_is_refused(cluster, unava
         run_command("migrate", cluster.path)
 
 
+def test_missing_initial_model_needs_a_confirmation(cluster):
+    (cluster.path / "initial-model.safetensors").unlink()
+    assert "version 0 cannot be checked" in get_refusal(cluster)
+    run_command("migrate", cluster.path, "--without-initial-model")
+
+
 def test_servers_on_other_machines_must_all_answer_unless_they_are_declared_lost(cluster, tmp_path):
     def is_listening(node):
         with socket.socket() as connection:

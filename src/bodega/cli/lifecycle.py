@@ -6,7 +6,7 @@ from pathlib import Path
 import click
 
 from bodega.cli.operator_options import cluster_argument
-from bodega.cli.options import PATH, enable_progress_log, print_progress
+from bodega.cli.options import PATH, enable_progress_log, print_progress, without_initial_model_option
 from bodega.cluster import launcher
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.finalization import finalize_upgrade
@@ -82,16 +82,21 @@ def stop_cluster(cluster: ClusterDirectory) -> None:
     metavar="NAME,...",
     help="With --finalize, for a run of 0.3.0 or earlier: the undeclared tensors that may be buffers.",
 )
-def upgrade_cluster(cluster: ClusterDirectory, finalize: bool, buffer_patterns: str | None) -> None:
+@without_initial_model_option
+def upgrade_cluster(
+    cluster: ClusterDirectory, finalize: bool, buffer_patterns: str | None, without_initial_model: bool
+) -> None:
     """Finalize an upgrade, once every process runs this release.
 
     Without --finalize, add gateways to a running cluster that has none. `bodega up` does so on one host.
     """
     if finalize:
-        asyncio.run(_finalize_upgrade(cluster, buffer_patterns))
+        asyncio.run(_finalize_upgrade(cluster, buffer_patterns, without_initial_model))
         return
     if buffer_patterns is not None:
         raise InputError("--buffers needs --finalize")
+    if without_initial_model:
+        raise InputError("--without-initial-model needs --finalize")
     paths = asyncio.run(add_gateways(cluster))
     for path in paths:
         click.echo(path)
@@ -102,10 +107,12 @@ def upgrade_cluster(cluster: ClusterDirectory, finalize: bool, buffer_patterns: 
     )
 
 
-async def _finalize_upgrade(cluster: ClusterDirectory, buffer_patterns: str | None) -> None:
+async def _finalize_upgrade(
+    cluster: ClusterDirectory, buffer_patterns: str | None, without_initial_model: bool
+) -> None:
     cluster.check_started()
     async with cluster.connect_as_operator() as router:
-        was_raised = await finalize_upgrade(cluster, router, buffer_patterns)
+        was_raised = await finalize_upgrade(cluster, router, buffer_patterns, without_initial_model)
     if buffer_patterns is not None:
         print_progress("Recorded the run's buffers.")
     print_progress(

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from bodega.cli.options import PATH, print_progress
+from bodega.cli.options import PATH, print_progress, without_initial_model_option
 from bodega.cli.signals import run_until_signalled
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.migration import migrate_cluster
@@ -32,11 +32,13 @@ from bodega.protocol.errors import InputError
     multiple=True,
     help="Let this server's logs overwrite other entries. That loses updates if its data is a started copy.",
 )
+@without_initial_model_option
 def migrate_data(
     directory: Path,
     lost_nodes: tuple[str, ...],
     confirmed_nodes: tuple[str, ...],
     preferred_nodes: tuple[str, ...],
+    without_initial_model: bool,
 ) -> None:
     """Check and convert the data of a stopped cluster of release 0.3.0 or earlier.
 
@@ -44,12 +46,14 @@ def migrate_data(
     DIR`. Both are safe to interrupt and repeat. Those releases cannot open the converted data.
     """
     if layout.get_config_path(directory).exists():
-        if lost_nodes or confirmed_nodes or preferred_nodes:
+        if lost_nodes or confirmed_nodes or preferred_nodes or without_initial_model:
             raise InputError("the options apply to the operator's DIR, not to a NODE_DIR")
         _migrate_node(directory)
         return
     result = run_until_signalled(
-        migrate_cluster(ClusterDirectory(directory), lost_nodes, confirmed_nodes, preferred_nodes)
+        migrate_cluster(
+            ClusterDirectory(directory), lost_nodes, confirmed_nodes, preferred_nodes, without_initial_model
+        )
     )
     print_progress(
         f"Migrated {', '.join(result.converted_nodes)}. Start the servers, and then run: "

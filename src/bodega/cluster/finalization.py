@@ -9,7 +9,7 @@ import asyncio
 from msgspec.structs import replace
 
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.initial_version import check_initial_version
+from bodega.cluster.initial_version import check_initial_version, require_reference_copy
 from bodega.cluster.optional_buffers import select_optional_buffers
 from bodega.cluster.releases import list_finalization_blockers
 from bodega.node.status_poll import StatusPoll
@@ -25,7 +25,10 @@ _LEDGER_TIMEOUT_SECONDS = 30.0
 
 
 async def finalize_upgrade(
-    cluster: ClusterDirectory, router: Router, buffer_patterns: str | None = None
+    cluster: ClusterDirectory,
+    router: Router,
+    buffer_patterns: str | None = None,
+    without_initial_model: bool = False,
 ) -> bool:
     """Raise the cluster version to LATEST_CLUSTER_VERSION. Return False if the cluster already had it.
 
@@ -48,6 +51,8 @@ async def finalize_upgrade(
             f"cannot finalize the upgrade: {'; '.join(blockers)}. Start each of them with this release, or "
             "remove its node. Nothing was changed."
         )
+    if not without_initial_model:
+        require_reference_copy(cluster)
     await check_initial_version(cluster, router, must_be_published=True)
     _pin_directory(cluster)
     results = await asyncio.gather(*(_pin_version(router, name) for name in topology.processes))

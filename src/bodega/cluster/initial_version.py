@@ -2,6 +2,7 @@
 
 import filecmp
 import itertools
+import logging
 from pathlib import Path
 
 from bodega.client.model_files import map_file
@@ -13,7 +14,18 @@ from bodega.runtime.tasks import run_blocking
 from bodega.transport.router import Router
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME
 
+logger = logging.getLogger(__name__)
+
 _LEDGER_TIMEOUT_SECONDS = 10.0
+
+
+def require_reference_copy(cluster: ClusterDirectory) -> None:
+    """Raise InputError if the checks of version 0 would be skipped for lack of the cluster's copy."""
+    if _lacks_digest(cluster) and not (path := cluster.path / INITIAL_MODEL_FILE_NAME).exists():
+        raise InputError(
+            f"model version 0 cannot be checked, because {path} is missing. Put back the file that `init` "
+            "wrote there, or add --without-initial-model to continue unchecked. Nothing was changed."
+        )
 
 
 def check_initial_copies(cluster: ClusterDirectory) -> None:
@@ -28,6 +40,10 @@ async def check_initial_version(
 ) -> None:
     """Raise InputError if version 0, or its source until it is published, differs from the cluster's copy."""
     if (path := _find_reference_copy(cluster)) is None:
+        if _lacks_digest(cluster):
+            logger.warning(
+                "model version 0 is not checked: %s lacks %s", cluster.path, INITIAL_MODEL_FILE_NAME
+            )
         return
     models = await router.call_leader(ListModelVersions(0, max_count=1), _LEDGER_TIMEOUT_SECONDS)
     if not models:
@@ -53,7 +69,11 @@ def check_published_version(cluster: ClusterDirectory, model: ModelVersion) -> N
 def _find_reference_copy(cluster: ClusterDirectory) -> Path | None:
     """Return the cluster's copy of the initial model, unless it is missing or the manifest has a digest."""
     path = cluster.path / INITIAL_MODEL_FILE_NAME
-    return path if path.exists() and not cluster.read_config().plan.manifest.initial_model_digest else None
+    return path if path.exists() and _lacks_digest(cluster) else None
+
+
+def _lacks_digest(cluster: ClusterDirectory) -> bool:
+    return not cluster.read_config().plan.manifest.initial_model_digest
 
 
 def _compare_copies(cluster: ClusterDirectory, path: Path) -> None:

@@ -7,7 +7,11 @@ from collections.abc import Collection
 from typing import NamedTuple, cast
 
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.initial_version import check_initial_copies, check_published_version
+from bodega.cluster.initial_version import (
+    check_initial_copies,
+    check_published_version,
+    require_reference_copy,
+)
 from bodega.cluster.migration_checks import get_position, list_history_problems, list_identity_problems
 from bodega.cluster.planning import OPERATOR
 from bodega.node import layout
@@ -53,6 +57,7 @@ async def migrate_cluster(
     lost_nodes: Collection[str] = (),
     confirmed_nodes: Collection[str] = (),
     preferred_nodes: Collection[str] = (),
+    without_initial_model: bool = False,
 ) -> MigrationResult:
     """Check and convert all servers but `lost_nodes`. If a check fails, raise InputError with its remedy."""
     topology = cluster.read_topology()
@@ -69,6 +74,8 @@ async def migrate_cluster(
             logs = await servers.summarize_logs(nodes)
             if any(data.needs_migration or data.has_foreign_data for data in nodes.values()):
                 _check_data(cluster, nodes, logs, confirmed_nodes, preferred_nodes)
+                if not without_initial_model:
+                    require_reference_copy(cluster)
             converted_nodes = [node for node, data in nodes.items() if data.needs_migration]
             await servers.convert_nodes(converted_nodes)
     return MigrationResult(converted_nodes, [group for group in logs if not _has_majority(logs[group])])
