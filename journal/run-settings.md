@@ -22,4 +22,4 @@ A deadline never moves back, so a mistyped lease would hold a dead member's clai
 The log entry holds only the changed names and values, so two operators who change different settings do not overwrite each other. A quota or limit is one more
 field of `RunSettings`; the options and bounds come from the struct.
 
-Clients still take their own limits on waiting for the service, and on claiming a task again, from the manifest's progress timeout. Those affect only liveness.
+A client uses the progress timeout to limit how long it waits for the service, and claims a task again. It took the manifest's value at first. Every lease now carries the session's.

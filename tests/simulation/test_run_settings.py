@@ -5,6 +5,7 @@ import math
 
 import pytest
 
+from bodega.client.session import Session
 from bodega.protocol.errors import InputError, NoProgressError
 from bodega.protocol.features import SUPPORTED_FEATURES
 from bodega.protocol.ledger_messages import GetLedgerSummary, OpenSession, RenewSession
@@ -90,6 +91,18 @@ def test_a_session_has_the_longer_of_its_opening_and_the_current_progress_timeou
             await call_ledger(RenewSession(later.session_id, 0))
         await change_settings(cluster, progress_timeout_seconds=60)
         await call_ledger(RenewSession(later.session_id, 0))
+
+    check_with_member(change_timeout)
+
+
+def test_a_client_session_follows_the_progress_timeout():
+    async def change_timeout(cluster, call_ledger, opening):
+        await change_settings(cluster, progress_timeout_seconds=60)
+        async with Session(call_ledger.__self__, opening.test_tag) as session:
+            assert session.get_progress_timeout_seconds(cluster.credentials.manifest) == 60
+            await change_settings(cluster, progress_timeout_seconds=7200)
+            await asyncio.sleep(2)
+            assert session.get_progress_timeout_seconds(cluster.credentials.manifest) == 7200
 
     check_with_member(change_timeout)
 

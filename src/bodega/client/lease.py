@@ -26,6 +26,7 @@ _MIN_ATTEMPT_SECONDS = 0.3  # A renewal waits for the ledger's next tick.
 _MAX_LEDGER_MS_PER_SECOND = 1000 * (1 + MAX_CLOCK_DRIFT)
 
 _SESSION_ID, _LEASE_SECONDS, _PROGRESS, _CONFIRMED_SEND_TIME, _LACKS_PROGRESS, _LEDGER_OFFSET_MS = range(6)
+_PROGRESS_TIMEOUT_SECONDS = 6
 
 
 class LeaseState:
@@ -40,6 +41,7 @@ class LeaseState:
         self._fields[_LEDGER_OFFSET_MS] = lease.ledger_time_ms - send_time * _MAX_LEDGER_MS_PER_SECOND
         self._fields[_CONFIRMED_SEND_TIME] = send_time
         self._fields[_LEASE_SECONDS] = lease.lease_seconds
+        self.adopt_progress_timeout(lease)
         self._fields[_SESSION_ID] = lease.session_id
 
     @property
@@ -50,6 +52,13 @@ class LeaseState:
     @property
     def lease_seconds(self) -> float:
         return self._fields[_LEASE_SECONDS]
+
+    @property
+    def progress_timeout_seconds(self) -> float:
+        return self._fields[_PROGRESS_TIMEOUT_SECONDS]
+
+    def adopt_progress_timeout(self, lease: Lease) -> None:
+        self._fields[_PROGRESS_TIMEOUT_SECONDS] = lease.progress_timeout_seconds
 
     @property
     def progress(self) -> int:
@@ -121,6 +130,7 @@ async def renew_lease(
             with contextlib.suppress(OutcomeUnknownError):
                 reply = await router.call_leader(request, lease_seconds, slack_seconds=slack_seconds)
                 observe_mark(reply.mark)
+                lease.adopt_progress_timeout(reply)
                 lease.confirm_renewal(send_time, send_time_ms, reply.ledger_time_ms)
                 on_change()
         except NoProgressError:

@@ -25,6 +25,7 @@ from bodega.protocol.ledger_messages import (
     ShardClaims,
     Verdict,
 )
+from bodega.protocol.manifest import RunManifest
 from bodega.protocol.shard_messages import ClaimReceipt, ClaimTags
 from bodega.protocol.tags import TagArray
 from bodega.protocol.versions import RELEASE
@@ -99,6 +100,14 @@ class Session:
     @property
     def lacks_progress(self) -> bool:
         return self._lease.lacks_progress
+
+    @property
+    def lease_seconds(self) -> float:
+        return self._lease.lease_seconds
+
+    def get_progress_timeout_seconds(self, manifest: RunManifest) -> float:
+        """Return the value of the latest lease, which follows `bodega settings`."""
+        return self._lease.progress_timeout_seconds or manifest.progress_timeout_seconds
 
     def report_progress(self) -> None:
         """Safe on any thread."""

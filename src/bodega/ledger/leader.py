@@ -489,6 +489,7 @@ class LedgerLeader:
         self, request: commands.Opening | commands.Renewal, release: str
     ) -> messages.Lease:
         lease: messages.Lease = _raise_if_error(await self._enqueue_lease_request(request))
+        lease.progress_timeout_seconds = self._state.get_progress_timeout_seconds(lease.session_id)
         lease.required_features = self._features.list_committed()
         self._client_releases.record_release(lease.session_id, release)
         return lease

@@ -239,7 +239,7 @@ class LedgerState:
         """A client reads the lease's length only at the opening, so it must never get a shorter one."""
         return max(self.settings.lease_seconds, self.get_opening_settings(session_id).lease_seconds)
 
-    def _get_progress_timeout_seconds(self, session_id: int) -> float:
+    def get_progress_timeout_seconds(self, session_id: int) -> float:
         opening_settings = self.get_opening_settings(session_id)
         return max(self.settings.progress_timeout_seconds, opening_settings.progress_timeout_seconds)
 
@@ -305,7 +305,7 @@ class LedgerState:
             return _create_ownership_error(renewal.session_id)
         if live.control is not None and session.member_number in live.control.revoked_members:
             return AccessDeniedError(f"member {session.member_name!r} has been revoked")
-        timeout_seconds = self._get_progress_timeout_seconds(renewal.session_id)
+        timeout_seconds = self.get_progress_timeout_seconds(renewal.session_id)
         if renewal.progress != session.progress:
             session.progress = renewal.progress
             session.progress_time_ms = live.time_ms

@@ -59,6 +59,7 @@ class Lease(msgspec.Struct):
     mark: HistoryMark = START_MARK
     ledger_time_ms: int = 0  # When the request was applied.
     required_features: tuple[str, ...] = ()  # See features.py.
+    progress_timeout_seconds: float = 0.0  # 0 from release 0.4.0, which uses the manifest's.
 
 
 class OpenSession(LedgerRequest[Lease]):

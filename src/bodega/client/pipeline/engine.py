@@ -98,7 +98,6 @@ class Engine:
         self._required_positions = [0] * shard_count  # Of this client's last update on each shard.
         self._max_update_records = 0
         self._is_trainer_waiting = False
-        self._progress_timeout_seconds = credentials.manifest.progress_timeout_seconds
         self._unblocked_time = asyncio.get_running_loop().time()
 
         self.is_stopping = False
@@ -459,7 +458,10 @@ class Engine:
                 session.has_ended
                 or not (claimer.hot_queue or self._list_open_tasks() or self.has_pending_records())
             ),
-            min(_DECLINED_HOLD_LEASE_COUNT * self.manifest.lease_seconds, self._progress_timeout_seconds),
+            min(
+                _DECLINED_HOLD_LEASE_COUNT * session.lease_seconds,
+                session.get_progress_timeout_seconds(self.manifest),
+            ),
         )
         self._is_session_closing = not session.has_ended
         await self.changed.wait_until(lambda: session.has_ended or not self._list_open_tasks())
@@ -476,7 +478,7 @@ class Engine:
         if not (is_calling or lacks_lease):
             self._unblocked_time = now
             return False
-        return now - self._unblocked_time < self._progress_timeout_seconds
+        return now - self._unblocked_time < claimer.session.get_progress_timeout_seconds(self.manifest)
 
     def _describe_outage(self) -> str | None:
         claimer = self._claimer

@@ -107,7 +107,7 @@ class TaskClaims:
         if (counts := (self.records.handed_count, self.records.trained_count)) != self._recovered_counts:
             self._recovered_counts, self._progress_time = counts, now
         return not self.session.lacks_progress and (
-            now - self._progress_time < self._manifest.progress_timeout_seconds
+            now - self._progress_time < self.session.get_progress_timeout_seconds(self._manifest)
         )
 
 
