@@ -48,8 +48,42 @@ both files of one node to 20 and to 90 s were refused. In one run whose log cove
   directory. The test that edits every field found that.
 - The first check of deadlines used only renewals at the session's `progress_time_ms`. An acceptance also sets that time, so 90 s passed for 10 s.
 
+## Closing the zeros
+
+The evidence above is gathered once, at the start, when an idle cluster has none. But a wrong value does harm only when it is used, and then it leaves a trace. So the checks now go on until the values are recorded.
+
+| What 0.4.0 could tell a server | Result |
+|---|---|
+| Its manifest, or a lease | Only members may ask. |
+| Its state digest | Only the operator may ask, which would add a step to the upgrade. |
+| A snapshot instead of the replay | It makes the past right. The replica still applies the next tick with its own lease. |
+| **The leader's summary, newest update and newest version** | Chosen. The summary has each session's remaining lease to the millisecond. |
+
+While a host of the ledger answers with 0.4.0:
+
+- An upgraded replica leads only if no such voter is ready. One that never leads would stop the ledger when the last of them is down.
+- It compares its state with the summary every 2 s. A summary has no log index, so it must equal the state after one of the entries around the request.
+- It checkpoints 16 times less often, so that a refusal almost never follows a checkpoint with the wrong value.
+- Registries, stores and aggregators compare `aggregation`, `work_unit`, the download encoding and the schema's size with the newest update and version. An aggregator also compares the schema with its
+  initial model, and never folds an update whose weight contradicts its rule. Servers use the upload encoding only to estimate sizes.
+
+In the simulator, a lease of 4 s that was edited to 2, 3.99 or 4.01 s in an idle cluster is refused at the first session. An edited progress timeout is refused when the deadlines first differ, before any expiry.
+Beside real 0.4.0 servers, 15, 29 and 31 s are refused.
+
+If every server is edited and upgraded at once, no peer is left, and only the replay matters. I had assumed that a replay which loses no published update is harmless. It is not: with 15 s for 30, a member that
+paused for 15 s expires in the replay, and every later event moves by one position under the shards' cursors. A shard's log has the events that the ledger really sent, so each expiry of the replay must be among them.
+
+A first check of `aggregation` read the newest update after the replay, which had computed its weight with the edited rule. It now reads the checkpoint, or else looks for task reports in the log.
+
+## What no program can do
+
+Take a cluster in which every file has the value v and no process of 0.4.0 runs. Let its stored data be what 0.4.0 could have written with v. Then it equals a cluster that always had v, which must start. So such an edit is accepted.
+All replicas then use v, and it acts as `bodega settings` would have.
+
 ## What remains
 
-An edit that no reachable file, upgraded peer or stored entry contradicts is accepted during the upgrade from 0.4.0. For the lease, those are the zeros above. The
-replay then loses no published update, but replicas with different values can diverge at a later expiry. For the aggregation rule, the encodings and the schema,
-the stored data is not searched for evidence, and a machine with only an aggregator has no second file.
+These are detectable in principle, and need an edit of all of a machine's files during the upgrade:
+
+- The replica is elected, or checkpoints, between the first effect of the edit and the next comparison.
+- All servers are edited at once, and the only trace is in a shard's log that is compacted or on no host of the ledger.
+- All servers are edited at once in `initial_model_norm`, `model_metadata`, `work_unit` or the buffer marks, and the checks above see no effect.

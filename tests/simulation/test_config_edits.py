@@ -5,6 +5,8 @@ import enum
 import functools
 import pkgutil
 import shutil
+from pathlib import Path
+from unittest import mock
 
 import msgspec
 import pytest
@@ -12,12 +14,20 @@ from msgspec.structs import replace
 
 from bodega.cluster.settings import SETTINGS_TYPES
 from bodega.node import layout
+from bodega.node.model_evidence import check_run_results
 from bodega.node.parameter_record import RECORD_FILE_NAME
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InputError
-from bodega.protocol.ledger_messages import CountAcceptedUpdates
-from bodega.protocol.manifest import RunManifest, TagManifest
+from bodega.protocol.ledger_messages import (
+    CountAcceptedUpdates,
+    GetModelVersion,
+    ModelSlice,
+    ModelVersion,
+    RoundedSlice,
+)
+from bodega.protocol.manifest import Aggregation, Encoding, RunManifest, TagManifest, TensorSpec
 from bodega.protocol.run_parameters import GetRunParameters
+from bodega.protocol.tensors import encode_header
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.simulation.deterministic.cluster import SMALL_SETTINGS, ClusterShape
 from bodega.simulation.deterministic.faults import choose_shape, run_random_scenario
@@ -208,17 +218,24 @@ def test_unedited_files_are_accepted_after_random_faults(seed):
     )
 
 
-def test_a_node_among_peers_of_the_previous_release_runs_without_a_record():
+def prepare_upgrade(cluster, upgraded):
+    """Stop and return `upgraded`. The other hosts of the ledger answer as release 0.4.0 does."""
+
     async def refuse_unknown_method(peer, request):
         raise InputError("malformed request")
 
+    for server in get_replicas(cluster, LEDGER_GROUP):
+        server.server.rpc_server.handlers[GetRunParameters] = refuse_unknown_method
+    remove_local_evidence([upgraded])
+    return upgraded
+
+
+def test_a_node_among_peers_of_the_previous_release_runs_without_a_record():
     async def upgrade_one_node(cluster):
         start_load(cluster, seconds=5)
         await asyncio.sleep(2)
         *others, upgraded = get_replicas(cluster, LEDGER_GROUP)
-        for server in others:
-            server.server.rpc_server.handlers[GetRunParameters] = refuse_unknown_method
-        remove_local_evidence([upgraded])
+        prepare_upgrade(cluster, upgraded)
         assert await restart_servers(cluster, [upgraded], wait_seconds=3) == {}
         assert upgraded.server.registry.host.get_state_machine(LEDGER_GROUP)
         assert not has_record(upgraded)
@@ -253,11 +270,108 @@ def test_a_majority_of_empty_disks_waits_for_the_peer_with_the_record():
     check_scenario(edit_while_the_peer_is_down)
 
 
-@pytest.mark.xfail(strict=True, reason="no file, peer or log entry has the original value")
-def test_an_edit_of_every_file_during_the_upgrade_is_refused_although_the_ledger_does_not_show_it():
+@pytest.mark.parametrize("lease_seconds", [2.0, 3.99, 4.01])
+def test_a_lease_that_was_edited_while_idle_is_refused_at_the_first_session(lease_seconds):
+    async def edit_one_node(cluster):
+        upgraded = prepare_upgrade(cluster, cluster.find_leader(LEDGER_GROUP))
+        restart = asyncio.create_task(restart_servers(cluster, [upgraded], edit_lease(lease_seconds), 20))
+        await asyncio.sleep(15)
+        assert upgraded.server.registry.get_ledger()
+        assert cluster.find_leader(LEDGER_GROUP) is not upgraded
+        start_load(cluster, seconds=10)
+        assert f"manifest.lease_seconds={lease_seconds}" in (await restart)[upgraded.name]
+        assert await restart_servers(cluster, [upgraded], wait_seconds=10) == {}
+
+    check_scenario(edit_one_node, cluster_version=4)
+
+
+def test_an_edited_progress_timeout_is_refused_before_it_expires_a_session():
+    async def edit_one_node(cluster):
+        upgraded = prepare_upgrade(cluster, cluster.find_leader(LEDGER_GROUP))
+        edit = functools.partial(edit_field, path=("manifest", "progress_timeout_seconds"), value=8.0)
+        start_client(cluster, create_texts("record", 1), delay_seconds_per_record=30)
+        refusals = await restart_servers(cluster, [upgraded], edit, 20)
+        assert "progress_timeout_seconds=8.0" in refusals[upgraded.name]
+        assert "computes total_remaining_lease_ms" in refusals[upgraded.name]
+        assert await restart_servers(cluster, [upgraded], wait_seconds=10) == {}
+
+    check_scenario(edit_one_node, lease_seconds=10.0, cluster_version=4)
+
+
+@pytest.mark.parametrize("aggregation", list(Aggregation))
+@pytest.mark.parametrize("scope", ["aggregator", "all nodes"])
+def test_the_results_of_the_run_show_an_edit_of_aggregation_or_schema(aggregation, scope):
+    async def edit_during_upgrade(cluster):
+        start_load(cluster, seconds=2)
+        await asyncio.sleep(4)
+        if scope == "aggregator":
+            servers = [prepare_upgrade(cluster, *cluster.get_node_servers("aggregator-1"))]
+        else:
+            remove_local_evidence(servers := get_replicas(cluster, LEDGER_GROUP))
+        for path in (("manifest", "aggregation"), ("model_schema",)):
+            refusals = await restart_servers(cluster, servers, functools.partial(edit_field, path=path))
+            assert [".".join(path) in message for message in refusals.values()] == [True] * len(servers)
+        assert await restart_servers(cluster, servers) == {}
+
+    check_scenario(edit_during_upgrade, aggregation=aggregation, cluster_version=4)
+
+
+def test_an_aggregator_that_was_edited_before_the_first_update_publishes_nothing():
+    async def edit_aggregator(cluster):
+        await cluster.router.call_leader(GetModelVersion(0, 5.0))
+        aggregator = prepare_upgrade(cluster, *cluster.get_node_servers("aggregator-1"))
+        edit = functools.partial(edit_field, path=("manifest", "aggregation"))
+        restart = asyncio.create_task(restart_servers(cluster, [aggregator], edit, 5))
+        await asyncio.sleep(0.1)
+        start_load(cluster, seconds=2)
+        assert "manifest.aggregation='mean'" in (await restart)[aggregator.name]
+        assert (await cluster.router.call_leader(GetModelVersion())).version == 0
+        await restart_servers(cluster, [aggregator])
+
+    check_scenario(edit_aggregator, cluster_version=4)
+
+
+def test_a_model_version_shows_the_download_encoding():
+    schema = {"weight": TensorSpec("F32", [8192])}
+    part = ModelSlice(bytes(32), len(encode_header(schema)) + 4 * 8192, ())
+    manifest = RunManifest("run", 1, None, Aggregation.MEAN, download_encoding=Encoding.BF16)
+    context = mock.Mock(config=mock.Mock(manifest=manifest, model_schema=schema), node_directory=Path())
+    with pytest.raises(InputError, match="download_encoding='bf16', but version 3 has no BF16 copy"):
+        check_run_results(context, ModelVersion(3, bytes(32), 1, slices=(part,)), [])
+    part = replace(part, rounded=RoundedSlice(bytes(32), 1, ()))
+    check_run_results(context, ModelVersion(3, bytes(32), 1, slices=(part,)), [])
+
+
+@pytest.mark.parametrize(("pause_seconds", "is_refused"), [(0, False), (15, True)])
+def test_a_lease_that_was_edited_on_all_nodes_is_refused_if_it_changes_the_events(pause_seconds, is_refused):
+    async def edit_during_upgrade(cluster):
+        slow_client = start_client(cluster, create_texts("slow", 1), delay_seconds_per_record=60)
+        start_client(cluster, create_texts("fast", 60), records_per_update=1, delay_seconds_per_record=0.5)
+        await asyncio.sleep(3)
+        slow_client.set_paused(True)
+        await asyncio.sleep(pause_seconds)
+        slow_client.set_paused(False)
+        await asyncio.sleep(5)
+        remove_local_evidence(servers := list(cluster.servers.values()))
+        refusals = await restart_servers(cluster, servers, edit_lease(15.0), 5)
+        assert ["a shard has received other events" in text for text in refusals.values()] == [
+            True
+        ] * 3 * is_refused
+        if is_refused:
+            assert await restart_servers(cluster, servers) == {}
+        else:
+            for server in servers:
+                server.config = edit_lease(15.0)(server.config)
+
+    check_scenario(edit_during_upgrade, lease_seconds=30.0, settings=NO_CHECKPOINTS, cluster_version=4)
+
+
+@pytest.mark.xfail(strict=True, reason="the norm is not computed again from version 0")
+def test_an_initial_model_norm_that_was_edited_on_all_nodes_at_once_is_refused():
     async def edit_during_upgrade(cluster):
         remove_local_evidence(servers := list(cluster.servers.values()))
-        assert await restart_servers(cluster, servers, edit_lease(3.0), 5)
+        edit = functools.partial(edit_field, path=("manifest", "initial_model_norm"))
+        assert await restart_servers(cluster, servers, edit, 2)
         await restart_servers(cluster, servers)
 
     check_scenario(edit_during_upgrade, cluster_version=4)

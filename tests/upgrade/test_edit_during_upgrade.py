@@ -1,11 +1,9 @@
 """A lease that is edited while a node is upgraded, with peers and a member of release 0.4.0."""
 
-import asyncio
 import json
 
 import pytest
 
-from bodega.cluster.status import observe_cluster
 from tests.cluster.commands import get_status, run_command, wait_until
 from tests.cluster.test_edited_files import edit_lease, run_refused_serve
 from tests.upgrade.mixed_cluster import CURRENT_PYTHON, MixedCluster
@@ -19,11 +17,6 @@ def test_the_edit_is_refused_and_the_settings_command_replaces_it(tmp_path):
         target_count = wait_until(lambda: get_status(mixed.cluster).accepted_update_count) + count
         wait_until(lambda: (get_status(mixed.cluster).accepted_update_count or 0) >= target_count)
 
-    def has_logged_ticks():
-        """The log shows that a lease is too long only after four ticks, which are 1 s apart."""
-        summary = asyncio.run(observe_cluster(mixed.cluster)).ledger
-        return summary and any(session.remaining_lease_seconds < 25.5 for session in summary.sessions)
-
     options = ["--tag-scheme", "shared-key", "--registry-processes", 1, "--shards", 1]
     with MixedCluster(tmp_path, PREVIOUS_PYTHON, *options) as mixed:
         for node in mixed.nodes:
@@ -32,12 +25,11 @@ def test_the_edit_is_refused_and_the_settings_command_replaces_it(tmp_path):
         mixed.wait_until_healthy()
         member = mixed.start_training("member", PREVIOUS_PYTHON, "--records-per-update", 2)
         wait_for_updates(100)
-        wait_until(has_logged_ticks)
 
         mixed.stop_node("server-1")
         directory = mixed.cluster.get_node_directory("server-1")
         machine = directory.rename(tmp_path / "machine")  # It cannot read cluster.toml there.
-        for lease_seconds in (20.0, 90.0):
+        for lease_seconds in (15.0, 29.0, 31.0):
             with edit_lease(machine / "node.toml", machine / "gateway.toml", lease_seconds=lease_seconds):
                 assert f"manifest.lease_seconds={lease_seconds}" in run_refused_serve(machine)
         machine.rename(directory)

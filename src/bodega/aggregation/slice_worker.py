@@ -18,6 +18,7 @@ from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.quantization import Deltas, QuantizedRange
+from bodega.protocol.run_parameters import check_aggregation
 from bodega.protocol.slices import ModelLayout
 from bodega.protocol.tensors import TensorBuffer, Tensors, read_buffer_names, view_file, view_tensors
 from bodega.runtime.tasks import cancel_futures
@@ -122,6 +123,7 @@ class SliceWorker:
         index: int,
         on_progress: Callable[[int], None],
     ) -> None:
+        check_aggregation("node.toml", self._aggregation, updates)
         weights = list_weights(updates, self._aggregation)
         batches = [
             slice(start, start + self._batch_size) for start in range(0, len(updates), self._batch_size)

@@ -3,13 +3,15 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
 from typing import Any, Self
 
 from bodega.ledger.aggregation_lag import AggregationLag
 from bodega.ledger.commands import (
+    CloseCommand,
     ClusterVersionCommand,
+    TickCommand,
     TimelineCommand,
     TopologyCommand,
     decode_command,
@@ -17,6 +19,7 @@ from bodega.ledger.commands import (
 )
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.leader import LedgerLeader
+from bodega.ledger.leader_comparison import LeaderComparison
 from bodega.ledger.live_state import Feed, LiveState
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
@@ -24,6 +27,7 @@ from bodega.protocol import ledger_messages as messages
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.enrollment_messages import CertifyMember
 from bodega.protocol.errors import NotLeaderError, RetryableError
+from bodega.protocol.history import HistoryMark
 from bodega.protocol.identity import Peer
 from bodega.protocol.member_messages import ListMemberNames, RecordMemberNames
 from bodega.protocol.request import GroupRequest
@@ -69,6 +73,8 @@ _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awa
 }
 REQUEST_TYPES = tuple(_HANDLERS)
 _SCRUB_BYTES_PER_SECOND = 128 * 2**20
+# Checkpoints are this much rarer beside release 0.4.0, since one would keep the effects of an edited lease.
+_UPGRADE_CHECKPOINT_FACTOR = 16
 
 
 def create_ledger_state(config: NodeConfig, database: LedgerDatabase, live: LiveState | None) -> LedgerState:
@@ -87,6 +93,7 @@ class LedgerService:
         self._database = database
         self._state = create_ledger_state(context.config, database, live)
         self._leader: LedgerLeader | None = None
+        self._comparison: LeaderComparison | None = None
         self._aggregation_lag = AggregationLag()
         self._has_new_checkpoint = asyncio.Event()
         self._is_scrub_due = asyncio.Event()
@@ -109,6 +116,17 @@ class LedgerService:
     def applied_index(self) -> int:
         return self._state.live.applied_index
 
+    def contains_mark(self, mark: HistoryMark) -> bool:
+        return self._state.live.contains_mark(mark)
+
+    @contextlib.contextmanager
+    def start_comparison(self) -> Iterator[LeaderComparison]:
+        self._comparison = LeaderComparison(self._state.live)
+        try:
+            yield self._comparison
+        finally:
+            self._comparison = None
+
     def apply_command(self, index: int, command: bytes) -> object:
         decoded_command = decode_command(command)
         result = self._state.apply_command(index, decoded_command)
@@ -118,10 +136,13 @@ class LedgerService:
         )
         if self._leader is not None:
             self._leader.notify_applied(decoded_command)
+        if self._comparison is not None:
+            self._comparison.record_view(isinstance(decoded_command, TickCommand | CloseCommand))
         return result
 
     def is_checkpoint_due(self, log_byte_count: int) -> bool:
-        return log_byte_count >= self._settings.checkpoint_log_bytes
+        factor = _UPGRADE_CHECKPOINT_FACTOR if self._context.has_earlier_peer.is_set() else 1
+        return log_byte_count >= factor * self._settings.checkpoint_log_bytes
 
     async def save_checkpoint(self) -> int:
         applied_index = self.applied_index

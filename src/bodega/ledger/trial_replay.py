@@ -5,18 +5,23 @@ memory with the leader's timeouts never contradicts those facts; one with other 
 """
 
 import heapq
+import itertools
 from collections.abc import Sequence
 
 from bodega.ledger.commands import (
+    AcceptCommand,
     ClusterVersionCommand,
     Command,
     Opening,
     PublishCommand,
+    TaskCommand,
     TickCommand,
     TimelineCommand,
 )
+from bodega.ledger.live_state import LiveState
 from bodega.ledger.state import LedgerState
-from bodega.protocol.ledger_messages import Lease
+from bodega.protocol.ledger_messages import EventBatch, Lease, SessionExpired
+from bodega.protocol.manifest import Aggregation, RunManifest
 
 # A deadline that was renewed before the checkpoint explains one tick, and the replay cannot know it.
 _MAX_UNEXPLAINED_TICK_COUNT = 2
@@ -30,6 +35,37 @@ def find_contradiction(state: LedgerState, commands: Sequence[tuple[int, Command
     return _check_deadlines(
         state, [command for index, command in commands if index <= checkpoint_index]
     ) or _check_replay(state, [(index, command) for index, command in commands if index > checkpoint_index])
+
+
+def find_unsent_expiry(live: LiveState, batches: Sequence[EventBatch]) -> str | None:
+    """Compare the replay's lost leases with `batches`, the consecutive events that a shard has logged."""
+    lost_leases = live.lost_leases[::-1]
+    for previous, batch in itertools.pairwise(batches):
+        while lost_leases and lost_leases[-1].ledger_position <= batch.ledger_position:
+            lost = lost_leases.pop()
+            is_covered = lost.ledger_position > previous.ledger_position and live.contains_mark(batch.mark)
+            if is_covered and SessionExpired(lost.session_id) not in batch.events:
+                return (
+                    f"the replay expires session {lost.session_id} as event {lost.ledger_position}, "
+                    "and a shard has received other events"
+                )
+    return None
+
+
+def infer_other_aggregation(
+    manifest: RunManifest, commands: Sequence[tuple[int, Command]]
+) -> Aggregation | None:
+    """Return the rule that the log implies, if it is not the manifest's. Only `mean` runs report tasks."""
+    is_mean = manifest.aggregation == Aggregation.MEAN
+    if manifest.initial_model_digest and manifest.has_fixed_buffers == is_mean:  # As 0.4.0 wrote them.
+        return None
+    if any(isinstance(command, TaskCommand) for _, command in commands):
+        return None if is_mean else Aggregation.MEAN
+    # Format 1 had neither task reports nor `receipt_stores`.
+    has_updates = any(
+        isinstance(command, AcceptCommand) and command.receipt_stores for _, command in commands
+    )
+    return Aggregation.SUM if is_mean and has_updates else None
 
 
 def _check_deadlines(state: LedgerState, applied_commands: list[Command]) -> str | None:

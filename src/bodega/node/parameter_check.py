@@ -5,13 +5,15 @@ or earlier, asks the hosts of the ledger. It *accepts* its file's values, and st
 runs with them, or has release 0.4.0 and cannot report its own. It *records* them, and also accepts them, if
 a host has recorded them or all hosts agree. A majority is not enough, because the data of a single host may
 be the only evidence of an edit.
+
+While a host has release 0.4.0, the others leave the ledger's leadership to it, and compare their results.
 """
 
 import asyncio
 import contextlib
 import logging
 import pkgutil
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from bodega.node import layout
 from bodega.node.parameter_record import (
@@ -36,10 +38,11 @@ from bodega.protocol.topology import LEDGER_GROUP, ProcessRole
 from bodega.transport.server import Handler
 from bodega.transport.service import Service, ServiceContext
 
+if TYPE_CHECKING:
+    from bodega.node.registry import RegistryService
+
 logger = logging.getLogger(__name__)
 
-# Imported by name, so that only a registry loads the ledger and the index.
-_EVIDENCE_MODULE = "bodega.node.stored_evidence"
 _TIMEOUT_SECONDS = 2.0
 _STARTING_POLL_SECONDS = 0.2
 _RUNNING_POLL_SECONDS = 2.0
@@ -57,7 +60,7 @@ class ParameterCheck:
         self._path = get_path(context.node_directory)
         self._parameters = select_parameters(compute_run_parameters(context.config), role)
         self._has_started_service = False
-        self._has_earlier_peer = False  # A host of the ledger runs release 0.4.0.
+        self._has_earlier_peer = context.has_earlier_peer
         record = read_record(context.data_directory)
         has_run_data = role in (ProcessRole.REGISTRY, ProcessRole.STORE)
         if record and not has_run_data and record.manifest.run_id != self._parameters.manifest.run_id:
@@ -74,14 +77,17 @@ class ParameterCheck:
         if not self._is_recorded:
             await self._compare_with_peers(has_checked_data=False)
         if not self._is_recorded and self._role == ProcessRole.REGISTRY:
-            check_stored_state = pkgutil.resolve_name(f"{_EVIDENCE_MODULE}:check_stored_state")
-            await check_stored_state(self._context)
-            if self._has_earlier_peer:
-                await pkgutil.resolve_name(f"{_EVIDENCE_MODULE}:check_granted_leases")(self._context)
+            await _import_check("stored_evidence:check_stored_state")(self._context)
+            if self._has_earlier_peer.is_set():
+                await _import_check("stored_evidence:check_granted_leases")(self._context)
+        if not self._is_recorded and self._role == ProcessRole.AGGREGATOR:
+            _import_check("model_evidence:check_initial_schema")(self._context)
 
-    async def check_until_recorded(self) -> None:
+    async def check_until_recorded(self, registry: "RegistryService | None") -> None:
         while not self._is_recorded:
             await self._compare_with_peers(has_checked_data=True)
+            if registry and self._has_earlier_peer.is_set() and (ledger := registry.get_ledger()):
+                await _import_check("leader_evidence:check_ledger_replica")(self._context, ledger)
             await asyncio.sleep(_RUNNING_POLL_SECONDS if self._accepted.is_set() else _STARTING_POLL_SECONDS)
 
     async def get_report(self, peer: Peer, request: GetRunParameters) -> ParameterReport:
@@ -121,7 +127,10 @@ class ParameterCheck:
         own_name = self._context.process_name
         hosts = self._context.router.topology.get_group_hosts(LEDGER_GROUP)
         answers = await self._fetch_reports([name for name in hosts if name != own_name])
-        self._has_earlier_peer = None in answers.values()
+        if has_earlier_peer := None in answers.values():
+            self._has_earlier_peer.set()
+        else:
+            self._has_earlier_peer.clear()
         reports = {name: report for name, report in answers.items() if report is not None}
         if own_name in hosts:
             reports[own_name] = self._create_report()
@@ -140,8 +149,18 @@ class ParameterCheck:
                 raise create_mismatch_error(self._path, text)
         if is_confirmed or (has_checked_data and len(agreeing) == len(hosts)):
             await self._record_parameters()
-        elif has_checked_data and (self._has_earlier_peer or any(report.is_accepted for report in agreeing)):
+        elif has_checked_data and (
+            (has_earlier_peer and await self._check_results())
+            or any(report.is_accepted for report in agreeing)
+        ):
             self._accept_parameters()
+
+    async def _check_results(self) -> bool:
+        """Return whether the service may start. An aggregator needs an answer, since it cannot unpublish."""
+        if self._role in (ProcessRole.GATEWAY, ProcessRole.KEY_SERVICE):
+            return True
+        has_answer: bool = await _import_check("leader_evidence:check_newest_results")(self._context)
+        return has_answer or self._role != ProcessRole.AGGREGATOR
 
     async def _fetch_reports(self, names: list[str]) -> dict[str, ParameterReport | None]:
         """Return the answers, up to the first with a record. That of release 0.4.0 is None."""
@@ -167,6 +186,7 @@ class ParameterCheck:
 
     async def _record_parameters(self) -> None:
         self._is_recorded = True
+        self._has_earlier_peer.clear()
         self._accept_parameters()
         context = self._context
         try:
@@ -175,3 +195,8 @@ class ParameterCheck:
             )
         except OSError as error:  # The next start asks the peers again.
             logger.warning("cannot save the run parameters: %s", error)
+
+
+def _import_check(name: str) -> Any:
+    """Import on demand, so that no process loads the ledger, the index or NumPy only for these checks."""
+    return pkgutil.resolve_name(f"bodega.node.{name}")

@@ -74,6 +74,10 @@ class RegistryService:
             run_id=context.config.manifest.run_id,
         )
         self.host.has_backlog = self._claim_queues.has_backlog
+        # A leader of release 0.4.0 has the run's parameters, and this replica is compared with it.
+        self.host.is_group_degraded = lambda group: (
+            group == LEDGER_GROUP and context.has_earlier_peer.is_set()
+        )
         self._feed = FeedSubscription(
             context, lambda: len(context.router.topology.get_process_names(ProcessRole.REGISTRY))
         )
@@ -112,6 +116,9 @@ class RegistryService:
             return None
         now = asyncio.get_running_loop().time()
         return self._claim_queues.choose_queue(peer.member_number, request.shard, is_urgent, now)
+
+    def get_ledger(self) -> ledger_service.LedgerService | None:
+        return cast(ledger_service.LedgerService | None, self.host.get_state_machine(LEDGER_GROUP))
 
     def get_metrics(self) -> dict[str, float]:
         return {

@@ -121,7 +121,7 @@ class ServerProcess:
             await self._parameter_check.check_before_start()
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._parameter_check.run_service(self.service))
-                tasks.create_task(self._parameter_check.check_until_recorded())
+                tasks.create_task(self._parameter_check.check_until_recorded(self.registry))
                 tasks.create_task(clear_refusal(router, self.context.node_directory, self.info.name))
                 listen_address = self.context.config.get_listen_address(self.info.address)
                 tasks.create_task(self.rpc_server.run(listen_address))

@@ -2,15 +2,18 @@
 
 import contextlib
 import sqlite3
+from collections.abc import Iterator
 
 from bodega.ledger.commands import Command, decode_command
 from bodega.ledger.service import create_ledger_state
 from bodega.ledger.state import compute_lease_ms
-from bodega.ledger.trial_replay import find_contradiction
+from bodega.ledger.trial_replay import find_contradiction, find_unsent_expiry, infer_other_aggregation
 from bodega.node.layout import GROUPS_DIRECTORY_NAME, get_config_path
+from bodega.node.leader_evidence import LEADER_TIMEOUT_SECONDS
+from bodega.node.model_evidence import check_run_results
 from bodega.node.stopped_replica import iter_entries, open_database_copy
 from bodega.protocol.errors import CorruptionError, RetryableError
-from bodega.protocol.ledger_messages import GetLedgerSummary
+from bodega.protocol.ledger_messages import EventBatch, GetLedgerSummary
 from bodega.protocol.run_parameters import create_mismatch_error, format_fingerprint
 from bodega.protocol.topology import LEDGER_GROUP, format_shard_group
 from bodega.raft.segments import SegmentStore, read_metadata
@@ -18,10 +21,10 @@ from bodega.raft.settings import RaftSettings
 from bodega.raft.storage import ReplicaDirectory
 from bodega.runtime.disk import Disk
 from bodega.runtime.tasks import run_blocking
+from bodega.shard import state as shard_state
 from bodega.shard.storage import derive_index_seed, read_index_seed
 from bodega.transport.service import ServiceContext
 
-_LEADER_TIMEOUT_SECONDS = 3.0  # Longer than an election.
 _DAMAGE_ERRORS = (OSError, CorruptionError, sqlite3.Error)  # No evidence: the replica repairs such data.
 
 
@@ -35,6 +38,7 @@ async def check_stored_state(context: ServiceContext) -> None:
 
     if manifest.shard_count != (shard_count := len(context.router.topology.replicas) - 1):
         raise create_mismatch_error(path, f"{manifest.shard_count=}, but the topology has {shard_count}")
+    batches: list[EventBatch] = []  # Of any one shard, since each gets every expiry.
     for shard in range(shard_count):
         state_path = get_directory(format_shard_group(shard)).state_path
         with contextlib.suppress(*_DAMAGE_ERRORS):
@@ -43,6 +47,9 @@ async def check_stored_state(context: ServiceContext) -> None:
                 raise create_mismatch_error(
                     path, f"receipt_key={fingerprint!r}, but {state_path} was written with another key"
                 )
+            batches = batches or await run_blocking(
+                _read_batches, disk, get_directory(format_shard_group(shard))
+            )
     directory = get_directory(LEDGER_GROUP)
     with contextlib.suppress(*_DAMAGE_ERRORS):
         metadata = read_metadata(directory.log_path)
@@ -51,11 +58,23 @@ async def check_stored_state(context: ServiceContext) -> None:
             state = create_ledger_state(config, database, await database.load_live_state())
             if metadata.is_installing or state.live.applied_index < metadata.base.index:
                 return
-            if contradiction := find_contradiction(state, commands):
+            # The replay would compute the weights of later updates with the configured rule.
+            saved_updates = database.read_updates(range(1, state.live.final_update_count + 1)[-1:])
+            check_run_results(context, None, saved_updates)
+            if contradiction := find_contradiction(state, commands) or find_unsent_expiry(
+                state.live, batches
+            ):
                 raise create_mismatch_error(
                     path,
                     f"{manifest.lease_seconds=} and {manifest.progress_timeout_seconds=}, but the ledger in "
                     f"{directory.path} was written with other run parameters: {contradiction}",
+                )
+            check_run_results(context, state.live.model, ())
+            if not saved_updates and (expected := infer_other_aggregation(manifest, commands)):
+                raise create_mismatch_error(
+                    path,
+                    f"manifest.aggregation='{manifest.aggregation}', but the ledger in {directory.path} was "
+                    f"written with other run parameters: its entries are those of a '{expected}' run",
                 )
 
 
@@ -63,7 +82,7 @@ async def check_granted_leases(context: ServiceContext) -> None:
     """A leader of release 0.4.0 does not report its lease, but its open sessions give a lower bound."""
     manifest = context.config.manifest
     with contextlib.suppress(RetryableError):
-        summary = await context.router.call_leader(GetLedgerSummary(), _LEADER_TIMEOUT_SECONDS)
+        summary = await context.router.call_leader(GetLedgerSummary(), LEADER_TIMEOUT_SECONDS)
         seconds = max((session.remaining_lease_seconds for session in summary.sessions), default=0.0)
         if seconds > compute_lease_ms(manifest.lease_seconds) / 1000:
             raise create_mismatch_error(
@@ -73,7 +92,15 @@ async def check_granted_leases(context: ServiceContext) -> None:
 
 
 def _read_commands(disk: Disk, directory: ReplicaDirectory) -> list[tuple[int, Command]]:
+    return [(index, decode_command(command)) for index, command in _iter_commands(disk, directory)]
+
+
+def _read_batches(disk: Disk, directory: ReplicaDirectory) -> list[EventBatch]:
+    commands = (shard_state.decode_command(command) for _, command in _iter_commands(disk, directory))
+    return [command.batch for command in commands if isinstance(command, shard_state.ApplyEvents)]
+
+
+def _iter_commands(disk: Disk, directory: ReplicaDirectory) -> Iterator[tuple[int, bytes]]:
     store = SegmentStore(disk, directory.log_path, RaftSettings())
     log, _ = store.read_log()
-    entries = iter_entries(store, log)
-    return [(index, decode_command(entry.command)) for index, entry in entries if entry.command is not None]
+    return ((index, entry.command) for index, entry in iter_entries(store, log) if entry.command is not None)

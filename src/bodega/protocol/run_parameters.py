@@ -5,14 +5,15 @@ They must be equal on all processes for the whole run. docs/architecture.md list
 
 import hashlib
 import reprlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Annotated, Any, Protocol
 
 import msgspec
 
 from bodega.protocol.errors import InputError
 from bodega.protocol.identity import SERVER_ROLES
-from bodega.protocol.manifest import RunManifest, TensorSpec
+from bodega.protocol.ledger_messages import AcceptedUpdate
+from bodega.protocol.manifest import Aggregation, RunManifest, TensorSpec
 from bodega.protocol.request import OPERATORS, Request
 
 MAX_REFUSAL_LENGTH = 4096
@@ -92,6 +93,18 @@ def check_run_parameters(path: object, actual: RunParameters, expected: RunParam
     """Raise ConfigMismatchError if `actual`, which is from the file at `path`, differs from `expected`."""
     if differences := describe_differences(actual, expected, source):
         raise create_mismatch_error(path, differences)
+
+
+def check_aggregation(path: object, aggregation: Aggregation, updates: Iterable[AcceptedUpdate]) -> None:
+    """Exactly the updates of a `mean` run have a weight. Those of format 1 lack it, and `receipt_stores`."""
+    for update in updates:
+        expected = Aggregation.MEAN if update.weight else Aggregation.SUM
+        if aggregation != expected and (update.weight or update.receipt_stores):
+            raise create_mismatch_error(
+                path,
+                f"manifest.aggregation='{aggregation}', but the ledger accepted update "
+                f"{update.update_number} with '{expected}'",
+            )
 
 
 def create_mismatch_error(path: object, differences: str) -> ConfigMismatchError:

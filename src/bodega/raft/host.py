@@ -56,6 +56,7 @@ class ReplicaHost:
         """
         self.has_backlog: Callable[[], bool] = lambda: False
         self.failure_domains: FailureDomains = {}  # Takes effect with `set_group`.
+        self.is_group_degraded: Callable[[str], bool] = lambda group: False  # Apart from the whole process.
         self.has_defect = False  # Such as a slow disk.
         self._is_low_on_space = self._is_degraded = False
         self._name = name
@@ -129,12 +130,12 @@ class ReplicaHost:
             self._check_free_space()
         self._is_degraded = self._is_low_on_space or self.has_defect
         may_hand_over = True  # One group per tick, as each handover fails the group's queued requests.
-        for supervisor in self._supervisors.values():
-            if supervisor.is_degraded != self._is_degraded:
+        for group, supervisor in self._supervisors.items():
+            if supervisor.is_degraded != (is_degraded := self._is_degraded or self.is_group_degraded(group)):
                 is_leader = supervisor.replica is not None and supervisor.replica.core.leader is not None
                 if may_hand_over or not is_leader:
                     may_hand_over &= not is_leader
-                    supervisor.is_degraded = self._is_degraded
+                    supervisor.is_degraded = is_degraded
                     supervisor.configure_core()
         self._leadership_return.handle_tick(
             tick_count, (s.replica for s in self._supervisors.values() if s.replica)
@@ -171,7 +172,7 @@ class ReplicaHost:
         supervisor = self._supervisors[group]
         supervisor.desired_voters, supervisor.is_retiring = voters, self._is_retiring
         supervisor.failure_domains = self.failure_domains
-        supervisor.is_degraded = self._is_degraded
+        supervisor.is_degraded = self._is_degraded or self.is_group_degraded(group)
         supervisor.awaited_witnesses = self._awaited_witnesses
         supervisor.has_polled_witnesses = self._has_polled_witnesses
         supervisor.configure_core()

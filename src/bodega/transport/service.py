@@ -52,6 +52,8 @@ class ServiceContext:
     )
     # Set once the run parameters of `config` may be used; see node/parameter_check.py.
     parameters_accepted: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
+    # Set while they are not recorded, and a host of the ledger answers with release 0.4.0.
+    has_earlier_peer: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
     gateway_contact: GatewayContact = dataclasses.field(default_factory=GatewayContact)
     control: ControlView = dataclasses.field(default_factory=ControlView)
 
