@@ -62,6 +62,9 @@ Tokens were counted in the batch, by its mask or else its labels, so eight recor
 In-place zeroing and clipping look alike on the host, since both advance the gradient's version counter, as DDP's reduction does. The monitor therefore keeps a flag on the device for a sample of the gradients.
 On a GPU it is read when the loop ends, and abandons the attempt.
 
+With several ranks, 0.4.0 yielded `None` for a batch whose items were all left out, and a loop that skipped it deadlocked in DDP. Only a whole iteration's gradients can be zeroed from outside the loop,
+so `iter_steps` divides such a step until each rank has either its own batches or fillers.
+
 Two ways to accept a `continue` before the backward pass without a statement were considered and dropped. A forward pass in the skipped iteration is also what a prefetcher that embeds its batches has.
 A later backward pass during the iteration over the current list is also what a prefetcher of single batches has.
 

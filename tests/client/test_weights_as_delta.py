@@ -43,6 +43,8 @@ def test_weights_are_refused_on_a_later_version_and_a_repeated_step_is_not(
     with bodega.Client(credentials, bodega.Texts(["a", "b"]), tmp_path / "state") as client:
         for task in client.iter_tasks(1):
             weights = task.load_model()
+            with pytest.raises(InputError, match="look like a delta"):
+                task.submit(weights={"w": weights["w"].T / 100})
             for _ in task.iter_batches():
                 weights["w"] += MATRIX.T / 20
             if initial_scale == 1:

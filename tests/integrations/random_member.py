@@ -4,7 +4,6 @@ Every token has a random weight, and a step adds the weights of its tokens to th
 counter equals its record's total only if each of the record's tokens was trained once.
 """
 
-import contextlib
 import itertools
 import random
 import sys
@@ -112,11 +111,8 @@ class Scenario:
         dataset = TaskDataset(task, split_row=self._split_row, pack_length=self.pack_length)
         for batches in iter_steps(dataset, optimizer, **self.options):
             self._prepare_step(task)
-            last_batch = [batch for batch in batches if batch is not None][-1]
-            for batch in filter(None, batches):
-                is_synchronized = batch is last_batch or dataset.ranks.count == 1
-                with contextlib.nullcontext() if is_synchronized else model.no_sync():
-                    scaler.scale(self._compute_loss(model, batch) * dataset.ranks.count).backward()
+            for batch in batches:
+                scaler.scale(self._compute_loss(model, batch) * dataset.ranks.count).backward()
             scaler.step(optimizer)
             scaler.update(1.0)
         training.submit_weights(task, model)

@@ -17,7 +17,6 @@ def create_random_task(generator):
     layout = StepLayout(
         *(generator.randint(1, 4) for _ in range(3)),
         pack_length,
-        separates_remainder=generator.random() < 0.3,
     )
     max_item_count = generator.choice([1, 3, 40])
     record_ids = [
@@ -58,7 +57,6 @@ def test_plan_has_each_record_wholly_or_not_at_all(drop_last):
                     max(count_rows(batch, lengths, layout.pack_length) for batch in batches)
                     <= layout.batch_size
                 )
-                assert all(batches) or not any(batches) or not layout.separates_remainder, seed
             states.set_states(step.list_indexes(), State.TRAINED)
             assert step.splits_record == bool(states.list_required_indexes()), seed
             assert sorted(list_split_items(record_ids, plan, step_count)) == states.list_required_indexes(), (
@@ -69,8 +67,6 @@ def test_plan_has_each_record_wholly_or_not_at_all(drop_last):
 def test_record_that_fits_into_a_step_is_not_split():
     for seed in range(300):
         layout, record_ids, lengths = create_random_task(random.Random(seed))
-        if layout.separates_remainder:
-            continue
         plan = plan_steps(record_ids, range(len(record_ids)), layout, lengths=lengths)
         step_counts = collections.Counter(
             record_id for step in plan for record_id in {record_ids[index] for index in step.list_indexes()}

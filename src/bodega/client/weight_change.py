@@ -1,5 +1,6 @@
 """Turns the arguments of `submit` into a weight change, unless it is unclear which records that covers."""
 
+import math
 from collections.abc import Collection
 from typing import NamedTuple
 
@@ -12,9 +13,10 @@ from bodega.client.update_encoding import Delta, WeightChange, check_not_weights
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.model_metadata import list_buffer_names
-from bodega.protocol.tensors import Tensors, describe_tensors, view_tensors
+from bodega.protocol.tensors import FLOAT_DTYPE_NAMES, Tensors, describe_tensors, view_tensors
 
 _MAX_LISTED_NAMES = 5
+_MIN_CHECKED_WEIGHT_COUNT = 64  # One task may well halve the norm of fewer weights.
 
 
 class SubmitArguments(NamedTuple):
@@ -38,6 +40,7 @@ def create_weight_change(state: TaskState, arguments: SubmitArguments, may_chang
         if state.model is None:
             raise InputError(f"task {state.update_id} did not call load_model, so its weights have no base")
         delta, buffer_values = _subtract_base(weights, state.model), weights
+        _check_not_delta(state, state.model, weights)
     elif delta is None:
         if state.records.trained_count:
             raise InputError("expected a dict of NumPy arrays as delta or weights, got NoneType")
@@ -47,6 +50,26 @@ def create_weight_change(state: TaskState, arguments: SubmitArguments, may_chang
     if is_mean and weights is None and state.model and state.records.trained_count:
         check_not_weights(delta, state.model, state.manifest)
     return WeightChange(delta, buffer_names, may_change, buffer_values)
+
+
+def _check_not_delta(state: TaskState, model: Model, weights: Delta) -> None:
+    """Raise InputError if `weights` have under half of the norm of `model`, as a delta has."""
+    buffer_names = set(list_buffer_names(model.schema, state.manifest.model_metadata))
+    initial = {
+        name: base
+        for name, base in view_tensors(model.data).items()
+        if model.schema[name].dtype in FLOAT_DTYPE_NAMES and name not in buffer_names
+    }
+    with np.errstate(all="ignore"):  # Validation names a tensor that is not finite.
+        norm, initial_norm = (
+            math.hypot(*(np.linalg.norm(arrays[name].astype(np.float32, copy=False)) for name in initial))
+            for arrays in (weights, initial)
+        )
+    if norm < initial_norm / 2 and sum(map(np.size, initial.values())) >= _MIN_CHECKED_WEIGHT_COUNT:
+        raise InputError(
+            f"weights have the norm {norm:.3g}, but the task's model has {initial_norm:.3g}, so they look "
+            "like a delta, which would erase the model; pass a change of the weights as task.submit(delta)"
+        )
 
 
 def _subtract_base(weights: Delta, model: Model) -> Tensors:

@@ -23,14 +23,13 @@ class StepLayout:
     """A step has `accumulation_steps` micro-batches of `batch_size` rows on each of `rank_count` ranks.
 
     With `pack_length`, a row holds items of up to that many tokens in total. A last micro-batch with fewer
-    rows than ranks is empty on some ranks; `separates_remainder` makes it a step of its own.
+    rows than ranks is empty on some ranks.
     """
 
     batch_size: int
     accumulation_steps: int = 1
     rank_count: int = 1
     pack_length: int | None = None
-    separates_remainder: bool = False
 
     @property
     def global_batch_size(self) -> int:
@@ -67,7 +66,7 @@ def plan_steps(
     steps = [builder.rows for builder in builders]
     if drop_last and steps:
         steps = _drop_incomplete_batch(steps, record_ids, layout) or steps
-    return create_plan(record_ids, [batches for rows in steps for batches in _assign_ranks(rows, layout)])
+    return create_plan(record_ids, [_assign_ranks(rows, layout) for rows in steps])
 
 
 def create_plan(record_ids: Sequence[int], steps: Sequence[RankBatches]) -> list[PlannedStep]:
@@ -151,17 +150,11 @@ def _drop_incomplete_batch(
     return [*earlier_steps, rows] if rows else earlier_steps
 
 
-def _assign_ranks(rows: list[Row], layout: StepLayout) -> list[RankBatches]:
-    """Distribute `rows` round-robin. The result is one step, or two with `layout.separates_remainder`."""
+def _assign_ranks(rows: list[Row], layout: StepLayout) -> RankBatches:
+    """Distribute `rows` round-robin."""
     size, rank_count = layout.global_batch_size, layout.rank_count
     batches = [rows[start : start + size] for start in range(0, len(rows), size)]
-    has_remainder = len(batches) > 1 and len(batches[-1]) < rank_count
     return [
-        [
-            [[index for row in batch[rank::rank_count] for index in row] for batch in step]
-            for rank in range(rank_count)
-        ]
-        for step in (
-            [batches[:-1], batches[-1:]] if has_remainder and layout.separates_remainder else [batches]
-        )
+        [[index for row in batch[rank::rank_count] for index in row] for batch in batches]
+        for rank in range(rank_count)
     ]

@@ -70,7 +70,7 @@ def iter_steps(
         accumulation_steps=accumulation_steps,
         collate_fn=collate_fn,
         count_tokens=count_tokens,
-        separates_remainder=True,  # Only a whole iteration's gradients can be set to 0.
+        separates_fillers=True,  # Only a whole iteration's gradients can be set to 0.
         **loader_options,
     )
     tracker = StepTracker(dataset.task, loader, optimizer)

@@ -10,6 +10,7 @@ With several ranks, all of them make the same calls. They exchange only item ind
 """
 
 import inspect
+import itertools
 import random
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, NamedTuple, TypeAlias
@@ -44,7 +45,10 @@ class _PendingStep(NamedTuple):
 
 
 class StepLoader:
-    """`batch_size` is per rank. `loader_options` are passed to DataLoader."""
+    """`batch_size` is per rank. `loader_options` are passed to DataLoader.
+
+    `separates_fillers` divides a step wherever a rank would otherwise have both batches and fillers.
+    """
 
     def __init__(
         self,
@@ -54,7 +58,7 @@ class StepLoader:
         accumulation_steps: int = 1,
         collate_fn: Collator | None = None,
         count_tokens: TokenCounter | None = None,
-        separates_remainder: bool = False,
+        separates_fillers: bool = False,
         **loader_options: Any,
     ) -> None:
         check_positive_integer("batch_size", batch_size)
@@ -69,14 +73,13 @@ class StepLoader:
         get_account(dataset.task).watch_parameters()
         self._dataset = dataset
         self._ranks = dataset.ranks
-        self._layout = StepLayout(
-            batch_size, accumulation_steps, dataset.ranks.count, dataset.pack_length, separates_remainder
-        )
+        self._layout = StepLayout(batch_size, accumulation_steps, dataset.ranks.count, dataset.pack_length)
         self._batch_dataset = _BatchDataset(dataset, collate_fn, count_tokens)
         # A step consists of consecutive batches.
         self._loader_options: dict[str, Any] = loader_options | {"in_order": True}
         self._pending_steps: list[_PendingStep] = []
         self._skipped_step_count = 0
+        self._separates_fillers = separates_fillers
 
     def plan_steps(
         self,
@@ -161,15 +164,14 @@ class StepLoader:
         required_indexes = set(dataset.list_required_indexes())
         is_required = all(required_indexes.issuperset(step.list_indexes()) for step in plan)
         for step_number, planned_step in enumerate(plan):
-            step = self._load_step(planned_step, batches, is_required)
-            if step is None:
+            steps = self._load_step(planned_step, batches, is_required)
+            if steps is None:
                 del batches  # Ends its workers.
                 if not is_required and list_split_items(dataset.record_ids, plan, step_number):
                     self.read_step_flags()
                     yield from self.iter_steps(self.plan_steps(dataset.list_required_indexes()))
                 return
-            if step:
-                yield step
+            yield from steps
 
     def finish_step(self, batches: Sequence[CollatedBatch], applied: StepFlag) -> None:
         """Record an optimizer step on this rank's `batches`. A flag on the device is not read here."""
@@ -220,8 +222,11 @@ class StepLoader:
 
     def _load_step(
         self, planned_step: PlannedStep, batches: Iterator[CollatedBatch], is_required: bool
-    ) -> list[CollatedBatch] | None:
-        """Return None if the step may not start. The ranks make one exchange, or two to share a filler."""
+    ) -> list[list[CollatedBatch]] | None:
+        """Return the optimizer steps for `planned_step`, or None if it may not start.
+
+        The ranks make one exchange, or two to share a filler.
+        """
         own_batches: list[CollatedBatch] = []
 
         def load_batches() -> list[CollatedBatch] | None:
@@ -245,7 +250,9 @@ class StepLoader:
             sources = max(self._ranks.gather_values(sources if is_sender else []), key=len)
         # The loop body may pop fields from a batch, so each filler has its own containers.
         fillers = (copy_containers(sources[0].data) for _ in range(len(step), max(batch_counts)))
-        return [*step, *map(CollatedBatch, fillers)]
+        step = [*step, *map(CollatedBatch, fillers)]
+        bounds = {0, *batch_counts} if self._separates_fillers else {0, len(step)}
+        return [step[start:stop] for start, stop in itertools.pairwise(sorted(bounds))]
 
 
 def _set_step_fractions(

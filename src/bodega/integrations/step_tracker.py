@@ -93,13 +93,11 @@ class StepTracker:
         resources.callback(iteration.close)
         if (model := self._get_model()) is not None:
             resources.enter_context(iteration.inputs.observe_model(model))
-        if is_idle := batches[0].is_filler:
+        if batches[0].is_filler:
             resources.enter_context(zero_new_gradients(parameters))
         if self._accelerator is not None:
             resources.enter_context(_AccelerateLoader(self._accelerator, iteration).activate())
-        return StepBatches(
-            (None if batch.is_filler and not is_idle else batch.data for batch in batches), iteration
-        )
+        return StepBatches((batch.data for batch in batches), iteration)
 
     def finish_iteration(self) -> None:
         """Call this on every rank when the loop asks for its next batches."""
