@@ -71,7 +71,8 @@ In the simulator, a lease of 4 s that was edited to 2, 3.99 or 4.01 s in an idle
 Beside real 0.4.0 servers, 15, 29 and 31 s are refused.
 
 If every server is edited and upgraded at once, no peer is left, and only the replay matters. I had assumed that a replay which loses no published update is harmless. It is not: with 15 s for 30, a member that
-paused for 15 s expires in the replay, and every later event moves by one position under the shards' cursors. A shard's log has the events that the ledger really sent, so each expiry of the replay must be among them.
+paused for 15 s expires in the replay, and every later event moves by one position under the shards' cursors. Each batch in a shard's log has the ledger's log index and its count of events, so the replay must have the same count there.
+That also covers an outlier's verdict, which a first version that compared only expiries did not.
 
 A first check of `aggregation` read the newest update after the replay, which had computed its weight with the edited rule. It now reads the checkpoint, or else looks for task reports in the log.
 
@@ -86,4 +87,4 @@ These are detectable in principle, and need an edit of all of a machine's files 
 
 - The replica is elected, or checkpoints, between the first effect of the edit and the next comparison.
 - All servers are edited at once, and the only trace is in a shard's log that is compacted or on no host of the ledger.
-- All servers are edited at once in `initial_model_norm`, `model_metadata`, `work_unit` or the buffer marks, and the checks above see no effect.
+- All servers are edited at once in `initial_model_norm`, `model_metadata`, `work_unit` or the buffer marks, and no event changes. The new value then applies to later updates, as it did under 0.4.0.

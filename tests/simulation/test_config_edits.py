@@ -342,8 +342,23 @@ def test_a_model_version_shows_the_download_encoding():
     check_run_results(context, ModelVersion(3, bytes(32), 1, slices=(part,)), [])
 
 
-@pytest.mark.parametrize(("pause_seconds", "is_refused"), [(0, False), (15, True)])
-def test_a_lease_that_was_edited_on_all_nodes_is_refused_if_it_changes_the_events(pause_seconds, is_refused):
+@pytest.mark.parametrize(
+    ("pause_seconds", "has_shard_log"),
+    [
+        (0, True),
+        (15, True),
+        pytest.param(
+            15, False, marks=pytest.mark.xfail(strict=True, reason="only a local shard's log is compared")
+        ),
+    ],
+)
+def test_a_lease_that_was_edited_on_all_nodes_is_refused_if_it_changes_the_events(
+    pause_seconds, has_shard_log, monkeypatch
+):
+    is_refused = pause_seconds > 0
+    if not has_shard_log:
+        monkeypatch.setattr("bodega.node.stored_evidence._read_batches", lambda *_: [])
+
     async def edit_during_upgrade(cluster):
         slow_client = start_client(cluster, create_texts("slow", 1), delay_seconds_per_record=60)
         start_client(cluster, create_texts("fast", 60), records_per_update=1, delay_seconds_per_record=0.5)
@@ -354,9 +369,7 @@ def test_a_lease_that_was_edited_on_all_nodes_is_refused_if_it_changes_the_event
         await asyncio.sleep(5)
         remove_local_evidence(servers := list(cluster.servers.values()))
         refusals = await restart_servers(cluster, servers, edit_lease(15.0), 5)
-        assert ["a shard has received other events" in text for text in refusals.values()] == [
-            True
-        ] * 3 * is_refused
+        assert ["a shard has received" in text for text in refusals.values()] == [True] * 3 * is_refused
         if is_refused:
             assert await restart_servers(cluster, servers) == {}
         else:
@@ -364,14 +377,3 @@ def test_a_lease_that_was_edited_on_all_nodes_is_refused_if_it_changes_the_event
                 server.config = edit_lease(15.0)(server.config)
 
     check_scenario(edit_during_upgrade, lease_seconds=30.0, settings=NO_CHECKPOINTS, cluster_version=4)
-
-
-@pytest.mark.xfail(strict=True, reason="the norm is not computed again from version 0")
-def test_an_initial_model_norm_that_was_edited_on_all_nodes_at_once_is_refused():
-    async def edit_during_upgrade(cluster):
-        remove_local_evidence(servers := list(cluster.servers.values()))
-        edit = functools.partial(edit_field, path=("manifest", "initial_model_norm"))
-        assert await restart_servers(cluster, servers, edit, 2)
-        await restart_servers(cluster, servers)
-
-    check_scenario(edit_during_upgrade, cluster_version=4)

@@ -514,6 +514,12 @@ class LedgerState:
             self.updates.remove_member(member_number)
 
 
+def may_be_truncated(batch: EventBatch) -> bool:
+    """Tell whether `read_events` may have ended `batch` before the position of its mark."""
+    range_byte_count = sum(len(event.ranges) for event in batch.events if isinstance(event, UpdateAccepted))
+    return len(batch.events) >= _MAX_BATCH_EVENTS or range_byte_count >= _MAX_BATCH_RANGE_BYTES
+
+
 def compute_lease_ms(lease_seconds: float) -> int:
     return round(lease_seconds * 1000 * (1 + MAX_CLOCK_DRIFT)) + _LEASE_MARGIN_MS
 

@@ -5,7 +5,6 @@ memory with the leader's timeouts never contradicts those facts; one with other 
 """
 
 import heapq
-import itertools
 from collections.abc import Sequence
 
 from bodega.ledger.commands import (
@@ -18,38 +17,31 @@ from bodega.ledger.commands import (
     TickCommand,
     TimelineCommand,
 )
-from bodega.ledger.live_state import LiveState
-from bodega.ledger.state import LedgerState
-from bodega.protocol.ledger_messages import EventBatch, Lease, SessionExpired
+from bodega.ledger.state import LedgerState, may_be_truncated
+from bodega.protocol.history import HistoryMark
+from bodega.protocol.ledger_messages import EventBatch, Lease
 from bodega.protocol.manifest import Aggregation, RunManifest
 
 # A deadline that was renewed before the checkpoint explains one tick, and the replay cannot know it.
 _MAX_UNEXPLAINED_TICK_COUNT = 2
 
 
-def find_contradiction(state: LedgerState, commands: Sequence[tuple[int, Command]]) -> str | None:
-    """Replay `commands`, the log with its indexes, on `state`, which is a checkpoint and is not saved."""
+def find_contradiction(
+    state: LedgerState, commands: Sequence[tuple[int, Command]], batches: Sequence[EventBatch]
+) -> str | None:
+    """Replay `commands`, the log with its indexes, on `state`, which is a checkpoint and is not saved.
+
+    `batches` are from a shard's log. They tell how many events the leader had after some of the entries.
+    """
     if state.live.settings is not None:  # The checkpoint has its own timeouts.
         return None
+    positions = {batch.mark: batch.ledger_position for batch in batches if not may_be_truncated(batch)}
     checkpoint_index = state.live.applied_index
     return _check_deadlines(
         state, [command for index, command in commands if index <= checkpoint_index]
-    ) or _check_replay(state, [(index, command) for index, command in commands if index > checkpoint_index])
-
-
-def find_unsent_expiry(live: LiveState, batches: Sequence[EventBatch]) -> str | None:
-    """Compare the replay's lost leases with `batches`, the consecutive events that a shard has logged."""
-    lost_leases = live.lost_leases[::-1]
-    for previous, batch in itertools.pairwise(batches):
-        while lost_leases and lost_leases[-1].ledger_position <= batch.ledger_position:
-            lost = lost_leases.pop()
-            is_covered = lost.ledger_position > previous.ledger_position and live.contains_mark(batch.mark)
-            if is_covered and SessionExpired(lost.session_id) not in batch.events:
-                return (
-                    f"the replay expires session {lost.session_id} as event {lost.ledger_position}, "
-                    "and a shard has received other events"
-                )
-    return None
+    ) or _check_replay(
+        state, [(index, command) for index, command in commands if index > checkpoint_index], positions
+    )
 
 
 def infer_other_aggregation(
@@ -93,7 +85,9 @@ def _check_deadlines(state: LedgerState, applied_commands: list[Command]) -> str
     return f"a renewal was granted at most {granted_ms / 1000:.1f} s" if granted_ms < state.lease_ms else None
 
 
-def _check_replay(state: LedgerState, commands: list[tuple[int, Command]]) -> str | None:
+def _check_replay(
+    state: LedgerState, commands: list[tuple[int, Command]], positions: dict[HistoryMark, int]
+) -> str | None:
     live, unexplained_tick_count = state.live, 0
     # Every value that the leader's lower bound of the deadlines may have had, as a heap.
     deadlines = sorted([live.time_ms, *(session.deadline_ms for session in live.sessions.values())])
@@ -118,6 +112,9 @@ def _check_replay(state: LedgerState, commands: list[tuple[int, Command]]) -> st
             if unexplained_tick_count > _MAX_UNEXPLAINED_TICK_COUNT:
                 return f"the ticks up to entry {index} are those of a shorter lease"
         result = state.apply_command(index, command)
+        # Releases before 0.4.0 built their batches by other rules.
+        if live.rule_version >= 4 and (count := positions.get(live.get_mark())) not in (None, live.position):
+            return f"a shard has received {count} events by entry {index}, and the replay has {live.position}"
         for lease in result if isinstance(result, list) else ():
             if isinstance(lease, Lease) and (session := live.sessions.get(lease.session_id)):
                 heapq.heappush(deadlines, session.deadline_ms)

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from bodega.ledger.commands import Command, decode_command
 from bodega.ledger.service import create_ledger_state
 from bodega.ledger.state import compute_lease_ms
-from bodega.ledger.trial_replay import find_contradiction, find_unsent_expiry, infer_other_aggregation
+from bodega.ledger.trial_replay import find_contradiction, infer_other_aggregation
 from bodega.node.layout import GROUPS_DIRECTORY_NAME, get_config_path
 from bodega.node.leader_evidence import LEADER_TIMEOUT_SECONDS
 from bodega.node.model_evidence import check_run_results
@@ -38,7 +38,7 @@ async def check_stored_state(context: ServiceContext) -> None:
 
     if manifest.shard_count != (shard_count := len(context.router.topology.replicas) - 1):
         raise create_mismatch_error(path, f"{manifest.shard_count=}, but the topology has {shard_count}")
-    batches: list[EventBatch] = []  # Of any one shard, since each gets every expiry.
+    batches: list[EventBatch] = []  # Of any one shard.
     for shard in range(shard_count):
         state_path = get_directory(format_shard_group(shard)).state_path
         with contextlib.suppress(*_DAMAGE_ERRORS):
@@ -61,9 +61,7 @@ async def check_stored_state(context: ServiceContext) -> None:
             # The replay would compute the weights of later updates with the configured rule.
             saved_updates = database.read_updates(range(1, state.live.final_update_count + 1)[-1:])
             check_run_results(context, None, saved_updates)
-            if contradiction := find_contradiction(state, commands) or find_unsent_expiry(
-                state.live, batches
-            ):
+            if contradiction := find_contradiction(state, commands, batches):
                 raise create_mismatch_error(
                     path,
                     f"{manifest.lease_seconds=} and {manifest.progress_timeout_seconds=}, but the ledger in "
