@@ -78,12 +78,12 @@ I had argued that such programs cannot be told from correct ones. That is true, 
 | Removed rows | The rows at the model's input are no multiple of the batches' (`input_counter.py`) | `batches.mark_trained()` |
 | A backward pass after the step | The rows were not counted | The same |
 | A rollback in place, or a restore after a load | The version counters of all trained parameters advanced outside a step | `edit_weights` |
-| A plain loop's step on a stale gradient | The gradients are the same tensors with the same version counters | `batch.mark_trained()` |
+| A plain loop's step on a stale gradient | The gradients are the same tensors, and no backward pass has run. Comparing their version counters failed, because clipping advances those. | `batch.mark_trained()` |
 | A loss of another model, or `zero_grad` in `compute_loss` | The gradients are `None` | |
-| A copy in an untokenized item's row | Two rows are equal, as they also are if truncation leaves equal texts | `DeclaredBatch` |
+| A copy in an untokenized item's row | Two rows are equal, and their texts share no prefix or suffix that could fill a row. Without that exception, shared boilerplate was refused at a random time. | `DeclaredBatch` |
 | `[CLS][SEP]` in an item's row | Only the longest rows of a batch can be truncations | `DeclaredBatch` |
 
-Host state does not show a write through `.data` or to only some parameters, a stale gradient that is clipped or zeroed in place, or rows that bypass the loaded model or are repeated up to the batch's size.
+Host state does not show a write through `.data` or to only some parameters, or rows that bypass the loaded model or are repeated up to the batch's size.
 With a process group, writes before the first step are allowed, because DDP's constructor makes them.
 
 ## Ctrl-C

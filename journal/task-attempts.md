@@ -60,6 +60,6 @@ The comparison that refuses weights passed as a delta stays, because without it 
 **Given up.** 0.4.0 also refused some wrong statements, when their bytes equalled a state that it had hashed: an unscaled delta of an earlier step, a checkpoint of the same
 client that was copied in place, and a plain loop's step on a zeroed or stale gradient.
 
-A copy into all parameters, and a stale gradient, are refused again by their version counters: see [the step planner](step-planner.md#what-the-first-contract-gave-up).
+A copy into all parameters, and a stale gradient, are refused again: see [the step planner](step-planner.md#what-the-first-contract-gave-up).
 
 **Tests.** `tests/integrations/test_attempts.py`, `tests/integrations/test_plain_loops.py` and `tests/client/test_submitted_weights.py`.

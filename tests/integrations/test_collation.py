@@ -210,3 +210,12 @@ def test_padding_collator_loses_neither_fractions_nor_fields():
 def test_untokenized_item_that_a_copy_replaces_is_refused():
     with pytest.raises(bodega.InputError, match=r"\[0, 2\] are equal"):
         collate_once(lambda values: {"inputs": torch.tensor([*values[:2], values[0]])}, [1.0, 2.0, -1.0])
+
+
+def test_texts_may_be_equal_after_truncation():
+    def collate_texts(texts):
+        return torch.tensor([list(text.encode()[:8]) for text in texts])
+
+    assert collate_once(collate_texts, ["Licensed to A", "Licensed to B"]).indexes == [0, 1]
+    with pytest.raises(bodega.InputError, match="are equal"):
+        collate_once(lambda texts: collate_texts(texts[:1] * 2), ["Licensed to A", "Unreadable"])

@@ -138,7 +138,7 @@ def fail_during_backward(loop, batches):
 
 
 def repeat_after_failure(loop, batches):
-    fail_during_backward(loop, batches)
+    fail_during_backward(loop, batches[:1])
     clear_and_repeat(loop, batches)
 
 
@@ -324,6 +324,7 @@ def test_step_of_a_plain_loop_on_a_stale_gradient_is_refused(loop, set_to_none):
         if index != 3:
             loop.optimizer.zero_grad(set_to_none)
             loop.compute_loss([row["id"] for row in batch.rows]).backward()
+        torch.nn.utils.clip_grad_norm_(loop.model.parameters(), 100)
         loop.optimizer.step()
     with pytest.raises(bodega.InputError, match="of 5 records"):
         submit_weights(task, loop.model)

@@ -140,16 +140,26 @@ class StepCounter:
         return bool(parameters) and all(previous not in (None, current) for previous, current in versions)
 
 
+class _AppliedGradients:
+    """The gradients of an optimizer's last step. They are stale until a backward pass, even if clipped."""
+
+    def __init__(self, optimizer: Any) -> None:
+        self.references: list[weakref.ref[Any]] = []
+        for parameter in filter(operator.attrgetter("is_leaf"), _list_parameters(optimizer)):
+            hook = parameter.register_post_accumulate_grad_hook(lambda _: self.references.clear())
+            weakref.finalize(optimizer, hook.remove)
+
+    def list_stale_ids(self) -> set[int]:
+        return {id(reference()) for reference in self.references}
+
+
 class _StepHooks:
     def __init__(self) -> None:
         self.step_count = int(has_created_optimizer())  # It may have stepped before the hooks existed.
         self.counters: weakref.WeakSet[StepCounter] = weakref.WeakSet()
         self.lock = threading.Lock()
         self._has_gradient: dict[int, bool] = {}  # By the id of an optimizer, during its step.
-        # By optimizer: a weak reference to each gradient of its last step, and that tensor's version counter.
-        self._applied_gradients: weakref.WeakKeyDictionary[Any, list[tuple[Any, int]]] = (
-            weakref.WeakKeyDictionary()
-        )
+        self._applied_gradients = weakref.WeakKeyDictionary[Any, _AppliedGradients]()
         module, disable_compiler = sys.modules[_OPTIMIZER_MODULE], sys.modules["torch"]._disable_dynamo
         module.register_optimizer_step_pre_hook(disable_compiler(lambda *call: self._start_step(*call)))
         module.register_optimizer_step_post_hook(disable_compiler(lambda *call: self._finish_step(call[0])))
@@ -159,21 +169,21 @@ class _StepHooks:
         for counter in self._list_counters():
             counter.start_step(optimizer)
         has_closure = any(map(callable, [*arguments, *options.values()]))
-        applied = {
-            (id(reference()), version) for reference, version in self._applied_gradients.get(optimizer, ())
-        }
+        applied = self._applied_gradients.get(optimizer)
+        stale_ids = applied.list_stale_ids() if applied else set()
         self._has_gradient[id(optimizer)] = has_closure or any(
-            (id(gradient), gradient._version) not in applied for gradient in _iter_gradients(optimizer)
+            id(gradient) not in stale_ids for gradient in _iter_gradients(optimizer)
         )
 
     def _finish_step(self, optimizer: Any) -> None:
         counters, reader_counter = self._list_counters(), _reader_counter.get()
         has_gradient = self._has_gradient.pop(id(optimizer), False)
-        if any(counter.has_automatic_marks for counter in counters):
-            gradients = _iter_gradients(optimizer)
-            self._applied_gradients[optimizer] = [
-                (weakref.ref(tensor), tensor._version) for tensor in gradients
-            ]
+        if optimizer not in self._applied_gradients and any(
+            counter.has_automatic_marks for counter in counters
+        ):
+            self._applied_gradients[optimizer] = _AppliedGradients(optimizer)
+        if applied := self._applied_gradients.get(optimizer):
+            applied.references = list(map(weakref.ref, _iter_gradients(optimizer)))
         for counter in counters:
             is_own_step = counter is reader_counter or reader_counter not in counters
             counter.finish_step(optimizer, is_counted=has_gradient and is_own_step)

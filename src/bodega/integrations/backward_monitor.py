@@ -62,11 +62,14 @@ class BackwardMonitor:
             self._was_zeroed = self._was_zeroed | (self._was_nonzero > self._compute_nonzero_flag())
         return self._was_zeroed
 
+    def reset_if_cleared(self) -> None:
+        if self._gradient_counts and not self.has_gradient():
+            self.reset()
+            self._on_clear()
+
     def _record_gradient(self, parameter_number: int) -> None:
         if (pass_id := torch._C._current_graph_task_id()) != self._pass_id:
-            if self._gradient_counts and not self.has_gradient():
-                self.reset()
-                self._on_clear()
+            self.reset_if_cleared()
             self._pass_id = pass_id
         if not self.is_in_pass:
             self.compute_zeroed_flag()

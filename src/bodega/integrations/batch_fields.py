@@ -105,6 +105,16 @@ def are_items_equal(first: Any, second: Any) -> bool:
     )
 
 
+def have_common_affix(first: Any, second: Any, length: int) -> bool:
+    """Return whether two items have different texts that start or end with the same `length` characters."""
+    pairs = zip(_list_leaves(first), _list_leaves(second), strict=False)
+    texts = (pair for pair in pairs if all(isinstance(text, str | bytes) for text in pair))
+    return any(
+        text != other and (text[:length] == other[:length] or text[-length:] == other[-length:])
+        for text, other in texts
+    )
+
+
 def _list_leaves(value: Any) -> list[Any]:
     return tree_leaves(dict(value) if isinstance(value, Mapping) else value)
 

@@ -21,12 +21,16 @@ from bodega.integrations.batch_fields import (
     find_first_shape,
     find_tokens,
     group_equal_rows,
+    have_common_affix,
     list_token_fields,
 )
 from bodega.integrations.token_counts import TokenCounter, count_unpadded_tokens
 from bodega.protocol.errors import InputError
 
 Collator: TypeAlias = Callable[[list[Any]], Any]
+
+_MAX_TOKENS_PER_CHARACTER = 4  # Its bytes in UTF-8.
+_MIN_AFFIX_LENGTH = 8  # Unrelated texts often share fewer characters.
 
 _CONTRACT_MESSAGE = """\
 the collator returned {result} for {item_count} items, which is neither a row of each item nor all of \
@@ -246,12 +250,19 @@ def _check_contract(data: Any, items: list[Any], item_tokens: list[Any]) -> Any:
         return data
     elif shape[:1] == (len(items),):
         for group in group_equal_rows(data, len(items)):
-            if not all(are_items_equal(items[group[0]], items[number]) for number in group[1:]):
+            if not all(_may_have_equal_rows(data, items[group[0]], items[number]) for number in group[1:]):
                 result += f", of which {group} are equal and may be copies of one item,"
                 break
         else:
             return data
     raise InputError(_CONTRACT_MESSAGE.format(result=result, item_count=len(items)))
+
+
+def _may_have_equal_rows(data: Any, item: Any, other: Any) -> bool:
+    """Truncation explains equal rows if the texts share enough characters to fill a row."""
+    ids = find_tokens(data)
+    length = 0 if ids is None else max(_MIN_AFFIX_LENGTH, ids[0].size // _MAX_TOKENS_PER_CHARACTER)
+    return are_items_equal(item, other) or (length > 0 and have_common_affix(item, other, length))
 
 
 def _iter_token_parts(data: Any) -> Iterator[Any]:

@@ -1,7 +1,8 @@
 """Counts the rows that a member's own loop passes to its model. It reads shapes, never values."""
 
 import contextlib
-from collections.abc import Iterator
+import weakref
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import torch
@@ -14,7 +15,8 @@ _HOOK_ID = -1  # With a new id from `register_forward_pre_hook`, each iteration 
 class InputCounter:
     """`shapes` has the shape of the first input of each call of the model that records gradients."""
 
-    def __init__(self) -> None:
+    def __init__(self, before_call: Callable[[], None]) -> None:
+        self._before_call = weakref.WeakMethod(before_call)  # Its owner refers to this counter.
         self.shapes: list[tuple[int, ...]] = []
 
     @contextlib.contextmanager
@@ -40,5 +42,7 @@ class InputCounter:
 
     def _record_call(self, _: object, arguments: tuple[Any, ...], options: dict[str, Any]) -> None:
         if not torch.compiler.is_compiling() and torch.is_grad_enabled():
+            if before_call := self._before_call():
+                before_call()
             shape = find_first_shape(arguments) or find_first_shape(options)
             self.shapes += [shape] if shape else []

@@ -32,7 +32,7 @@ class Iteration:
         self._has_cleared_gradients = False
         self.has_unexplained_late_pass = False  # After the step, and possibly for rows of its batches.
         self.has_counted_rows = False
-        self.inputs = InputCounter()
+        self.inputs = InputCounter(self._discard_cleared_inputs)
         self._shapes = [find_first_shape(batch.data) or (len(batch.indexes),) for batch in batches]
         self._flat_sizes = list(map(_count_flattened_rows, batches))
         self.monitor = BackwardMonitor(parameters, self._record_pass, self._record_clearing)
@@ -107,6 +107,12 @@ class Iteration:
             self.has_unexplained_late_pass = True
         if self.current_position is not None:
             self._backward_positions.add(self.current_position)
+
+    def _discard_cleared_inputs(self) -> None:
+        """A loop may clear the gradients and repeat its batches, as after running out of memory."""
+        if not self.is_finished and self.monitor.pass_count and not self.monitor.has_gradient():
+            self.monitor.reset_if_cleared()
+            self.inputs.shapes.clear()
 
     def _record_clearing(self) -> None:
         self._has_cleared_gradients = True
