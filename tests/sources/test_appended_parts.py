@@ -32,6 +32,15 @@ def test_the_byte_order_mark_of_each_part_is_removed(tmp_path, name, encoding):
     assert read_texts(tmp_path / f"{name}.gz", b"".join(map(gzip.compress, parts)), **options) == TEXTS
 
 
+@pytest.mark.parametrize("name", ["a.csv", "a.txt"])
+def test_a_utf8_part_is_refused_in_another_encoding(tmp_path, name):
+    data = "body\ncafé\n".encode("cp1252")
+    options = {"encoding": "cp1252", **({"text_field": "body"} if name == "a.csv" else {})}
+    assert read_texts(tmp_path / name, data, **options)[-1] == "café"
+    with pytest.raises(InputError, match=r":3: a byte-order mark starts a UTF-8 part"):
+        read_texts(tmp_path / name, data + "thé\n".encode("utf-8-sig"), **options)
+
+
 def test_a_mark_inside_a_value_is_text(tmp_path):
     data = 'text,id\n"\ufeffa\n\ufeffb",1\nc\ufeffd,2\n'.encode()
     assert read_texts(tmp_path / "a.csv", data) == ["\ufeffa\n\ufeffb", "c\ufeffd"]

@@ -3,6 +3,7 @@
 Each part may start with a byte-order mark of its own, and each part of a table with a header.
 """
 
+import codecs
 import re
 from collections.abc import Callable, Iterable, Sequence
 
@@ -19,6 +20,15 @@ RETAINED_MARK_REASON = (
 
 _SEPARATE_FILES_HINT = "pass concatenated files separately"
 _DELIMITER = re.compile(r"[,;\t|]")
+UTF8_PART_REASON = (
+    f"a byte-order mark starts a UTF-8 part, which contradicts --encoding; {_SEPARATE_FILES_HINT}"
+)
+
+
+def list_misread_marks(encoding: str) -> tuple[str, ...]:
+    """Return the text that the mark of UTF-8 becomes in another `encoding`, for `str.startswith`."""
+    text = codecs.BOM_UTF8.decode(encoding, "replace")
+    return () if text in ("", BYTE_ORDER_MARK) or "\ufffd" in text else (text,)
 
 
 class HeaderDetector:

@@ -11,7 +11,9 @@ from bodega.client.sources.appended_parts import (
     BYTE_ORDER_MARK,
     MARK_REMOVAL_IDENTITY_VERSION,
     RETAINED_MARK_REASON,
+    UTF8_PART_REASON,
     HeaderDetector,
+    list_misread_marks,
 )
 from bodega.client.sources.file_content import FileContent
 from bodega.client.sources.identity import InvalidRecordError, find_field
@@ -59,6 +61,7 @@ class _LineReader:
     def __init__(self, stream: TextIO, is_last_line_cut: Callable[[], bool]) -> None:
         self._is_last_line_cut = is_last_line_cut
         self._read_line = partial(stream.readline, MAX_RECORD_BYTES + 1)
+        self._misread_marks = list_misread_marks(stream.encoding)
         self.has_placeholder = False
         self.has_backslash_quote = False
         self.has_quote_or_backslash = False
@@ -79,6 +82,8 @@ class _LineReader:
                 break
             if line[0] == BYTE_ORDER_MARK and line_number == self.row_line_number:
                 line, self.marked_line_number = line.lstrip(BYTE_ORDER_MARK), line_number
+            elif self._misread_marks and line.startswith(self._misread_marks):
+                raise InvalidFileError(line_number, UTF8_PART_REASON)
             if '"' in line or "\\" in line:
                 self.has_quote_or_backslash = True
                 if "\\" in line and '\\"' in line:

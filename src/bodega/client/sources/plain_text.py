@@ -7,6 +7,8 @@ from bodega.client.sources.appended_parts import (
     BYTE_ORDER_MARK,
     MARK_REMOVAL_IDENTITY_VERSION,
     RETAINED_MARK_REASON,
+    UTF8_PART_REASON,
+    list_misread_marks,
 )
 from bodega.client.sources.file_content import FileContent
 from bodega.client.sources.options import SourceOptions
@@ -24,9 +26,12 @@ def read_text_lines(
 def _iter_rows(content: FileContent, options: SourceOptions, identity_version: int) -> Iterator[NumberedRow]:
     stream, text_field = open_text(content.open_stream(), options, newline=None), options.field_paths[0]
     read_line = partial(stream.readline, MAX_RECORD_BYTES + 1)
+    misread_marks = list_misread_marks(options.encoding)
     for line_number, line in enumerate(iter(read_line, ""), 1):
         if "\0" in line:
             raise InvalidFileError(line_number, NUL_REASON)
+        if misread_marks and line.startswith(misread_marks):
+            raise InvalidFileError(line_number, UTF8_PART_REASON)
         if len(line) > MAX_RECORD_BYTES:
             yield line_number, OVERSIZED_REASON
             while line and not line.endswith("\n"):
