@@ -73,6 +73,7 @@ Beside real 0.4.0 servers, 15, 29 and 31 s are refused.
 If every server is edited and upgraded at once, no peer is left, and only the replay matters. I had assumed that a replay which loses no published update is harmless. It is not: with 15 s for 30, a member that
 paused for 15 s expires in the replay, and every later event moves by one position under the shards' cursors. Each batch in a shard's log has the ledger's log index and its count of events, so the replay must have the same count there.
 That also covers an outlier's verdict, which a first version that compared only expiries did not.
+On real servers, with a member of 0.4.0 killed 19 s before the stop and another still training, all three refused 15 s, and the audit passed after the revert. One shorter run accepted it, probably because no event followed the false expiry.
 
 A first check of `aggregation` read the newest update after the replay, which had computed its weight with the edited rule. It now reads the checkpoint, or else looks for task reports in the log.
 
