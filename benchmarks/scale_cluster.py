@@ -35,7 +35,7 @@ from bodega.bench.join_storm import measure_join_storm
 from bodega.bench.load import LoadConfig, SteadyLoad
 from bodega.bench.options import BenchOptions
 from bodega.bench.population import DEFAULT_SESSION_COUNT, BackgroundLoad
-from bodega.bench.preload import compact_bootstrap_log, write_preloaded_shards
+from bodega.bench.preload import write_preloaded_shards
 from bodega.bench.steady import PhaseTotals, run_phase
 from bodega.bench.stranded import measure_stranded
 from bodega.bench.testbed import Testbed
@@ -43,6 +43,7 @@ from bodega.bench.workers import start_workers
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME
 from bodega.client.settings import ClientSettings
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.initial_snapshot import compact_bootstrap_log
 from bodega.cluster.model import fetch_model
 from bodega.cluster.status import poll_cluster
 from bodega.node import layout

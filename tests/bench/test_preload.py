@@ -16,7 +16,7 @@ from tests.simulation.scripting import SHARD_GROUP, get_replicas, start_servers
 def test_empty_replacement_gets_the_preloaded_tags_only_from_a_snapshot(monkeypatch, is_compacted):
     if not is_compacted:
         monkeypatch.setattr(preload, "compact_bootstrap_log", lambda replica, voters: None)
-        monkeypatch.setattr(preload, "_SNAPSHOT_INDEX", 0)
+        monkeypatch.setattr(preload, "SNAPSHOT_INDEX", 0)
 
     async def replace_preloaded_replica(cluster):
         directories = {server.peer.name: server.directory for server in get_replicas(cluster, SHARD_GROUP)}

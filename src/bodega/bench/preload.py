@@ -4,7 +4,6 @@ The tags are in no update, so they are missing from `done_tag_count` and an audi
 """
 
 import asyncio
-import contextlib
 import logging
 import os
 import shutil
@@ -17,14 +16,13 @@ import psutil
 from bodega.bench.options import BenchOptions
 from bodega.bench.workload import compute_preloaded_ids, compute_tags
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.initial_snapshot import SNAPSHOT_INDEX, compact_bootstrap_log
 from bodega.index.manifest import IndexSettings
 from bodega.node import layout
 from bodega.protocol.errors import InputError
 from bodega.protocol.limits import MAX_MEMBER_COUNT
 from bodega.protocol.tags import TagArray
 from bodega.protocol.topology import format_shard_group
-from bodega.raft.messages import LogBase, Membership
-from bodega.raft.settings import RaftSettings
 from bodega.raft.storage import ReplicaDirectory
 from bodega.runtime.disk import Disk
 from bodega.shard.settings import ShardSettings
@@ -33,7 +31,6 @@ from bodega.shard.storage import ShardStorage
 logger = logging.getLogger(__name__)
 
 _LARGE_RUN_TAG_COUNT = IndexSettings().large_run_entry_count
-_SNAPSHOT_INDEX = 1  # Of the only entry of a bootstrapped log, whose term is 1.
 _UPDATE_NUMBER = 2**23  # Three bytes per value, as after 80 billion records.
 _MEMORY_BYTES_PER_TAG = 18  # While a run is written.
 _DISK_BYTES_PER_TAG = {False: 20, True: 30}  # Without and with `registrants`.
@@ -62,13 +59,6 @@ async def preload_cluster(cluster: ClusterDirectory, options: BenchOptions) -> N
             replica = ReplicaDirectory(Disk(), layout.get_group_directory(node_directory, name, group))
             shutil.copytree(directory / group, replica.state_path, copy_function=os.link, dirs_exist_ok=True)
             compact_bootstrap_log(replica, topology.replicas[group])
-
-
-def compact_bootstrap_log(replica: ReplicaDirectory, voters: list[str]) -> None:
-    """Make the preloaded state a snapshot. Otherwise an empty replica would replay the log and lack it."""
-    with contextlib.closing(replica.open_store(RaftSettings())) as store:
-        store.load_log()
-        store.write_metadata(store.plan_reset(LogBase(_SNAPSHOT_INDEX, 1, Membership(tuple(voters))), 1))
 
 
 def _check_free_space(directory: Path, options: BenchOptions) -> None:
@@ -109,7 +99,7 @@ async def write_preloaded_shards(
                 await storage.done.preload_tags(_iter_tags(rows, shard, shard_count), _UPDATE_NUMBER)
             for rows in registrant_runs:
                 await storage.registrants.preload_tags(_iter_tags(rows, shard, shard_count), MAX_MEMBER_COUNT)
-            storage.state.progress.applied_index = _SNAPSHOT_INDEX
+            storage.state.progress.applied_index = SNAPSHOT_INDEX
             await storage.save_checkpoint()
             await storage.close()
 

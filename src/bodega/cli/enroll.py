@@ -58,7 +58,8 @@ def _select_token(text: str, name: str | None) -> EnrollmentToken:
     type=PATH,
     help="That of `bodega train`, which has the addresses of machines added since FILE was written.",
 )
-def refresh_credentials(path: Path, state_directory: Path | None) -> None:
+@click.option("--address", metavar="HOST:PORT", help="A gateway to ask instead, if the servers have moved.")
+def refresh_credentials(path: Path, state_directory: Path | None, address: str | None) -> None:
     """Point a credentials file at the run that the cluster now serves, and at its current addresses."""
-    credentials = asyncio.run(enrollment.refresh_credentials(path, state_directory))
+    credentials = asyncio.run(enrollment.refresh_credentials(path, state_directory, address))
     print_progress(f"{path} is now for run {credentials.manifest.run_id}.")

@@ -150,6 +150,10 @@ def init_cluster(
         print_progress("The key's operator must run `bodega key install` on each key service node.")
     if "previous_run_path" in arguments:
         print_progress("Members keep their credentials files, and run `bodega refresh` once this run serves.")
+    print_start_command(cluster, directory)
+
+
+def print_start_command(cluster: ClusterDirectory, directory: Path) -> None:
     if cluster.list_local_processes():
         print_progress(f"Next: bodega up {directory} --detach")
     else:

@@ -7,6 +7,7 @@ import click
 from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import PATH, json_option, output_option, print_json, print_progress
 from bodega.cluster import key_usage, tag_keys
+from bodega.cluster.backup.authority import create_authority_file
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.members import escape_name
 from bodega.protocol.manifest import TagScheme
@@ -31,6 +32,15 @@ def export_key(cluster: ClusterDirectory, output_path: Path) -> None:
     """Copy a cluster's tag key, as a backup or for `bodega init --tag-key`."""
     create_config_file(output_path, tag_keys.find_tag_key(cluster))
     print_progress(f"Wrote {output_path}. Keep it away from the registry's machines.")
+
+
+@manage_keys.command("export-authority")
+@cluster_argument
+@output_option
+def export_authority(cluster: ClusterDirectory, output_path: Path) -> None:
+    """Copy a cluster's certificate authority, for `bodega restore --authority`."""
+    create_config_file(output_path, create_authority_file(cluster))
+    print_progress(f"Wrote {output_path}. It can issue any certificate, so keep it apart from the backups.")
 
 
 @manage_keys.command("generate")

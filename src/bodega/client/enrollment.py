@@ -81,13 +81,23 @@ async def enroll_member(token: EnrollmentToken, output_path: Path) -> Credential
     return credentials
 
 
-async def refresh_credentials(path: Path, state_directory: Path | None = None) -> Credentials:
-    """Replace the file's manifest and addresses. Its certificate authority and tag public key stay pinned."""
+async def refresh_credentials(
+    path: Path, state_directory: Path | None = None, address: str | None = None
+) -> Credentials:
+    """Replace the file's manifest and addresses. Its certificate authority and tag public key stay pinned.
+
+    With `address`, only the gateway there is asked, since a replaced cluster may still serve.
+    """
     credentials = load_credentials(path)
     state_root = state_directory or get_default_state_directory(credentials)
     topology = add_saved_addresses(credentials, state_root).topology
     processes = topology.list_member_gateways()
     processes += [topology.processes[name] for name in topology.get_process_names(ProcessRole.KEY_SERVICE)]
+    if address is not None:
+        host, _, port = address.rpartition(":")
+        if not host or "/" in host or not port.isdecimal() or not 0 < int(port) < 2**16:
+            raise InputError(f"{address=} must have the form HOST:PORT")
+        processes = [ProcessInfo(address, address, ProcessRole.GATEWAY, address)]
     run = await _fetch_run(credentials.tls, processes, credentials.manifest.tags.public_key)
     credentials = msgspec.structs.replace(credentials, manifest=run.manifest, topology=run.topology)
     write_config_file(path, credentials)
@@ -124,7 +134,8 @@ async def _call_any_gateway(
         cause = router.last_error or "no connection was made"
         raise OutcomeUnknownError(
             f"no gateway answered, so repeat this command later: {cause}; if the cluster has moved to other "
-            "addresses, ask its operator for credentials from `bodega member renew`"
+            "addresses, ask its operator for one and pass it to `bodega refresh --address`, or for "
+            "credentials from `bodega member renew`"
         ) from None
     finally:
         await router.close()

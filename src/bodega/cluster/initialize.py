@@ -4,6 +4,7 @@ import dataclasses
 import os
 import secrets
 import shutil
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -63,7 +64,7 @@ from bodega.raft.storage import bootstrap_replica
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.runtime.disk import Disk
 from bodega.tagging.keys import create_tag_manifest
-from bodega.transport.certificates import create_authority, issue_identity
+from bodega.transport.certificates import CertificateAuthority, create_authority, issue_identity
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME
 
 MAX_LOCAL_NODE_COUNT = 256
@@ -100,8 +101,8 @@ class ClusterOptions:
 def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOptions) -> ClusterDirectory:
     """Fill the empty or missing `directory`. A failure leaves it as it was."""
     cluster = ClusterDirectory(directory)
-    _check_empty(cluster.path)
-    _validate_options(options)
+    check_empty(cluster.path)
+    validate_options(options)
     previous_run = ClusterDirectory(options.previous_run_path) if options.previous_run_path else None
     previous = previous_run.read_config() if previous_run else None
     if previous is not None:
@@ -109,22 +110,12 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
     tags, tag_key = _choose_tag_key(options, previous_run)
     model_data, model_schema, model_metadata, model_norm = load_initial_model(options.model_path)
     is_key_shared = tags.scheme == TagScheme.SHARED_KEY
-    if previous is not None and options.machines is None:
-        # Members find the new run at the addresses in their credentials. After an upgrade, those are only
-        # in the topology: they no longer follow from the machines.
-        topology = plan_next_topology(previous.plan.topology, options.shard_count)
-        nodes = {process.node for process in topology.processes.values()}
-        machines = [machine for name, machine in previous.machines.items() if name in nodes]
-    else:
-        machines = machine_model.add_default_gateways(
-            _plan_local_machines(options, is_key_shared, len(model_data))
-            if options.machines is None
-            else options.machines
-        )
-        topology = plan_topology(machines, options.shard_count)
-    if is_key_shared == bool(topology.get_process_names(ProcessRole.KEY_SERVICE)):
-        quantifier = "no" if is_key_shared else "a"
-        raise InputError(f"tag scheme {tags.scheme} needs {quantifier} machine with the role key-service")
+    topology, machines = plan_machines(
+        options,
+        tags.scheme,
+        len(model_data),
+        (previous.plan.topology, previous.machines) if previous else None,
+    )
     aggregation = Aggregation(
         options.aggregation or (Aggregation.MEAN if options.model_path else Aggregation.SUM)
     )
@@ -160,9 +151,60 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         settings=options.settings,
         requires_run_id=True,
     )
-    authority = create_authority(manifest.run_id)
-    if previous is not None:  # A node of the previous run that still runs must not join this one's groups.
-        authority = msgspec.structs.replace(previous.authority, node_name_suffix=f".run-{manifest.run_id}")
+    config = create_cluster_config(plan, machines, tag_key, previous.authority if previous else None)
+
+    def write_key_usage() -> None:
+        if previous_run is not None:
+            inherit_usage(previous_run, cluster, plan)
+
+    roster = previous_run.read_roster() if previous_run else Roster(members=[])
+    write_cluster(cluster, config, tag_key, model_data, roster, write_key_usage)
+    return cluster
+
+
+def plan_machines(
+    options: ClusterOptions,
+    tag_scheme: TagScheme,
+    model_byte_count: int,
+    previous: tuple[Topology, dict[str, Machine]] | None,
+) -> tuple[Topology, list[Machine]]:
+    """Use `options.machines`, or else those of the `previous` run, or else nodes on this host."""
+    is_key_shared = tag_scheme == TagScheme.SHARED_KEY
+    if previous is not None and options.machines is None:
+        # Members find the new run at the addresses in their credentials. After an upgrade, those are only
+        # in the topology: they no longer follow from the machines.
+        previous_topology, previous_machines = previous
+        topology = plan_next_topology(previous_topology, options.shard_count)
+        nodes = {process.node for process in topology.processes.values()}
+        if unknown_nodes := sorted(nodes - previous_machines.keys()):
+            raise InputError(
+                f"the nodes {unknown_nodes} were added from another copy of the directory; pass --machines"
+            )
+        machines = [machine for name, machine in previous_machines.items() if name in nodes]
+    else:
+        machines = machine_model.add_default_gateways(
+            _plan_local_machines(options, is_key_shared, model_byte_count)
+            if options.machines is None
+            else options.machines
+        )
+        topology = plan_topology(machines, options.shard_count)
+    if is_key_shared == bool(topology.get_process_names(ProcessRole.KEY_SERVICE)):
+        quantifier = "no" if is_key_shared else "a"
+        raise InputError(f"tag scheme {tag_scheme} needs {quantifier} machine with the role key-service")
+    return topology, machines
+
+
+def create_cluster_config(
+    plan: ClusterPlan,
+    machines: list[Machine],
+    tag_key: bytes,
+    previous_authority: CertificateAuthority | None,
+) -> ClusterConfig:
+    run_id = plan.manifest.run_id
+    if previous_authority is None:
+        authority = create_authority(run_id)
+    else:  # A node of the previous run that still runs must not join this one's groups.
+        authority = msgspec.structs.replace(previous_authority, node_name_suffix=f".run-{run_id}")
     config = ClusterConfig(
         plan.config_format_version,
         plan,
@@ -171,10 +213,15 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         {machine.name: machine for machine in machines},
     )
     validate_settings(plan_node_config(plan, machines[0], config.operator_tls, tag_key))
-    _write_cluster(cluster, config, tag_key, model_data, previous_run)
-    if cluster.read_roster().list_revocation_ids():
-        write_revocations_to_nodes(cluster)
-    return cluster
+    return config
+
+
+def merge_settings(
+    settings: dict[str, dict[str, Any]], overrides: dict[str, dict[str, Any]]
+) -> dict[str, dict[str, Any]]:
+    return {
+        section: settings.get(section, {}) | overrides.get(section, {}) for section in settings | overrides
+    }
 
 
 def write_node_directory(
@@ -201,12 +248,12 @@ def write_gateway_config(cluster: ClusterDirectory, config: ClusterConfig, machi
     write_config_file(path, plan_gateway_config(config.plan, machine, tls))
 
 
-def _check_empty(path: Path) -> None:
+def check_empty(path: Path) -> None:
     if path.exists() and (not path.is_dir() or any(path.iterdir())):
         raise InputError(f"{path} exists and is not an empty directory; nothing was changed")
 
 
-def _validate_options(options: ClusterOptions) -> None:
+def validate_options(options: ClusterOptions) -> None:
     count_limits = {
         "node_count": MAX_LOCAL_NODE_COUNT,
         "shard_count": MAX_SHARD_COUNT,
@@ -246,10 +293,7 @@ def _inherit_options(options: ClusterOptions, previous: ClusterPlan) -> ClusterO
             "download_encoding": manifest.download_encoding,
         }
     values = {name: value for name, value in values.items() if getattr(options, name) is None}
-    settings = {
-        section: previous.settings.get(section, {}) | options.settings.get(section, {})
-        for section in previous.settings | options.settings
-    }
+    settings = merge_settings(previous.settings, options.settings)
     return dataclasses.replace(options, settings=settings, **values)
 
 
@@ -296,13 +340,15 @@ def _plan_local_machines(
     return machine_model.assign_consecutive_ports(machines, first_port)
 
 
-def _write_cluster(
+def write_cluster(
     cluster: ClusterDirectory,
     config: ClusterConfig,
     tag_key: bytes,
-    model_data: BufferList,
-    previous_run: ClusterDirectory | None,
+    model_data: BufferList | None,
+    roster: Roster,
+    write_data: Callable[[], None],
 ) -> None:
+    """`write_data` adds to the bootstrapped node directories. A failure deletes all that was written."""
     did_exist = cluster.path.exists()
     nodes_directory = cluster.path / "nodes"
     try:
@@ -312,14 +358,14 @@ def _write_cluster(
         raise InputError(f"cannot create {error.filename}: {error.strerror}") from error
     try:
         cluster.path.chmod(0o700)
-        write_model_file(cluster.path / INITIAL_MODEL_FILE_NAME, model_data)
+        if model_data is not None:
+            write_model_file(cluster.path / INITIAL_MODEL_FILE_NAME, model_data)
         for machine in config.machines.values():
             write_node_directory(cluster, config, machine, tag_key)
         _write_parameter_records(cluster, config.plan)
         _bootstrap_replicas(cluster, config.plan.topology, config.plan.manifest.run_id)
-        cluster.write_roster(previous_run.read_roster() if previous_run else Roster(members=[]))
-        if previous_run is not None:
-            inherit_usage(previous_run, cluster, config.plan)
+        cluster.write_roster(roster)
+        write_data()
         write_config_file(cluster.config_path, config)  # Last: it marks the directory as complete.
         Disk().sync_directory(cluster.path.parent)
     except BaseException:
@@ -329,6 +375,8 @@ def _write_cluster(
         if not did_exist:
             cluster.path.rmdir()
         raise
+    if roster.list_revocation_ids():
+        write_revocations_to_nodes(cluster)
 
 
 def _write_parameter_records(cluster: ClusterDirectory, plan: ClusterPlan) -> None:

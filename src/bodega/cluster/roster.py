@@ -63,6 +63,10 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True):
             self, members=members, revoked_name_ids=sorted(key for key in all_ids if key >= MIN_NAME_ID)
         )
 
+    def merge_roster(self, other: "Roster") -> "Roster":
+        names = {member.number: "" if member.is_unnamed else member.name for member in other.members}
+        return self.merge_members(names, other.list_revocation_ids())
+
     def add_members(self, names: list[str]) -> "Roster":
         """Append new members. The name of a revoked member may be used again."""
         if len(self.members) + len(names) > MAX_MEMBER_COUNT:

@@ -34,9 +34,18 @@ def iter_entries(
             conflicts = groups[values != values[first_rows][groups]]
             values, second_words = values[first_rows], np.zeros_like(keys)
             values[conflicts] = SHARED_VALUE
-        inverse_keys = _mix_words(keys, pow(MIX_MULTIPLIER, -1, 2**64))
-        first_words = inverse_keys ^ _mix_words(second_words ^ np.uint64(directory.seed))
+        first_words = recover_first_words(keys, second_words, directory.seed)
         yield np.column_stack([first_words, second_words]), np.ascontiguousarray(values)
+
+
+def compute_keys(first_words: WordArray, second_words: WordArray, seed: int) -> WordArray:
+    """`run_format.compute_key` for arrays of a DONE index."""
+    return _mix_words(first_words ^ _mix_words(second_words ^ np.uint64(seed)))
+
+
+def recover_first_words(keys: WordArray, second_words: WordArray, seed: int) -> WordArray:
+    """The inverse of `compute_keys`."""
+    return _mix_words(keys, pow(MIX_MULTIPLIER, -1, 2**64)) ^ _mix_words(second_words ^ np.uint64(seed))
 
 
 def compute_entry_digest(tags: TagArray, values: WordArray) -> int:

@@ -214,6 +214,7 @@ class PartitionedChunks:
         self._table = table = np.array(rows, np.int64).reshape(-1, 3)
         self.entry_count = int(table[:, 1].sum())
         max_value = SHARED_VALUE if kind is IndexKind.REGISTRANTS else int(table[:, 2].max(initial=1))
+        self.value_bound = max_value
         self.value_bytes = (max_value.bit_length() + 7) // 8
         self._chunks = chunks  # Keeps the addresses valid.
         self._seed = np.uint64(seed)

@@ -94,10 +94,19 @@ class RunStore:
         writer = await self._create_writer(source, buffers[1])
         start_time = asyncio.get_running_loop().time()
         while (run := await self.workers.run_function(writer.write_step, self._should_evict(source))) is None:
-            start_time = await self._pause_after_step(start_time, count_newer_tags() / source.entry_count)
+            start_time = await self.pause_after_step(start_time, count_newer_tags() / source.entry_count)
         self._flush_buffers = buffers
+        run.value_bound = source.value_bound
         self.counters["flushed_bytes"] += run.size_bytes
         return run
+
+    async def import_run(self, source: EntrySource) -> None:
+        """Write and install a run without pauses, for an index that does not serve yet."""
+        await self.limit_run_count()
+        writer = await self._create_writer(source, ScratchBuffer())
+        while (run := await self.workers.run_function(writer.write_step, False)) is None:
+            pass
+        self.replace_runs([], [run])
 
     def replace_runs(self, old_runs: Sequence[Run], new_runs: Sequence[Run]) -> None:
         runs = [run for run in self.run_set.runs if run not in old_runs] + list(new_runs)
@@ -194,6 +203,7 @@ class RunStore:
             # A cancelled step may still be running, so its writer must not be used again.
             merge = self._merges.pop(tier)
             if run := await self.workers.run_function(merge.advance, self._should_evict(merge.reader)):
+                run.value_bound = max(input_run.value_bound for input_run in merge.inputs)
                 await self.load_filter(run)
                 self.replace_runs(merge.inputs, [run])
                 self.counters.update(merge_count=1, merged_bytes=run.size_bytes)
@@ -216,9 +226,7 @@ class RunStore:
                 scrub_time = loop.time() + self._settings.scrub_interval_seconds
             has_prefetched = await self.prefetch_buckets()
             if await self.advance_merges() or has_prefetched:
-                await self._pause_after_step(
-                    start_time, len(self.run_set.runs) / self._settings.max_run_count
-                )
+                await self.pause_after_step(start_time, len(self.run_set.runs) / self._settings.max_run_count)
                 continue
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout_at(scrub_time):
@@ -238,7 +246,7 @@ class RunStore:
         self.filters, self.retired_runs, self._merges = {}, {}, {}
         await self.close_unlinked_runs()
 
-    async def _pause_after_step(self, start_time: float, backlog_fraction: float) -> float:
+    async def pause_after_step(self, start_time: float, backlog_fraction: float) -> float:
         """Wait for the scheduler, the less the larger the backlog. Return when the next step starts."""
         loop, settings = asyncio.get_running_loop(), self._settings
         pause_ratio = _MAX_PAUSE_FACTOR * settings.step_pause_ratio * max(0.0, 1 - backlog_fraction) ** 2

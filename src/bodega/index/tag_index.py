@@ -17,11 +17,14 @@ from bodega.index.cold_reader import ColdReader
 from bodega.index.direct_reader import IntegerArray
 from bodega.index.kernel import WordArray, view_read_only
 from bodega.index.manifest import FORMAT_VERSION, SHARED_VALUE, IndexKind, IndexManifest, IndexSettings
-from bodega.index.memtable import Chunk, Memtable, combine_registrants, sort_by_partition
+from bodega.index.memtable import Chunk, Memtable, PartitionedChunks, combine_registrants, sort_by_partition
 from bodega.index.merge_policy import plan_merges
 from bodega.index.run_file import Run, RunDirectory, RunReader
+from bodega.index.run_format import PREFIX_COUNT
 from bodega.index.run_set import RunSet
 from bodega.index.run_store import RunStore, open_runs
+from bodega.index.scratch_buffer import ScratchBuffer
+from bodega.index.transfer import PartitionedRows, export_rows
 from bodega.protocol.errors import CorruptionError, InvariantError, NotLeaderError, check_format_version
 from bodega.protocol.tags import TagArray
 from bodega.runtime.disk import Disk, link_or_copy_file
@@ -32,6 +35,7 @@ __all__ = ["SHARED_VALUE", "IndexKind", "IndexManifest", "IndexSettings", "TagIn
 
 _LOOKUP_SLICE_TAG_COUNT = 4096
 _HASH_SLICE_TAG_COUNT = 2**15
+_MAX_PAGE_ENTRY_COUNT = 2**15  # 768 KiB, which the event loop encrypts and sends in about a millisecond.
 
 
 class TagIndex:
@@ -205,6 +209,32 @@ class TagIndex:
             await self._store.limit_run_count()
             if chunks := await self._store.workers.run_function(sort_chunks):
                 self._store.replace_runs([], [await self._store.write_run(chunks, lambda: 0)])
+
+    async def import_rows(self, row_arrays: list[WordArray]) -> None:
+        """Write rows of `export_page` as one run, which the next manifest names. Only for DONE."""
+        async with self._flush_lock:
+            source = await self._store.workers.run_function(PartitionedRows, row_arrays, self._directory.seed)
+            await self._store.import_run(source)
+
+    async def export_page(self, first_prefix: int, values: range) -> tuple[bytes, int | None]:
+        """Return the rows with `values` in one step's range of key prefixes, and the next prefix, if any.
+
+        Only for DONE. It is paced like a merge. See transfer.py for the format.
+        """
+        directory, start_time = self._directory, asyncio.get_running_loop().time()
+        reader = RunReader([run for run in self._store.run_set.runs if run.value_bound >= values.start])
+        chunks = list(self._memtable.chunks)
+        step_entry_count = min(directory.settings.step_entry_count, _MAX_PAGE_ENTRY_COUNT)
+        width = max(1, step_entry_count * PREFIX_COUNT // (reader.entry_count + self._memtable.tag_count + 1))
+        prefixes = range(first_prefix, min(first_prefix + width, PREFIX_COUNT))
+
+        def read_rows() -> bytes:
+            memtable = PartitionedChunks(directory.kind, directory.seed, chunks, ScratchBuffer())
+            return export_rows((reader, memtable), prefixes, values, directory.seed)
+
+        rows = await self._store.workers.run_function(read_rows)
+        await self._store.pause_after_step(start_time, backlog_fraction=0.0)
+        return rows, prefixes.stop if prefixes.stop < PREFIX_COUNT else None
 
     def delete_retired_files(self, manifest: IndexManifest) -> None:
         """Delete the files that only manifests older than the durably saved `manifest` name."""

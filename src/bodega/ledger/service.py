@@ -11,12 +11,14 @@ from bodega.ledger.aggregation_lag import AggregationLag
 from bodega.ledger.commands import (
     CloseCommand,
     ClusterVersionCommand,
+    PublishCommand,
     TickCommand,
     TimelineCommand,
     TopologyCommand,
     decode_command,
     encode_command,
 )
+from bodega.ledger.cuts import LedgerCuts
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.leader import LedgerLeader
 from bodega.ledger.leader_comparison import LeaderComparison
@@ -24,11 +26,12 @@ from bodega.ledger.live_state import Feed, LiveState
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
 from bodega.protocol import ledger_messages as messages
+from bodega.protocol.backup_messages import ReadLedgerCut
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.enrollment_messages import CertifyMember
 from bodega.protocol.errors import NotLeaderError, RetryableError
 from bodega.protocol.history import HistoryMark
-from bodega.protocol.identity import Peer
+from bodega.protocol.identity import Peer, Role
 from bodega.protocol.member_messages import ListMemberNames, RecordMemberNames
 from bodega.protocol.request import GroupRequest
 from bodega.protocol.run_settings import (
@@ -71,7 +74,7 @@ _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awa
     ListMemberNames: LedgerLeader.list_member_names,
     messages.GetLedgerSummary: LedgerLeader.get_summary,
 }
-REQUEST_TYPES = tuple(_HANDLERS)
+REQUEST_TYPES: tuple[type[GroupRequest[Any]], ...] = (*_HANDLERS, ReadLedgerCut)
 _SCRUB_BYTES_PER_SECOND = 128 * 2**20
 # Checkpoints are this much rarer beside release 0.4.0, since one would keep the effects of an edited lease.
 _UPGRADE_CHECKPOINT_FACTOR = 16
@@ -94,6 +97,7 @@ class LedgerService:
         self._state = create_ledger_state(context.config, database, live)
         self._leader: LedgerLeader | None = None
         self._comparison: LeaderComparison | None = None
+        self._cuts: LedgerCuts | None = None  # While it leads.
         self._aggregation_lag = AggregationLag()
         self._has_new_checkpoint = asyncio.Event()
         self._is_scrub_due = asyncio.Event()
@@ -138,6 +142,8 @@ class LedgerService:
             self._leader.notify_applied(decoded_command)
         if self._comparison is not None:
             self._comparison.record_view(isinstance(decoded_command, TickCommand | CloseCommand))
+        if self._cuts is not None and isinstance(decoded_command, PublishCommand):
+            self._cuts.record_model()
         return result
 
     def is_checkpoint_due(self, log_byte_count: int) -> bool:
@@ -205,20 +211,27 @@ class LedgerService:
             except RetryableError:
                 await asyncio.sleep(self._settings.tick_seconds)
         self._leader = LedgerLeader(self._context, self._settings, self._state, self._database, leadership)
+        self._cuts = LedgerCuts(self._state, leadership)
         self._context.groups_changed.notify_waiters()
         try:
             await self._leader.run()
         finally:
-            self._leader = None
+            self._leader = self._cuts = None
             self._context.groups_changed.notify_waiters()
 
     async def close(self) -> None:
         self._database.close()
 
     async def handle_request(self, peer: Peer, request: GroupRequest[Any]) -> Any:
-        if self._leader is not None:
-            return await _HANDLERS[type(request)](self._leader, peer, request)
-        raise NotLeaderError("this replica does not lead the ledger")
+        leader, cuts = self._leader, self._cuts
+        if leader is None or cuts is None:
+            raise NotLeaderError("this replica does not lead the ledger")
+        if isinstance(request, ReadLedgerCut):
+            return await cuts.read_page(request)
+        response = await _HANDLERS[type(request)](leader, peer, request)
+        if isinstance(response, messages.AggregationState) and peer.role == Role.NODE:
+            response.accepted_count = cuts.limit_aggregation(response.accepted_count)
+        return response
 
     def get_metrics(self) -> dict[str, float]:
         live = self._state.live

@@ -10,6 +10,7 @@ from typing import Any, Self
 import msgspec
 
 from bodega.index.tag_index import IndexSettings
+from bodega.protocol.backup_messages import ReadDoneTags
 from bodega.protocol.errors import (
     ConflictError,
     HistoryLostError,
@@ -33,6 +34,7 @@ from bodega.protocol.shard_messages import (
 from bodega.protocol.takeover_messages import CountTakeovers
 from bodega.raft.interface import Leadership
 from bodega.runtime.tasks import unwrap_exception_group
+from bodega.shard.done_export import read_done_tags
 from bodega.shard.feed_subscription import FeedSubscription
 from bodega.shard.leader import ShardLeader
 from bodega.shard.settings import ShardSettings
@@ -52,6 +54,7 @@ REQUEST_TYPES = (
     WaitUntilSaved,
     CountDoneTags,
     CountTakeovers,
+    ReadDoneTags,
 )
 
 _WARM_UP_METRIC_NAMES = ("unloaded_filter_count", "pending_prefetch_bytes")
@@ -224,6 +227,8 @@ class ShardService:
             case CountDoneTags():
                 await leader.save_read_events()
                 return await self._storage.count_done_tags(request)
+            case ReadDoneTags():
+                return await read_done_tags(leader, self._storage, request)
             case CountTakeovers():
 
                 async def lookup_states(tags: bytes) -> bytes:

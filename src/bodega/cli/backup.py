@@ -1,0 +1,98 @@
+"""`bodega backup` and `bodega backups`."""
+
+import asyncio
+from pathlib import Path
+
+import click
+
+from bodega.cli.operator_options import cluster_argument
+from bodega.cli.options import PATH, json_option, print_json, print_progress
+from bodega.cluster.backup.creation import create_backup
+from bodega.cluster.backup.repository import BackupRepository
+from bodega.cluster.backup.restore_point import RestorePoint
+from bodega.cluster.directory import ClusterDirectory
+from bodega.protocol.errors import InputError
+
+_ROW_FORMAT = "{:>6}  {:<20}  {:<16}  {:>13}  {:>12}  {:>15}"
+_KEEP_COUNT = click.IntRange(min=1)
+
+backup_argument = click.argument(
+    "repository",
+    metavar="BACKUP",
+    type=PATH,
+    callback=lambda context, parameter, path: BackupRepository(path),
+)
+
+
+@click.command("backup")
+@cluster_argument
+@click.option("--output", required=True, metavar="PATH", help="The backup directory of this run.")
+@click.option("--keep", "keep_count", type=_KEEP_COUNT, help="Then keep only this many restore points.")
+@json_option
+def back_up_cluster(cluster: ClusterDirectory, output: str, keep_count: int | None, as_json: bool) -> None:
+    """Add a restore point of the running cluster to a backup directory, copying only what is new.
+
+    A restore also needs the files of `bodega key export` and `bodega key export-authority`.
+    """
+    if "://" in output:
+        raise InputError(f"--output {output} is a URL, but it must be a directory")
+    repository = BackupRepository(Path(output))
+    point = asyncio.run(create_backup(cluster, repository, keep_count))
+    if as_json:
+        print_json(_describe_point(point))
+    else:
+        print_progress(f"Wrote {point.describe_cut()} to {repository.path}.")
+
+
+@click.group("backups")
+def manage_backups() -> None:
+    """List, verify or prune the restore points of a backup directory. No cluster is needed."""
+
+
+@manage_backups.command("list")
+@backup_argument
+@json_option
+def list_points(repository: BackupRepository, as_json: bool) -> None:
+    """Print the restore points, oldest first."""
+    rows = list(map(_describe_point, repository.iter_points()))
+    if as_json:
+        print_json(rows)
+        return
+    click.echo(_ROW_FORMAT.format("NUMBER", "TIME", "RUN", "MODEL VERSION", "UPDATES", "RECORDS"))
+    for row in rows:
+        click.echo(_ROW_FORMAT.format(*row.values()))
+
+
+@manage_backups.command("verify")
+@backup_argument
+def verify_points(repository: BackupRepository) -> None:
+    """Read every file of every restore point. Exit with 1 if one is damaged."""
+    with repository.lock_files(is_exclusive=False):
+        findings = repository.verify_points()
+    for number, messages in findings.items():
+        click.echo(f"Restore point {number}: {'; '.join(messages) or 'intact'}")
+    if any(findings.values()):
+        raise click.exceptions.Exit(1)
+
+
+@manage_backups.command("prune")
+@backup_argument
+@click.option("--keep", "keep_count", type=_KEEP_COUNT, required=True, help="The number of restore points.")
+def prune_points(repository: BackupRepository, keep_count: int) -> None:
+    """Delete all but the newest restore points. It refuses if the newest is damaged."""
+    with repository.lock_files(is_exclusive=True):
+        for number in repository.list_numbers()[-1:]:
+            repository.check_point(repository.read_point(number))
+        deleted_numbers = repository.prune_points(keep_count)
+    print_progress(f"Deleted {len(deleted_numbers)} restore points.")
+
+
+def _describe_point(point: RestorePoint) -> dict[str, int | str]:
+    return {
+        "number": point.number,
+        "time": point.format_time(),
+        "run_id": point.manifest.run_id,
+        "model_version": point.model.version,
+        "update_count": point.model.last_update_number,
+        "record_count": point.record_count,
+    }

@@ -1,0 +1,1 @@
+"""Online backups, and new runs that are restored from them. See docs/backups.md."""

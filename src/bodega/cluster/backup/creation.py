@@ -1,0 +1,88 @@
+"""Adds a restore point of a running cluster to a backup directory."""
+
+import logging
+import time
+
+from bodega.cluster.backup.cut import STALL_TIMEOUT_SECONDS, Cut, fetch_cut
+from bodega.cluster.backup.download import HistoryDownload, download_model_blobs
+from bodega.cluster.backup.repository import BackupRepository
+from bodega.cluster.backup.restore_point import RestorePoint
+from bodega.cluster.directory import ClusterConfig, ClusterDirectory
+from bodega.cluster.history_check import check_ledger_history
+from bodega.cluster.roster_exchange import pull_roster
+from bodega.cluster.run_parameters import compare_cluster_file
+from bodega.cluster.status import poll_cluster
+from bodega.protocol.errors import InputError
+from bodega.runtime.tasks import run_blocking
+
+logger = logging.getLogger(__name__)
+
+
+async def create_backup(
+    cluster: ClusterDirectory, repository: BackupRepository, keep_count: int | None = None
+) -> RestorePoint:
+    """Afterwards keep only the newest `keep_count` restore points, or all."""
+    config = cluster.read_config()
+    cluster.check_started()
+    await check_ledger_history(cluster)
+    repository.create_directories()
+    with repository.lock_files(is_exclusive=True):
+        previous = _read_previous_point(repository, config)
+        async with cluster.connect_as_operator() as router:
+            if problem := await compare_cluster_file(cluster, router, await poll_cluster(router)):
+                raise InputError(f"{problem.description} {problem.action}")
+            cut, unix_time = await fetch_cut(router), int(time.time())
+            # The model comes first, because the stores soon delete a superseded version that nobody reads.
+            stored_blobs = previous.model_blobs if previous else []
+            model_blobs = await download_model_blobs(router, repository, cut.model, stored_blobs)
+            is_incremental = await run_blocking(_can_extend, repository, previous, config, cut)
+            download = HistoryDownload(router, repository, cut, previous if is_incremental else None)
+            history = await download.download_objects()
+            await pull_roster(cluster, router, STALL_TIMEOUT_SECONDS)
+        roster = cluster.read_roster()
+        point = RestorePoint(
+            number=previous.number + 1 if previous else 1,
+            unix_time=unix_time,
+            manifest=config.plan.manifest,
+            model_schema=config.plan.model_schema,
+            settings=config.plan.settings,
+            topology=cut.state.get_topology(config.plan.topology),
+            machines=cluster.read_config().machines,
+            authority_certificate=config.authority.certificate,
+            node_name_suffix=config.authority.node_name_suffix,
+            roster=previous.roster.merge_roster(roster) if previous else roster,
+            mark=cut.mark,
+            record_count=cut.state.record_count,
+            model=cut.model,
+            model_blobs=model_blobs,
+            ledger_state=repository.write_value(cut.state),
+            history=history,
+        )
+        repository.write_point(point)
+        repository.prune_points(keep_count)
+    return point
+
+
+def _read_previous_point(repository: BackupRepository, config: ClusterConfig) -> RestorePoint | None:
+    if not (numbers := repository.list_numbers()):
+        return None
+    point = repository.read_point(numbers[-1])
+    if not point.has_lineage(config.plan.manifest, config.authority.certificate):
+        raise InputError(
+            f"{repository.get_point_path(point.number)} is from the unrelated run {point.manifest.run_id}; "
+            "give each run its own backup directory"
+        )
+    return point
+
+
+def _can_extend(
+    repository: BackupRepository, point: RestorePoint | None, config: ClusterConfig, cut: Cut
+) -> bool:
+    """A restored or rolled back cluster uses update numbers again, so `point` must be in its history."""
+    if point is None or point.manifest.run_id != config.plan.manifest.run_id:
+        return False
+    if not cut.state.contains_mark(point.mark):
+        return False
+    if damage := repository.find_damage(point.history.list_objects()):
+        logger.warning("copying the whole history again: %s", min(damage.values()))
+    return not damage

@@ -1,0 +1,59 @@
+"""Fetches a cut from the ledger's leader; see ledger/cuts.py."""
+
+import asyncio
+from typing import NamedTuple
+
+import msgspec
+
+from bodega.ledger.live_state import LiveState
+from bodega.protocol.backup_messages import ReadLedgerCut
+from bodega.protocol.digests import hash_blob
+from bodega.protocol.errors import OutcomeUnknownError
+from bodega.protocol.history import HistoryMark
+from bodega.protocol.ledger_messages import (
+    GetAggregationState,
+    GetModelVersion,
+    ModelVersion,
+    WatchControlState,
+)
+from bodega.protocol.versions import CLUSTER_VERSION_5, check_cluster_version
+from bodega.transport.router import Router
+
+STALL_TIMEOUT_SECONDS = 60.0  # A backup fails after this long without progress.
+_MODEL_WAIT_SECONDS = 5.0
+
+
+class Cut(NamedTuple):
+    state: LiveState
+    model: ModelVersion  # It ends at `state.update_count`.
+    mark: HistoryMark
+
+
+async def fetch_cut(router: Router) -> Cut:
+    # A leader of release 0.4.0 does not know ReadLedgerCut.
+    if control := await router.call_leader(WatchControlState(-1), STALL_TIMEOUT_SECONDS):
+        check_cluster_version(control.cluster_version, CLUSTER_VERSION_5, "a backup")
+        router.update_topology(control.topology)
+    cut_id, start_time = router.runtime.random.randrange(2**53), asyncio.get_running_loop().time()
+    while True:
+        first_page = page = await router.call_leader(ReadLedgerCut(cut_id), STALL_TIMEOUT_SECONDS)
+        if first_page.model is None:
+            await _wait_for_model(router, first_page.update_number, start_time)
+            continue
+        data = b""
+        while page.data:
+            data += page.data
+            page = await router.call_leader(ReadLedgerCut(cut_id, len(data)), STALL_TIMEOUT_SECONDS)
+        if hash_blob(data) == first_page.state_digest:  # Otherwise a new leader has created another cut.
+            return Cut(msgspec.msgpack.decode(data, type=LiveState), first_page.model, first_page.mark)
+
+
+async def _wait_for_model(router: Router, update_number: int, start_time: float) -> None:
+    """Wait briefly, which makes the aggregator publish at once. Raise OutcomeUnknownError in a stall."""
+    await router.call_leader(GetModelVersion(update_number, _MODEL_WAIT_SECONDS), STALL_TIMEOUT_SECONDS)
+    state = await router.call_leader(GetAggregationState(), STALL_TIMEOUT_SECONDS)
+    if min(state.idle_seconds, asyncio.get_running_loop().time() - start_time) > STALL_TIMEOUT_SECONDS:
+        raise OutcomeUnknownError(
+            f"the backup needs a model version with update {update_number}, but aggregation has stalled at "
+            f"update {state.aggregated_count}; see `bodega status`"
+        )

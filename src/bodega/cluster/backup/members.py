@@ -1,0 +1,33 @@
+"""Finds the newest members and revocations for a restore, which must never readmit a revoked member."""
+
+import contextlib
+
+import msgspec
+
+from bodega.cluster.backup.restore_point import RestorePoint
+from bodega.cluster.history_check import describe_stale_ledger
+from bodega.cluster.planning import OPERATOR
+from bodega.cluster.roster import Roster
+from bodega.cluster.roster_exchange import fetch_ledger_roster
+from bodega.protocol.errors import AccessDeniedError, RetryableError
+from bodega.protocol.identity import Role
+from bodega.transport.certificates import CertificateAuthority, issue_identity
+from bodega.transport.router import Router
+from bodega.transport.tls import create_runtime
+
+
+async def fetch_old_roster(point: RestorePoint, authority: CertificateAuthority) -> Roster | None:
+    """Ask the ledger of the run that wrote `point`. Return None unless it gives a current answer."""
+    authority = msgspec.structs.replace(authority, node_name_suffix=point.node_name_suffix)
+    identity = msgspec.structs.replace(issue_identity(authority, OPERATOR), run_id=point.manifest.run_id)
+    router = Router(create_runtime(identity, Role.OPERATOR), point.topology)
+    try:
+        with contextlib.suppress(RetryableError, AccessDeniedError):  # Another run may have its addresses.
+            ledger_roster = await fetch_ledger_roster(router)
+            if not await describe_stale_ledger(router):
+                return Roster(members=[]).merge_members(
+                    ledger_roster.names or {}, ledger_roster.revocation_ids
+                )
+        return None
+    finally:
+        await router.close()

@@ -1,0 +1,217 @@
+"""Writes a restore point into the data directories of a cluster that has never started."""
+
+import asyncio
+import contextlib
+import itertools
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from bodega.cluster.backup.download import gather_results
+from bodega.cluster.backup.repository import BackupRepository
+from bodega.cluster.backup.restore_point import BackupObject, RestorePoint
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.initial_snapshot import SNAPSHOT_INDEX, compact_bootstrap_log
+from bodega.cluster.planning import ClusterPlan
+from bodega.cluster.roster import Roster
+from bodega.index.kernel import WordArray
+from bodega.index.manifest import IndexSettings
+from bodega.ledger.commands import RevokeCommand
+from bodega.ledger.database import LedgerDatabase
+from bodega.ledger.history import UpdateEntry
+from bodega.ledger.live_state import Feed, LiveState
+from bodega.ledger.retained_models import add_retained_model
+from bodega.ledger.service import create_ledger_state
+from bodega.ledger.settings import LedgerSettings
+from bodega.node import layout
+from bodega.node.run_identity import write_store_run_id
+from bodega.protocol.backup_messages import DONE_ENTRY_BYTES, DONE_ENTRY_WORD_COUNT
+from bodega.protocol.blobs import BlobLocation
+from bodega.protocol.config import NodeConfig
+from bodega.protocol.errors import InvariantError
+from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
+from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
+from bodega.protocol.tags import compute_shards
+from bodega.protocol.topology import LEDGER_GROUP, Membership, Topology, format_shard_group
+from bodega.raft.storage import ReplicaDirectory
+from bodega.runtime.config_file import read_config_file
+from bodega.runtime.disk import Disk
+from bodega.runtime.tasks import run_blocking
+from bodega.shard.settings import ShardSettings
+from bodega.shard.storage import ShardStorage, derive_index_seed
+from bodega.store.blob_format import BlobInfo
+from bodega.store.blob_index import BlobIndex
+from bodega.store.partial_upload import PARTIAL_SUFFIX, PartialUpload
+
+_MAX_CONCURRENT_SHARD_COUNT = 4
+_RUN_ROW_COUNT = 2**22  # Sorting a run takes about 100 bytes of memory per row.
+_CHUNK_ROW_COUNT = 2**16
+
+
+class NodeDataWriter:
+    """Each group's state is written for its first replica, and copied to the others as their snapshot."""
+
+    def __init__(
+        self, repository: BackupRepository, point: RestorePoint, cluster: ClusterDirectory, plan: ClusterPlan
+    ) -> None:
+        self._repository = repository
+        self._point = point
+        self._cluster = cluster
+        self._topology = topology = plan.topology
+        ledger_node = self._get_node_directory(topology.replicas[LEDGER_GROUP][0])
+        self._config = read_config_file(layout.get_config_path(ledger_node), NodeConfig)
+        self._state = repository.read_value(point.ledger_state, LiveState)
+        self._model = _assign_stores(point.model, topology)
+        self._disk = Disk()
+        self._shard_slots = asyncio.Semaphore(_MAX_CONCURRENT_SHARD_COUNT)
+
+    async def write_data(self, roster: Roster) -> None:
+        self._write_blobs()
+        await self._write_ledger(roster)
+        tag_count = sum(
+            await gather_results(map(self._write_shard, range(self._config.manifest.shard_count)))
+        )
+        if tag_count != (expected_count := self._point.history.done_tag_count):
+            raise InvariantError(f"the restored shards have {tag_count} done tags, expected {expected_count}")
+
+    def _write_blobs(self) -> None:
+        directories = {store: self._create_blob_directory(store) for store in self._topology.active_stores}
+        index = BlobIndex()
+        for location, item in zip(self._model.blob_locations, self._point.model_blobs, strict=True):
+            file_name = index.allocate_file_name(PARTIAL_SUFFIX)
+            for store in self._topology.get_blob_stores(location.name):
+                self._write_blob(directories[store] / file_name, location, item)
+
+    def _create_blob_directory(self, store: str) -> Path:
+        data_directory = layout.get_data_directory(self._get_node_directory(store), store)
+        (directory := data_directory / "blobs").mkdir(mode=0o700)
+        write_store_run_id(self._disk, data_directory, self._config.manifest.run_id)
+        return directory
+
+    def _write_blob(self, path: Path, location: BlobLocation, item: BackupObject) -> None:
+        info = BlobInfo(*location.key, item.byte_count, None, member_number=0, collected_update_number=0)
+        upload = PartialUpload(info, path, self._disk, validator=None)
+        for chunk in self._repository.iter_chunks(item, MAX_BLOB_CHUNK_BYTES):
+            upload.check_chunk(chunk)
+            upload.append_chunk(chunk)
+        upload.finish_file()
+
+    async def _write_ledger(self, roster: Roster) -> None:
+        """Positions continue from the cut, so that no new session has the id of one in the history."""
+        old, repository = self._state, self._repository
+        live = msgspec.structs.replace(
+            old,
+            feeds=[Feed(old.position) for _ in range(self._config.manifest.shard_count)],
+            applied_index=SNAPSHOT_INDEX,
+            timeline_id=0,
+            timeline_ends={},
+            model=self._model,
+            retained_models=add_retained_model((), self._model),
+            control=Membership(self._topology, old.control.revoked_members if old.control else []),
+            member_names={member.number: member.name for member in roster.members if not member.is_unnamed},
+        )
+        settings = self._config.get_settings("ledger", LedgerSettings)
+        directory = self._list_replicas(LEDGER_GROUP)[0].state_path
+        with contextlib.closing(LedgerDatabase(directory, self._disk, settings)) as database:
+            await database.load_live_state()
+            state = create_ledger_state(self._config, database, live)
+            for revocation_id in roster.list_revocation_ids():
+                state.apply_command(SNAPSHOT_INDEX, RevokeCommand(revocation_id))
+            for item in self._point.history.updates:
+                for update in repository.read_value(item, list[AcceptedUpdate]):
+                    database.add_update(UpdateEntry(update, live.position))
+                await database.save_state(live)
+                await database.seal_rows()
+            for item in self._point.history.models:
+                for model in repository.read_value(item, list[ModelVersion]):
+                    database.add_model(self._model if model.version == self._model.version else model)
+                await database.save_state(live)
+                await database.seal_rows()
+        await run_blocking(self._replicate_state, LEDGER_GROUP)
+
+    async def _write_shard(self, shard: int) -> int:
+        """Return the number of its done tags."""
+        group = format_shard_group(shard)
+        async with self._shard_slots:
+            storage = await ShardStorage.open(
+                self._list_replicas(group)[0].state_path,
+                self._disk,
+                ShardSettings(),
+                IndexSettings(step_pause_ratio=0.0),
+                derive_index_seed(self._config.receipt_key, shard),
+            )
+            try:
+                progress, batches = storage.state.progress, self._iter_row_batches(shard)
+                while row_arrays := await run_blocking(next, batches, None):
+                    await storage.done.import_rows(row_arrays)
+                progress.done_tag_count = storage.done.tag_count
+                progress.applied_index, progress.ledger_position = SNAPSHOT_INDEX, self._state.position
+                if shard == 0:  # The shards of the tags that a forced recovery has lost are unknown.
+                    progress.lost_tag_count = self._point.record_count - self._point.history.done_tag_count
+                await storage.save_checkpoint()
+            finally:
+                await storage.close()
+            await run_blocking(self._replicate_state, group)
+        return progress.done_tag_count
+
+    def _iter_row_batches(self, shard: int) -> Iterator[list[WordArray]]:
+        """Yield the rows of one run at a time. A shard is a range of tags, so few old shards overlap it."""
+        old_shards, shard_count = self._point.history.done_tags, self._config.manifest.shard_count
+        start, stop = shard * len(old_shards) // shard_count, -(-(shard + 1) * len(old_shards) // shard_count)
+        batch: list[WordArray] = []
+        row_count = 0
+        for item in itertools.chain.from_iterable(old_shards[start:stop]):
+            for chunk in self._repository.iter_chunks(item, _CHUNK_ROW_COUNT * DONE_ENTRY_BYTES):
+                rows = np.frombuffer(chunk, "<u8").reshape(-1, DONE_ENTRY_WORD_COUNT)
+                batch.append(rows.compress(compute_shards(rows[:, :2], shard_count) == shard, axis=0))
+                row_count += len(batch[-1])
+                if row_count >= _RUN_ROW_COUNT:
+                    yield batch
+                    batch, row_count = [], 0
+        if row_count:
+            yield batch
+
+    def _replicate_state(self, group: str) -> None:
+        """Copy the files, because damage to a hard-linked one would affect every replica."""
+        first, *others = replicas = self._list_replicas(group)
+        for replica in others:
+            for path in first.state_path.iterdir():
+                with open(shutil.copy(path, replica.state_path), "rb") as file:
+                    self._disk.sync_file(file.fileno())
+            self._disk.sync_directory(replica.state_path)
+        for replica in replicas:
+            compact_bootstrap_log(replica, self._topology.replicas[group])
+
+    def _list_replicas(self, group: str) -> list[ReplicaDirectory]:
+        return [
+            ReplicaDirectory(
+                self._disk, layout.get_group_directory(self._get_node_directory(name), name, group)
+            )
+            for name in self._topology.replicas[group]
+        ]
+
+    def _get_node_directory(self, process_name: str) -> Path:
+        return self._cluster.get_node_directory(self._topology.processes[process_name].node)
+
+
+def _assign_stores(model: ModelVersion, topology: Topology) -> ModelVersion:
+    """Replace the stores that signed for each blob with those that hold it in `topology`."""
+
+    def choose_stores(location: BlobLocation | None) -> tuple[str, ...]:
+        return tuple(topology.get_blob_stores(location.name)) if location else ()
+
+    replace = msgspec.structs.replace
+    slices = tuple(
+        replace(
+            part,
+            receipt_stores=choose_stores(model.weight_locations[index]),
+            state_stores=choose_stores(model.state_locations[index]),
+            rounded=part.rounded
+            and replace(part.rounded, receipt_stores=choose_stores(model.rounded_locations[index])),
+        )
+        for index, part in enumerate(model.slices)
+    )
+    return replace(model, slices=slices)

@@ -1,0 +1,156 @@
+"""Creates a cluster directory with a new run identity from a restore point."""
+
+import asyncio
+import dataclasses
+import os
+import secrets
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import msgspec
+
+from bodega.cluster import initialize
+from bodega.cluster.backup.authority import AuthorityFile, read_authority_file
+from bodega.cluster.backup.members import fetch_old_roster
+from bodega.cluster.backup.node_data import NodeDataWriter
+from bodega.cluster.backup.repository import BackupRepository
+from bodega.cluster.backup.restore_point import RestorePoint
+from bodega.cluster.directory import ClusterConfig, ClusterDirectory
+from bodega.cluster.initialize import ClusterOptions
+from bodega.cluster.machines import Machine
+from bodega.cluster.planning import ClusterPlan
+from bodega.cluster.revocation import collect_revocations
+from bodega.cluster.roster import Roster
+from bodega.cluster.tag_keys import TagKeyFile, TagManifestFile
+from bodega.ledger.live_state import LiveState
+from bodega.protocol.errors import InputError, TagKeyMismatchError
+from bodega.protocol.manifest import TagManifest, TagScheme
+from bodega.protocol.tensors import count_tensor_bytes
+from bodega.runtime.config_file import read_config_file
+from bodega.tagging.keys import check_tag_key
+
+
+@dataclasses.dataclass(frozen=True)
+class RestoreOptions:
+    authority_path: Path
+    tag_key_path: Path | None = None
+    tag_manifest_path: Path | None = None  # A separate operator holds the key.
+    point_number: int | None = None  # Default: the newest.
+    # Without `node_count` and `machines`, the machines and addresses are those of the newest restore point.
+    node_count: int | None = None
+    machines: list[Machine] | None = None
+    shard_count: int | None = None  # Default: that of the newest restore point.
+    settings: dict[str, dict[str, Any]] = dataclasses.field(default_factory=dict)
+    previous_run_path: Path | None = None  # The replaced cluster's directory, for its revocations.
+    trusts_backup_members: bool = False  # The operator confirms that no later revocation is missing.
+
+
+class RestoreResult(NamedTuple):
+    cluster: ClusterDirectory
+    point: RestorePoint
+    is_old_cluster_serving: bool
+
+
+def restore_cluster(
+    repository: BackupRepository, directory: str | os.PathLike[str], options: RestoreOptions
+) -> RestoreResult:
+    """Fill the empty or missing `directory`. A failure leaves it as it was."""
+    cluster = ClusterDirectory(directory)
+    initialize.check_empty(cluster.path)
+    with repository.lock_files(is_exclusive=False):
+        roster, run_ids = Roster(members=[]), set()
+        for newest in repository.iter_points():
+            roster = roster.merge_roster(newest.roster)
+            run_ids.add(newest.manifest.run_id)
+        point = newest if options.point_number is None else repository.read_point(options.point_number)
+        authority_file = read_authority_file(options.authority_path, point.authority_certificate)
+        tag_key = _read_tag_key(options, point.manifest.tags)
+        repository.check_point(point)
+        state = repository.read_value(point.ledger_state, LiveState)
+        config = _plan_cluster(point, newest, state, options, authority_file, tag_key)
+
+        old_roster = asyncio.run(fetch_old_roster(newest, authority_file.authority))
+        roster, is_complete = roster.merge_roster(old_roster or roster), old_roster is not None
+        if options.previous_run_path is not None:
+            previous_run = ClusterDirectory(options.previous_run_path)
+            previous = previous_run.read_config()
+            if previous.authority.certificate != point.authority_certificate:
+                raise InputError(
+                    f"{previous_run.config_path} has another certificate authority than the backup"
+                )
+            is_superseded = previous.plan.manifest.run_id in run_ids - {newest.manifest.run_id}
+            is_complete |= asyncio.run(collect_revocations(previous_run)) and not is_superseded
+            roster = roster.merge_roster(previous_run.read_roster())
+        if not (is_complete or options.trusts_backup_members):
+            raise InputError(
+                f"the ledger of run {newest.manifest.run_id} does not answer, so a member that was revoked "
+                f"after {newest.format_time()} would be admitted again. Pass --previous-run with that run's "
+                "directory, if it exists. Otherwise pass --trust-backup-members, and repeat any such "
+                "revocation before you start the restored cluster"
+            )
+
+        def write_data() -> None:
+            asyncio.run(NodeDataWriter(repository, point, cluster, config.plan).write_data(roster))
+
+        initialize.write_cluster(cluster, config, tag_key, None, roster, write_data)
+    return RestoreResult(cluster, point, old_roster is not None)
+
+
+def _read_tag_key(options: RestoreOptions, tags: TagManifest) -> bytes:
+    """Return b"" if a separate operator holds the key."""
+    if options.tag_key_path and not options.tag_manifest_path:
+        key = read_config_file(options.tag_key_path, TagKeyFile)
+        try:
+            check_tag_key(tags, key.tag_key)
+        except InputError as error:
+            raise TagKeyMismatchError(f"{options.tag_key_path} does not fit the backup: {error}") from error
+        return key.tag_key
+    if options.tag_key_path or not options.tag_manifest_path:
+        raise InputError("pass either --tag-key or --tag-manifest")
+    if tags.scheme == TagScheme.SHARED_KEY:
+        raise InputError(f"tag scheme {tags.scheme} has no key service, so it needs --tag-key")
+    if read_config_file(options.tag_manifest_path, TagManifestFile).tags.public_key != tags.public_key:
+        raise TagKeyMismatchError(f"{options.tag_manifest_path} is for another tag key than the backup")
+    return b""
+
+
+def _plan_cluster(
+    point: RestorePoint,
+    newest: RestorePoint,
+    state: LiveState,
+    options: RestoreOptions,
+    authority_file: AuthorityFile,
+    tag_key: bytes,
+) -> ClusterConfig:
+    """The machines and their local settings are those of `newest`, since they do not belong to a cut."""
+    cluster_options = ClusterOptions(
+        node_count=1 if options.node_count is None else options.node_count,
+        shard_count=newest.manifest.shard_count if options.shard_count is None else options.shard_count,
+        machines=options.machines,
+    )
+    initialize.validate_options(cluster_options)
+    is_key_shared = point.manifest.tags.scheme == TagScheme.SHARED_KEY
+    topology, machines = initialize.plan_machines(
+        cluster_options,
+        point.manifest.tags.scheme,
+        count_tensor_bytes(point.model_schema),
+        (newest.topology, newest.machines) if options.node_count is None else None,
+    )
+    manifest = msgspec.structs.replace(
+        point.manifest,
+        run_id=secrets.token_hex(8),
+        shard_count=len(topology.replicas) - 1,
+        initial_cluster_version=state.cluster_version,
+    )
+    plan = ClusterPlan(
+        manifest,
+        topology,
+        point.model_schema,
+        receipt_key=secrets.token_bytes(32),
+        fake_trainer_seed=authority_file.fake_trainer_seed,
+        shared_tag_key=tag_key if is_key_shared else b"",
+        settings=initialize.merge_settings(newest.settings, options.settings),
+        requires_run_id=True,
+        run_settings=state.settings,
+    )
+    return initialize.create_cluster_config(plan, machines, tag_key, authority_file.authority)
