@@ -99,11 +99,12 @@ def test_a_backup_under_load_restores_exact_counts_after_the_loss_of_every_serve
         item for stored in repository.iter_points() for items in stored.history.done_tags for item in items
     }
     assert sum(item.byte_count for item in stored_objects) == 24 * point.record_count  # Each tag only once.
+    late_members = [Member(cluster, tmp_path, name, texts[:1]) for name in ("late", "revoked")]
     stop_cluster(cluster)
 
     refusal = run_command("restore", repository.path, tmp_path / "new", *keys, expected_exit_code=2)
     assert "--trust-backup-members" in refusal.output
-    restored = restore_backup("new", *keys, "--shards", 5, "--trust-backup-members")
+    restored = restore_backup("new", *keys, "--shards", 5, "--trust-backup-members", "--revoke", "revoked")
     run_command("up", restored.path, "--detach")
     cut_texts = [
         text for number in range(point.model.last_update_number) for text in update_texts[number + 1]
@@ -114,7 +115,10 @@ def test_a_backup_under_load_restores_exact_counts_after_the_loss_of_every_serve
 
     with pytest.raises(TagKeyMismatchError, match="bodega refresh"):
         members[0].train_records()
-    trained_count = 0
+    with pytest.raises(AccessDeniedError, match="revoked"):
+        asyncio.run(refresh_credentials(late_members[1].credentials_path))
+    late_members[0].refresh_credentials()
+    trained_count = late_members[0].train_records().trained_record_count
     for member in members:
         member.refresh_credentials()
         statistics = member.train_records()
@@ -175,6 +179,8 @@ def test_two_restores_beside_the_running_cluster_are_independent_and_keep_later_
 
     # The restored run uses update numbers again, so its backup must not extend those of the old run.
     assert back_up_cluster(earlier, tmp_path / "backup", "--keep", 1)["record_count"] == 900
+    result = run_command("backup", cluster.path, "--output", tmp_path / "backup", expected_exit_code=2)
+    assert "has replaced run" in result.output
     stop_cluster(earlier)
     run_command("member", "revoke", earlier.path, "member")
     third = restore_backup("third", *keys, "--previous-run", earlier.path)
@@ -291,3 +297,11 @@ def test_damaged_foreign_and_interrupted_backups(start_new_cluster, tmp_path, mo
     assert [len(messages) for messages in repository.verify_points().values()] == [1, 0]
     rows = json.loads(run_command("backups", "list", backup_path, "--json").stdout)
     assert [(row["number"], row["record_count"]) for row in rows] == [(2, 300), (3, 400)]
+
+    # The damaged file of an earlier restore point blocks no command.
+    repository.get_point_path(2).write_bytes(b"")
+    assert back_up_cluster(cluster, backup_path)["number"] == 4
+    run_command("restore", backup_path, tmp_path / "new", *keys)
+    assert [len(messages) for messages in repository.verify_points().values()] == [1, 0, 0]
+    run_command("backups", "prune", backup_path, "--keep", 2)
+    assert repository.verify_points() == {3: [], 4: []}

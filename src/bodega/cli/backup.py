@@ -81,8 +81,7 @@ def verify_points(repository: BackupRepository) -> None:
 def prune_points(repository: BackupRepository, keep_count: int) -> None:
     """Delete all but the newest restore points. It refuses if the newest is damaged."""
     with repository.lock_files(is_exclusive=True):
-        for number in repository.list_numbers()[-1:]:
-            repository.check_point(repository.read_point(number))
+        repository.check_point(repository.read_newest_point())
         deleted_numbers = repository.prune_points(keep_count)
     print_progress(f"Deleted {len(deleted_numbers)} restore points.")
 

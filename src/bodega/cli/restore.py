@@ -62,6 +62,13 @@ from bodega.runtime.config_file import read_config_file
     is_flag=True,
     help="Restore although the revocations since the last backup are unknown.",
 )
+@click.option(
+    "--revoke",
+    "revoked_names",
+    multiple=True,
+    metavar="NAME",
+    help="Revoke this member too, even if it was added after the last backup. Repeatable.",
+)
 def restore_backup(
     repository: BackupRepository, directory: Path, machines_path: Path | None, **arguments: Any
 ) -> None:

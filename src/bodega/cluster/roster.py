@@ -64,6 +64,7 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True):
         )
 
     def merge_roster(self, other: "Roster") -> "Roster":
+        """Only the `pending_revocations` of this roster are kept."""
         names = {member.number: "" if member.is_unnamed else member.name for member in other.members}
         return self.merge_members(names, other.list_revocation_ids())
 

@@ -39,7 +39,10 @@ async def create_backup(
             download = HistoryDownload(router, repository, cut, previous if is_incremental else None)
             history = await download.download_objects()
             await pull_roster(cluster, router, STALL_TIMEOUT_SECONDS)
-        roster = cluster.read_roster()
+        roster, run_ids = cluster.read_roster(), frozenset[str]()
+        if previous is not None:
+            roster = roster.merge_roster(previous.roster)
+            run_ids = previous.superseded_run_ids | {previous.manifest.run_id}
         point = RestorePoint(
             number=previous.number + 1 if previous else 1,
             unix_time=unix_time,
@@ -50,7 +53,8 @@ async def create_backup(
             machines=cluster.read_config().machines,
             authority_certificate=config.authority.certificate,
             node_name_suffix=config.authority.node_name_suffix,
-            roster=previous.roster.merge_roster(roster) if previous else roster,
+            roster=roster.finish_revocations(uses_name_ids=True),
+            superseded_run_ids=run_ids - {config.plan.manifest.run_id},
             mark=cut.mark,
             record_count=cut.state.record_count,
             model=cut.model,
@@ -71,6 +75,11 @@ def _read_previous_point(repository: BackupRepository, config: ClusterConfig) ->
         raise InputError(
             f"{repository.get_point_path(point.number)} is from the unrelated run {point.manifest.run_id}; "
             "give each run its own backup directory"
+        )
+    if config.plan.manifest.run_id in point.superseded_run_ids:
+        raise InputError(
+            f"the restored run {point.manifest.run_id} has replaced run {config.plan.manifest.run_id} in "
+            f"{repository.path}; stop the replaced cluster, or give it another backup directory"
         )
     return point
 

@@ -6,6 +6,7 @@ objects/DIGEST         An immutable file that any number of restore points name.
 
 import contextlib
 import fcntl
+import logging
 import os
 import re
 import tempfile
@@ -21,6 +22,8 @@ from bodega.protocol.digests import BlobHasher
 from bodega.protocol.errors import ConflictError, CorruptionError, InputError
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import Disk
+
+logger = logging.getLogger(__name__)
 
 FORMAT_VERSION = 1
 
@@ -100,18 +103,15 @@ class BackupRepository:
         return sorted(int(path.name) for path in self._points_path.glob("[0-9]" * 8))
 
     def iter_points(self) -> Iterator[RestorePoint]:
-        """Yield the restore points, oldest first. Raise InputError if there is none."""
-        if not (numbers := self.list_numbers()):
-            raise InputError(f"{self.path} has no restore point")
-        previous = None
-        for number in numbers:
-            point = self.read_point(number)
-            if previous and not previous.has_lineage(point.manifest, point.authority_certificate):
-                raise InputError(
-                    f"{self.get_point_path(number)} and {self.get_point_path(previous.number)} are from "
-                    "unrelated runs; move the foreign file away"
-                )
-            yield (previous := point)
+        """Yield the restore points, oldest first. Skip those whose own file is damaged, with a warning."""
+        for number in self._require_numbers():
+            try:
+                yield self.read_point(number)
+            except CorruptionError as error:
+                logger.warning("%s", error)
+
+    def read_newest_point(self) -> RestorePoint:
+        return self.read_point(self._require_numbers()[-1])
 
     def read_point(self, number: int) -> RestorePoint:
         path = self.get_point_path(number)
@@ -121,11 +121,16 @@ class BackupRepository:
             raise InputError(
                 f"{self.path} has no restore point {number}; see `bodega backups list`"
             ) from None
-        except msgspec.DecodeError as error:
-            raise CorruptionError(f"{path} is not a restore point: {error}") from error
+        except (CorruptionError, msgspec.DecodeError) as error:
+            raise CorruptionError(f"{path} is damaged; replace it from a copy, or move it away") from error
         if point.number != number:
-            raise CorruptionError(f"{path} holds restore point {point.number}")
+            raise CorruptionError(f"{path} holds restore point {point.number}; move it away")
         return point
+
+    def _require_numbers(self) -> list[int]:
+        if not (numbers := self.list_numbers()):
+            raise InputError(f"{self.path} has no restore point")
+        return numbers
 
     def write_point(self, point: RestorePoint) -> None:
         Disk().sync_directory(self._objects_path)
@@ -176,7 +181,7 @@ class BackupRepository:
         """Return the damage of each restore point, by number. Each object is read once."""
         verified: set[BackupObject] = set()
         damage: dict[BackupObject, str] = {}
-        findings = {}
+        findings = {number: [f"{self.get_point_path(number)} is damaged"] for number in self.list_numbers()}
         for point in self.iter_points():
             items = set(point.list_objects())
             damage |= self.find_damage(items - verified)
@@ -191,16 +196,20 @@ class BackupRepository:
     def prune_points(self, keep_count: int | None) -> list[int]:
         """Keep the newest `keep_count` restore points (None: all), and delete the objects that none names.
 
-        Return the numbers of the deleted restore points.
+        Return the numbers of the deleted restore points. While a kept one is unreadable, every object stays.
         """
-        deleted_numbers = self.list_numbers()[:-keep_count] if keep_count else []
-        kept_points = (point for point in self.iter_points() if point.number not in deleted_numbers)
-        kept_objects: set[BackupObject] = set()
-        for point in kept_points:
-            kept_objects.update(point.list_objects())
+        numbers = self.list_numbers()
+        deleted_numbers = numbers[:-keep_count] if keep_count else []
         for number in deleted_numbers:
             self.get_point_path(number).unlink()
         Disk().sync_directory(self._points_path)  # No restore point may outlive its objects in a power loss.
+        kept_objects: set[BackupObject] = set()
+        unread_numbers = set(numbers[len(deleted_numbers) :])
+        for point in self.iter_points():
+            kept_objects.update(point.list_objects())
+            unread_numbers.remove(point.number)
+        if unread_numbers:
+            return deleted_numbers
         for name in set(os.listdir(self._objects_path)) - {item.digest.hex() for item in kept_objects}:
             if _match_object_name(name):
                 (self._objects_path / name).unlink()

@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import logging
 import os
 import secrets
 from pathlib import Path
@@ -29,6 +30,8 @@ from bodega.protocol.tensors import count_tensor_bytes
 from bodega.runtime.config_file import read_config_file
 from bodega.tagging.keys import check_tag_key
 
+logger = logging.getLogger(__name__)
+
 
 @dataclasses.dataclass(frozen=True)
 class RestoreOptions:
@@ -42,6 +45,7 @@ class RestoreOptions:
     shard_count: int | None = None  # Default: that of the newest restore point.
     settings: dict[str, dict[str, Any]] = dataclasses.field(default_factory=dict)
     previous_run_path: Path | None = None  # The replaced cluster's directory, for its revocations.
+    revoked_names: tuple[str, ...] = ()  # Further members to revoke, which the backup may not know.
     trusts_backup_members: bool = False  # The operator confirms that no later revocation is missing.
 
 
@@ -58,42 +62,54 @@ def restore_cluster(
     cluster = ClusterDirectory(directory)
     initialize.check_empty(cluster.path)
     with repository.lock_files(is_exclusive=False):
-        roster, run_ids = Roster(members=[]), set()
-        for newest in repository.iter_points():
-            roster = roster.merge_roster(newest.roster)
-            run_ids.add(newest.manifest.run_id)
+        newest = repository.read_newest_point()
         point = newest if options.point_number is None else repository.read_point(options.point_number)
-        authority_file = read_authority_file(options.authority_path, point.authority_certificate)
+        point_path = repository.get_point_path(point.number)
+        if not point.has_lineage(newest.manifest, newest.authority_certificate):
+            raise InputError(
+                f"{point_path} and {repository.get_point_path(newest.number)} are from unrelated runs; "
+                "move the foreign file away"
+            )
+        authority_file = read_authority_file(options.authority_path, point.authority_certificate, point_path)
         tag_key = _read_tag_key(options, point.manifest.tags)
         repository.check_point(point)
         state = repository.read_value(point.ledger_state, LiveState)
         config = _plan_cluster(point, newest, state, options, authority_file, tag_key)
-
         old_roster = asyncio.run(fetch_old_roster(newest, authority_file.authority))
-        roster, is_complete = roster.merge_roster(old_roster or roster), old_roster is not None
-        if options.previous_run_path is not None:
-            previous_run = ClusterDirectory(options.previous_run_path)
-            previous = previous_run.read_config()
-            if previous.authority.certificate != point.authority_certificate:
-                raise InputError(
-                    f"{previous_run.config_path} has another certificate authority than the backup"
-                )
-            is_superseded = previous.plan.manifest.run_id in run_ids - {newest.manifest.run_id}
-            is_complete |= asyncio.run(collect_revocations(previous_run)) and not is_superseded
-            roster = roster.merge_roster(previous_run.read_roster())
-        if not (is_complete or options.trusts_backup_members):
-            raise InputError(
-                f"the ledger of run {newest.manifest.run_id} does not answer, so a member that was revoked "
-                f"after {newest.format_time()} would be admitted again. Pass --previous-run with that run's "
-                "directory, if it exists. Otherwise pass --trust-backup-members, and repeat any such "
-                "revocation before you start the restored cluster"
-            )
+        roster = _merge_rosters(newest, old_roster, options)
 
         def write_data() -> None:
             asyncio.run(NodeDataWriter(repository, point, cluster, config.plan).write_data(roster))
 
         initialize.write_cluster(cluster, config, tag_key, None, roster, write_data)
     return RestoreResult(cluster, point, old_roster is not None)
+
+
+def _merge_rosters(newest: RestorePoint, old_roster: Roster | None, options: RestoreOptions) -> Roster:
+    """Raise InputError if a revocation may be missing, unless the operator has accepted that."""
+    roster = newest.roster.merge_roster(old_roster) if old_roster else newest.roster
+    is_complete = old_roster is not None
+    if options.previous_run_path is not None:
+        previous_run = ClusterDirectory(options.previous_run_path)
+        previous = previous_run.read_config()
+        if not newest.has_lineage(previous.plan.manifest, previous.authority.certificate):
+            raise InputError(f"{previous_run.config_path} is from a run that is unrelated to the backup")
+        is_superseded = previous.plan.manifest.run_id in newest.superseded_run_ids
+        is_complete |= asyncio.run(collect_revocations(previous_run)) and not is_superseded
+        roster = previous_run.read_roster().merge_roster(roster)
+    if not (is_complete or options.trusts_backup_members):
+        raise InputError(
+            f"the ledger of run {newest.manifest.run_id} does not answer, so a member that was revoked "
+            f"after {newest.format_time()} would be admitted again. Pass --previous-run with that run's "
+            "directory, if it exists. If that does not suffice, pass --trust-backup-members, and "
+            "--revoke NAME for each such member"
+        )
+    for name in options.revoked_names:
+        if roster.find_member(name) is None:
+            logger.warning("the backup has no member %r; any certificate with that name is refused", name)
+            roster = roster.add_members([name])
+        roster = roster.start_revocation(name)
+    return roster.finish_revocations(uses_name_ids=True)
 
 
 def _read_tag_key(options: RestoreOptions, tags: TagManifest) -> bytes:

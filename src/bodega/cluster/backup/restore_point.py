@@ -47,6 +47,7 @@ class RestorePoint(msgspec.Struct, frozen=True, kw_only=True):
     authority_certificate: str
     node_name_suffix: str
     roster: Roster  # It includes the rosters of all earlier restore points, so pruning loses no revocation.
+    superseded_run_ids: frozenset[str]  # The other runs that have written earlier restore points.
     mark: HistoryMark
     record_count: int
     model: ModelVersion  # The cut is at its `last_update_number`.
