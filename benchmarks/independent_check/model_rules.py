@@ -58,6 +58,8 @@ def find_weight_errors(history: History) -> Iterator[tuple[str, str]]:
             or max_share <= 0
         ):
             yield "a share is out of bounds", update_id
+        if entry["rebased_version"] and weight["share"] > work / (work + stale_work) + 1e-12:
+            yield "a rebased share exceeds its part of the work", update_id
         if (weight["clip_factor"], weight["buffer_clip_factor"]) != (1, 1):
             yield "an accepted update is scaled down", update_id
         progress += weight["share"]
@@ -75,9 +77,11 @@ def find_weight_errors(history: History) -> Iterator[tuple[str, str]]:
 
 def find_upload_errors(history: History) -> Iterator[tuple[str, str]]:
     """Compare the quantized values that each accepted update sent with its trainer's delta."""
+    models = compute_expected_models(history)
     for update_id in history.accepted if WEIGHTS_NAME in history.run.model else ():
         if history.accepted[update_id].get("rebased_version"):
-            continue  # It is not the trainer's delta. `compute_expected_models` checks its exact tensor.
+            yield from find_rebase_errors(history, models, update_id)
+            continue
         update = history.updates[update_id]
         delta = np.frombuffer(update.submission["weight_delta"], np.float32)
         copies, extremes = (
@@ -89,6 +93,23 @@ def find_upload_errors(history: History) -> Iterator[tuple[str, str]]:
             yield "a quantized value is over one step from the delta", update_id
         if not (np.abs(copies[-1] - delta) <= step * BIAS_TOLERANCE).all():
             yield "quantization is biased", update_id
+
+
+def find_rebase_errors(history: History, models: list[dict], update_id: str) -> Iterator[tuple[str, str]]:
+    """A rebased upload is the delta minus the change between two BF16 downloads, quantized twice."""
+    update, entry = history.updates[update_id], history.accepted[update_id]
+    versions = history.run.ledger["versions"]
+    old, new = (
+        models[versions[entry[field]]["last_update_number"]][COPIES_NAME].reshape(-1, WEIGHT_COUNT)
+        for field in ("base_version", "rebased_version")
+    )
+    delta = np.frombuffer(update.submission["weight_delta"], np.float32)
+    copies, extremes = (np.frombuffer(update.upload[name], np.float32) for name in ("copies", "extremes"))
+    step = (np.abs(delta).max() + np.abs(extremes).max()) / MAX_INT4_CODE
+    errors = np.abs(copies.reshape(old.shape) - (delta - (new - old)))
+    errors -= BF16_RELATIVE_ERROR * (np.abs(old) + np.abs(new))
+    if not ((errors <= step).all() and (errors[-1] <= step * BIAS_TOLERANCE).all()):
+        yield "a rebased upload is not the delta minus the model's change", update_id
 
 
 def compute_expected_models(history: History) -> list[dict[str, np.ndarray]]:
