@@ -11,6 +11,6 @@ Found by a model testing the dashboard in a browser.
 | "Start a new run" during `bodega down` | Silent stores counted as lost | That advice needs an answer from every store. |
 | "lodz" did not find Łódź | Ł has no Unicode decomposition | The browser's collator gives the base letter. |
 
-**Tests.** tests/cluster/test_training_rate.py, test_dashboard.py and test_status.py.
+**Tests.** tests/cluster/test_forecast.py, test_dashboard.py and test_status.py.
 
 **Cost.** With thousands of members the rate is unknown for two tasks' time, where the fallback needed a minute. It stays unknown while over a tenth of the live members never submit.

@@ -23,7 +23,7 @@ after two steps and 45% too fast after four (by calculation). Each member's own 
 With thousands of members and long tasks, two updates of each take hours, while their total is smooth; the total serves once 20 samples have shown a step.
 "Time left" also subtracts what members have trained since their last update, or it would be a sawtooth of one task.
 
-`tests/cluster/test_training_rate.py` holds every stated figure within 20%, for 1 to 20 members and updates every 0.3 to 600 s. A member
+`tests/cluster/test_forecast.py` holds every stated figure within 20%, for 1 to 20 members and updates every 0.3 to 600 s. A member
 that has not submitted since the dashboard started is invisible, so the rate is too low until the slowest large member's first update.
 
 ## Takeovers

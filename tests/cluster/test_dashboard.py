@@ -102,7 +102,7 @@ def test_dashboard_tells_the_truth_about_4000_members_and_about_its_own_data(sta
 
             await page.wait_for_text("#lost-leases", r"crashed<U\+202E>\t.*\tabout 0 of 40")
             await page.wait_for_text(
-                "#figures", r"Time left\s+unknown\s+Live members\s+0\s+Leases lost\s+[1-9]"
+                "#figures", r"Time left\s+finished\s+Live members\s+0\s+Leases lost\s+[1-9]"
             )
             async with Session(
                 router := create_router(successor), successor.manifest.tags.test_tag

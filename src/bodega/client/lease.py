@@ -9,6 +9,7 @@ import math
 import mmap
 from collections.abc import Callable
 
+from bodega.protocol.backlog_reports import BacklogReport
 from bodega.protocol.errors import BodegaError, NoProgressError, OutcomeUnknownError
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.ledger_messages import MAX_CLOCK_DRIFT, Lease, RenewSession
@@ -111,6 +112,7 @@ async def renew_lease(
     prepare_renewal: Callable[[], bool],
     on_change: Callable[[], None],
     observe_mark: Callable[[HistoryMark], None] = lambda _: None,
+    describe_backlog: Callable[[], BacklogReport | None] = lambda: None,
 ) -> BodegaError:
     """Renew until the ledger refuses permanently, and return that refusal.
 
@@ -125,7 +127,7 @@ async def renew_lease(
     async def attempt_renewal(slack_seconds: float) -> None:
         send_time = lease.get_time()
         send_time_ms = lease.bound_ledger_time_ms(send_time)
-        request = RenewSession(lease.session_id, lease.progress, send_time_ms, RELEASE)
+        request = RenewSession(lease.session_id, lease.progress, send_time_ms, RELEASE, describe_backlog())
         try:
             with contextlib.suppress(OutcomeUnknownError):
                 reply = await router.call_leader(request, lease_seconds, slack_seconds=slack_seconds)

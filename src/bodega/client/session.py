@@ -13,6 +13,7 @@ from bodega.client.history import HistoryVerifier
 from bodega.client.lease import EVENT_LOOP_RENEWAL_FRACTION, LeaseState, renew_lease
 from bodega.client.renewal_process import RenewalProcess
 from bodega.client.submission import request_verdict
+from bodega.protocol.backlog_reports import BacklogReport
 from bodega.protocol.buffers import BlobData
 from bodega.protocol.errors import BodegaError, SessionExpiredError
 from bodega.protocol.features import SUPPORTED_FEATURES
@@ -62,12 +63,14 @@ class Session:
         is_waiting: Callable[[], bool] = lambda: False,
         on_change: Callable[[], None] = lambda: None,
         history: HistoryVerifier | None = None,
+        describe_backlog: Callable[[], BacklogReport | None] = lambda: None,
     ) -> None:
         self._router = router
         self._history = history or HistoryVerifier(router)
         self._test_tag = test_tag
         self._is_waiting = is_waiting
         self._on_change = on_change
+        self._describe_backlog = describe_backlog
         self._process = RenewalProcess(renewal_identity, router.topology) if renewal_identity else None
         self._lease = self._process.lease if self._process else LeaseState(asyncio.get_running_loop().time)
         self._receipts: dict[int, ClaimReceipt] = {}
@@ -236,6 +239,7 @@ class Session:
                 prepare_renewal,
                 self._on_change,
                 self._history.observe_mark,
+                self._describe_backlog,
             )
         )
 

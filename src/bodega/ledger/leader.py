@@ -9,7 +9,7 @@ import msgspec
 
 from bodega.ledger import commands
 from bodega.ledger.aggregation_backlog import AggregationBacklog
-from bodega.ledger.client_releases import ClientReleases
+from bodega.ledger.client_reports import ClientReports
 from bodega.ledger.clock import LedgerClock
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.downloads import ModelDownloads
@@ -20,6 +20,7 @@ from bodega.ledger.state import LedgerState
 from bodega.ledger.submissions import Submissions
 from bodega.ledger.version_gate import VersionGate
 from bodega.protocol import ledger_messages as messages
+from bodega.protocol.backlog_reports import SessionBacklog
 from bodega.protocol.enrollment_messages import CertifyMember
 from bodega.protocol.errors import (
     AccessDeniedError,
@@ -86,7 +87,8 @@ class LedgerLeader:
         self._admitted_members: set[Peer] = set()  # Their certificates have been checked.
         self._get_unix_time = context.runtime.get_unix_time
         self._features = RequiredFeatures(context.config.manifest, state.live, leadership)
-        self._client_releases = ClientReleases(state.live)
+        self._client_releases = ClientReports[str](state.live)
+        self._client_backlogs = ClientReports[SessionBacklog](state.live)
         self._submissions = Submissions(context, state, leadership, self._features)
         self._downloads = ModelDownloads()
         self._backlog = AggregationBacklog(state.live, database)
@@ -189,10 +191,14 @@ class LedgerLeader:
     async def renew_session(self, peer: Peer, request: messages.RenewSession) -> Any:
         session = self._live.sessions.get(request.session_id)
         deadline_ms = session.deadline_ms if session else 0
+        accepted_count = session.accepted_record_count if session else 0
         lease = await self._request_lease(
             commands.Renewal(request.session_id, peer.member_number, request.progress, request.send_time_ms),
             request.release,
         )
+        if request.backlog:
+            backlog = SessionBacklog(request.backlog, accepted_count)
+            self._client_backlogs.record_report(request.session_id, backlog)
         if session:
             now = asyncio.get_running_loop().time()
             # A client times its renewals by the lease that it got at the opening, even after an increase.
@@ -448,7 +454,8 @@ class LedgerLeader:
                 member_name=session.member_name,
                 accepted_record_count=session.accepted_record_count,
                 remaining_lease_seconds=(session.deadline_ms - live.time_ms) / 1000,
-                release=self._client_releases.get_release(session_id),
+                release=self._client_releases.get_report(session_id),
+                backlog=self._client_backlogs.get_report(session_id),
             )
             for session_id, session in listed_sessions.items()
         ]
@@ -491,7 +498,7 @@ class LedgerLeader:
         lease: messages.Lease = _raise_if_error(await self._enqueue_lease_request(request))
         lease.progress_timeout_seconds = self._state.get_progress_timeout_seconds(lease.session_id)
         lease.required_features = self._features.list_committed()
-        self._client_releases.record_release(lease.session_id, release)
+        self._client_releases.record_report(lease.session_id, release)
         return lease
 
     def _check_topology_version(self, version: int) -> None:

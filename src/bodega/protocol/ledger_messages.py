@@ -6,6 +6,7 @@ from typing import Annotated, TypeAlias
 
 import msgspec
 
+from bodega.protocol.backlog_reports import BacklogReport, SessionBacklog
 from bodega.protocol.blobs import (
     SHA256_BYTES,
     BlobKind,
@@ -92,6 +93,7 @@ class RenewSession(LedgerRequest[Lease]):
     progress: Count
     send_time_ms: Count | None = None
     release: ReleaseName = UNREPORTED_RELEASE
+    backlog: BacklogReport | None = None  # None keeps the session's previous report.
 
 
 class CloseSession(LedgerRequest[None]):
@@ -530,6 +532,7 @@ class SessionSummary(msgspec.Struct):
     accepted_record_count: int
     remaining_lease_seconds: float
     release: str | None = None  # None until the session's first request to this leader.
+    backlog: SessionBacklog | None = None  # The last that this leader has received.
 
 
 class LedgerSummary(msgspec.Struct):

@@ -26,6 +26,7 @@ from bodega.client.record_filter import RecordFilter, match_entries, match_recor
 from bodega.client.session import Session
 from bodega.client.settings import ClientSettings
 from bodega.client.statistics import Statistics
+from bodega.protocol.backlog_reports import BacklogReport
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import (
     BodegaError,
@@ -325,6 +326,17 @@ class Engine:
             outage=self._outage_monitor.outage,
         )
 
+    def _describe_backlog(self) -> BacklogReport:
+        statistics = self.get_statistics()
+        shared_count = statistics.shared_record_count + statistics.contested_record_count
+        # The ledger would refuse a renewal with a negative count.
+        return BacklogReport(
+            max(0, statistics.remaining_record_count - shared_count),
+            max(0, shared_count),
+            sum(task.records.trained_count for task in self._list_open_tasks()),
+            statistics.is_tagging,
+        )
+
     def _is_settled(self) -> bool:
         backlog = self._backlog
         settled_count = (
@@ -421,6 +433,7 @@ class Engine:
                 is_waiting=self._is_waiting,
                 on_change=self.changed.notify_waiters,
                 history=self.history,
+                describe_backlog=self._describe_backlog,
             ) as session:
                 self._session_count += 1
                 self._claimer = claimer = Claimer(

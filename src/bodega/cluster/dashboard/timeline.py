@@ -5,8 +5,9 @@ import itertools
 
 import msgspec
 
+from bodega.cluster.dashboard.forecast import Forecast, compute_forecast
+from bodega.cluster.dashboard.member_progress import ProgressTracker
 from bodega.cluster.dashboard.takeovers import LostLeaseRow
-from bodega.cluster.dashboard.training_rate import RateEstimator
 from bodega.cluster.members import MemberReport
 from bodega.cluster.status import ClusterStatus, Observation
 from bodega.protocol.latency import BUCKET_BOUNDS_SECONDS
@@ -25,7 +26,7 @@ class Sample(msgspec.Struct):
 
 class Progress(msgspec.Struct):
     registered_tag_count: int | None
-    remaining_seconds: float | None  # For the tags registered so far, at the current rate.
+    forecast: Forecast | None  # None during an outage.
     samples: list[Sample]
 
 
@@ -43,7 +44,7 @@ class Timeline:
 
     def __init__(self) -> None:
         self._samples: list[Sample] = []
-        self._rate_estimator = RateEstimator()
+        self._tracker = ProgressTracker()
         self._latency_counts: dict[tuple[str, int], list[int]] = {}  # By process name and pid.
         self._observation_count = 0
         self._stride = 1
@@ -51,24 +52,24 @@ class Timeline:
     def add_observation(self, time: float, observation: Observation) -> Progress:
         status, poll, ledger, _ = observation
         groups = [group.name for group in status.groups]
-        rate = self._rate_estimator.add_summary(time, ledger) if ledger else None
+        registered_count = poll.sum_current_metric(groups, "registered_tag_count")
+        forecast = None
+        if ledger and status.is_serving and registered_count is not None:
+            members = self._tracker.add_summary(time, ledger)
+            forecast = compute_forecast(members, registered_count, ledger.accepted_record_count)
+        else:
+            self._tracker.record_outage()
         sample = Sample(
             time=time,
             done_tag_count=status.done_tag_count,
-            done_tags_per_second=rate.records_per_second if rate else None,
+            done_tags_per_second=forecast.records_per_second if forecast else None,
             live_member_count=len({session.member_number for session in ledger.sessions}) if ledger else None,
             freed_tag_count=poll.sum_current_metric(groups, "released_tags_total"),
             claim_p99_ms=self._compute_claim_p99_ms(observation),
         )
         samples = [*self._samples, sample]
         self._retain_sample(sample)
-
-        registered_count = poll.sum_current_metric(groups, "registered_tag_count")
-        remaining_seconds = None
-        if ledger and rate and rate.records_per_second and registered_count is not None:
-            remaining_count = registered_count - ledger.accepted_record_count - rate.unsubmitted_record_count
-            remaining_seconds = max(0, remaining_count) / rate.records_per_second
-        return Progress(registered_count, remaining_seconds, samples)
+        return Progress(registered_count, forecast, samples)
 
     def _retain_sample(self, sample: Sample) -> None:
         if self._observation_count % self._stride == 0:

@@ -1,71 +1,64 @@
-"""Estimates the training rate from the ledger's counts, which rise in steps of one update.
+"""Estimates a rate from a count that rises in steps, such as a member's accepted records.
 
-A rate over a fixed window is zero or a spike whenever updates are rarer than the window. So rates are
-measured from one step to another, and for each member apart, since members step at different intervals.
+A rate over a fixed window is zero or a spike whenever steps are rarer than the window, so it is measured from
+one step to another.
 """
 
 import collections
 from typing import NamedTuple
 
-from bodega.protocol.ledger_messages import LedgerSummary
-
 _MIN_SPAN_SECONDS = 20.0  # Samples are 2 s apart, so this bounds the error to a tenth.
 _WINDOW_SECONDS = 60.0
-_MIN_RETAINED_STEP_COUNT = 4
+_MIN_RETAINED_INTERVAL_COUNT = 3
 _LATE_STEP_FACTOR = 1.25  # The rate falls once a step has taken this multiple of the mean interval.
-_MAX_UNMEASURED_FRACTION = 0.1
+_MAX_OUTAGE_FRACTION = 0.1  # Of an interval that counts towards the rate.
 
 
-class TrainingRate(NamedTuple):
-    records_per_second: float
-    unsubmitted_record_count: float  # Trained since the members' last updates.
+class SampleTime(NamedTuple):
+    seconds: float
+    serving_seconds: float  # A clock that stands still during an outage.
 
 
-class _StepCounter:
+class _Interval(NamedTuple):
+    seconds: float
+    increase: int
+
+
+class StepRate:
     def __init__(self) -> None:
-        self.steps: collections.deque[tuple[float, int]] = collections.deque()  # Times and counts.
-        self.last_step_size = 0
+        self._intervals: collections.deque[_Interval] = collections.deque()  # Between consecutive steps.
+        self._span_seconds = 0.0  # Their sum.
+        self._step_time: SampleTime | None = None
         self._count: int | None = None
 
-    def add_sample(self, time: float, count: int) -> None:
+    def add_sample(self, now: SampleTime, count: int) -> None:
         if self._count is not None and count > self._count:
-            self.steps.append((time, count))
-            self.last_step_size = count - self._count
-            while len(self.steps) > _MIN_RETAINED_STEP_COUNT and time - self.steps[1][0] >= _WINDOW_SECONDS:
-                self.steps.popleft()
+            if self._step_time is not None:
+                seconds = now.seconds - self._step_time.seconds
+                serving_seconds = now.serving_seconds - self._step_time.serving_seconds
+                # Subtracting the outage instead would overstate the rate, since a task goes on during it.
+                if serving_seconds >= (1 - _MAX_OUTAGE_FRACTION) * seconds:
+                    self._add_interval(_Interval(seconds, count - self._count))
+            self._step_time = now
         self._count = count
 
-    def estimate_rate(self, now: float) -> TrainingRate | None:
-        if not self.steps or self.steps[-1][0] - self.steps[0][0] < _MIN_SPAN_SECONDS:
-            return None
-        (first_time, first_count), (last_time, last_count) = self.steps[0], self.steps[-1]
-        interval_seconds = (last_time - first_time) / (len(self.steps) - 1)
-        lateness = (now - last_time) / (_LATE_STEP_FACTOR * max(interval_seconds, _MIN_SPAN_SECONDS / 2))
-        rate = (last_count - first_count) / (last_time - first_time) / max(1.0, lateness)
-        return TrainingRate(rate, rate * min(now - last_time, interval_seconds))
-
-
-class RateEstimator:
-    def __init__(self) -> None:
-        self._members: dict[int, _StepCounter] = {}  # Of the members with a session.
-
-    def add_summary(self, time: float, ledger: LedgerSummary) -> TrainingRate | None:
-        """Return None until most of the live members, by count and by update size, have submitted twice."""
-        numbers = {session.member_number for session in ledger.sessions}
-        self._members = {number: self._members.get(number) or _StepCounter() for number in numbers}
-        if not numbers:
-            return TrainingRate(0.0, 0.0)
-        rates, step_size, unmeasured_step_size = [], 0, 0
-        for number, counter in self._members.items():
-            counter.add_sample(time, ledger.members[number].record_count if number in ledger.members else 0)
-            step_size += counter.last_step_size
-            if rate := counter.estimate_rate(time):
-                rates.append(rate)
-            else:
-                unmeasured_step_size += counter.last_step_size
-        if (
-            len(numbers) - len(rates) > _MAX_UNMEASURED_FRACTION * len(numbers)
-            or unmeasured_step_size > _MAX_UNMEASURED_FRACTION * step_size
+    def _add_interval(self, interval: _Interval) -> None:
+        self._intervals.append(interval)
+        self._span_seconds += interval.seconds
+        while (
+            len(self._intervals) > _MIN_RETAINED_INTERVAL_COUNT
+            and self._span_seconds - self._intervals[0].seconds >= _WINDOW_SECONDS
         ):
+            self._span_seconds -= self._intervals.popleft().seconds
+
+    def estimate_rate(self, now: SampleTime) -> tuple[float, float] | None:
+        """Return the increase per second, and the increase since the last step that the count lacks."""
+        if self._step_time is None or self._span_seconds < _MIN_SPAN_SECONDS:
             return None
-        return TrainingRate(*map(sum, zip(*rates, strict=True)))
+        age_seconds = now.serving_seconds - self._step_time.serving_seconds
+        interval_seconds = self._span_seconds / len(self._intervals)
+        lateness = age_seconds / (_LATE_STEP_FACTOR * max(interval_seconds, _MIN_SPAN_SECONDS / 2))
+        rate = (
+            sum(interval.increase for interval in self._intervals) / self._span_seconds / max(1.0, lateness)
+        )
+        return rate, rate * min(age_seconds, interval_seconds)

@@ -13,6 +13,7 @@ const SERIES = {
   live_member_count: "Live members",
   freed_tag_count: "Records freed for takeover",
 };
+const RUN_STATES = { empty: "no records", waiting: "waiting", finished: "finished" };
 
 const formatCompact = new Intl.NumberFormat("en", { notation: "compact" }).format;
 const formatRate = (rate) => rate?.toLocaleString("en", { maximumSignificantDigits: 3 }) ?? "unknown";
@@ -100,8 +101,20 @@ function renderProgress(doneCount, registeredCount) {
   Object.assign(getElement("progress"), { max: totalCount || 1, value: doneCount ?? 0, hidden: !isKnown });
 }
 
+function describeForecast({ state, unavailable_record_count, unmeasured_member_count, unreported_member_count }) {
+  const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+  const notes = [
+    state === "finished" && "Every registered record is done. A member can still add more.",
+    unavailable_record_count &&
+      `The run ${state === "waiting" ? "waits" : "will then wait"} for members that have left: no live member will train ${formatQuantity(unavailable_record_count, "registered record")}, counting any that were declined or removed from a source.`,
+    unmeasured_member_count && `The rate and the time left leave out ${formatQuantity(unmeasured_member_count, "member")} whose rate is not measured yet.`,
+    unreported_member_count && `The time left may be too short: the remaining records of ${formatQuantity(unreported_member_count, "member")} are not reported.`,
+  ];
+  return notes.filter(Boolean).join(" ");
+}
+
 function renderSnapshot({ status, progress, members, lost_leases }) {
-  const { samples } = progress;
+  const { samples, forecast } = progress;
   setChildren("run", `run ${status.run_id}, model version ${formatCount(status.model_version)}`);
   const createProblem = ({ description, action }) =>
     createElement("li", "", createElement("p", "", description), createElement("p", "muted", action));
@@ -109,13 +122,14 @@ function renderSnapshot({ status, progress, members, lost_leases }) {
   renderProgress(status.done_tag_count, progress.registered_tag_count);
   const figures = {
     "Records per second": formatRate(samples.at(-1).done_tags_per_second),
-    "Time left": formatDuration(progress.remaining_seconds),
+    "Time left": RUN_STATES[forecast?.state] ?? formatDuration(forecast?.remaining_seconds ?? null),
     "Live members": formatCount(samples.at(-1).live_member_count),
     "Leases lost": formatCount(status.timed_out_session_count),
     "Updates accepted": formatCount(status.accepted_update_count),
     "Updates in the model": formatCount(status.aggregated_update_count),
   };
   setChildren("figures", ...Object.entries(figures).map(([title, text]) => createCard(title, createElement("p", "figure", text))));
+  setChildren("forecast-notes", forecast ? describeForecast(forecast) : "");
   setChildren("plots", ...Object.entries(SERIES).map(([field, title]) => createCard(title, createPlot(samples, field))));
   renderNodes(status.processes);
   renderGroups(status.groups);

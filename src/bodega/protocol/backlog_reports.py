@@ -1,0 +1,19 @@
+"""What a client reports about its remaining records. Only the operator's estimates use it."""
+
+import msgspec
+
+from bodega.protocol.request import Count
+
+
+class BacklogReport(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """The first two counts add up to the client's records that it does not know to be done or declined."""
+
+    exclusive_record_count: Count  # Claimed by this client, or not known to be shared.
+    shared_record_count: Count  # Other members may train them, or may have done so already.
+    trained_record_count: Count  # The exclusive records that are trained, and in no accepted update yet.
+    is_tagging: bool  # Then the counts will grow.
+
+
+class SessionBacklog(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    report: BacklogReport
+    accepted_record_count: int  # The session's, when the report arrived.
