@@ -13,4 +13,4 @@ Found by a model testing the dashboard in a browser.
 
 **Tests.** tests/cluster/test_forecast.py, test_dashboard.py and test_status.py.
 
-**Cost.** With thousands of members the rate is unknown for two tasks' time, where the fallback needed a minute. It stays unknown while over a tenth of the live members never submit.
+**Cost.** With thousands of members the rate is unknown for two tasks' time, where the fallback needed a minute. It stays unknown while over a tenth of the live members never submit. [A later change](dashboard-time-left.md) shows the rate of the measured members, and counts the others.
