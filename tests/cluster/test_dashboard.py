@@ -12,14 +12,17 @@ import numpy as np
 import pytest
 
 from bodega.client.session import Session
-from bodega.cluster.dashboard import takeovers
+from bodega.cluster.dashboard import server, takeovers
 from bodega.cluster.launcher import stop_cluster
+from bodega.cluster.members import MemberReport, MemberState
 from bodega.cluster.roster import Member, Roster
 from bodega.node.supervisor import terminate_pids
+from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import OpenSession
 from bodega.protocol.shard_messages import ClaimTags
 from bodega.protocol.takeover_messages import TakeoverCounts
 from bodega.transport.member_router import MemberRouter
+from bodega.transport.router import Router
 from bodega.transport.tls import create_runtime, split_address
 from tests.cluster.browser import open_page
 from tests.cluster.commands import BODEGA_COMMAND, train_texts
@@ -137,6 +140,56 @@ def test_dashboard_tells_the_truth_about_4000_members_and_about_its_own_data(sta
     with run_dashboard(cluster) as (dashboard, url):
         assert fetch_url(url, Host="example.org")[0] == 403
         asyncio.run(check_page(dashboard, url))
+
+
+@pytest.mark.skipif(not shutil.which("chromium"), reason="needs chromium")
+def test_member_list_on_a_narrow_screen(create_cluster, tmp_path, monkeypatch):
+    cluster = create_cluster(tag_scheme="shared-key", node_count=1, shard_count=1)
+    members = [MemberReport(n, f"{'W' * 60}{n}", False, MemberState.NEVER_CONNECTED, n) for n in range(300)]
+    monkeypatch.setattr(server, "build_member_reports", lambda *_: members)
+    lost_leases = [takeovers.LostLeaseRow(1, 0, None, True)]
+    monkeypatch.setattr(takeovers.TakeoverTable, "list_lost_leases", mock.AsyncMock(return_value=lost_leases))
+
+    async def check_page(page):
+        await page.call_method(
+            "Emulation.setDeviceMetricsOverride", width=390, height=800, deviceScaleFactor=1, mobile=True
+        )
+        await page.wait_for_text("#member-range", "1 to 100 of 300")
+        assert "unknown" in await page.read_text("#lost-leases")
+        state_cell = "document.querySelector('#members td:nth-child(2)')"
+        assert await page.evaluate(f"{state_cell}.getBoundingClientRect().right") < 360
+
+        scroll_offset = "document.querySelector('#members').parentElement.scrollTop"
+        await page.evaluate(f"{scroll_offset} = 500; document.querySelector('#next-page').click()")
+        assert await page.evaluate(scroll_offset) == 0
+
+        # Back restores the selected order in the same way, without a change event.
+        await page.evaluate("document.querySelector('#member-order').value = 'trained_record_count'")
+        await page.wait_for_text("#members td", "W199$")
+
+    async def serve_page():
+        urls = asyncio.Queue()
+        async with asyncio.TaskGroup() as tasks:
+            serving = tasks.create_task(server.serve_dashboard(cluster, 0, urls.put_nowait))
+            async with open_page(await urls.get(), tmp_path / "browser") as page:
+                await check_page(page)
+            serving.cancel()
+
+    asyncio.run(serve_page())
+
+
+def test_a_busy_port_logs_no_traceback_if_closing_the_router_suspends(create_cluster, monkeypatch, caplog):
+    cluster = create_cluster(tag_scheme="shared-key", node_count=1, shard_count=1)
+    close_router = Router.close
+
+    async def close_after_suspending(router):
+        await asyncio.sleep(0)
+        await close_router(router)
+
+    monkeypatch.setattr(Router, "close", close_after_suspending)
+    with socket.create_server(("127.0.0.1", 0)) as listener, pytest.raises(InputError, match="cannot listen"):
+        asyncio.run(server.serve_dashboard(cluster, listener.getsockname()[1], print))
+    assert "Traceback" not in caplog.text
 
 
 def test_takeover_counts_that_the_shards_have_forgotten_are_not_current(monkeypatch):

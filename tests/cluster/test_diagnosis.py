@@ -63,6 +63,18 @@ def test_a_slow_node_is_named_unless_all_are_as_slow(describe_problems):
     )
 
 
+@pytest.mark.parametrize(("slow_count", "expected_removals"), [(1, [True]), (2, [False, False]), (3, [])])
+def test_removal_is_advised_only_for_a_minority_of_servers(create_cluster, slow_count, expected_removals):
+    cluster = create_cluster(shard_count=1)  # With key nodes, the servers are not most of the nodes.
+    topology = cluster.read_topology()
+    metrics = {f"server-{index + 1}": {"disk_sync_seconds": 0.15} for index in range(slow_count)}
+    diagnosis = Diagnosis(cluster, topology, build_poll(topology, node_metrics=metrics), topology.processes)
+    problems = [
+        problem for problem in diagnosis.list_problems(None, None) if "slow disk" in problem.description
+    ]
+    assert ["node remove" in problem.action for problem in problems] == expected_removals
+
+
 def test_a_leader_that_answers_late_is_not_reported_as_missing(describe_problems):
     assert describe_problems(silent_names=[LEADER]) == [
         f"Running but not responding (starting, paused or overloaded): {LEADER}."

@@ -28,6 +28,7 @@ _SLOW_NODE_METRICS = {
     "disk_sync_seconds": (0.08, 4.0, "has a slow disk: a sync takes {:.2f} s"),
     "tcp_retransmitted_fraction": (0.05, 2.0, "loses packets: it retransmits {:.0%} of its TCP segments"),
 }
+_STATEFUL_ROLES = (ProcessRole.REGISTRY, ProcessRole.STORE)
 _ROLE_OUTAGES = {
     ProcessRole.AGGREGATOR: "No aggregator responds, so accepted updates wait in the stores.",
     ProcessRole.KEY_SERVICE: "No key service responds, so members cannot tag records.",
@@ -433,22 +434,26 @@ class Diagnosis:
                 )
 
     def _check_slow_nodes(self) -> Iterator[Problem]:
-        """Nodes that share a host, and so are equally slow, are not named."""
+        """Compare each node with the servers: the other nodes sync too rarely to be a baseline."""
+        servers = {p.node for p in self._topology.processes.values() if p.role in _STATEFUL_ROLES}
         for metric_name, (min_value, min_ratio, description) in _SLOW_NODE_METRICS.items():
             values: dict[str, float] = {}
             for name, process in self._topology.processes.items():
                 if (status := self._poll.statuses.get(name)) and metric_name in status.metrics:
                     values[process.node] = max(values.get(process.node, 0.0), status.metrics[metric_name])
+            slow_nodes = []
             for node, value in values.items():
-                others = [other for other_node, other in values.items() if other_node != node]
+                others = [values[server] for server in servers & values.keys() if server != node]
                 # The peers of a node that loses packets retransmit too, at up to half of its rate.
                 if others and value >= max(
-                    min_value, min_ratio * statistics.median(others), max(others) * 2 / 3
+                    min_value, min_ratio * statistics.median_low(others), max(values.values()) * 2 / 3
                 ):
-                    yield Problem(
-                        f"{node} {description.format(value)}.",
-                        f"Repair the machine, or take it out with `bodega node remove {self._path} {node}`.",
-                    )
+                    slow_nodes.append(node)
+            for node in slow_nodes:
+                action = f"Repair the machine, or take it out with `bodega node remove {self._path} {node}`."
+                if 2 * len(servers.intersection(slow_nodes)) >= len(servers):
+                    action = "Half of the servers or more are affected: check their shared disk or network."
+                yield Problem(f"{node} {description.format(values[node])}.", action)
 
     def _check_certificate(self) -> Iterator[Problem]:
         notice_time = datetime.datetime.now(datetime.UTC) + _RENEWAL_NOTICE

@@ -56,21 +56,25 @@ async def serve_dashboard(cluster: ClusterDirectory, port: int, announce_url: Ca
         reply = _Reply(snapshot, time.monotonic() - snapshot_time, error_message)
         return web.Response(body=msgspec.json.encode(reply), content_type="application/json")
 
-    (snapshot, snapshot_time), error_message = await take_snapshot(), ""
     application = web.Application(middlewares=[_restrict_to_local_pages])
     application.router.add_get("/", send_page)
     application.router.add_get("/snapshot.json", send_snapshot)
     application.router.add_static("/static", _STATIC_DIRECTORY)
-    async with serve_application(application, f"{LOOPBACK_HOST}:{port}") as bound_port:
-        announce_url(f"http://{LOOPBACK_HOST}:{bound_port}/")
-        while True:
-            await asyncio.sleep(_SAMPLE_INTERVAL_SECONDS)
-            try:
-                (snapshot, snapshot_time), error_message = await take_snapshot(), ""
-            except (BodegaError, OSError) as error:
-                error_message = str(error)
-                await observations.aclose()  # It may have ended with the error.
-                observations = iter_observations(cluster)
+    try:
+        (snapshot, snapshot_time), error_message = await take_snapshot(), ""
+        async with serve_application(application, f"{LOOPBACK_HOST}:{port}") as bound_port:
+            announce_url(f"http://{LOOPBACK_HOST}:{bound_port}/")
+            while True:
+                await asyncio.sleep(_SAMPLE_INTERVAL_SECONDS)
+                try:
+                    (snapshot, snapshot_time), error_message = await take_snapshot(), ""
+                except (BodegaError, OSError) as error:
+                    error_message = str(error)
+                    await observations.aclose()  # It may have ended with the error.
+                    observations = iter_observations(cluster)
+    finally:
+        # `asyncio.run` would close this generator and the one inside it concurrently, and log an error.
+        await observations.aclose()
 
 
 @web.middleware

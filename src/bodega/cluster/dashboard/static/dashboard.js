@@ -89,7 +89,7 @@ function renderGroups(groups) {
 function renderLostLeases(lostLeases, members) {
   const names = new Map(members.map((member) => [member.number, member.name]));
   const formatTakeover = ([freedCount, claimedCount], isCurrent) => `${isCurrent ? "" : "unknown; earlier "}about ${formatCount(claimedCount)} of ${formatCount(freedCount)}`;
-  const rows = lostLeases?.map((lease) => [names.get(lease.member_number), formatTime(lease.time), lease.counts ? formatTakeover(lease.counts, lease.is_current) : "–"]);
+  const rows = lostLeases?.map((lease) => [names.get(lease.member_number), formatTime(lease.time), lease.counts ? formatTakeover(lease.counts, lease.is_current) : "unknown, or none freed"]);
   renderTable("lost-leases", ["Member", "Time", "Records taken over"], rows ?? [["unknown", "", ""]]);
 }
 

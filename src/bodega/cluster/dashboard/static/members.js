@@ -7,7 +7,8 @@ const HEADINGS = ["Member", "State", "Records", "Updates", "Refused", "Leases lo
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 
 let members = [];
-let sortValues = new Map(); // By member number, as of the user's choice of the order.
+let sortField = "";
+let sortValues = new Map(); // By member number, as of the choice of `sortField`.
 let pageIndex = 0;
 
 const collator = new Intl.Collator("en", { sensitivity: "base" });
@@ -30,6 +31,12 @@ function formatRow(member) {
 
 export function renderMembers(newMembers = members) {
   members = newMembers;
+  // After Back or a reload, the browser restores the selected order without a change event.
+  const selectedField = getElement("member-order").value;
+  if (selectedField !== sortField && members.some((member) => member[selectedField] !== null)) {
+    sortField = selectedField;
+    sortValues = new Map(members.map((member) => [member.number, member[sortField]]));
+  }
   const query = foldText(getElement("member-search").value);
   const getSortValue = (member) => sortValues.get(member.number) ?? 0;
   const matches = members
@@ -49,12 +56,10 @@ export function renderMembers(newMembers = members) {
 function showPage(index) {
   pageIndex = index;
   renderMembers();
+  getElement("members").parentElement.scrollTop = 0;
 }
 
 getElement("previous-page").addEventListener("click", () => showPage(pageIndex - 1));
 getElement("next-page").addEventListener("click", () => showPage(pageIndex + 1));
 getElement("member-search").addEventListener("input", () => showPage(0));
-getElement("member-order").addEventListener("change", ({ target }) => {
-  sortValues = new Map(members.map((member) => [member.number, member[target.value]]));
-  showPage(0);
-});
+getElement("member-order").addEventListener("change", () => showPage(0));
