@@ -56,10 +56,16 @@ def test_metrics_count_the_run_and_readiness_follows_the_majority(start_new_clus
     assert json.loads(log_path.read_text().splitlines()[0])["process"] == survivor.name
     while fetch_url(f"http://{survivor.http_address}/readyz")[0] != 200:
         time.sleep(0.1)
+    gateway_url = next(f"http://{p.http_address}/readyz" for p in processes if p.role == "gateway")
+    while fetch_url(gateway_url)[0] != 200:
+        time.sleep(0.1)
     terminate_pids(process.pid for process in others)
     while (reply := fetch_url(f"http://{survivor.http_address}/readyz"))[0] != 503:
         time.sleep(0.1)
     assert "leader None" in reply[1]
+    while (reply := fetch_url(gateway_url))[0] != 503:
+        time.sleep(0.1)
+    assert "no leader of the ledger" in reply[1]
 
 
 @pytest.mark.parametrize(

@@ -42,6 +42,24 @@ def test_highest_term_leads_until_its_process_is_lost():
     run_in_virtual_time(check_leaders())
 
 
+def test_a_leader_counts_as_recent_through_an_election_but_not_before_the_first():
+    async def check_leaders():
+        table = LeaderTable(lambda group: ["a", "b", "c"])
+        assert not table.has_recent_leader("ledger")
+        table.record_events("a", GroupEvents({"ledger": 2}, {}))
+        await asyncio.sleep(10)
+        table.set_failed_processes({"a"})
+        table.hidden_leaders["ledger"] = "a"
+        await asyncio.sleep(4)
+        assert table.has_recent_leader("ledger")
+        await asyncio.sleep(0.5)
+        assert not table.has_recent_leader("ledger")
+        table.record_events("b", GroupEvents({"ledger": 3}, {}))
+        assert table.has_recent_leader("ledger")
+
+    run_in_virtual_time(check_leaders())
+
+
 def test_group_is_unreachable_without_a_timeout_if_the_gateway_is_cut_off():
     async def check_leaders():
         table = LeaderTable(lambda group: ["a", "b", "c"])

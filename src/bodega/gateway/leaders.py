@@ -49,6 +49,11 @@ class LeaderTable:
             self.is_cut_off(group) or self.measure_leaderless_seconds(group) >= _UNREACHABLE_SECONDS
         )
 
+    def has_recent_leader(self, group: str) -> bool:
+        """Stay true through an election. Unlike `is_unreachable`, this trusts no early evidence."""
+        has_had_leader = group in self._leaders or group in self._loss_times
+        return has_had_leader and self.measure_leaderless_seconds(group) < _UNREACHABLE_SECONDS
+
     def measure_leaderless_seconds(self, group: str) -> float:
         if group in self._leaders:
             return 0.0

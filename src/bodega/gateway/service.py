@@ -64,6 +64,7 @@ class GatewayService:
     def get_metrics(self) -> dict[str, float]:
         return {
             "reachable_group_count": self._leaders.reachable_group_count,
+            "lacks_ledger_leader": float(not self._leaders.has_recent_leader(LEDGER_GROUP)),
             "watcher_count": self._notices.watcher_count,
             **self.forwarder.get_metrics(),
         }

@@ -28,6 +28,9 @@ def serve_monitoring(server: ServerProcess) -> contextlib.AbstractAsyncContextMa
         process_status = server.get_status()
         if process_status.metrics.get("is_disk_failing") and server.has_persistent_state:
             problems.append("syncs to the disk fail or hang")
+        # A shard does not count: a load balancer would drop every gateway, and all leases would expire.
+        if process_status.metrics.get("lacks_ledger_leader"):
+            problems.append("this gateway reaches no leader of the ledger")
         for group, status in process_status.groups.items():
             if status.replica["role"] not in ("leader", "follower") or status.replica["leader"] is None:
                 problems.append(f"{group}: role {status.replica['role']}, leader {status.replica['leader']}")
