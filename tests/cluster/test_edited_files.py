@@ -1,5 +1,6 @@
 """The commands show why an edited configuration file is refused."""
 
+import asyncio
 import contextlib
 import dataclasses
 import json
@@ -8,7 +9,8 @@ import shutil
 import pytest
 
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
-from bodega.cluster.launcher import stop_cluster
+from bodega.cluster.launcher import start_cluster, stop_cluster
+from bodega.cluster.status import observe_cluster
 from bodega.node.parameter_record import RECORD_FILE_NAME, read_record
 from bodega.node.supervisor import stop_nodes
 from tests.cluster.commands import (
@@ -121,3 +123,21 @@ def test_confirm_config_adds_a_record_but_replaces_none(cluster):
             path.unlink()
         run_command("node", "confirm-config", node)
     assert read_record(node / "data/server-1-registry-1").manifest.lease_seconds == 5
+
+
+def test_force_recovery_ends_the_wait_for_the_parameters_of_a_lost_host(start_new_cluster):
+    cluster = start_new_cluster(tag_scheme="shared-key", shard_count=1, registry_process_count=1)
+    stop_cluster(cluster)
+    for path in list(cluster.nodes_path.rglob(RECORD_FILE_NAME)):
+        path.unlink()
+    start_cluster(cluster, nodes=["server-2", "server-3", "aggregator"])
+
+    def list_roles():
+        replicas = asyncio.run(observe_cluster(cluster)).poll.get_replicas("ledger")
+        return [replica.status.role for replica in replicas]
+
+    wait_until(lambda: list_roles() == ["follower"] * 2)  # Their marks have ended the restart protocol.
+    run_command("node", "force-recovery", cluster.path, "--accept-data-loss")
+    wait_until(lambda: get_status(cluster).is_serving)
+    result = run_command("node", "drain", cluster.path, "server-1", "--cancel", expected_exit_code=1)
+    assert "may still be drained" in result.stderr

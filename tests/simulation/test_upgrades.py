@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from bodega.cluster.drain import drain_nodes, set_drained, wait_until_safe_to_stop
+from bodega.cluster.drain import cancel_drain, drain_nodes, wait_until_safe_to_stop
 from bodega.protocol.errors import ConflictError, InputError
 from bodega.protocol.ledger_messages import GetLedgerSummary, RaiseClusterVersion
 from bodega.simulation.deterministic.cluster import ClusterShape
@@ -110,7 +110,7 @@ def test_two_nodes_of_three_are_never_both_drained():
         failure, drained_names = await asyncio.gather(*drains, return_exceptions=True)
         assert isinstance(failure, ConflictError)
         assert drained_names == [n for n, s in cluster.servers.items() if s.server.get_status().is_drained]
-        await set_drained(router, [nodes[1]], False)
+        await cancel_drain(router, [nodes[1]])
         await cluster.wait_until(lambda: nodes[1] in list_leading_nodes(cluster))
 
     assert run_scenario(drain_concurrently, 0, ClusterShape()).failures == []

@@ -23,6 +23,11 @@ def test_the_edit_is_refused_and_the_settings_command_replaces_it(tmp_path):
             mixed.start_node(node, PREVIOUS_PYTHON)
         mixed.add_member("member", map(str, range(100_000)))
         mixed.wait_until_healthy()
+        assert "--lease-seconds 30\n" in run_command("settings", mixed.path).stdout
+        assert (
+            "finalize"
+            in run_command("settings", mixed.path, "--lease-seconds", 9, expected_exit_code=2).stderr
+        )
         member = mixed.start_training("member", PREVIOUS_PYTHON, "--records-per-update", 2)
         wait_for_updates(100)
 

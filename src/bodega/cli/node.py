@@ -125,7 +125,7 @@ def drain_nodes(
     async def change_drain() -> None:
         async with cluster.connect_as_operator() as router:
             if cancel:
-                await drain.set_drained(router, node_names, False)
+                await drain.cancel_drain(router, node_names)
                 print_progress(f"Ended the drain of {', '.join(node_names)}.")
                 return
             if not await drain.drain_nodes(router, node_names, timeout_seconds):

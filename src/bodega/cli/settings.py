@@ -9,7 +9,15 @@ import msgspec
 from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import json_option, print_json, print_progress
 from bodega.cluster.directory import ClusterDirectory
-from bodega.protocol.run_settings import SETTING_METADATA, ChangeRunSettings, RunSettings
+from bodega.cluster.releases import require_cluster_version
+from bodega.protocol.errors import UpgradeNotFinalizedError
+from bodega.protocol.run_settings import (
+    SETTING_METADATA,
+    ChangeRunSettings,
+    RunSettings,
+    get_initial_settings,
+)
+from bodega.protocol.versions import CLUSTER_VERSION_5
 
 _LEDGER_TIMEOUT_SECONDS = 30.0
 
@@ -36,6 +44,14 @@ def change_settings(cluster: ClusterDirectory, as_json: bool, **options: float |
 
     async def send_changes() -> RunSettings:
         async with cluster.connect_as_operator() as router:
+            try:
+                await require_cluster_version(
+                    router, CLUSTER_VERSION_5, "a change of settings", _LEDGER_TIMEOUT_SECONDS
+                )
+            except UpgradeNotFinalizedError:
+                if changes:
+                    raise
+                return get_initial_settings(cluster.read_config().plan.manifest)
             return await router.call_leader(ChangeRunSettings(changes), _LEDGER_TIMEOUT_SECONDS)
 
     cluster.check_started()

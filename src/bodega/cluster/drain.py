@@ -10,7 +10,7 @@ from collections.abc import Callable, Collection
 from bodega.cluster.status import poll_cluster
 from bodega.cluster.stop_safety import list_stop_blockers
 from bodega.node.status_poll import StatusPoll
-from bodega.protocol.errors import ConflictError, InputError
+from bodega.protocol.errors import ConflictError, InputError, OutcomeUnknownError
 from bodega.protocol.process_messages import SetDrained
 from bodega.protocol.topology import ProcessRole, Topology
 from bodega.protocol.versions import CLUSTER_VERSION_5
@@ -44,18 +44,30 @@ async def drain_nodes(router: Router, nodes: Collection[str], timeout_seconds: f
         ]
 
     try:
-        names = await set_drained(router, nodes, True)
+        names = await _set_drained(router, await poll_cluster(router), nodes, True)
         if blockers := await _poll_until_empty(router, list_blockers, timeout_seconds):
             raise ConflictError(f"cannot drain {', '.join(nodes)}: {'; '.join(blockers)}")
     except BaseException:
-        await set_drained(router, nodes, False)
+        await _set_drained(router, await poll_cluster(router), nodes, False)
         raise
     return names
 
 
-async def set_drained(router: Router, nodes: Collection[str], is_drained: bool) -> list[str]:
-    """Return the processes that were told. Those of release 0.4.0 lack the request."""
+async def cancel_drain(router: Router, nodes: Collection[str]) -> None:
+    """End the drain of each process that answers. Raise OutcomeUnknownError if another one does not."""
     poll = await poll_cluster(router)
+    await _set_drained(router, poll, nodes, False)
+    processes = router.topology.processes.values()
+    if names := [p.name for p in processes if p.node in nodes and p.name not in poll.statuses]:
+        raise OutcomeUnknownError(
+            f"{', '.join(names)} did not answer and may still be drained; repeat the command, or restart them"
+        )
+
+
+async def _set_drained(
+    router: Router, poll: StatusPoll, nodes: Collection[str], is_drained: bool
+) -> list[str]:
+    """Return the processes that were told. Those of release 0.4.0 lack the request."""
     _check_node_names(router.topology, nodes)
     names = [
         name

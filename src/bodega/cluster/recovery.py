@@ -45,6 +45,9 @@ async def plan_forced_recovery(
                 absent_peers = poll.list_absent_peers(group)
                 for name, status, _ in poll.get_replicas(group):
                     peers = [p for p in status.waiting_for if status.is_unrepairable or p in absent_peers]
+                    if group == LEDGER_GROUP and poll.statuses[name].metrics.get("awaits_run_parameters"):
+                        hosts = router.topology.get_group_hosts(group)
+                        peers += [host for host in hosts if host not in poll.statuses and host not in peers]
                     if peers or status.is_rolled_back:
                         requests.append((name, ForceRecovery(group, peers)))
             elif group == LEDGER_GROUP:
