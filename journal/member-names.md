@@ -21,6 +21,7 @@ My first version revoked only the generation of the listed member. That misses a
 A model testing it found two more faults. A stale copy cannot know the current generation during an outage, so the name now stays pending in `members.toml` until the ledger answers. And I had
 written the hashes at cluster version 4, since they need no new format. But servers of 0.4.0 ignore them, and after a rollback its `member add` used the revoked generation, which locked that
 member out at the next upgrade. A new meaning needs the cluster version as much as a new format does.
+The pending name then had a fault of its own: a backup of the file finished it again, and revoked the member that had taken the name since. Each now carries a random id that joins the revoked set with it.
 
 From cluster version 5 the ledger also keeps each member's name, from the operator's commands, an enrolment or a session. The member commands merge it with `members.toml`. Both only grow,
 so there is no conflict to resolve. Two copies that add one name during an outage get two members, which are both listed, and revoked together.

@@ -10,7 +10,7 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.launcher import start_cluster, stop_cluster, wait_until_serving
 from bodega.protocol.errors import AccessDeniedError, TagKeyMismatchError
 from bodega.protocol.ledger_messages import WatchControlState
-from bodega.protocol.revocations import compute_name_id
+from bodega.protocol.revocations import MIN_NAME_ID
 from tests.cluster.commands import get_status, run_command, train_texts, wait_until
 
 
@@ -61,7 +61,9 @@ def test_the_next_ledger_gets_the_revocations_without_a_command(cluster, create_
     start_cluster(next_run)  # As `bodega serve` does.
     wait_until(lambda: fetch_revoked_numbers(next_run), 30)
     run_command("member", "revoke", next_run.path, "--resend")
-    assert fetch_revoked_numbers(next_run) == [leaked.number, compute_name_id("library", 0)]
+    revocation_ids = fetch_revoked_numbers(next_run)
+    assert sorted(revocation_ids) == sorted(cluster.read_roster().list_revocation_ids())
+    assert [key for key in revocation_ids if key < MIN_NAME_ID] == [leaked.number]
 
 
 def test_a_key_node_of_the_previous_run_is_refused(cluster, create_next_run):

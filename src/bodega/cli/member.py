@@ -15,9 +15,9 @@ from bodega.cluster import invitations, revocation
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.history_check import check_ledger_history
 from bodega.cluster.members import escape_name, fetch_member_reports
-from bodega.cluster.roster_exchange import exchange_roster
+from bodega.cluster.roster_exchange import LEDGER_UNAVAILABLE_ERRORS, exchange_roster
 from bodega.protocol.config import Credentials
-from bodega.protocol.errors import AccessDeniedError, ConflictError, InputError, RetryableError
+from bodega.protocol.errors import ConflictError, InputError
 from bodega.runtime.config_file import read_config_file
 
 _ADMISSION_TIMEOUT_SECONDS = 2.0  # Members may be added while the cluster is down, so the wait is short.
@@ -36,7 +36,7 @@ def _exchange_roster_if_serving(cluster: ClusterDirectory) -> Iterator[None]:
     def try_exchange() -> bool:
         try:
             asyncio.run(exchange_roster(cluster, _ADMISSION_TIMEOUT_SECONDS))
-        except (RetryableError, AccessDeniedError):  # The previous run may still have its addresses.
+        except LEDGER_UNAVAILABLE_ERRORS:
             return False
         return True
 

@@ -8,9 +8,13 @@ import msgspec
 
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.roster import Roster
-from bodega.cluster.roster_exchange import LEDGER_TIMEOUT_SECONDS, fetch_ledger_roster
+from bodega.cluster.roster_exchange import (
+    LEDGER_TIMEOUT_SECONDS,
+    LEDGER_UNAVAILABLE_ERRORS,
+    fetch_ledger_roster,
+)
 from bodega.protocol.contributions import MemberTotals
-from bodega.protocol.errors import InputError, RetryableError
+from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import GetLedgerSummary, LedgerSummary
 
 
@@ -44,7 +48,7 @@ async def fetch_member_reports(cluster: ClusterDirectory) -> list[MemberReport]:
         async with cluster.connect_as_operator() as router:
             revocation_ids, names = await fetch_ledger_roster(router)
             summary = await router.call_leader(GetLedgerSummary(), LEDGER_TIMEOUT_SECONDS)
-    except RetryableError:
+    except LEDGER_UNAVAILABLE_ERRORS:
         return build_member_reports(cluster.read_roster(), None)
     names = summary.get_member_names() | (names or {})
     with contextlib.suppress(InputError):  # A report also works on a read-only copy of the directory.

@@ -8,18 +8,22 @@ from pathlib import Path
 import msgspec
 
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.roster_exchange import LEDGER_TIMEOUT_SECONDS, exchange_roster, pull_roster
+from bodega.cluster.roster_exchange import (
+    LEDGER_TIMEOUT_SECONDS,
+    LEDGER_UNAVAILABLE_ERRORS,
+    exchange_roster,
+    pull_roster,
+)
 from bodega.node.control import load_control_state
 from bodega.node.layout import get_config_path, get_control_path
 from bodega.node.status_poll import StatusPoll
 from bodega.node.supervisor import update_node_config
 from bodega.protocol.config import Credentials, NodeConfig
 from bodega.protocol.errors import (
-    AccessDeniedError,
+    BodegaError,
     ConflictError,
     InputError,
     OutcomeUnknownError,
-    RetryableError,
 )
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.runtime.config_file import read_config_file
@@ -45,7 +49,7 @@ async def revoke_member(cluster: ClusterDirectory, name: str) -> RevocationResul
         cluster.get_member(name)  # Raises InputError for a name that the ledger does not know either.
         cluster.update_roster(lambda roster: roster.start_revocation(name))
         await exchange_roster(cluster)
-    except RetryableError as error:
+    except LEDGER_UNAVAILABLE_ERRORS as error:
         await _defer_revocation(cluster, cluster.get_member(name).name, error)
         return RevocationResult.DEFERRED
     if ledger_roster.names is not None or cluster.get_member(name).is_unnamed:
@@ -65,13 +69,13 @@ async def revoke_credentials(cluster: ClusterDirectory, credentials: Credentials
     cluster.merge_roster({}, [number])
     try:
         await exchange_roster(cluster)
-    except RetryableError as error:
+    except LEDGER_UNAVAILABLE_ERRORS as error:
         await _defer_revocation(cluster, credentials.name, error)
         return RevocationResult.DEFERRED
     return RevocationResult.COMPLETE
 
 
-async def _defer_revocation(cluster: ClusterDirectory, name: str, error: RetryableError) -> None:
+async def _defer_revocation(cluster: ClusterDirectory, name: str, error: BodegaError) -> None:
     write_revocations_to_nodes(cluster)
     if cluster.is_stopped():
         async with cluster.connect_as_operator() as router:
@@ -104,10 +108,11 @@ async def collect_revocations(cluster: ClusterDirectory) -> bool:
     for process in topology.processes.values():
         path = get_control_path(cluster.get_node_directory(process.node), process.name)
         cluster.merge_roster({}, load_control_state(path, topology).revoked_members)
-    with contextlib.suppress(RetryableError, AccessDeniedError):  # Another run may have its addresses.
+    with contextlib.suppress(*LEDGER_UNAVAILABLE_ERRORS):
         cluster.check_started()
         async with cluster.connect_as_operator() as router:
             await pull_roster(cluster, router)
+            await router.refresh_topology()  # Another copy of the directory may have changed the nodes too.
         return True
     return all(cluster.is_local(topology.processes[name]) for name in topology.replicas[LEDGER_GROUP])
 

@@ -33,12 +33,18 @@ class Member(msgspec.Struct, frozen=True):
         return self.name == _format_placeholder_name(self.number)
 
 
+class PendingRevocation(msgspec.Struct, frozen=True):
+    """It still needs the ledger's members: another copy of the directory may have added some of its name."""
+
+    # A random name id, which is revoked with it. So no backup of this file can finish it a second time.
+    marker_id: int
+    later_numbers: list[int] = []  # Of the members that this copy has added under the name since.
+
+
 class Roster(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = CONFIG_FORMAT_VERSION
     revoked_name_ids: list[int] = []  # See protocol/revocations.py.
-    # The names whose revocation still needs the ledger's list of members, and the numbers that each has been
-    # given since. Another copy of the directory may have added members with those names.
-    pending_revocations: dict[str, list[int]] = {}
+    pending_revocations: dict[str, PendingRevocation] = {}  # By name.
     members: list[Member]
 
     def list_revocation_ids(self) -> list[int]:
@@ -82,18 +88,19 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True):
                     f"member {name!r} already exists; `bodega member renew` gives it new credentials"
                 )
             used_names.add(normalize_member_name(name))
-            is_pending = normalize_member_name(name) in pending
-            number = _choose_member_number(used_values, self._find_generation(name) + is_pending)
+            revocation = pending.get(normalize_member_name(name))
+            number = _choose_member_number(used_values, self._find_generation(name) + bool(revocation))
             members.append(Member(number, name))
-            if is_pending:
-                pending[normalize_member_name(name)] = [number]
+            if revocation:
+                pending[normalize_member_name(name)] = PendingRevocation(revocation.marker_id, [number])
         return msgspec.structs.replace(self, members=members, pending_revocations=pending)
 
     def start_revocation(self, name: str) -> "Roster":
         """Revoke the listed members with `name`. An unknown name changes nothing."""
         if not (members := self._list_members(name)):
             return self
-        pending: dict[str, list[int]] = self.pending_revocations | {normalize_member_name(name): []}
+        revocation = PendingRevocation(MIN_NAME_ID + secrets.randbelow(MIN_NAME_ID))
+        pending = self.pending_revocations | {normalize_member_name(name): revocation}
         roster = self.merge_members({}, [member.number for member in members])
         return (
             roster if members[0].is_unnamed else msgspec.structs.replace(roster, pending_revocations=pending)
@@ -102,13 +109,17 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True):
     def finish_revocations(self, *, uses_name_ids: bool) -> "Roster":
         """Revoke the pending names in full. The ledger's members and revocations must have been merged."""
         ids = []
-        for name, later_numbers in self.pending_revocations.items():
+        for name, revocation in self.pending_revocations.items():
+            if revocation.marker_id in self.revoked_name_ids:
+                continue
+            later_numbers = revocation.later_numbers
             numbers = [member.number for member in self._list_members(name)]
             ids += [number for number in numbers if number not in later_numbers]
             last_generation = max(self._find_generation(name), max(numbers) // NUMBERS_PER_GENERATION)
             if later_numbers:
                 last_generation = min(later_numbers) // NUMBERS_PER_GENERATION - 1
             if uses_name_ids:
+                ids.append(revocation.marker_id)
                 ids += [compute_name_id(name, generation) for generation in range(last_generation + 1)]
         return msgspec.structs.replace(self.merge_members({}, ids), pending_revocations={})
 

@@ -3,12 +3,14 @@
 from typing import NamedTuple
 
 from bodega.cluster.directory import ClusterDirectory
+from bodega.protocol.errors import AccessDeniedError, RetryableError
 from bodega.protocol.ledger_messages import GetLedgerSummary, RevokeMember, WatchControlState
 from bodega.protocol.member_messages import MAX_NAMES_PER_MESSAGE, ListMemberNames, RecordMemberNames
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.transport.router import Router
 
 LEDGER_TIMEOUT_SECONDS = 5.0
+LEDGER_UNAVAILABLE_ERRORS = (RetryableError, AccessDeniedError)  # Another run may serve at its addresses.
 
 
 class LedgerRoster(NamedTuple):
