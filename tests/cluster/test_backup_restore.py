@@ -99,6 +99,8 @@ def test_a_backup_under_load_restores_exact_counts_after_the_loss_of_every_serve
         item for stored in repository.iter_points() for items in stored.history.done_tags for item in items
     }
     assert sum(item.byte_count for item in stored_objects) == 24 * point.record_count  # Each tag only once.
+    cluster.add_member("revoked", tmp_path / "leaked.toml")
+    run_command("member", "revoke", cluster.path, "revoked")
     late_members = [Member(cluster, tmp_path, name, texts[:1]) for name in ("late", "revoked")]
     stop_cluster(cluster)
 
@@ -242,6 +244,22 @@ def test_a_mean_run_continues_bit_for_bit(start_new_cluster, restore_backup, tmp
         member.refresh_credentials()
     np.testing.assert_equal(train_rounds(restored, [3, 4]), expected_results)
     check_audit(restored, 114)
+
+    # The stopped directory lacks the revocations of the run that has replaced it.
+    arguments = repository.path, tmp_path / "second", *keys, "--previous-run", cluster.path
+    assert "served last" in run_command("restore", *arguments, expected_exit_code=2).output
+
+
+@pytest.mark.xfail(strict=True, reason="a backup directory learns of a restored run only from its backup")
+def test_a_second_restore_keeps_the_revocations_of_a_stopped_run_without_a_backup(
+    start_new_cluster, restore_backup, tmp_path
+):
+    cluster = start_new_cluster(node_count=1, tag_scheme="shared-key")
+    keys = export_keys(cluster, tmp_path)
+    cluster.add_member("member", tmp_path / "member.toml")
+    back_up_cluster(cluster, tmp_path / "backup")
+    run_command("member", "revoke", restore_backup("first", *keys, "--nodes", 1).path, "member")
+    assert restore_backup("second", *keys, "--nodes", 1).get_member("member").revoked
 
 
 def test_damaged_foreign_and_interrupted_backups(start_new_cluster, tmp_path, monkeypatch):

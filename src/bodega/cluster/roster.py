@@ -123,6 +123,11 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True):
                 ids += [compute_name_id(name, generation) for generation in range(last_generation + 1)]
         return msgspec.structs.replace(self.merge_members({}, ids), pending_revocations={})
 
+    def revoke_generations(self, name: str, generation_count: int) -> "Roster":
+        """Revoke the next generations of `name`, which a lost copy of the directory may have issued."""
+        stop = min(self._find_generation(name) + generation_count, MAX_GENERATION_COUNT)
+        return self.merge_members({}, [compute_name_id(name, generation) for generation in range(stop)])
+
     def _list_members(self, name: str) -> list[Member]:
         name = normalize_member_name(name)
         return [member for member in self.members if normalize_member_name(member.name) == name]

@@ -1,10 +1,12 @@
 """Finds the newest members and revocations for a restore, which must never readmit a revoked member."""
 
 import contextlib
+import socket
 
 import msgspec
 
 from bodega.cluster.backup.restore_point import RestorePoint
+from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.history_check import describe_stale_ledger
 from bodega.cluster.planning import OPERATOR
 from bodega.cluster.roster import Roster
@@ -13,7 +15,18 @@ from bodega.protocol.errors import AccessDeniedError, RetryableError
 from bodega.protocol.identity import Role
 from bodega.transport.certificates import CertificateAuthority, issue_identity
 from bodega.transport.router import Router
-from bodega.transport.tls import create_runtime
+from bodega.transport.tls import create_runtime, split_address
+
+_CONNECT_TIMEOUT_SECONDS = 5.0
+
+
+def has_successor(cluster: ClusterDirectory) -> bool:
+    """Tell whether the cluster is stopped on this host, and another one has taken over its addresses."""
+    for process in cluster.list_local_processes() if cluster.is_stopped() else ():
+        with contextlib.suppress(OSError):
+            socket.create_connection(split_address(process.address), _CONNECT_TIMEOUT_SECONDS).close()
+            return True
+    return False
 
 
 async def fetch_old_roster(point: RestorePoint, authority: CertificateAuthority) -> Roster | None:

@@ -12,7 +12,7 @@ import msgspec
 
 from bodega.cluster import initialize
 from bodega.cluster.backup.authority import AuthorityFile, read_authority_file
-from bodega.cluster.backup.members import fetch_old_roster
+from bodega.cluster.backup.members import fetch_old_roster, has_successor
 from bodega.cluster.backup.node_data import NodeDataWriter
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import RestorePoint
@@ -31,6 +31,8 @@ from bodega.runtime.config_file import read_config_file
 from bodega.tagging.keys import check_tag_key
 
 logger = logging.getLogger(__name__)
+
+_MAX_READMISSION_COUNT = 16  # How often a name in `revoked_names` may have been added again since the backup.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -95,21 +97,25 @@ def _merge_rosters(newest: RestorePoint, old_roster: Roster | None, options: Res
         if not newest.has_lineage(previous.plan.manifest, previous.authority.certificate):
             raise InputError(f"{previous_run.config_path} is from a run that is unrelated to the backup")
         is_superseded = previous.plan.manifest.run_id in newest.superseded_run_ids
+        is_superseded |= has_successor(previous_run)
         is_complete |= asyncio.run(collect_revocations(previous_run)) and not is_superseded
         roster = previous_run.read_roster().merge_roster(roster)
     if not (is_complete or options.trusts_backup_members):
         raise InputError(
             f"the ledger of run {newest.manifest.run_id} does not answer, so a member that was revoked "
-            f"after {newest.format_time()} would be admitted again. Pass --previous-run with that run's "
-            "directory, if it exists. If that does not suffice, pass --trust-backup-members, and "
-            "--revoke NAME for each such member"
+            f"after {newest.format_time()} would be admitted again. Pass --previous-run with the directory of "
+            "the cluster that served last, which may be an earlier restore. If that is lost or does not "
+            "suffice, pass --trust-backup-members, and --revoke NAME for each such member"
         )
     for name in options.revoked_names:
         if roster.find_member(name) is None:
-            logger.warning("the backup has no member %r; any certificate with that name is refused", name)
+            logger.warning("the backup has no member %r; revoking that name regardless", name)
             roster = roster.add_members([name])
         roster = roster.start_revocation(name)
-    return roster.finish_revocations(uses_name_ids=True)
+    roster = roster.finish_revocations(uses_name_ids=True)
+    for name in options.revoked_names:
+        roster = roster.revoke_generations(name, _MAX_READMISSION_COUNT)
+    return roster
 
 
 def _read_tag_key(options: RestoreOptions, tags: TagManifest) -> bytes:

@@ -1,0 +1,58 @@
+# A backup that a run can continue from
+
+## The problem
+
+After the loss of all servers, the documented backup (the keys and an exported model) allowed only a new run, which trained every done
+record again. A copy of running servers has the ledger, the shards and the stores at different times.
+
+## Where to cut
+
+The weighting and outlier state exist only for the last accepted update. The weights exist only at the end of a model version, which lags
+under load. Only the last of these options was built; the others were rejected from the code.
+
+| Option | Cost |
+|---|---|
+| Save the state with the older version and the pending updates | The stores delete an update once it is aggregated. They would need a hold with a timeout, and disk for every update during a slow backup. |
+| Cut at a published version, and replay the weighting | The history lacks task reports and refused outliers, so the replay is not exact. |
+| A log entry that freezes a copy on every replica | It survives elections, but adds replicated state that must expire. |
+| **The leader copies the state, and reports no later update to the aggregator until a version ends there** | One extra version. An election repeats the cut. |
+
+An aggregation in progress has read a count that is at most the cut's, so no version passes the cut. The limit ends with that publication, so an
+abandoned cut needs no timeout. The existing retention of versions that are being downloaded keeps the blobs.
+
+## Files or rows
+
+The first plan was to copy the immutable index runs and ledger segments. But each replica merges on its own, so every merge and every election
+would copy old tags again. Runs also hold tags from after the cut, and are hashed with a seed from the receipt key, which a new run replaces.
+
+So a backup reads rows: the tags whose update number is after the previous restore point and at most the cut. It stores each tag once, in 24
+bytes instead of 19, and compares the count per update with the ledger. A page is a range of key prefixes, equal on all replicas, so the server
+keeps no cursor. A leader skips the runs whose values are all older; it knows that only for runs written since its start.
+
+A restore writes each group's state as a snapshot at log index 1, so the servers have no restore code.
+
+## Measurements
+
+`benchmarks/backup_restore.py`: 40 million tags (960 MB), 4 shards, 3 servers, and up to 100 claims of 1,000 tags per second. The servers, the claims and the backup shared 4 cores and one disk,
+on a busy machine (load average 47), and the files were in the page cache. A billion tags were not measured.
+
+| Step | Seconds | Claims' p99 in ms |
+|---|---|---|
+| A plain synced write of 960 MB | 2.0 | |
+| No backup | | 43.7, 16.8, 13.6 |
+| Full backup | 5.6, 4.2, 3.8 | 43.7, 30.3, 22.3 |
+| Backup without new updates | 0.8, 0.9, 0.7 | 19.1, 15.5, 14.6 |
+| Verification | 0.11 | |
+| Restore, with three replicas | 4.1 | |
+
+The target was to raise the p99 by at most half. Two of three full backups missed it, with 80% and 64%. Reading one shard at a time instead of four
+did not help: the p99 rose by 31%, 92% and 109%, and a backup took 26 to 35 s. That run had a load average of 90, and its restore took 12.4 s.
+
+## Wrong guesses
+
+- A restored `mean` run first differed from the original in 55% of its weights. The cause was the members' random int4 rounding. With exact uploads the two are equal bit for bit.
+- That test still passed when the restore dropped the round's progress, so it now compares the updates' weights in the ledger too.
+- The replaced cluster could go on writing to the backup directory. Its restore point then became the default, and its ledger counted as the source of
+  revocations. A restore point now lists the runs that it supersedes.
+- "Repeat the revocation before the first start" missed a member that the backup did not know, hence `--revoke`. That at first missed a member that had been added twice.
+- Reading the members of every restore point let one damaged old file block all commands. The newest one already has them all.
