@@ -13,6 +13,7 @@ from bodega.client.fake_training import TrainingHooks, run_fake_training
 from bodega.cluster.backup.creation import create_backup
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.key_usage import read_node_usage
 from bodega.cluster.launcher import stop_cluster
 from bodega.cluster.model import fetch_model
 from bodega.ledger.live_state import LiveState
@@ -183,11 +184,16 @@ def test_two_restores_beside_the_running_cluster_are_independent_and_keep_later_
     assert back_up_cluster(earlier, tmp_path / "backup", "--keep", 1)["record_count"] == 900
     result = run_command("backup", cluster.path, "--output", tmp_path / "backup", expected_exit_code=2)
     assert "has replaced run" in result.output
+    member.refresh_credentials(earlier)
+    member.append_texts(["after the last backup"])
+    member.train_records()
     stop_cluster(earlier)
     run_command("member", "revoke", earlier.path, "member")
     third = restore_backup("third", *keys, "--previous-run", earlier.path)
     assert [entry.revoked for entry in third.list_members()] == [True] * 3
     check_audit(third, 900)
+    usage = read_node_usage(list(third.nodes_path.glob("key-*")))
+    assert usage[third.get_member("member").number].evaluation_count > 0
 
 
 def test_a_mean_run_continues_bit_for_bit(start_new_cluster, restore_backup, tmp_path):

@@ -93,7 +93,10 @@ def restore_backup(
     if options.tag_manifest_path:
         print_progress("The key's operator must run `bodega key install` on each key service node.")
     if plan.topology.get_process_names(ProcessRole.KEY_SERVICE):
-        print_progress("Tagging quotas start at 0. If an old key node exists, run `bodega key import-usage`.")
+        print_progress(
+            "A backup lacks the key nodes' quota counts and edited limits. Check `bodega key usage`, and "
+            "run `bodega key import-usage` if an old key node exists."
+        )
     print_progress(
         "Once this run serves, members run `bodega refresh --credentials FILE`, with "
         f"`--address {plan.topology.list_member_gateways()[0].address}` if the servers have moved."

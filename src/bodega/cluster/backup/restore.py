@@ -18,6 +18,7 @@ from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import RestorePoint
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions
+from bodega.cluster.key_usage import inherit_usage
 from bodega.cluster.machines import Machine
 from bodega.cluster.planning import ClusterPlan
 from bodega.cluster.revocation import collect_revocations
@@ -82,6 +83,11 @@ def restore_cluster(
 
         def write_data() -> None:
             asyncio.run(NodeDataWriter(repository, point, cluster, config.plan).write_data(roster))
+            if (
+                options.previous_run_path
+                and (previous_run := ClusterDirectory(options.previous_run_path)).is_stopped()
+            ):
+                inherit_usage(previous_run, cluster, config.plan)
 
         initialize.write_cluster(cluster, config, tag_key, None, roster, write_data)
     return RestoreResult(cluster, point, old_roster is not None)
@@ -103,8 +109,8 @@ def _merge_rosters(newest: RestorePoint, old_roster: Roster | None, options: Res
     if not (is_complete or options.trusts_backup_members):
         raise InputError(
             f"the ledger of run {newest.manifest.run_id} does not answer, so a member that was revoked "
-            f"after {newest.format_time()} would be admitted again. Pass --previous-run with the directory of "
-            "the cluster that served last, which may be an earlier restore. If that is lost or does not "
+            f"after {newest.format_time()} would be admitted again. Pass --previous-run with the directory "
+            "of the cluster that served last, which may be an earlier restore. If that is lost or does not "
             "suffice, pass --trust-backup-members, and --revoke NAME for each such member"
         )
     for name in options.revoked_names:
