@@ -38,3 +38,7 @@ Stated tokens scale the others' samples in proportion, which admits token counte
 My first version had no margin for unstated tokens, and a real BatchNorm counter over records 200 times as long reached 0.83 of its limit. That margin is now 32-fold.
 It also limited the first update of any model. The [independent check](independent-check.md) refuted that: its checksum tensor rightly changes by 1.6 × 10¹², and its first member was refused.
 Changes below these limits are [in the threat model](plausible-lies.md).
+
+**A constant beside a counter.** A review added a norm of 10⁵ to `position_ids`, under a BatchNorm counter's limit. A store of a `mean` run now refuses any nonzero delta of an integer tensor whose name ends so.
+A fourth norm in the receipts would have changed three formats for the same result. The check starts at cluster version 5, since a 0.4.0 store would otherwise wait for a replica that its peers refuse.
+Repairs omit it, since an update that was accepted earlier still needs its copies. `tests/store/test_constant_integers.py` covers both.

@@ -10,7 +10,6 @@ from bodega.protocol.tensors import (
     FLOAT_DTYPE_NAMES,
     UpdateValidator,
     decode_tensors,
-    describe_tensors,
     encode_tensors,
     encode_update,
     get_dtype,
@@ -114,18 +113,3 @@ def test_norm_of_a_bf16_delta_for_an_f32_model_survives_extreme_values(scale):
     delta = MODEL | {"weight": np.full((2, 3), scale, ml_dtypes.bfloat16)}
     norm, _ = validate_update(SCHEMA, view_update(delta, b""))
     assert norm == pytest.approx(scale * 6**0.5, rel=0.01, abs=0)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K164: one norm covers all integer tensors")
-def test_the_norms_tell_a_changed_constant_from_a_changed_counter():
-    def compute_norms(counter_delta, constant_delta):
-        tensors = {
-            "num_batches_tracked": np.array([counter_delta]),
-            "position_ids": np.array([constant_delta]),
-        }
-        update = encode_update(tensors, bytes(16))
-        validator = UpdateValidator(describe_tensors(tensors), len(update))
-        validator.check_bytes(update)
-        return validator.norms
-
-    assert compute_norms(20, 0) != compute_norms(0, 20)

@@ -253,3 +253,20 @@ def test_list_of_every_float_is_refused_in_an_earlier_run_although_one_is_consta
         encode_change(change, model, manifest)
     assert encode_change(change._replace(buffer_names=["frozen"]), model, manifest)
     assert encode_change(change, model, msgspec.structs.replace(manifest, aggregation=Aggregation.SUM))
+
+
+def test_change_of_position_ids_beside_a_counter_is_refused(start_new_cluster, tmp_path):
+    initial = {"bn.num_batches_tracked": np.zeros(1, np.int64), "embeddings.position_ids": np.arange(2**18)}
+    (model_path := tmp_path / "model.safetensors").write_bytes(encode_tensors(initial))
+    cluster = start_new_cluster(node_count=1, tag_scheme="shared-key", model_path=model_path)
+    credentials = cluster.add_member("member", tmp_path / "member.toml")
+    with bodega.Client(credentials, bodega.Texts(["text"]), tmp_path / "state") as client:
+        for task, changed_name in zip(client.iter_tasks(), reversed(initial), strict=True):
+            task.load_model()
+            for batch in task.iter_batches():
+                batch.mark_trained()
+            delta = {name: 0 * values for name, values in initial.items()}
+            delta[changed_name][-1] = 20
+            refusal = pytest.raises(InputError, match="position_ids', which is a constant")
+            with refusal if "position_ids" in changed_name else contextlib.nullcontext():
+                assert task.submit(delta).accepted

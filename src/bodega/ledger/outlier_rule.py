@@ -21,7 +21,7 @@ from bodega.ledger.outliers import (
 )
 from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.outliers import LimitKind, NormLimits, Outlier
-from bodega.protocol.tensors import FLOAT_DTYPE_NAMES
+from bodega.protocol.tensors import CONSTANT_INTEGER_SUFFIX, FLOAT_DTYPE_NAMES
 
 _DEFAULT_RATIO = NormLimits().max_ratio
 
@@ -50,7 +50,7 @@ _MIN_UNSTATED_TOKENS = 16
 _MAX_UNSTATED_TOKENS = 2**13
 _MIN_TOKEN_COUNTER_RATE = 4.0  # Integers that change by this much per record may be counting tokens.
 _BATCH_COUNTER_SUFFIX = "num_batches_tracked"  # Of PyTorch's BatchNorm.
-_KNOWN_INTEGER_SUFFIXES = (_BATCH_COUNTER_SUFFIX, "position_ids")
+_KNOWN_INTEGER_SUFFIXES = (_BATCH_COUNTER_SUFFIX, CONSTANT_INTEGER_SUFFIX)
 
 
 class OutlierRule(Format4OutlierRule):

@@ -33,6 +33,7 @@ DTYPE_NAMES: Mapping[str, str] = {
     "BOOL": "bool",
 }
 RUNNING_MEAN_SUFFIXES = ("running_mean", "moving_mean")
+CONSTANT_INTEGER_SUFFIX = "position_ids"  # Of a Transformers buffer that no training changes.
 FLOAT_DTYPE_NAMES = ("F64", "F32", "F16", "BF16")
 # Each holds any difference of two values of the narrower dtype.
 WIDE_INTEGER_NAMES = {f"{kind}{bit_count}": f"I{2 * bit_count}" for kind in "IU" for bit_count in (8, 16, 32)}
@@ -233,12 +234,16 @@ def parse_header(prefix: TensorBuffer, byte_count: int) -> Header:
 class UpdateValidator:
     """Takes an update of `byte_count` bytes in pieces, and keeps only its header in memory."""
 
-    def __init__(self, schema: Mapping[str, TensorSpec], byte_count: int) -> None:
+    def __init__(
+        self, schema: Mapping[str, TensorSpec], byte_count: int, checks_constants: bool = False
+    ) -> None:
+        """With `checks_constants`, an integer tensor that is known to be constant needs a delta of 0."""
         # L2 norms of the values so far: of the floats' deltas, the buffers and the integers' deltas.
         self.norm = self.buffer_norm = self.integer_norm = 0.0
         self._buffer_names: frozenset[str] = frozenset()
         self._schema = schema
         self._byte_count = byte_count
+        self._checks_constants = checks_constants
         self._data_start = 0  # Until the header is complete.
         self._offset = 0  # In the update, of the first byte of `_remainder`.
         self._remainder = b""  # The start of the header, or of one element.
@@ -285,7 +290,13 @@ class UpdateValidator:
         return True
 
     def _add_values(self, name: str, values: NDArray[Any]) -> None:
-        if values.dtype.kind in "iu":  # An unsigned difference has wrapped around.
+        if values.dtype.kind in "iu":
+            if self._checks_constants and name.endswith(CONSTANT_INTEGER_SUFFIX) and values.any():
+                raise InputError(
+                    f"the update changes tensor {name!r}, which is a constant; its delta must be 0. Check "
+                    "that the trainer neither overwrites it nor submits its value as a delta"
+                )
+            # An unsigned difference has wrapped around.
             differences = values.view(f"<i{values.itemsize}").astype(np.float32)
             self.integer_norm = math.hypot(self.integer_norm, _compute_norm(differences))
             return

@@ -98,10 +98,13 @@ class BlobStorage:
                 self.index.add_blob(blob)
         self._measure_free_space()
 
-    def write_chunk(self, info: BlobInfo, offset: int, data: bytes, min_free_bytes: int) -> Awaitable[int]:
+    def write_chunk(
+        self, info: BlobInfo, offset: int, data: bytes, min_free_bytes: int, checks_constants: bool = False
+    ) -> Awaitable[int]:
         """Return the next offset to write. It is `info.byte_count` once the blob is validated and durable.
 
         A single-chunk blob is validated before this returns, and `read_written_chunk` has it from then on.
+        `checks_constants` is that of UpdateValidator. A repair omits it, since its update is accepted.
         """
 
         async def finish_write(write: Awaitable[int | None]) -> int:
@@ -119,9 +122,9 @@ class BlobStorage:
             return info.byte_count if next_offset is None else next_offset
 
         if info.byte_count <= MAX_BLOB_CHUNK_BYTES:
-            return finish_write(self._append_to_log(info, data, min_free_bytes))
+            return finish_write(self._append_to_log(info, data, min_free_bytes, checks_constants))
         if not offset and not self.has_started(info):
-            self._start_upload(info, min_free_bytes)
+            self._start_upload(info, min_free_bytes, checks_constants)
         return finish_write(
             self._append_to_file(info, offset, data, min(min_free_bytes, self._get_reserved_bytes()))
         )
@@ -142,9 +145,11 @@ class BlobStorage:
             or (key, info.byte_count) in self.partial_uploads
         )
 
-    def _append_to_log(self, info: BlobInfo, data: bytes, min_free_bytes: int) -> asyncio.Future[None]:
+    def _append_to_log(
+        self, info: BlobInfo, data: bytes, min_free_bytes: int, checks_constants: bool
+    ) -> asyncio.Future[None]:
         check_digest(info, hash_blob(data, info.digest))
-        if validator := self._create_validator(info):
+        if validator := self._create_validator(info, checks_constants):
             validator.check_bytes(data)
             self._check_header_size(info)
             info = msgspec.structs.replace(info, norms=validator.norms)
@@ -337,10 +342,10 @@ class BlobStorage:
                 )
             )
 
-    def _start_upload(self, info: BlobInfo, min_free_bytes: int) -> None:
+    def _start_upload(self, info: BlobInfo, min_free_bytes: int, checks_constants: bool) -> None:
         self._reserve_space(info, min_free_bytes)
         path = self._directory / self.index.allocate_file_name(PARTIAL_SUFFIX)
-        upload = PartialUpload(info, path, self._disk, self._create_validator(info))
+        upload = PartialUpload(info, path, self._disk, self._create_validator(info, checks_constants))
         self.partial_uploads[info.key, info.byte_count] = upload
         self.index.member_byte_counts[info.member_number] += info.byte_count
 
@@ -396,13 +401,13 @@ class BlobStorage:
             self._forget_upload(upload)
             await asyncio.to_thread(_delete_file, upload.path)
 
-    def _create_validator(self, info: BlobInfo) -> UpdateValidator | None:
+    def _create_validator(self, info: BlobInfo, checks_constants: bool = False) -> UpdateValidator | None:
         """Only aggregators write models, and the store does not look inside them."""
         if info.session_id is None:
             return None
         names = self.optional_buffer_names
         schema = self._schema if names is None else restrict_buffers(self._schema, names)
-        return UpdateValidator(schema, info.byte_count)
+        return UpdateValidator(schema, info.byte_count, checks_constants)
 
     def _check_header_size(self, info: BlobInfo) -> None:
         """Call it after the validator has seen the header, whose errors are more specific."""

@@ -16,8 +16,10 @@ from bodega.protocol.errors import (
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import AcceptMemberUpdate
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
+from bodega.protocol.manifest import Aggregation
 from bodega.protocol.receipts import sign_blob
 from bodega.protocol.upload_messages import ReplicateChunks, UploadChunk, UploadProgress
+from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.store.admission import Admission
 from bodega.store.blob_format import BlobInfo
 from bodega.store.blob_storage import BlobStorage
@@ -46,6 +48,7 @@ class UploadReceiver:
     ) -> None:
         self.receipt_count = 0
         self.refusal_count = 0
+        self._context = context
         self._name = context.process_name
         self._router = context.router
         self._receipt_key = context.config.receipt_key
@@ -133,7 +136,13 @@ class UploadReceiver:
         if not chunk.data:
             return get_next_offset()
         min_free_bytes = self._admission.get_min_free_bytes(info)
-        return self._wait_for_write(storage.write_chunk(info, chunk.offset, chunk.data, min_free_bytes))
+        # Before cluster version 5, a store of release 0.4.0 could wait for a replica that its peers refuse.
+        checks_constants = (
+            self._context.config.manifest.aggregation == Aggregation.MEAN
+            and self._context.cluster_version >= CLUSTER_VERSION_5
+        )
+        write = storage.write_chunk(info, chunk.offset, chunk.data, min_free_bytes, checks_constants)
+        return self._wait_for_write(write)
 
     async def _wait_for_write(self, write: Awaitable[int]) -> int:
         """While the disk finishes any write, no caller's timeout ends, since its retry would add a copy."""
