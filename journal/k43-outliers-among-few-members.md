@@ -21,7 +21,7 @@ by less than 30 times per task raises the limit as it goes. Runs of earlier rele
 
 An update that no other member supports may now have 4 times the initial model's norm instead of 30. The floor for small initial weights fell from a root mean square of 3 to 0.05, except for
 models with few weights; that for a model of zeros fell from 30 to 10. A member's own updates no longer raise this limit. Buffers and integers are compared from the first other sample on.
-What is left is [in the threat model](plausible-lies.md).
+The library's own loops [refuse a diverged task](diverged-tasks.md). What is left for the servers is [in the threat model](plausible-lies.md).
 
 I first chose half of the model's norm. [Real training](honest-norms.md) refuted that: an LSTM's first long task moved it by 1.7 times its norm.
 

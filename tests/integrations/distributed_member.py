@@ -16,6 +16,7 @@ from bodega.integrations.pytorch import (
     iter_steps,
     load_weights,
     submit_weights,
+    train_model,
 )
 from tests.cluster.commands import wait_until
 from tests.integrations.counting_model import CountingModel
@@ -52,6 +53,19 @@ def train_steps(task, module, model):
             module(**batch)["loss"].backward()
         optimizer.step()
     return submit_weights(task, model)
+
+
+def train_with_rising_loss(task, model):
+    """Only the loss of rank 1 rises."""
+    offsets = (torch.distributed.get_rank() * 1e4**step_number for step_number in itertools.count())
+    train_model(
+        task,
+        model,
+        compute_loss=lambda model, ids: model(ids, None)["loss"] + next(offsets),
+        create_optimizer=torch.optim.SGD,
+        transform=lambda row: row["id"],
+        batch_size=2,
+    )
 
 
 def list_gloo_threads():
@@ -107,6 +121,9 @@ def main(framework, credentials_path, records_path, directory):
                 with pytest.raises(bodega.InputError, match="DistributedDataParallel of 2 ranks"):
                     function(plain_task, module)
             load_weights(plain_task, unwrapped_model)  # Each rank may be a member of its own.
+        if parallel_model:
+            with pytest.raises(bodega.InputError, match="has diverged"):
+                train_with_rising_loss(next(client.iter_tasks(32)), parallel_model)
         token_counts = []
         # A task of one record has fewer windows than ranks, or an odd number of them.
         for max_records in itertools.chain([1] * 8, itertools.repeat(13)):

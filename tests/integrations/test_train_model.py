@@ -267,16 +267,3 @@ def test_rollback_in_after_step_is_refused(client):
     model, checkpoints = CountingModel(), []
     with pytest.raises(bodega.InputError, match="written outside an optimizer step"):
         train_counters(next(client.iter_tasks()), model, after_step=restore_checkpoint)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K43: nothing checks the task's loss")
-def test_a_diverged_task_is_not_submitted(client):
-    step_numbers = itertools.count()
-
-    def compute_diverging_loss(model, ids):
-        return compute_loss(model, ids) + 10.0 ** next(step_numbers)
-
-    with pytest.raises(bodega.InputError):
-        train_counters(
-            next(client.iter_tasks()), CountingModel(), compute_loss=compute_diverging_loss, batch_size=4
-        )

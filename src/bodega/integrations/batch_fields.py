@@ -115,6 +115,10 @@ def have_common_affix(first: Any, second: Any, length: int) -> bool:
     )
 
 
+def has_float_tensor(batch: Any) -> bool:
+    return any(torch.is_tensor(field) and field.is_floating_point() for field in _list_leaves(batch))
+
+
 def _list_leaves(value: Any) -> list[Any]:
     return tree_leaves(dict(value) if isinstance(value, Mapping) else value)
 

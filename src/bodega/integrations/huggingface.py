@@ -58,6 +58,7 @@ def train_task(
     pack_length: int | None = None,
     trainer_class: type[Trainer] | None = None,
     count_tokens: TokenCounter | None = None,
+    allow_rising_loss: bool = False,
     wait: bool = True,
     **trainer_options: Any,
 ) -> Submission:
@@ -69,7 +70,7 @@ def train_task(
     An exception abandons the attempt; another call trains the task from its start.
 
     `transform`, `split_row` and `pack_length` are those of TaskDataset, `count_tokens` is that of
-    `iter_steps`, and `wait` is that of `submit_weights`.
+    `iter_steps`, `allow_rising_loss` is that of `train_model`, and `wait` is that of `submit_weights`.
     """
     distributed_task = as_distributed_task(task)
     trainer_class = choose_trainer_class(args, trainer_class)
@@ -86,9 +87,11 @@ def train_task(
         combined_class.prepare_dataset(dataset, args)
         if dataset and dataset.can_start_step:
             with isolate_model(model):
-                _create_trainer(combined_class, dataset, model, args, trainer_options).train_records(
-                    count_tokens
-                )
+                trainer = _create_trainer(combined_class, dataset, model, args, trainer_options)
+                step_losses = trainer.train_records(count_tokens)
+                del trainer  # The submission does not need the optimizer's state.
+            if not allow_rising_loss:
+                step_losses.check_divergence(model, distributed_task.ranks)
     except BaseException as error:
         if distributed_task.local_task is not None:
             distributed_task.local_task.abandon_attempt(f"train_task was interrupted by {error!r}")

@@ -17,6 +17,7 @@ from bodega.integrations.optimizer_step import (
     has_learning_rate,
 )
 from bodega.integrations.step_loader import Plan
+from bodega.integrations.step_losses import StepLosses
 from bodega.integrations.task_dataset import TaskDataset
 from bodega.integrations.token_counts import TokenCounter
 from bodega.integrations.trainer_plan import create_loader, plan_epoch
@@ -41,7 +42,7 @@ class TaskTrainer(Trainer):
     def prepare_dataset(cls, dataset: TaskDataset, args: Any) -> None:
         """Runs before the construction, which is omitted if `dataset` is then empty."""
 
-    def train_records(self, count_tokens: TokenCounter | None) -> None:
+    def train_records(self, count_tokens: TokenCounter | None) -> StepLosses:
         """Call `train` once, unless there is no step to run."""
         input_names = getattr(self.processing_class, "model_input_names", None) or ["input_ids"]
         self._step_loader = create_loader(
@@ -52,11 +53,13 @@ class TaskTrainer(Trainer):
             if self._task_dataset
             else []
         )
+        step_losses = StepLosses()
         if self._plan:
             self.callback_handler = StepHandler(
-                self.callback_handler, self._step_loader, self.accelerator.scaler
+                self.callback_handler, self._step_loader, self.accelerator.scaler, step_losses
             )
             self.train()
+        return step_losses
 
     def _create_train_dataset(self) -> Any:
         return self._task_dataset
@@ -137,7 +140,9 @@ class TaskTrainer(Trainer):
         batch = next(self._step_batches)
         with self.callback_handler.train_batch(batch, self.accelerator):
             loss = super().training_step(model, inputs, *args, **kwargs)
-        return torch.zeros_like(loss) if batch.is_filler else loss
+        loss = torch.zeros_like(loss) if batch.is_filler else loss
+        self.callback_handler.add_batch_loss(loss)
+        return loss
 
     def _track_num_input_tokens(self, inputs: dict[str, Any]) -> None:
         if inputs:

@@ -18,18 +18,21 @@ from bodega.integrations.optimizer_step import (
 )
 from bodega.integrations.running_statistics import RunningStatistics
 from bodega.integrations.step_loader import StepLoader
+from bodega.integrations.step_losses import StepLosses
 from bodega.protocol.errors import InputError
 
 
 class StepHandler(CallbackHandler):
     """Replaces the Trainer's handler, so that it runs both before and after the member's callbacks."""
 
-    def __init__(self, handler: CallbackHandler, loader: StepLoader, scaler: Any) -> None:
+    def __init__(self, handler: CallbackHandler, loader: StepLoader, scaler: Any, losses: StepLosses) -> None:
         self.__dict__.update(vars(handler))
         self._statistics = RunningStatistics(self.model)
         self.can_stop_within_step = True  # False in a further pass, which has to make progress.
         self._loader = loader
         self._scaler = scaler
+        self._losses = losses
+        self._step_loss = torch.zeros(())  # The sum over `_batches`.
         self._batches: list[CollatedBatch] = []  # Those that the current gradients contain.
         self._applied: Any = True
 
@@ -65,6 +68,10 @@ class StepHandler(CallbackHandler):
             )
         self._batches.append(batch)
 
+    def add_batch_loss(self, loss: torch.Tensor) -> None:
+        """Call it after `train_batch`. Trainer has already scaled `loss` for gradient accumulation."""
+        self._step_loss = loss.detach() + (self._step_loss if len(self._batches) > 1 else 0)
+
     def discard_unfinished_step(self) -> None:
         if self._batches:
             self._statistics.restore_snapshot()
@@ -96,6 +103,7 @@ class StepHandler(CallbackHandler):
             applied = is_step_applied(self._scale, read_scale(self._scaler, args.device)) & applied
         self._statistics.restore_snapshot(unless=applied)
         self._loader.finish_step(self._batches, applied)
+        self._losses.add_step(self._batches, self._step_loss)
         self._batches = []
         return super().on_optimizer_step(args, state, control, **objects)
 

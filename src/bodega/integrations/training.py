@@ -22,6 +22,7 @@ from bodega.integrations.optimizer_step import (
 )
 from bodega.integrations.running_statistics import RunningStatistics
 from bodega.integrations.step_loader import Plan, StepLoader
+from bodega.integrations.step_losses import StepLosses
 from bodega.integrations.task_dataset import RowSplitter, TaskDataset
 from bodega.integrations.token_counts import TokenCounter
 from bodega.integrations.weights import Submission, start_attempt, submit_weights
@@ -62,6 +63,7 @@ def train_model(
     scaler: Any = None,
     after_step: Callable[[StepResult], object] | None = None,
     count_tokens: TokenCounter | None = None,
+    allow_rising_loss: bool = False,
     wait: bool = True,
     **loader_options: Any,
 ) -> Submission:
@@ -74,6 +76,7 @@ def train_model(
     task. `loss_reduction` says whether `compute_loss` returns the mean or the sum over its batch; a step's
     gradient is that of the mean or the sum over all of its batches and ranks. `autocast_dtype=torch.float16`
     implies a GradScaler, unless `scaler` is given. `after_step` may log, evaluate, or call `task.stop()`.
+    A task whose loss has diverged raises InputError instead of being submitted, unless `allow_rising_loss`.
 
     `transform`, `split_row` and `pack_length` are those of TaskDataset, `wait` is that of `submit_weights`,
     and `loader_options`, such as `num_workers` and `pin_memory`, are passed to DataLoader.
@@ -105,6 +108,8 @@ def train_model(
             if not dataset.trained_item_count:
                 trainer.create_optimizer(len(pass_plan))
             trainer.train_plan(loader, pass_plan)
+        if not allow_rising_loss:
+            trainer.step_losses.check_divergence(model, distributed_task.ranks)
     except BaseException as error:
         _default_scalers.pop(model, None)  # It may be in the middle of a step.
         if distributed_task.local_task is not None:
@@ -167,6 +172,7 @@ class _Trainer:
             scaler = _default_scalers.setdefault(model, torch.GradScaler(self._device.type))
         self._scaler = scaler
         self._statistics = RunningStatistics(model)
+        self.step_losses = StepLosses(is_summed=options.loss_reduction == "sum")
         self._optimizer: Any = None
         self._scheduler: Any = None
         self._step_number = self._scheduled_step_count = 0
@@ -183,6 +189,7 @@ class _Trainer:
         for step in loader.iter_steps(plan):
             result = self._run_step(step)
             loader.finish_step(step, result.applied)
+            self.step_losses.add_step(step, result.loss)
             self._step_number += 1
             # The steps that finish split records may exceed the schedule. They keep its last learning rate.
             if self._scheduler is not None and self._step_number < self._scheduled_step_count:

@@ -1,0 +1,63 @@
+"""Decides from the losses of a task's steps whether its training has diverged (journal/diverged-tasks.md).
+
+Each loss is of another batch, so a rise counts only if the variation between batches cannot explain it.
+benchmarks/aggregation_quality/diverged_tasks.py counts the detections and the false refusals.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+_MIN_FINAL_STEP_COUNT = 3
+_MIN_LOSS_RATIO = 3.0
+# A reference loss counts as at least this. A batch of memorized text has a cross-entropy near 0, and the next
+# batch may have 7 at the same weights.
+_MIN_REFERENCE_LOSS = 3.0
+# A mean of n squared errors may be near 0 by chance, so the required ratio grows by exp(this / n).
+_SMALL_SAMPLE_LOG_RATIO = 18.0
+_MIN_STANDARD_DEVIATIONS = 3.0  # Of the log loss between batches, if the reference is a single step.
+
+
+class Divergence(NamedTuple):
+    initial_loss: float
+    final_loss: float  # The median of the last `final_step_count` steps.
+    final_step_count: int
+
+
+def find_divergence(
+    losses: NDArray[np.float64],
+    sizes: NDArray[np.float64],
+    term_counts: NDArray[np.float64],
+    previous_loss: float = 0.0,
+) -> Divergence | None:
+    """Compare the last quarter of the steps with the first 1, 2, 4, ... steps.
+
+    Step i has `sizes[i]` tokens, or else items, and `losses[i]` is a mean of `term_counts[i]` terms.
+    `previous_loss` is the typical magnitude in the member's previous task. A loss that is not finite is
+    ignored, because FP16 overflow and a batch without labels cause it in correct training.
+    """
+    is_finite = np.isfinite(losses)
+    losses, sizes, term_counts = losses[is_finite], sizes[is_finite], term_counts[is_finite]
+    final_step_count = max(_MIN_FINAL_STEP_COUNT, len(losses) // 4)
+    if len(losses) <= final_step_count:
+        return None
+    lower_quartile, final_loss = np.quantile(losses[-final_step_count:], [0.25, 0.5], method="lower")
+    magnitudes = np.maximum(np.abs(losses), _MIN_REFERENCE_LOSS)
+    # A loss that is declared as a mean may still be a sum over tokens, which grows with the batch.
+    size_ratios = np.maximum(np.median(sizes[-final_step_count:]) / sizes, 1)
+    for exponent in range((len(losses) - final_step_count).bit_length()):
+        step_count = 2**exponent
+        reference_loss = max((size_ratios * magnitudes)[:step_count].max(), previous_loss)
+        if lower_quartile <= _MIN_LOSS_RATIO * reference_loss:
+            break
+        # The deviation of successive differences excludes an exponential trend.
+        deviation = np.diff(np.log(magnitudes[step_count:])).std(ddof=1) / math.sqrt(2)
+        min_log_ratio = max(
+            _MIN_STANDARD_DEVIATIONS * deviation / math.sqrt(step_count),
+            math.log(_MIN_LOSS_RATIO) + _SMALL_SAMPLE_LOG_RATIO / term_counts[:step_count].sum(),
+        )
+        if math.log(final_loss / reference_loss) > min_log_ratio:
+            return Divergence(float(losses[0]), float(final_loss), final_step_count)
+    return None

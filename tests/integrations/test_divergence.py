@@ -1,0 +1,53 @@
+"""The rule that finds a diverged task in its losses."""
+
+import math
+
+import numpy as np
+import pytest
+
+from bodega.integrations.divergence import find_divergence
+
+
+def is_refused(losses, sizes):
+    sizes = np.broadcast_to(sizes, len(losses))
+    return find_divergence(np.array(losses, float), sizes, sizes) is not None
+
+
+@pytest.mark.parametrize(
+    ("losses", "sizes"),
+    [
+        pytest.param([1.0, 9.3, 14.9, 43.8, 15.7, 44.4], 64, id="distilgpt2 with AdamW at 0.03"),
+        pytest.param([4.59, 323, 1030, 235], 32, id="distilgpt2 with SGD at 0.3"),
+        pytest.param([4.0] * 70 + [30.0] * 30, 512, id="late divergence"),
+        pytest.param([4, 40, math.inf, 40, math.nan, 40], 512, id="with overflows"),
+        pytest.param([10.0**exponent for exponent in range(12)], 1, id="exponential, one item per step"),
+    ],
+)
+def test_diverged_task_is_refused(losses, sizes):
+    assert is_refused(losses, sizes)
+
+
+@pytest.mark.parametrize(
+    ("losses", "sizes"),
+    [
+        pytest.param([], 1, id="no step"),
+        pytest.param([1e9], 512, id="one step"),
+        pytest.param([0.0] * 8, 8, id="zero"),
+        pytest.param([0.05, 5, 6, 5, 7, 6], 512, id="memorized first batch"),
+        pytest.param([4, 40, 90, 30, 9, 5, 4, 4], 512, id="spike that ends"),
+        pytest.param([4, 4, 4, 4, 4, 1e6], 512, id="outlier in the last batch"),
+        pytest.param([4, math.inf, math.nan, math.inf, math.inf], 512, id="not finite"),
+        pytest.param([-1, -100, -1e4, -1e6], 512, id="falling below zero"),
+        pytest.param([-90, 20, 60, 40], 512, id="changing sign"),
+        pytest.param([40, 2000, 2000, 2000], [10, 500, 500, 500], id="sum over more tokens"),
+    ],
+)
+def test_honest_task_is_not_refused(losses, sizes):
+    assert not is_refused(losses, sizes)
+
+
+@pytest.mark.parametrize("batch_size", [1, 2, 8])
+@pytest.mark.parametrize("step_count", [4, 8, 64])
+def test_squared_errors_at_constant_weights_are_not_refused(batch_size, step_count):
+    errors = 100 * np.random.default_rng(0).standard_t(5, (300, step_count, batch_size))
+    assert not any(is_refused(losses, batch_size) for losses in np.square(errors).mean(axis=2))
