@@ -241,7 +241,7 @@ def test_a_node_among_peers_of_the_previous_release_runs_without_a_record():
         assert not has_record(upgraded)
         remove_local_evidence(others[:1])
         [message] = (await restart_servers(cluster, others[:1], edit_lease(4.1))).values()
-        assert f"manifest.lease_seconds=4.1, but {upgraded.name} has 4.0" in message
+        assert f"manifest.lease_seconds=4.1, but {upgraded.name} has 4.0 (the edit may be on" in message
         assert await restart_servers(cluster, others) == {}
         await cluster.wait_until(lambda: has_record(upgraded), 10)
 

@@ -146,7 +146,8 @@ class ParameterCheck:
             if reports[name].is_recorded or (
                 is_outvoted and not is_confirmed and not self._accepted.is_set()
             ):
-                raise create_mismatch_error(self._path, text)
+                hint = "" if reports[name].is_recorded else f" (the edit may be on the node of {name})"
+                raise create_mismatch_error(self._path, text + hint)
         if is_confirmed or (has_checked_data and len(agreeing) == len(hosts)):
             await self._record_parameters()
         elif has_checked_data and (
