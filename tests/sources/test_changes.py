@@ -59,3 +59,13 @@ def test_added_and_extended_files_are_named(tmp_path, caplog, monkeypatch, patte
     assert added_message.endswith("a.jsonl")
     assert "were added" in added_message
     assert changed_message.endswith("a.csv")
+
+
+def test_a_file_that_was_rewritten_before_it_was_read_is_not_called_unread(tmp_path, caplog):
+    replace_file(tmp_path / "a.csv", TEXTS)
+    with closing(open_corpus(str(tmp_path / "a.csv"), tmp_path / "state")) as corpus:
+        replace_file(tmp_path / "a.csv", ["inserted", *TEXTS])
+        collect_tags(corpus)
+        assert corpus.tagged_record_count == len(TEXTS) + 1
+        corpus.warn_of_unread_data()
+    assert "may have records that have not been read" in caplog.text

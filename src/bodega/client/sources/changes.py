@@ -96,7 +96,7 @@ def describe_unread_files(read_files: Iterable[SourceFile], current_files: Itera
     paths = {file.path: None for file in current_files if signatures.get(file.path) != file.signature}
     groups = {
         "were added during the run and have not been read": [p for p in paths if p not in signatures],
-        "changed during the run, and any new records in them have not been read": [
+        "changed during the run, and may have records that have not been read": [
             path for path in paths if path in signatures
         ],
     }
