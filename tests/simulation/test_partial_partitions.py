@@ -63,7 +63,6 @@ def test_receipts_count_from_stores_that_the_leader_cannot_call():
     check_scenario(scenario, SHAPE)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="K219: such stores refuse every blob")
 def test_stores_that_reach_the_leader_only_through_a_follower_complete_a_quorum():
     async def scenario(cluster, member):
         leader = cluster.find_leader(LEDGER_GROUP).peer.name
@@ -72,15 +71,26 @@ def test_stores_that_reach_the_leader_only_through_a_follower_complete_a_quorum(
         cut_links(cluster, [leader, full_node], distant_nodes)
         await asyncio.sleep(8)
         member = await ScriptedMember(cluster).open_session()
-        try:
-            await asyncio.wait_for(member.train_texts(["text"]), 20)
-        except TimeoutError as error:
-            errors.append(error)
+        await asyncio.wait_for(member.train_texts(["text"]), 20)
 
-    errors = []
     check_scenario(scenario, replace(SHAPE, node_count=5))
-    if errors:
-        raise errors[0]
+
+
+@pytest.mark.parametrize("cluster_version", [4, 5])
+def test_a_store_uses_a_relay_only_in_a_lasting_partition_and_from_version_5(cluster_version):
+    async def scenario(cluster, member):
+        leader = cluster.find_leader(LEDGER_GROUP).peer.name
+        node = next(node for node in cluster.nodes if node != leader)
+        collector = cluster.servers[f"{node}-store"].server.service._collector
+        cut_links(cluster, [leader], [node])
+        await asyncio.sleep(1)
+        pass_count = collector.pass_count
+        await asyncio.sleep(7)
+        assert collector.pass_count == pass_count
+        await asyncio.sleep(7)
+        assert (collector.pass_count > pass_count) == (cluster_version == 5)
+
+    check_scenario(scenario, replace(SHAPE, node_count=3, cluster_version=cluster_version))
 
 
 def kill_nodes(cluster, stores):

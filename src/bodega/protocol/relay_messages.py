@@ -6,9 +6,11 @@ from bodega.protocol import ledger_messages as messages
 from bodega.protocol.identity import SERVER_ROLES
 from bodega.protocol.request import Request
 
-# Not GetBlobRetention: a store that is cut off from the leader should refuse uploads.
+# A store refuses uploads without the answers to these. They are relayable from cluster version 5.
+AdmissionRequest: TypeAlias = messages.GetBlobRetention | messages.GetSessionOwner
 RelayableRequest: TypeAlias = (
-    messages.GetModelVersion
+    AdmissionRequest
+    | messages.GetModelVersion
     | messages.GetAggregationState
     | messages.ListUpdates
     | messages.PublishModelVersion

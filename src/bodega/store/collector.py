@@ -22,6 +22,7 @@ from bodega.protocol.ledger_messages import AcceptedUpdate, GetBlobRetention, Mo
 from bodega.protocol.limits import DOWNLOAD_TIMEOUT_SECONDS
 from bodega.protocol.process_messages import MIN_PARTITION_SECONDS
 from bodega.protocol.store_messages import BlobKey
+from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.batch_interval import compute_batch_delay
 from bodega.runtime.waiting import ChangeSignal
 from bodega.store.blob_storage import BlobStorage
@@ -29,7 +30,7 @@ from bodega.store.partial_upload import PartialUpload
 from bodega.store.settings import StoreSettings
 from bodega.store.space_limits import SpaceLimits
 from bodega.transport.accepted_updates import LIST_PAGE_UPDATES, call_ledger, list_updates
-from bodega.transport.router import Router
+from bodega.transport.service import ServiceContext
 
 logger = logging.getLogger(__name__)
 
@@ -44,8 +45,7 @@ _CONTACT_TIMEOUT_SECONDS = 3.0  # Longer than an election, in which a refusal se
 class Collector:
     def __init__(
         self,
-        name: str,
-        router: Router,
+        context: ServiceContext,
         storage: BlobStorage,
         settings: StoreSettings,
         limits: SpaceLimits,
@@ -55,11 +55,11 @@ class Collector:
         self.pass_count = 0
         self.deleted_blob_count = 0
         self.pass_finished = ChangeSignal()
-        self._name = name
+        self._context = context
         self._challenge = b""
         self._listed_downloads: list[str] = []  # By the ledger's last reply.
         self._download_deadlines: dict[str, float] = {}  # Of those that an earlier leader has listed.
-        self._router = router
+        self._router = context.router
         self._storage = storage
         self._index = storage.index
         self._settings = settings
@@ -92,6 +92,11 @@ class Collector:
     def is_incarnation_reported(self) -> bool:
         """Whether `is_missing` covers every blob that the ledger takes on a receipt for a lost copy."""
         return self._reported_incarnation == self.incarnation
+
+    @property
+    def may_relay(self) -> bool:
+        """Whether every follower of the ledger can relay an AdmissionRequest."""
+        return self._context.cluster_version >= CLUSTER_VERSION_5
 
     @property
     def has_ledger_contact(self) -> bool:
@@ -150,7 +155,7 @@ class Collector:
             GetBlobRetention(
                 session_ids,
                 self._listed_session_id,
-                self._name,
+                self._context.process_name,
                 incarnation,
                 download_names,
                 max(self.retained_models, default=-1),
@@ -159,6 +164,7 @@ class Collector:
                 self._storage.free_byte_count < self._limits.retention_bytes,
                 topology_version=self._router.topology.version,
             ),
+            may_relay=self.may_relay,
         )
         self._contact_deadline = math.inf
         # The store admits no blob before its first pass, so none is validated without these names.

@@ -49,7 +49,7 @@ class StoreService:
             context.data_directory, context.runtime.disk, schema, settings, lambda: limits.repair_bytes
         )
         self._index = storage.index
-        self._collector = collector = Collector(self._name, context.router, storage, settings, limits)
+        self._collector = collector = Collector(context, storage, settings, limits)
         self._admission = Admission(context, storage, collector, settings, limits.update_byte_count, limits)
         self._replicator = Replicator(self._name, context.router, storage, settings)
         self._receiver = UploadReceiver(

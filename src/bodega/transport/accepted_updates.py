@@ -9,7 +9,8 @@ import msgspec
 from bodega.protocol.errors import InvariantError, RetryableError
 from bodega.protocol.history import START_MARK, HistoryMark
 from bodega.protocol.ledger_messages import AcceptedUpdate, ListUpdates
-from bodega.protocol.relay_messages import RelayableRequest, RelayLedgerRequest
+from bodega.protocol.process_messages import MIN_PARTITION_SECONDS
+from bodega.protocol.relay_messages import AdmissionRequest, RelayableRequest, RelayLedgerRequest
 from bodega.protocol.request import GroupRequest, ResponseT, get_response_type
 from bodega.runtime.tasks import cancel_futures
 from bodega.transport.health import CHECK_INTERVAL_SECONDS
@@ -19,11 +20,14 @@ LIST_PAGE_UPDATES = 4096
 
 
 async def call_ledger(
-    router: Router, request: GroupRequest[ResponseT], timeout_seconds: float | None = None
+    router: Router,
+    request: GroupRequest[ResponseT],
+    timeout_seconds: float | None = None,
+    may_relay: bool = True,
 ) -> ResponseT:
     """Ask the other replicas early, because the loss of a zone can silence the leader and the next one."""
     direct_call = router.call_leader(request, timeout_seconds, CHECK_INTERVAL_SECONDS)
-    if not isinstance(request, RelayableRequest):
+    if not may_relay or not isinstance(request, RelayableRequest):
         return await direct_call
     calls: list[asyncio.Task[ResponseT]] = [
         asyncio.create_task(direct_call),
@@ -42,10 +46,13 @@ async def _call_through_follower(router: Router, request: RelayableRequest) -> A
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         replicas = router.topology.get_group_hosts(request.group)
         failed_replicas = list(filter(router.health.has_failed, replicas))
-        if 0 < len(failed_replicas) < len(replicas):
-            follower = router.runtime.random.choice(
-                [name for name in replicas if name not in failed_replicas]
-            )
+        followers = [name for name in replicas if name not in failed_replicas]
+        if isinstance(request, AdmissionRequest):
+            # A store that only loses packets should go on refusing uploads, since the others are faster.
+            silent_peers = router.list_silent_peers(MIN_PARTITION_SECONDS)
+            failed_replicas = [name for name in failed_replicas if name in silent_peers]
+        if failed_replicas and followers:
+            follower = router.runtime.random.choice(followers)
             with contextlib.suppress(RetryableError):
                 response = await router.call_process(follower, RelayLedgerRequest(request, failed_replicas))
                 return msgspec.msgpack.decode(response, type=get_response_type(type(request)))
