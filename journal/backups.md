@@ -56,3 +56,8 @@ did not help: the p99 rose by 31%, 92% and 109%, and a backup took 26 to 35 s. T
   revocations. A restore point now lists the runs that it supersedes.
 - "Repeat the revocation before the first start" missed a member that the backup did not know, hence `--revoke`. That at first missed a member that had been added twice.
 - Reading the members of every restore point let one damaged old file block all commands. The newest one already has them all.
+
+## A second restore
+
+A model testing the restore undid a run twice, and a member that was revoked in between came back: the backup directory knew nothing of the first restored run. Each restore now leaves an
+empty file with its run id there. A later restore must account for every such run, by a backup of it, by `--previous-run`, or by the operator's confirmation.

@@ -166,7 +166,7 @@ def test_two_restores_beside_the_running_cluster_are_independent_and_keep_later_
 
     earlier = restore_backup("earlier", *keys, "--nodes", 1, "--shards", 2, "--restore-point", 1)
     run_command("up", earlier.path, "--detach")
-    newest = restore_backup("newest", *keys, "--nodes", 1, "--shards", 1)
+    newest = restore_backup("newest", *keys, "--nodes", 1, "--shards", 1, "--previous-run", earlier.path)
     run_command("up", newest.path, "--detach")
     for restored, expected_count, extra_texts in [(earlier, 600, []), (newest, 300, ["before"])]:
         member.refresh_credentials(restored)
@@ -189,7 +189,7 @@ def test_two_restores_beside_the_running_cluster_are_independent_and_keep_later_
     member.train_records()
     stop_cluster(earlier)
     run_command("member", "revoke", earlier.path, "member")
-    third = restore_backup("third", *keys, "--previous-run", earlier.path)
+    third = restore_backup("third", *keys, "--previous-run", earlier.path, "--trust-backup-members")
     assert [entry.revoked for entry in third.list_members()] == [True] * 3
     check_audit(third, 900)
     usage = read_node_usage(list(third.nodes_path.glob("key-*")))
@@ -256,7 +256,6 @@ def test_a_mean_run_continues_bit_for_bit(start_new_cluster, restore_backup, tmp
     assert "served last" in run_command("restore", *arguments, expected_exit_code=2).output
 
 
-@pytest.mark.xfail(strict=True, reason="a backup directory learns of a restored run only from its backup")
 def test_a_second_restore_keeps_the_revocations_of_a_stopped_run_without_a_backup(
     start_new_cluster, restore_backup, tmp_path
 ):
@@ -265,7 +264,10 @@ def test_a_second_restore_keeps_the_revocations_of_a_stopped_run_without_a_backu
     cluster.add_member("member", tmp_path / "member.toml")
     back_up_cluster(cluster, tmp_path / "backup")
     run_command("member", "revoke", restore_backup("first", *keys, "--nodes", 1).path, "member")
-    assert restore_backup("second", *keys, "--nodes", 1).get_member("member").revoked
+    result = run_command("restore", tmp_path / "backup", tmp_path / "refused", *keys, expected_exit_code=2)
+    assert "never backed up" in result.stderr
+    second = restore_backup("second", *keys, "--nodes", 1, "--previous-run", tmp_path / "first")
+    assert second.get_member("member").revoked
 
 
 def test_damaged_foreign_and_interrupted_backups(start_new_cluster, tmp_path, monkeypatch):

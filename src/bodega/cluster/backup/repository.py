@@ -2,6 +2,7 @@
 
 restore-points/NUMBER  A checked file with a RestorePoint. It is written after all of its objects are durable.
 objects/DIGEST         An immutable file that any number of restore points name.
+restored-run-RUN_ID    Empty. That run was restored from here, and may have revoked members since.
 """
 
 import contextlib
@@ -30,6 +31,7 @@ FORMAT_VERSION = 1
 _READ_BYTES = 2**20
 _SYNC_INTERVAL_BYTES = 32 * 2**20  # Bounds the dirty pages that a Raft log on the same disk may wait for.
 _VERIFICATION_THREAD_COUNT = 4
+_RESTORED_RUN_PREFIX = "restored-run-"
 _PARTIAL_PREFIX = "bodega-partial-"
 _match_object_name = re.compile(rf"[0-9a-f]{{64,66}}|{_PARTIAL_PREFIX}\w+").fullmatch
 
@@ -69,6 +71,13 @@ class BackupRepository:
         self.path = Path(path).resolve()
         self._points_path = self.path / "restore-points"
         self._objects_path = self.path / "objects"
+
+    def record_restored_run(self, run_id: str) -> None:
+        Disk().replace_file(self.path / f"{_RESTORED_RUN_PREFIX}{run_id}", b"")
+
+    def list_restored_run_ids(self) -> set[str]:
+        paths = self.path.glob(f"{_RESTORED_RUN_PREFIX}*")
+        return {path.name.removeprefix(_RESTORED_RUN_PREFIX) for path in paths}
 
     def create_directories(self) -> None:
         for path in (self.path, self._points_path, self._objects_path):

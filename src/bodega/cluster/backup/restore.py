@@ -79,7 +79,7 @@ def restore_cluster(
         state = repository.read_value(point.ledger_state, LiveState)
         config = _plan_cluster(point, newest, state, options, authority_file, tag_key)
         old_roster = asyncio.run(fetch_old_roster(newest, authority_file.authority))
-        roster = _merge_rosters(newest, old_roster, options)
+        roster = _merge_rosters(newest, old_roster, repository.list_restored_run_ids(), options)
 
         def write_data() -> None:
             asyncio.run(NodeDataWriter(repository, point, cluster, config.plan).write_data(roster))
@@ -90,13 +90,22 @@ def restore_cluster(
                 inherit_usage(previous_run, cluster, config.plan)
 
         initialize.write_cluster(cluster, config, tag_key, None, roster, write_data)
+        try:
+            repository.record_restored_run(config.plan.manifest.run_id)
+        except OSError as error:  # The backup may be read-only.
+            logger.warning(
+                "to replace this run, pass it as --previous-run: the backup cannot record it (%s)", error
+            )
     return RestoreResult(cluster, point, old_roster is not None)
 
 
-def _merge_rosters(newest: RestorePoint, old_roster: Roster | None, options: RestoreOptions) -> Roster:
+def _merge_rosters(
+    newest: RestorePoint, old_roster: Roster | None, restored_run_ids: set[str], options: RestoreOptions
+) -> Roster:
     """Raise InputError if a revocation may be missing, unless the operator has accepted that."""
     roster = newest.roster.merge_roster(old_roster) if old_roster else newest.roster
     is_complete = old_roster is not None
+    unknown_run_ids = restored_run_ids - {newest.manifest.run_id, *newest.superseded_run_ids}
     if options.previous_run_path is not None:
         previous_run = ClusterDirectory(options.previous_run_path)
         previous = previous_run.read_config()
@@ -104,7 +113,9 @@ def _merge_rosters(newest: RestorePoint, old_roster: Roster | None, options: Res
             raise InputError(f"{previous_run.config_path} is from a run that is unrelated to the backup")
         is_superseded = previous.plan.manifest.run_id in newest.superseded_run_ids
         is_superseded |= has_successor(previous_run)
-        is_complete |= asyncio.run(collect_revocations(previous_run)) and not is_superseded
+        if asyncio.run(collect_revocations(previous_run)):
+            is_complete |= not is_superseded
+            unknown_run_ids.discard(previous.plan.manifest.run_id)
         roster = previous_run.read_roster().merge_roster(roster)
     if not (is_complete or options.trusts_backup_members):
         raise InputError(
@@ -112,6 +123,12 @@ def _merge_rosters(newest: RestorePoint, old_roster: Roster | None, options: Res
             f"after {newest.format_time()} would be admitted again. Pass --previous-run with the directory "
             "of the cluster that served last, which may be an earlier restore. If that is lost or does not "
             "suffice, pass --trust-backup-members, and --revoke NAME for each such member"
+        )
+    if unknown_run_ids and not options.trusts_backup_members:
+        raise InputError(
+            f"the runs {sorted(unknown_run_ids)} were restored from this backup and never backed up, so a "
+            "member that one of them revoked would be admitted again. Pass --previous-run with the one that "
+            "served last; for any other, pass --trust-backup-members, and --revoke NAME for each such member"
         )
     for name in options.revoked_names:
         if roster.find_member(name) is None:
