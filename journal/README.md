@@ -12,6 +12,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [A ledger and shards, not two-phase commit](ledger-and-shards.md)
 - [Transport](transport.md)
 - [Gateways](gateways.md)
+- [The model benchmark](model-benchmark.md)
 
 ## Consensus
 
@@ -78,6 +79,14 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Exporting the model that the members trained](adapter-export.md)
 - [Checking the run once per connection](run-check.md)
 - [Overlapping transfers with training in the PyTorch loop](overlapped-transfers.md)
+- [Concatenated files](concatenated-files.md)
+- [distilgpt2 through `train_model`, with a member and a server killed](distilgpt2-on-train-model.md)
+- [Refusing a task whose training has diverged](diverged-tasks.md)
+- [Plan the steps, instead of inferring what a loop has trained](step-planner.md)
+- [An index of the queue by fingerprint](takeover-index.md)
+- [Attempts replace the tracing of weights](task-attempts.md)
+- [The Trainer and SFTTrainer on the planner](trainer-connector.md)
+- [Starting a run from a Transformers checkpoint](transformers-checkpoints.md)
 
 ## Updates
 
@@ -91,6 +100,9 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Weighting updates by work](weighting-by-work.md)
 - [One bounded path for updates](update-path.md)
 - [Fewer bytes per parameter](update-encodings.md)
+- [Honest updates were refused as outliers](honest-norms.md)
+- [Logging the decisions on weights and outliers](logged-decisions.md)
+- [Plausible lies belong to the threat model](plausible-lies.md)
 
 ## Scale
 
@@ -117,6 +129,14 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Defaults that could give a wrong result](unsafe-defaults.md)
 - [Soak test](soak.md)
 - [Figures that `status` and the dashboard may state](status-figures.md)
+- [A backup that a run can continue from](backups.md)
+- [The dashboard's time left](dashboard-time-left.md)
+- [When a gateway is ready](gateway-readiness.md)
+- [Revoking a name, and the ledger's list of members](member-names.md)
+- [An explicit migration for the data of 0.3.0 and earlier](migration-of-released-data.md)
+- [Rolling upgrades](rolling-upgrades.md)
+- [An edit of node.toml destroyed a run](run-parameters.md)
+- [Changing the lease of a running cluster](run-settings.md)
 
 ## Verification
 
@@ -372,3 +392,4 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Contradictions in the documents of 0.3.0](contradictions.md)
 - [What the fixes of 0.4.0 cost](cost-of-the-fixes.md)
 - [A ping's reply overwrote a newer defect report](ping-overwrites-defect-report.md)
+- [K267: the checker counted a learner as a voter](k267-learner-counted-as-voter.md)

@@ -348,7 +348,7 @@ def test_a_model_version_shows_the_download_encoding():
         (0, True),
         (15, True),
         pytest.param(
-            15, False, marks=pytest.mark.xfail(strict=True, reason="only a local shard's log is compared")
+            15, False, marks=pytest.mark.xfail(strict=True, reason="K268: no shard's log to compare")
         ),
     ],
 )
