@@ -18,6 +18,7 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
+from bodega.cluster.access.tag_keys import find_tag_key
 from bodega.cluster.backup.authority import create_authority_file
 from bodega.cluster.backup.creation import create_backup
 from bodega.cluster.backup.repository import BackupRepository
@@ -25,7 +26,6 @@ from bodega.cluster.backup.restore import RestoreOptions, restore_cluster
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import launch_cluster, stop_cluster
-from bodega.cluster.tag_keys import find_tag_key
 from bodega.ledger.live_state import LiveState
 from bodega.protocol.ledger_messages import AcceptedUpdate, OpenSession
 from bodega.protocol.manifest import TagScheme

@@ -22,11 +22,11 @@ import numpy as np
 import psutil
 import uvloop
 
+from bodega.cluster.access.tag_keys import find_tag_key
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
-from bodega.cluster.machines import assign_consecutive_ports, create_local_machines
-from bodega.cluster.planning import plan_credentials
-from bodega.cluster.ports import reserve_port_range
-from bodega.cluster.tag_keys import find_tag_key
+from bodega.cluster.planning.machines import assign_consecutive_ports, create_local_machines
+from bodega.cluster.planning.plan import plan_credentials
+from bodega.cluster.planning.ports import reserve_port_range
 from bodega.protocol.errors import RetryableError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.process_messages import GetProcessStatus

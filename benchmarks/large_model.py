@@ -26,7 +26,7 @@ import numpy as np
 import psutil
 
 import bodega
-from bodega.client.model_files import map_file, write_model_file
+from bodega.client.models.model_files import map_file, write_model_file
 from bodega.cluster import launcher
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.protocol.ledger_messages import GetModelVersion

@@ -17,7 +17,7 @@ from pathlib import Path
 import numpy as np
 import uvloop
 
-from bodega.client.model_files import write_model_file
+from bodega.client.models.model_files import write_model_file
 from bodega.client.session import Session
 from bodega.cluster import launcher
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import numpy as np
 
-from bodega.cluster.status import poll_cluster
+from bodega.cluster.health.status import poll_cluster
 from bodega.index.direct_reader import DirectReader
 from bodega.index.run_format import compute_line_offset
 from bodega.runtime.checked_file import read_checked_file

@@ -19,7 +19,8 @@ from bodega.bench.load import SteadyLoad
 from bodega.bench.options import BenchOptions, parse_cpu_list
 from bodega.bench.steady import find_violations, run_phase, start_steady_load
 from bodega.bench.testbed import start_testbed
-from bodega.cluster import launcher, nodes
+from bodega.cluster import launcher
+from bodega.cluster.operations import nodes
 from bodega.node.status_poll import StatusPoll
 from bodega.node.supervisor import list_started_processes
 

@@ -12,8 +12,8 @@ from bodega.bench.failover import start_stall_probe, wait_until_balanced
 from bodega.bench.options import BenchOptions
 from bodega.bench.population import Interval, start_population
 from bodega.bench.testbed import start_testbed
-from bodega.cluster.drain import drain_nodes
 from bodega.cluster.launcher import start_cluster
+from bodega.cluster.operations.drain import drain_nodes
 from bodega.node.supervisor import stop_nodes
 from bodega.protocol.ledger_messages import GetLedgerSummary
 

@@ -43,9 +43,9 @@ from bodega.bench.workers import start_workers
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME
 from bodega.client.settings import ClientSettings
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.health.status import poll_cluster
 from bodega.cluster.initial_snapshot import compact_bootstrap_log
 from bodega.cluster.model import fetch_model
-from bodega.cluster.status import poll_cluster
 from bodega.node import layout
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.ledger_messages import GetLedgerSummary

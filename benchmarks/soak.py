@@ -28,8 +28,8 @@ from bodega.bench.testbed import Testbed, start_testbed
 from bodega.bench.workload import RecordStream, compute_tags
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME, compute_fake_delta
 from bodega.cluster import launcher
+from bodega.cluster.health.status import poll_cluster
 from bodega.cluster.model import fetch_model
-from bodega.cluster.status import poll_cluster
 from bodega.node import layout, supervisor
 from bodega.protocol.ledger_messages import OpenSession
 from bodega.protocol.shard_messages import ClaimTags

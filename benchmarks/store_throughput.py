@@ -23,7 +23,7 @@ import numpy as np
 import psutil
 import uvloop
 
-from bodega.client.model_files import write_model_file
+from bodega.client.models.model_files import write_model_file
 from bodega.client.session import Session
 from bodega.cluster import launcher
 from bodega.cluster.directory import ClusterDirectory

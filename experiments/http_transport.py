@@ -10,7 +10,7 @@ import psutil
 import uvloop
 from aiohttp import web
 
-from bodega.cluster.ports import reserve_port_range
+from bodega.cluster.planning.ports import reserve_port_range
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.shard_messages import LookupResult, LookUpTags
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology

@@ -16,7 +16,7 @@ import numpy as np
 from problems import PROBLEMS, RECORD_COUNT, create_problem, summarize_losses
 
 from bodega import AsyncClient
-from bodega.client.model_export import download_final_model, download_newest_version
+from bodega.client.models.model_export import download_final_model, download_newest_version
 from bodega.cluster import launcher
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.protocol.config import Credentials

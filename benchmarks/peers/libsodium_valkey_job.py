@@ -22,7 +22,7 @@ import valkey_registry
 from job_workload import MODEL_SHAPE, RECORDS_PER_UPDATE, run_members, train_on_texts
 from processes import ServerGroup, wait_until
 
-from bodega.cluster.ports import reserve_port_range
+from bodega.cluster.planning.ports import reserve_port_range
 from bodega.protocol.manifest import TagScheme
 from bodega.protocol.shard_messages import TagState
 from bodega.tagging import libsodium

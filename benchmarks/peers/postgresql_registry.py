@@ -12,7 +12,7 @@ import numpy as np
 import psycopg
 from processes import wait_until
 
-from bodega.cluster.ports import reserve_port_range
+from bodega.cluster.planning.ports import reserve_port_range
 from bodega.protocol.shard_messages import TagState
 
 SHARD_COUNT = 1

@@ -7,7 +7,7 @@ import numpy as np
 import valkey
 from processes import wait_until
 
-from bodega.cluster.ports import reserve_port_range
+from bodega.cluster.planning.ports import reserve_port_range
 
 SHARD_COUNT = 4
 VERSION_COMMAND = ("valkey-server", "--version")

@@ -13,10 +13,10 @@ from pathlib import Path
 
 import torch
 
+from bodega.cluster.health.status import fetch_confirmed_status
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import launch_cluster, stop_cluster
 from bodega.cluster.model import fetch_model
-from bodega.cluster.status import fetch_confirmed_status
 from bodega.integrations.pytorch import save_initial_model
 from bodega.protocol.ledger_messages import ListUpdates
 

@@ -8,13 +8,13 @@ from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from bodega.client.async_client import AsyncClient
-    from bodega.client.batch import Batch
     from bodega.client.blocking_client import Client, download_model
     from bodega.client.settings import ClientSettings
     from bodega.client.sources.sequence_source import Texts
     from bodega.client.statistics import Statistics
     from bodega.client.task import AsyncTask, Task
-    from bodega.client.task_state import SubmitResult
+    from bodega.client.training.batch import Batch
+    from bodega.client.training.task_state import SubmitResult
     from bodega.protocol.errors import (
         AccessDeniedError,
         BodegaError,
@@ -30,7 +30,7 @@ _EXPORT_MODULES = {
     "AccessDeniedError": "bodega.protocol.errors",
     "AsyncClient": "bodega.client.async_client",
     "AsyncTask": "bodega.client.task",
-    "Batch": "bodega.client.batch",
+    "Batch": "bodega.client.training.batch",
     "BodegaError": "bodega.protocol.errors",
     "Client": "bodega.client.blocking_client",
     "ClientSettings": "bodega.client.settings",
@@ -40,7 +40,7 @@ _EXPORT_MODULES = {
     "OutcomeUnknownError": "bodega.protocol.errors",
     "QuotaExceededError": "bodega.protocol.errors",
     "Statistics": "bodega.client.statistics",
-    "SubmitResult": "bodega.client.task_state",
+    "SubmitResult": "bodega.client.training.task_state",
     "TagKeyMismatchError": "bodega.protocol.errors",
     "Task": "bodega.client.task",
     "Texts": "bodega.client.sources.sequence_source",

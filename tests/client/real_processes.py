@@ -49,7 +49,10 @@ def wait_for_renewal_process(parent_pid=None, excluded_process=None):
     def find_process():
         for child in psutil.Process(parent_pid).children():
             with contextlib.suppress(psutil.Error):
-                if child != excluded_process and "bodega.client.renewal_process" in child.cmdline():
+                if (
+                    child != excluded_process
+                    and "bodega.client.connection.renewal_process" in child.cmdline()
+                ):
                     return child
         return None
 

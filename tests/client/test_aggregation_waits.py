@@ -8,7 +8,7 @@ import pytest
 
 from bodega.aggregation.slice_worker import SliceWorker
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME
-from bodega.client.model_export import export_model
+from bodega.client.models.model_export import export_model
 from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.ledger_messages import DiscardUpdate, ListUpdates
 from bodega.protocol.manifest import Aggregation

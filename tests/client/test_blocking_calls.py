@@ -9,9 +9,9 @@ from unittest import mock
 import pytest
 
 import bodega
-from bodega.client.batch import TaskRecords
 from bodega.client.fake_trainer import compute_fake_delta
 from bodega.client.sources import changes
+from bodega.client.training.batch import TaskRecords
 from tests.client.real_processes import expect_trained_once, list_sessions
 from tests.cluster.commands import wait_until
 

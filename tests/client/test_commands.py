@@ -15,8 +15,8 @@ import pytest
 
 from bodega import AsyncClient, ClientSettings, InputError
 from bodega.cli import train
+from bodega.client.connection.outage_monitor import OutageMonitor
 from bodega.client.fake_training import check_fake_model, run_fake_training
-from bodega.client.outage_monitor import OutageMonitor
 from bodega.client.session import Session
 from tests.client.real_processes import expect_trained_once, list_sessions, wait_for_renewal_process
 from tests.cluster.commands import BODEGA_COMMAND, run_command, wait_until

@@ -7,8 +7,8 @@ from types import SimpleNamespace
 import pytest
 
 from bodega import AccessDeniedError, OutcomeUnknownError
-from bodega.client import renewal_process
-from bodega.client.lease import LeaseState, renew_lease
+from bodega.client.connection import renewal_process
+from bodega.client.connection.lease import LeaseState, renew_lease
 from bodega.protocol.errors import SessionExpiredError
 from bodega.protocol.ledger_messages import Lease, RevokeMember
 from bodega.protocol.shard_messages import TagState

@@ -5,8 +5,8 @@ import contextlib
 
 import pytest
 
-from bodega.client.model_export import export_model
-from bodega.client.work import round_work
+from bodega.client.models.model_export import export_model
+from bodega.client.training.work import round_work
 from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.ledger_messages import ListUpdates
 from bodega.protocol.manifest import Aggregation

@@ -8,7 +8,7 @@ import safetensors.numpy
 
 import bodega
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME
-from bodega.client.model_copy import MAX_COPIED_BYTES
+from bodega.client.models.model_copy import MAX_COPIED_BYTES
 from bodega.cluster.model import fetch_model
 from bodega.protocol.manifest import TagScheme
 from bodega.protocol.tensors import get_dtype

@@ -5,7 +5,7 @@ import pytest
 
 from bodega.client import model_cache
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME
-from bodega.client.update_encoding import WeightChange
+from bodega.client.training.update_encoding import WeightChange
 from bodega.protocol.ledger_messages import GetModelVersion, ReportTask
 from bodega.protocol.manifest import Aggregation
 from bodega.simulation.deterministic.cluster import ClusterShape

@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 from bodega.client.fake_trainer import FAKE_TENSOR_LENGTH, FAKE_TENSOR_NAME
-from bodega.client.model_copy import Model, fetch_model
-from bodega.client.rebase import rebase_update
+from bodega.client.models.model_copy import Model, fetch_model
+from bodega.client.training.rebase import rebase_update
 from bodega.ledger.submissions import Submissions
 from bodega.protocol.encodings import MIN_ENCODED_ELEMENTS, encode_delta
 from bodega.protocol.errors import InputError

@@ -7,7 +7,7 @@ import sys
 import numpy as np
 
 import bodega
-from bodega.cluster.update_reports import iter_update_reports
+from bodega.cluster.health.update_reports import iter_update_reports
 from bodega.protocol.tensors import encode_tensors
 
 KILLED_CLIENT = """

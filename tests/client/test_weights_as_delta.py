@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 import bodega
-from bodega.client.model_copy import Model
-from bodega.client.update_encoding import check_not_weights
+from bodega.client.models.model_copy import Model
+from bodega.client.training.update_encoding import check_not_weights
 from bodega.protocol.errors import InputError
 from bodega.protocol.tensors import encode_tensors
 from tests.ledger.released_ledgers import MANIFEST

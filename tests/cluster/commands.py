@@ -13,8 +13,8 @@ from bodega.cli.main import main
 from bodega.client.async_client import AsyncClient
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME, compute_fake_delta
 from bodega.client.fake_training import run_fake_training
+from bodega.cluster.health.status import fetch_status
 from bodega.cluster.model import fetch_model
-from bodega.cluster.status import fetch_status
 
 BODEGA_COMMAND = [sys.executable, "-m", "bodega"]
 

@@ -8,7 +8,7 @@ import json
 import msgspec
 from cryptography import x509
 
-from bodega.cluster.tag_keys import TagKeyFile
+from bodega.cluster.access.tag_keys import TagKeyFile
 from bodega.node.process_config import read_process_config
 from bodega.node.supervisor import update_node_config
 from bodega.protocol.config import NodeConfig

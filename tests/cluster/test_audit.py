@@ -8,8 +8,8 @@ import pytest
 
 from bodega import InputError
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME, compute_fake_delta
-from bodega.cluster import audit
-from bodega.cluster.audit import find_count_mismatches, find_version_errors
+from bodega.cluster.audit import checks as audit
+from bodega.cluster.audit.checks import find_count_mismatches, find_version_errors
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.launcher import launch_cluster, start_process, stop_cluster
 from bodega.node import layout

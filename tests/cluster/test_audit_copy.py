@@ -10,10 +10,10 @@ import msgspec
 import psutil
 import pytest
 
-from bodega.cluster import audit
+from bodega.cluster.audit import checks as audit
 from bodega.cluster.launcher import stop_cluster
-from bodega.cluster.nodes import remove_nodes, replace_node
-from bodega.cluster.recovery import plan_forced_recovery
+from bodega.cluster.operations.nodes import remove_nodes, replace_node
+from bodega.cluster.operations.recovery import plan_forced_recovery
 from bodega.node.supervisor import _is_alive
 from bodega.protocol.errors import RequestRefusedError
 from bodega.runtime.disk import Disk
@@ -24,7 +24,7 @@ TEXTS = [f"record {number}" for number in range(200)]
 PAUSED_AUDIT_SCRIPT = """
 import time
 from bodega.cli.main import main
-from bodega.cluster import audit
+from bodega.cluster.audit import checks as audit
 audit._Audit.run = lambda *arguments, **options: print("started", flush=True) or time.sleep(120)
 main()
 """

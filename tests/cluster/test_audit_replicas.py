@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from bodega.cluster.audit import AuditReport, _Audit
+from bodega.cluster.audit.checks import AuditReport, _Audit
 from bodega.protocol.process_messages import StateDigest
 
 

@@ -10,10 +10,10 @@ from safetensors.numpy import save_file
 
 from bodega.client.enrollment import refresh_credentials
 from bodega.client.fake_training import TrainingHooks, run_fake_training
+from bodega.cluster.access.key_usage import read_node_usage
 from bodega.cluster.backup.creation import create_backup
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.key_usage import read_node_usage
 from bodega.cluster.launcher import stop_cluster
 from bodega.cluster.model import fetch_model
 from bodega.ledger.live_state import LiveState

@@ -12,10 +12,10 @@ import numpy as np
 import pytest
 
 from bodega.client.session import Session
+from bodega.cluster.access.members import MemberReport, MemberState
+from bodega.cluster.access.roster import Member, Roster
 from bodega.cluster.dashboard import server, takeovers
 from bodega.cluster.launcher import stop_cluster
-from bodega.cluster.members import MemberReport, MemberState
-from bodega.cluster.roster import Member, Roster
 from bodega.node.supervisor import terminate_pids
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import OpenSession

@@ -5,9 +5,9 @@ from unittest import mock
 
 import pytest
 
+from bodega.cluster.access.revocation import revoke_member
+from bodega.cluster.access.roster import Roster
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.revocation import revoke_member
-from bodega.cluster.roster import Roster
 from bodega.protocol.errors import AccessDeniedError, OutcomeUnknownError, RequestRefusedError
 
 

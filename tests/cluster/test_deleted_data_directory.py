@@ -3,7 +3,7 @@
 import asyncio
 import shutil
 
-from bodega.cluster.status import fetch_confirmed_status
+from bodega.cluster.health.status import fetch_confirmed_status
 from bodega.protocol.topology import ProcessRole
 
 

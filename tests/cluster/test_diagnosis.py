@@ -7,8 +7,8 @@ from unittest import mock
 
 import pytest
 
-from bodega.cluster.diagnosis import Diagnosis
-from bodega.cluster.status import Observation, _build_status, fetch_confirmed_status
+from bodega.cluster.health.diagnosis import Diagnosis
+from bodega.cluster.health.status import Observation, _build_status, fetch_confirmed_status
 from bodega.node.self_check import read_segment_counts
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import FormatVersionError
@@ -186,7 +186,7 @@ def test_a_process_of_another_release_is_named_as_such(create_cluster, error_typ
 def test_full_disks_are_an_outage_if_they_block_every_upload(
     create_cluster, monkeypatch, full_nodes, silent_names, metric_name
 ):
-    monkeypatch.setattr("bodega.cluster.status._CONFIRMATION_SECONDS", 0.2)
+    monkeypatch.setattr("bodega.cluster.health.status._CONFIRMATION_SECONDS", 0.2)
     cluster = create_cluster(tag_scheme="shared-key", shard_count=1)
     metrics = {"aggregator": {"model_version": 0}} | {node: {metric_name: 1} for node in full_nodes}
     poll = build_poll(
@@ -194,7 +194,7 @@ def test_full_disks_are_an_outage_if_they_block_every_upload(
     )
     observation = Observation(_build_status(cluster, topology, poll, None, None), poll, mock.Mock())
     monkeypatch.setattr(
-        "bodega.cluster.status._observe_through_router", mock.AsyncMock(return_value=observation)
+        "bodega.cluster.health.status._observe_through_router", mock.AsyncMock(return_value=observation)
     )
     assert asyncio.run(fetch_confirmed_status(cluster)).is_serving == (len(full_nodes + silent_names) <= 1)
 

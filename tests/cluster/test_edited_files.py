@@ -8,9 +8,9 @@ import shutil
 
 import pytest
 
+from bodega.cluster.health.status import observe_cluster
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import start_cluster, stop_cluster
-from bodega.cluster.status import observe_cluster
 from bodega.node.parameter_record import RECORD_FILE_NAME, read_record
 from bodega.node.supervisor import stop_nodes
 from tests.cluster.commands import (

@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from bodega.client import enrollment
 from bodega.client.fake_trainer import create_fake_model
-from bodega.cluster import invitations
+from bodega.cluster.access import invitations
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.launcher import stop_cluster
 from bodega.protocol.enrollment_messages import CertifyMember, DescribeRun, EnrollMember

@@ -11,10 +11,10 @@ import safetensors.numpy
 from msgspec.structs import replace
 
 from bodega.cluster import initialize
+from bodega.cluster.access.roster import Member, Roster
+from bodega.cluster.access.tag_keys import TagKeyFile, TagManifestFile, find_tag_key
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.ports import reserve_port_range
-from bodega.cluster.roster import Member, Roster
-from bodega.cluster.tag_keys import TagKeyFile, TagManifestFile, find_tag_key
+from bodega.cluster.planning.ports import reserve_port_range
 from bodega.protocol.config import Credentials, NodeConfig
 from bodega.protocol.identity import get_registrant_value
 from bodega.protocol.limits import MAX_MEMBER_COUNT

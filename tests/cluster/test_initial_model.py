@@ -13,11 +13,11 @@ import pytest
 
 from bodega.aggregation.slice_worker import SliceWorker
 from bodega.cli import lifecycle
-from bodega.cluster.audit import audit_cluster
-from bodega.cluster.initial_model import load_initial_model
-from bodega.cluster.initial_version import check_initial_copies, check_initial_version
+from bodega.cluster.audit.checks import audit_cluster
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.model import fetch_model
+from bodega.cluster.planning.initial_model import load_initial_model
+from bodega.cluster.upgrades.initial_version import check_initial_copies, check_initial_version
 from bodega.protocol.aggregator_messages import FoldSlice
 from bodega.protocol.errors import InputError
 from bodega.protocol.model_metadata import BUFFER_NAMES_KEY, TRAINABLE_COUNT_KEY

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from bodega.cluster.initial_model import load_initial_model
+from bodega.cluster.planning.initial_model import load_initial_model
 from bodega.protocol.errors import InputError
 from bodega.protocol.limits import MAX_MODEL_BYTES
 from bodega.protocol.manifest import TensorSpec

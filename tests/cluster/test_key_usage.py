@@ -9,11 +9,11 @@ from unittest import mock
 import msgspec
 import pytest
 
+from bodega.cluster.access.key_usage import import_usage, read_key_node_config
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.key_usage import import_usage, read_key_node_config
 from bodega.cluster.launcher import launch_cluster
-from bodega.cluster.nodes import replace_node
-from bodega.cluster.ports import reserve_port_range
+from bodega.cluster.operations.nodes import replace_node
+from bodega.cluster.planning.ports import reserve_port_range
 from bodega.node import layout
 from bodega.protocol.errors import InputError
 from bodega.runtime.config_file import write_config_file

@@ -2,7 +2,7 @@
 
 import pytest
 
-from bodega.cluster.migration_checks import list_history_problems
+from bodega.cluster.upgrades.migration_checks import list_history_problems
 from bodega.protocol.migration_messages import LogSummary
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 

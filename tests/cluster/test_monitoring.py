@@ -12,7 +12,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 import bodega
 from bodega.client.fake_trainer import create_fake_model
-from bodega.cluster.status import fetch_status
+from bodega.cluster.health.status import fetch_status
 from bodega.node.monitoring import serve_monitoring
 from bodega.node.supervisor import terminate_pids
 from bodega.protocol.process_messages import GroupStatus, ProcessStatus

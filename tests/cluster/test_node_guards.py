@@ -2,8 +2,8 @@
 
 import pytest
 
-from bodega.cluster.machines import Machine
-from bodega.cluster.planning import plan_topology
+from bodega.cluster.planning.machines import Machine
+from bodega.cluster.planning.plan import plan_topology
 from bodega.node import topology_changes as changes
 from bodega.node.supervisor import stop_nodes
 from bodega.protocol.blobs import BlobLocation

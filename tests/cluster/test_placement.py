@@ -5,8 +5,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from bodega.cluster.machines import Machine, assign_consecutive_ports, create_local_machines
-from bodega.cluster.planning import plan_topology
+from bodega.cluster.planning.machines import Machine, assign_consecutive_ports, create_local_machines
+from bodega.cluster.planning.plan import plan_topology
 from bodega.node import topology_changes as changes
 from bodega.node.topology_restore import merge_lost_topology
 from bodega.protocol.errors import InputError

@@ -10,10 +10,10 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
 from msgspec.structs import replace
 
+from bodega.cluster.access.invitations import invite_members
+from bodega.cluster.access.revocation import revoke_credentials
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.invitations import invite_members
 from bodega.cluster.launcher import stop_cluster
-from bodega.cluster.revocation import revoke_credentials
 from bodega.protocol.errors import AccessDeniedError, InputError, RequestRefusedError
 from bodega.protocol.limits import MAX_MEMBER_COUNT
 from bodega.transport import certificates

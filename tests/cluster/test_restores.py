@@ -7,10 +7,10 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from bodega.cluster.forks import list_removed_peers
+from bodega.cluster.health.forks import list_removed_peers
+from bodega.cluster.health.status import observe_cluster
 from bodega.cluster.launcher import start_cluster, stop_cluster
-from bodega.cluster.recovery import plan_forced_recovery, plan_readmission
-from bodega.cluster.status import observe_cluster
+from bodega.cluster.operations.recovery import plan_forced_recovery, plan_readmission
 from bodega.raft.messages import Branch, BranchMarker, Membership
 from bodega.runtime.volatile_memory import delete_orphaned_pages
 from tests.cluster.commands import check_model, get_status, run_command, train_texts, wait_until

@@ -1,6 +1,6 @@
 import pytest
 
-from bodega.cluster.settings import validate_settings
+from bodega.cluster.planning.settings import validate_settings
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InputError
 from bodega.raft.settings import RaftSettings

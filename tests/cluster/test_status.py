@@ -7,8 +7,8 @@ import shutil
 import aiohttp
 
 from bodega.cluster.dashboard.server import serve_dashboard
+from bodega.cluster.health.status import fetch_status
 from bodega.cluster.launcher import launch_cluster, start_cluster, stop_cluster
-from bodega.cluster.status import fetch_status
 from bodega.node.status_poll import StatusPoll
 from bodega.node.supervisor import terminate_pids
 from bodega.runtime.tasks import cancel_tasks

@@ -7,7 +7,7 @@ import signal
 
 from bodega.client.fake_trainer import compute_fake_delta
 from bodega.cluster.launcher import launch_cluster, start_cluster
-from bodega.cluster.recovery import plan_forced_recovery
+from bodega.cluster.operations.recovery import plan_forced_recovery
 from bodega.node import layout
 from bodega.node.supervisor import list_started_processes, terminate_node_processes
 from bodega.protocol.config import NodeConfig

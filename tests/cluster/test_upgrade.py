@@ -6,8 +6,8 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from bodega.cluster import upgrade
 from bodega.cluster.launcher import launch_cluster, stop_cluster
+from bodega.cluster.upgrades import gateways as upgrade
 from bodega.node import layout
 from bodega.node.supervisor import update_node_config
 from bodega.protocol.topology import ProcessRole

@@ -12,8 +12,8 @@ import torch
 import transformers
 
 import bodega
-from bodega.client.model_files import choose_output_file, write_exported_model
-from bodega.cluster.initial_model import load_initial_model
+from bodega.client.models.model_files import choose_output_file, write_exported_model
+from bodega.cluster.planning.initial_model import load_initial_model
 from bodega.integrations.fingerprint import check_fingerprint
 from bodega.integrations.model_tensors import convert_to_array, hash_tensors, list_tensors
 from bodega.integrations.pytorch import save_initial_model

@@ -15,7 +15,7 @@ import torch
 import transformers
 
 import bodega
-from bodega.cluster.initial_model import load_initial_model
+from bodega.cluster.planning.initial_model import load_initial_model
 from bodega.integrations.model_tensors import hash_tensors
 from bodega.integrations.pytorch import (
     TaskDataset,

@@ -17,8 +17,8 @@ import transformers
 from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 
 import bodega
-from bodega.client.model_files import ADAPTER_FILE_NAME, choose_output_file, write_exported_model
-from bodega.cluster.initial_model import load_initial_model
+from bodega.client.models.model_files import ADAPTER_FILE_NAME, choose_output_file, write_exported_model
+from bodega.cluster.planning.initial_model import load_initial_model
 from bodega.integrations import adapters, fingerprint, initial_model
 from bodega.integrations.model_tensors import convert_to_array, list_tensors, list_wrapped_tensors
 from bodega.integrations.pytorch import load_weights, save_initial_model, submit_weights

@@ -19,7 +19,7 @@ from flwr.serverapp.strategy import FedAdam, FedAvg
 from flwr.supercore.task_identity import TaskIdentity
 
 import bodega
-from bodega.client import update_encoding
+from bodega.client.training import update_encoding
 from bodega.cluster.model import fetch_model
 from bodega.integrations.flower import BodegaMod, BodegaStrategy, save_initial_arrays
 from bodega.node.supervisor import terminate_node_processes

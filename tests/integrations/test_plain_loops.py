@@ -405,7 +405,7 @@ def test_task_of_a_closed_client_gets_no_steps(counting_run):
 
 def test_optimizer_is_noticed_although_pytorch_is_imported_late():
     script = """
-from bodega.client.step_counter import count_process_steps
+from bodega.client.training.step_counter import count_process_steps
 initial_count = count_process_steps()
 import torch
 torch.optim.SGD([torch.zeros(1)]).step()

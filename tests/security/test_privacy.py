@@ -8,8 +8,8 @@ import urllib.request
 
 import bodega
 from bodega.client.fake_trainer import compute_fake_delta
+from bodega.cluster.health.status import fetch_status
 from bodega.cluster.launcher import start_cluster, stop_cluster, wait_until_serving
-from bodega.cluster.status import fetch_status
 from bodega.node import layout
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.manifest import TagScheme

@@ -12,7 +12,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from bodega.cluster.settings import SETTINGS_TYPES
+from bodega.cluster.planning.settings import SETTINGS_TYPES
 from bodega.node import layout
 from bodega.node.model_evidence import check_run_results
 from bodega.node.parameter_record import RECORD_FILE_NAME

@@ -9,7 +9,7 @@ from unittest import mock
 
 import pytest
 
-from bodega.cluster.planning import OPERATOR
+from bodega.cluster.planning.plan import OPERATOR
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import CorruptionError, RetryableError
 from bodega.protocol.ledger_messages import GetModelVersion, ListUpdates

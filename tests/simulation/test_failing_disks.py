@@ -6,7 +6,7 @@ from unittest import mock
 
 import pytest
 
-from bodega.cluster.lost_updates import find_lost_updates
+from bodega.cluster.operations.lost_updates import find_lost_updates
 from bodega.protocol.ledger_messages import GetModelVersion, ListModelVersions, ListUpdates
 from bodega.protocol.process_messages import GetProcessStatus
 from tests.simulation.test_store_scenarios import SHAPE, check_scenario

@@ -7,9 +7,9 @@ from unittest import mock
 
 import pytest
 
-from bodega.cluster import history_check
-from bodega.cluster.history_check import describe_stale_ledger
-from bodega.cluster.status import poll_cluster
+from bodega.cluster.health import history_check
+from bodega.cluster.health.history_check import describe_stale_ledger
+from bodega.cluster.health.status import poll_cluster
 from bodega.node.status_poll import Replica
 from bodega.protocol.errors import RetryableError
 from bodega.raft.messages import Branch, BranchMarker, Membership

@@ -9,9 +9,9 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from bodega.cluster.audit import AuditReport, _Audit
-from bodega.cluster.forks import describe_forks
-from bodega.cluster.status import poll_cluster
+from bodega.cluster.audit.checks import AuditReport, _Audit
+from bodega.cluster.health.forks import describe_forks
+from bodega.cluster.health.status import poll_cluster
 from bodega.node.control import CONTROL_FORMAT_VERSION, SavedControlState
 from bodega.node.layout import get_control_path
 from bodega.node.topology_restore import list_awaited_voters, supersede_lost_topology

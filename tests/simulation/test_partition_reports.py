@@ -2,7 +2,7 @@
 
 import asyncio
 
-from bodega.cluster.status import poll_cluster
+from bodega.cluster.health.status import poll_cluster
 from bodega.protocol.topology import LEDGER_GROUP
 from tests.simulation.test_partial_partitions import cut_links
 from tests.simulation.test_store_scenarios import SHAPE, check_scenario

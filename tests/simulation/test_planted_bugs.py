@@ -9,9 +9,9 @@ import msgspec
 import pytest
 
 from bodega.aggregation.folding import UpdateAccumulator
-from bodega.client.batch import Mark, TaskRecords
 from bodega.client.pipeline.freed_search import FreedSearch
 from bodega.client.pipeline.offset_filter import OffsetFilter
+from bodega.client.training.batch import Mark, TaskRecords
 from bodega.gateway import freed_pages
 from bodega.index.run_set import RunSet
 from bodega.ledger.database import LedgerDatabase

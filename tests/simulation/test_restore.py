@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from bodega.client.history import HistoryVerifier
+from bodega.client.connection.history import HistoryVerifier
 from bodega.protocol.errors import HistoryLostError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import ListUpdates, RevokeMember
 from bodega.protocol.shard_messages import LookUpTags, TagState

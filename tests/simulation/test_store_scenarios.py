@@ -8,9 +8,9 @@ import sys
 import msgspec
 import pytest
 
+from bodega.client.connection.submission import request_verdict
 from bodega.client.fake_trainer import compute_fake_delta
-from bodega.client.submission import request_verdict
-from bodega.cluster.lost_updates import discard_updates, find_lost_updates
+from bodega.cluster.operations.lost_updates import discard_updates, find_lost_updates
 from bodega.node.blob_copies import count_version_copies
 from bodega.protocol import slices
 from bodega.protocol.errors import ConflictError, InputError

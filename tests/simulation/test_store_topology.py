@@ -5,8 +5,8 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from bodega.cluster import nodes
-from bodega.cluster.lost_updates import discard_updates, find_lost_updates
+from bodega.cluster.operations import nodes
+from bodega.cluster.operations.lost_updates import discard_updates, find_lost_updates
 from bodega.node import topology_changes
 from bodega.node.blob_copies import count_version_copies
 from bodega.protocol.ledger_messages import ForgetModelVersion, GetModelVersion, ListUpdates, SetTopology

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from bodega.cluster.drain import cancel_drain, drain_nodes, wait_until_safe_to_stop
+from bodega.cluster.operations.drain import cancel_drain, drain_nodes, wait_until_safe_to_stop
 from bodega.protocol.errors import ConflictError, InputError
 from bodega.protocol.ledger_messages import GetLedgerSummary, RaiseClusterVersion
 from bodega.simulation.deterministic.cluster import ClusterShape

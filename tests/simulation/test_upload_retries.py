@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from bodega.client.submission import request_verdict
+from bodega.client.connection.submission import request_verdict
 from bodega.protocol import limits
 from bodega.transport import uploads
 from tests.simulation.test_store_scenarios import SHAPE, check_scenario

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from bodega.cluster.planning import OPERATOR
+from bodega.cluster.planning.plan import OPERATOR
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import NotFoundError
 from bodega.protocol.store_messages import ReadChunk

@@ -19,7 +19,7 @@ from bodega.bench.population import BackgroundLoad, Interval, get_session_count,
 from bodega.bench.testbed import Testbed, start_testbed
 from bodega.client.session import Session
 from bodega.cluster import launcher
-from bodega.cluster.status import poll_cluster
+from bodega.cluster.health.status import poll_cluster
 from bodega.protocol.ledger_messages import GetLedgerSummary
 from bodega.protocol.shard_messages import TagState
 from bodega.protocol.tags import compute_shards

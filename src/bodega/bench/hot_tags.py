@@ -12,7 +12,7 @@ from bodega.bench.contention import check_contention
 from bodega.bench.options import BenchOptions
 from bodega.bench.population import PopulationStarter, get_session_count, split_client_cpus, start_population
 from bodega.bench.testbed import Testbed
-from bodega.cluster.status import poll_cluster
+from bodega.cluster.health.status import poll_cluster
 
 _HOT_RECORDS = range(10_000)
 _HELD_RECORDS = range(10_000, 20_000)  # Held by one client before the others ask.

@@ -23,7 +23,7 @@ from bodega.bench.population import open_sessions
 from bodega.client.async_client import AsyncClient
 from bodega.client.session import Session
 from bodega.client.task import AsyncTask
-from bodega.client.task_state import SubmitResult
+from bodega.client.training.task_state import SubmitResult
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.ledger_messages import ReportTask

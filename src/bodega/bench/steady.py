@@ -16,9 +16,9 @@ from bodega.bench.options import BenchOptions
 from bodega.bench.testbed import Testbed, start_testbed
 from bodega.bench.workers import Worker, start_workers
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME
-from bodega.cluster.machines import SERVER_ROLES
+from bodega.cluster.health.status import fetch_status
 from bodega.cluster.model import fetch_model
-from bodega.cluster.status import fetch_status
+from bodega.cluster.planning.machines import SERVER_ROLES
 from bodega.protocol.errors import OutcomeUnknownError
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.topology import ProcessRole

@@ -15,9 +15,9 @@ from bodega.bench.options import BenchOptions
 from bodega.bench.preload import preload_cluster
 from bodega.cluster import launcher
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.health.status import poll_cluster
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
-from bodega.cluster.planning import plan_credentials
-from bodega.cluster.status import poll_cluster
+from bodega.cluster.planning.plan import plan_credentials
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import OutcomeUnknownError

@@ -5,7 +5,7 @@ import click
 from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import json_option, print_json
 from bodega.cli.signals import run_until_signalled
-from bodega.cluster.audit import audit_cluster
+from bodega.cluster.audit.checks import audit_cluster
 from bodega.cluster.directory import ClusterDirectory
 
 _MAX_PRINTED_FINDING_COUNT = 50

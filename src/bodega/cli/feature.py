@@ -7,7 +7,7 @@ import click
 from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import print_progress
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.releases import require_cluster_version
+from bodega.cluster.upgrades.releases import require_cluster_version
 from bodega.protocol.ledger_messages import EnableFeature
 from bodega.protocol.versions import CLUSTER_VERSION_5
 

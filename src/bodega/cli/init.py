@@ -7,10 +7,10 @@ from typing import Any
 import click
 
 from bodega.cli.options import PATH, print_progress
+from bodega.cluster.access.revocation import collect_revocations
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
-from bodega.cluster.machines import MachinesFile
-from bodega.cluster.revocation import collect_revocations
+from bodega.cluster.planning.machines import MachinesFile
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import (
     DEFAULT_LEASE_SECONDS,

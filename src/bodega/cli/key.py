@@ -6,10 +6,10 @@ import click
 
 from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import PATH, json_option, output_option, print_json, print_progress
-from bodega.cluster import key_usage, tag_keys
+from bodega.cluster.access import key_usage, tag_keys
+from bodega.cluster.access.members import escape_name
 from bodega.cluster.backup.authority import create_authority_file
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.members import escape_name
 from bodega.protocol.manifest import TagScheme
 from bodega.runtime.config_file import create_config_file, read_config_file
 from bodega.tagging.key_service import KeyServiceSettings

@@ -9,11 +9,11 @@ from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import PATH, enable_progress_log, print_progress, without_initial_model_option
 from bodega.cluster import launcher
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.finalization import finalize_upgrade
-from bodega.cluster.initial_version import check_initial_copies
-from bodega.cluster.migration import check_local_data
-from bodega.cluster.status import observe_cluster
-from bodega.cluster.upgrade import add_gateways
+from bodega.cluster.health.status import observe_cluster
+from bodega.cluster.upgrades.finalization import finalize_upgrade
+from bodega.cluster.upgrades.gateways import add_gateways
+from bodega.cluster.upgrades.initial_version import check_initial_copies
+from bodega.cluster.upgrades.migration import check_local_data
 from bodega.node.supervisor import Supervisor
 from bodega.protocol.errors import InputError
 from bodega.protocol.versions import LATEST_CLUSTER_VERSION

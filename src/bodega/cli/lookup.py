@@ -11,8 +11,8 @@ import click
 
 from bodega.cli.member_options import credentials_option
 from bodega.cli.options import json_option
+from bodega.client.connection.outage_monitor import log_outages
 from bodega.client.opening import load_credentials, open_tagger
-from bodega.client.outage_monitor import log_outages
 from bodega.client.queries import look_up_tags
 from bodega.client.sources.identity import InvalidRecordError, encode_row
 from bodega.client.sources.payloads import decode_json

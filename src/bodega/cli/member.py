@@ -11,11 +11,11 @@ import click
 
 from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import PATH, json_option, output_option, print_json, print_progress
-from bodega.cluster import invitations, revocation
+from bodega.cluster.access import invitations, revocation
+from bodega.cluster.access.members import escape_name, fetch_member_reports
+from bodega.cluster.access.roster_exchange import LEDGER_UNAVAILABLE_ERRORS, exchange_roster
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.history_check import check_ledger_history
-from bodega.cluster.members import escape_name, fetch_member_reports
-from bodega.cluster.roster_exchange import LEDGER_UNAVAILABLE_ERRORS, exchange_roster
+from bodega.cluster.health.history_check import check_ledger_history
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import ConflictError, InputError
 from bodega.runtime.config_file import read_config_file

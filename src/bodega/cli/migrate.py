@@ -7,7 +7,7 @@ import click
 from bodega.cli.options import PATH, print_progress, without_initial_model_option
 from bodega.cli.signals import run_until_signalled
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.migration import migrate_cluster
+from bodega.cluster.upgrades.migration import migrate_cluster
 from bodega.node import layout
 from bodega.node.migration import NodeMigration
 from bodega.protocol.errors import InputError

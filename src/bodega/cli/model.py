@@ -9,13 +9,13 @@ from bodega.cli.member_options import credentials_option
 from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import json_option, output_option, print_json, print_progress
 from bodega.client.blocking_client import download_model
-from bodega.client.model_export import ExportedModel, export_model
+from bodega.client.models.model_export import ExportedModel, export_model
+from bodega.cluster.access.members import escape_name
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.history_check import check_ledger_history
-from bodega.cluster.initial_version import check_initial_version
-from bodega.cluster.lost_updates import discard_updates, find_lost_updates
-from bodega.cluster.members import escape_name
-from bodega.cluster.update_reports import iter_update_reports
+from bodega.cluster.health.history_check import check_ledger_history
+from bodega.cluster.health.update_reports import iter_update_reports
+from bodega.cluster.operations.lost_updates import discard_updates, find_lost_updates
+from bodega.cluster.upgrades.initial_version import check_initial_version
 from bodega.node.blob_copies import count_version_copies
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import ForgetModelVersion, SetNormLimits

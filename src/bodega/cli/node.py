@@ -7,12 +7,13 @@ import click
 
 from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import PATH, print_progress
-from bodega.cluster import drain, nodes, recovery, renewal
+from bodega.cluster.access import renewal
+from bodega.cluster.access.tag_keys import find_tag_key
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import MAX_LOCAL_NODE_COUNT
 from bodega.cluster.launcher import launch_cluster, wait_until_serving
-from bodega.cluster.machines import MachinesFile
-from bodega.cluster.tag_keys import find_tag_key
+from bodega.cluster.operations import drain, nodes, recovery
+from bodega.cluster.planning.machines import MachinesFile
 from bodega.node.parameter_record import confirm_parameters
 from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole

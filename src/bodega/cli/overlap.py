@@ -16,8 +16,8 @@ import numpy.typing as npt
 
 from bodega.cli.member_options import add_source_options, credentials_option
 from bodega.cli.options import json_option
+from bodega.client.connection.outage_monitor import log_outages
 from bodega.client.opening import load_credentials, open_member_corpus
-from bodega.client.outage_monitor import log_outages
 from bodega.client.queries import register_tags
 from bodega.client.sources.options import SourceOptions
 from bodega.client.tag_cache.cached_corpus import CachedCorpus

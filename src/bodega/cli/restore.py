@@ -10,7 +10,7 @@ from bodega.cli.init import print_start_command
 from bodega.cli.options import PATH, print_progress
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore import RestoreOptions, restore_cluster
-from bodega.cluster.machines import MachinesFile
+from bodega.cluster.planning.machines import MachinesFile
 from bodega.protocol.errors import InputError
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.config_file import read_config_file

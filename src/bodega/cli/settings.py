@@ -9,7 +9,7 @@ import msgspec
 from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import json_option, print_json, print_progress
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.releases import require_cluster_version
+from bodega.cluster.upgrades.releases import require_cluster_version
 from bodega.protocol.errors import UpgradeNotFinalizedError
 from bodega.protocol.run_settings import (
     SETTING_METADATA,

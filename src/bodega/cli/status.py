@@ -6,10 +6,15 @@ import click
 
 from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import json_option, print_json
+from bodega.cluster.access.members import MemberReport, escape_name
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.members import MemberReport, escape_name
-from bodega.cluster.releases import UpgradeReport
-from bodega.cluster.status import ClusterStatus, ProcessReport, fetch_confirmed_status, wait_until_healthy
+from bodega.cluster.health.status import (
+    ClusterStatus,
+    ProcessReport,
+    fetch_confirmed_status,
+    wait_until_healthy,
+)
+from bodega.cluster.upgrades.releases import UpgradeReport
 
 _MAX_LISTED_MEMBER_COUNT = 8
 

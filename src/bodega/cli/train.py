@@ -27,11 +27,11 @@ from bodega.cli.signals import (
 )
 from bodega.cli.training_progress import TrainingProgress
 from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
-from bodega.client.batch import Batch
 from bodega.client.fake_training import run_fake_training
 from bodega.client.task import DEFAULT_BATCH_SIZE, Task
-from bodega.client.task_state import SubmitResult
-from bodega.client.update_encoding import Delta
+from bodega.client.training.batch import Batch
+from bodega.client.training.task_state import SubmitResult
+from bodega.client.training.update_encoding import Delta
 from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.protocol.tensors import Tensors

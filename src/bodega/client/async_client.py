@@ -11,22 +11,22 @@ from typing import Self
 
 import msgspec
 
+from bodega.client.connection.saved_topology import add_saved_addresses
 from bodega.client.corpus import Corpus
-from bodega.client.model_export import ExportedModel, export_model
+from bodega.client.models.model_export import ExportedModel, export_model
 from bodega.client.opening import PathArgument, load_credentials, open_member_corpus
 from bodega.client.pipeline.engine import Engine
 from bodega.client.pipeline.record_queue import decode_entries
-from bodega.client.record_filter import RecordFilter
-from bodega.client.saved_topology import add_saved_addresses
 from bodega.client.settings import ClientSettings
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.source import Source
 from bodega.client.state_directory import compute_slot_id, get_default_state_directory
 from bodega.client.statistics import Statistics
-from bodega.client.step_counter import count_process_steps
 from bodega.client.tag_cache.cached_corpus import CachedCorpus
 from bodega.client.task import AsyncTask, await_on_loop, check_positive_integer
-from bodega.client.task_state import TaskState
+from bodega.client.training.record_filter import RecordFilter
+from bodega.client.training.step_counter import count_process_steps
+from bodega.client.training.task_state import TaskState
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError, check_argument_type
 from bodega.protocol.limits import MAX_UPDATE_RECORDS

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from typing import Any, Concatenate, ParamSpec, Self
 
 from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
-from bodega.client.model_export import ExportedModel
+from bodega.client.models.model_export import ExportedModel
 from bodega.client.opening import PathArgument
 from bodega.client.statistics import Statistics
 from bodega.client.task import Task, call_on_loop

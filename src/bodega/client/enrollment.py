@@ -10,8 +10,8 @@ import msgspec
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
+from bodega.client.connection.saved_topology import add_saved_addresses
 from bodega.client.opening import load_credentials
-from bodega.client.saved_topology import add_saved_addresses
 from bodega.client.state_directory import get_default_state_directory
 from bodega.protocol.config import CONFIG_FORMAT_VERSION, Credentials
 from bodega.protocol.enrollment_messages import DescribeRun, EnrollMember, RunDescription

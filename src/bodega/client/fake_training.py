@@ -5,7 +5,6 @@ import dataclasses
 from collections.abc import Callable
 
 from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
-from bodega.client.batch import Batch
 from bodega.client.fake_trainer import (
     FAKE_TENSOR_NAME,
     FLOAT_DELTA_SCALE,
@@ -13,7 +12,8 @@ from bodega.client.fake_trainer import (
     create_fake_model,
 )
 from bodega.client.task import DEFAULT_BATCH_SIZE, AsyncTask
-from bodega.client.task_state import SubmitResult
+from bodega.client.training.batch import Batch
+from bodega.client.training.task_state import SubmitResult
 from bodega.protocol.errors import InputError
 from bodega.protocol.tensors import Tensors
 from bodega.runtime.tasks import unwrap_exception_group

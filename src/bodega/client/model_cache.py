@@ -6,7 +6,7 @@ import math
 from collections.abc import Iterator
 from pathlib import Path
 
-from bodega.client.model_copy import Model, fetch_version, wait_for_base_version
+from bodega.client.models.model_copy import Model, fetch_version, wait_for_base_version
 from bodega.protocol.errors import BodegaError, NotFoundError
 from bodega.protocol.ledger_messages import GetModelVersion, GetRebaseVersion, Verdict
 from bodega.protocol.manifest import Aggregation

@@ -10,7 +10,7 @@ from typing import TypeAlias
 
 import numpy as np
 
-from bodega.client.saved_topology import add_saved_addresses, save_topology_changes
+from bodega.client.connection.saved_topology import add_saved_addresses, save_topology_changes
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.source import Source
 from bodega.client.state_directory import get_default_state_directory, lock_state_directory

@@ -9,10 +9,10 @@ from typing import Any, Self
 import numpy as np
 import numpy.typing as npt
 
-from bodega.client.history import HistoryVerifier
-from bodega.client.lease import EVENT_LOOP_RENEWAL_FRACTION, LeaseState, renew_lease
-from bodega.client.renewal_process import RenewalProcess
-from bodega.client.submission import request_verdict
+from bodega.client.connection.history import HistoryVerifier
+from bodega.client.connection.lease import EVENT_LOOP_RENEWAL_FRACTION, LeaseState, renew_lease
+from bodega.client.connection.renewal_process import RenewalProcess
+from bodega.client.connection.submission import request_verdict
 from bodega.protocol.backlog_reports import BacklogReport
 from bodega.protocol.buffers import BlobData
 from bodega.protocol.errors import BodegaError, SessionExpiredError

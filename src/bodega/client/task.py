@@ -9,10 +9,16 @@ import traceback
 from collections.abc import AsyncIterator, Collection, Coroutine, Generator, Iterable
 from typing import Any, NoReturn, TypeVar
 
-from bodega.client.batch import Batch, Mark, check_owner_process, check_token_count, create_process_error
-from bodega.client.task_state import SubmitResult, TaskState
-from bodega.client.update_encoding import Delta
-from bodega.client.weight_change import SubmitArguments, create_weight_change
+from bodega.client.training.batch import (
+    Batch,
+    Mark,
+    check_owner_process,
+    check_token_count,
+    create_process_error,
+)
+from bodega.client.training.task_state import SubmitResult, TaskState
+from bodega.client.training.update_encoding import Delta
+from bodega.client.training.weight_change import SubmitArguments, create_weight_change
 from bodega.protocol.errors import InputError
 from bodega.protocol.tensors import Tensors
 from bodega.runtime.executors import use_private_executor

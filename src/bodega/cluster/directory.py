@@ -15,9 +15,9 @@ from pathlib import Path
 
 import msgspec
 
-from bodega.cluster.machines import Machine, is_loopback_host
-from bodega.cluster.planning import OPERATOR, ClusterPlan, plan_credentials
-from bodega.cluster.roster import Member, Roster
+from bodega.cluster.access.roster import Member, Roster
+from bodega.cluster.planning.machines import Machine, is_loopback_host
+from bodega.cluster.planning.plan import OPERATOR, ClusterPlan, plan_credentials
 from bodega.node import layout
 from bodega.node.parameter_record import RECORD_FILE_NAME, read_record
 from bodega.node.supervisor import LocalProcess

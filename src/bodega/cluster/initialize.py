@@ -12,14 +12,17 @@ from typing import Any
 import msgspec
 
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME
-from bodega.client.model_files import map_file, write_model_file
-from bodega.cluster import machines as machine_model
+from bodega.client.models.model_files import map_file, write_model_file
+from bodega.cluster.access.key_usage import inherit_usage
+from bodega.cluster.access.revocation import write_revocations_to_nodes
+from bodega.cluster.access.roster import Roster
+from bodega.cluster.access.tag_keys import TagKeyFile, find_tag_key, generate_key_file, read_tag_manifest
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
-from bodega.cluster.initial_model import load_initial_model
-from bodega.cluster.key_usage import inherit_usage
-from bodega.cluster.machines import Machine
-from bodega.cluster.next_run import plan_next_topology
-from bodega.cluster.planning import (
+from bodega.cluster.planning import machines as machine_model
+from bodega.cluster.planning.initial_model import load_initial_model
+from bodega.cluster.planning.machines import Machine
+from bodega.cluster.planning.next_run import plan_next_topology
+from bodega.cluster.planning.plan import (
     OPERATOR,
     ClusterPlan,
     describe_node_peer,
@@ -28,11 +31,8 @@ from bodega.cluster.planning import (
     plan_node_config,
     plan_topology,
 )
-from bodega.cluster.ports import reserve_port_range
-from bodega.cluster.revocation import write_revocations_to_nodes
-from bodega.cluster.roster import Roster
-from bodega.cluster.settings import validate_settings
-from bodega.cluster.tag_keys import TagKeyFile, find_tag_key, generate_key_file, read_tag_manifest
+from bodega.cluster.planning.ports import reserve_port_range
+from bodega.cluster.planning.settings import validate_settings
 from bodega.node import layout
 from bodega.node.parameter_record import select_parameters, write_record
 from bodega.protocol.buffers import BufferList

@@ -7,12 +7,12 @@ import logging
 import os
 from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping
 
-from bodega.cluster.audit_copy import delete_audit_copies
+from bodega.cluster.access.roster_exchange import exchange_roster
+from bodega.cluster.audit.temporary_copy import delete_audit_copies
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.recovery import accept_local_restore, reconcile_topology
-from bodega.cluster.roster_exchange import exchange_roster
-from bodega.cluster.status import Observation, iter_observations
-from bodega.cluster.upgrade import add_gateways, configure_gateways, needs_gateways
+from bodega.cluster.health.status import Observation, iter_observations
+from bodega.cluster.operations.recovery import accept_local_restore, reconcile_topology
+from bodega.cluster.upgrades.gateways import add_gateways, configure_gateways, needs_gateways
 from bodega.node import supervisor
 from bodega.protocol.errors import ConflictError, InputError, OutcomeUnknownError, RetryableError
 from bodega.protocol.topology import ProcessInfo

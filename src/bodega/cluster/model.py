@@ -1,6 +1,6 @@
 """Reading the newest model version as the operator."""
 
-from bodega.client.model_export import download_final_model, download_newest_version
+from bodega.client.models.model_export import download_final_model, download_newest_version
 from bodega.cluster.directory import ClusterDirectory
 from bodega.protocol.ledger_messages import ModelVersion
 from bodega.protocol.tensors import Tensors, decode_tensors

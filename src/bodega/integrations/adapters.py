@@ -17,8 +17,8 @@ from typing import Any
 import safetensors.torch
 import torch
 
-from bodega.client.adapter_export import PROMPT_TENSOR_NAME, convert_to_adapter
-from bodega.client.model_files import ADAPTER_CONFIG_FILE_NAME, ADAPTER_FILE_NAME
+from bodega.client.models.adapter_export import PROMPT_TENSOR_NAME, convert_to_adapter
+from bodega.client.models.model_files import ADAPTER_CONFIG_FILE_NAME, ADAPTER_FILE_NAME
 from bodega.integrations.model_tensors import (
     COMPILED_PREFIX,
     NamedTensors,

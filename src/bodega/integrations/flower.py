@@ -23,11 +23,11 @@ from flwr.serverapp.strategy import FedAvg, Result, Strategy
 
 from bodega.client.async_client import DEFAULT_MAX_RECORDS
 from bodega.client.blocking_client import Client
-from bodega.client.model_copy import fetch_model
-from bodega.client.model_files import write_model_file
+from bodega.client.connection.saved_topology import add_saved_addresses, save_topology
+from bodega.client.models.model_copy import fetch_model
+from bodega.client.models.model_files import write_model_file
 from bodega.client.opening import PathArgument, load_credentials
 from bodega.client.pipeline.record_queue import decode_entries
-from bodega.client.saved_topology import add_saved_addresses, save_topology
 from bodega.client.state_directory import get_default_state_directory
 from bodega.client.task import Task
 from bodega.integrations.model_check import check_tensor_names

@@ -7,7 +7,7 @@ from typing import Any, Literal, TypeAlias, overload
 import torch
 from transformers import Trainer, TrainingArguments
 
-from bodega.client.task_state import SubmitResult
+from bodega.client.training.task_state import SubmitResult
 from bodega.integrations.collation import PackingCollator
 from bodega.integrations.distributed import AnyTask, as_distributed_task
 from bodega.integrations.model_tensors import list_trainable_parameters

@@ -13,8 +13,8 @@ from typing import Any
 
 import torch
 
-from bodega.client.batch import TaskRecords
 from bodega.client.task import Task
+from bodega.client.training.batch import TaskRecords
 from bodega.integrations.distributed import AnyTask, as_distributed_task
 from bodega.integrations.model_tensors import list_trainable_parameters, unwrap_model
 from bodega.protocol.errors import InputError

@@ -8,7 +8,7 @@ from typing import Literal, TypeAlias, overload
 import torch
 
 from bodega.client.task import Task
-from bodega.client.task_state import SubmitResult
+from bodega.client.training.task_state import SubmitResult
 from bodega.integrations.distributed import AnyTask, as_distributed_task
 from bodega.integrations.fingerprint import check_fingerprint, check_frozen_tensors
 from bodega.integrations.model_check import check_tensor_names

@@ -6,7 +6,6 @@ import contextlib
 
 import numpy as np
 
-from bodega.client.batch import TaskRecords
 from bodega.client.corpus import Corpus
 from bodega.client.pipeline.backlog import Backlog, Stage, sort_by_tag, split_by_shard
 from bodega.client.pipeline.consumption import Consumption
@@ -18,6 +17,7 @@ from bodega.client.pipeline.shard_calls import ShardCall, ShardCalls
 from bodega.client.pipeline.watcher import ClaimWatcher
 from bodega.client.session import Session
 from bodega.client.settings import ClientSettings
+from bodega.client.training.batch import TaskRecords
 from bodega.protocol.errors import InvariantError, SessionExpiredError
 from bodega.protocol.limits import MAX_CLAIM_TAGS
 from bodega.protocol.shard_messages import TagState, WaitUntilSaved

@@ -10,11 +10,11 @@ from typing import Any, TypeVar, cast
 
 import numpy as np
 
+from bodega.client.connection.history import HistoryVerifier
+from bodega.client.connection.outage_monitor import OutageMonitor
 from bodega.client.corpus import Corpus
-from bodega.client.history import HistoryVerifier
 from bodega.client.model_cache import ModelCache
-from bodega.client.model_copy import Model
-from bodega.client.outage_monitor import OutageMonitor
+from bodega.client.models.model_copy import Model
 from bodega.client.pipeline.backlog import Backlog, Stage
 from bodega.client.pipeline.claimer import Claimer
 from bodega.client.pipeline.record_queue import BlockStore, decode_entries
@@ -22,10 +22,10 @@ from bodega.client.pipeline.record_states import RecordStates
 from bodega.client.pipeline.registrar import Registrar
 from bodega.client.pipeline.task_claims import TaskClaims, recover_tasks
 from bodega.client.pipeline.watcher import ClaimWatcher
-from bodega.client.record_filter import RecordFilter, match_entries, match_records
 from bodega.client.session import Session
 from bodega.client.settings import ClientSettings
 from bodega.client.statistics import Statistics
+from bodega.client.training.record_filter import RecordFilter, match_entries, match_records
 from bodega.protocol.backlog_reports import BacklogReport
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import (

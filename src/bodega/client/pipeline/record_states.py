@@ -19,7 +19,7 @@ import numpy as np
 import numpy.typing as npt
 import xxhash
 
-from bodega.client.history import HistoryVerifier
+from bodega.client.connection.history import HistoryVerifier
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.tags import TagArray

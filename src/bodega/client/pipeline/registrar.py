@@ -5,7 +5,7 @@ import math
 
 import numpy as np
 
-from bodega.client.history import HistoryVerifier
+from bodega.client.connection.history import HistoryVerifier
 from bodega.client.pipeline.backlog import Backlog, Stage, sort_by_tag
 from bodega.client.pipeline.record_queue import Entries
 from bodega.client.pipeline.record_states import RecordState

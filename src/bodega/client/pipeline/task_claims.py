@@ -12,11 +12,11 @@ from collections.abc import Callable
 
 import numpy as np
 
-from bodega.client.batch import TaskRecords
 from bodega.client.pipeline.backlog import sort_by_tag
 from bodega.client.pipeline.claimer import Claimer
 from bodega.client.pipeline.record_queue import UNCLAIMED_OFFSET, Entries
 from bodega.client.session import Session
+from bodega.client.training.batch import TaskRecords
 from bodega.protocol.errors import SessionExpiredError
 from bodega.protocol.limits import MAX_CLAIM_TAGS
 from bodega.protocol.manifest import RunManifest

@@ -3,15 +3,15 @@
 import logging
 import time
 
+from bodega.cluster.access.roster_exchange import pull_roster
 from bodega.cluster.backup.cut import STALL_TIMEOUT_SECONDS, Cut, fetch_cut
 from bodega.cluster.backup.download import HistoryDownload, download_model_blobs
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import RestorePoint
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
-from bodega.cluster.history_check import check_ledger_history
-from bodega.cluster.roster_exchange import pull_roster
-from bodega.cluster.run_parameters import compare_cluster_file
-from bodega.cluster.status import poll_cluster
+from bodega.cluster.health.history_check import check_ledger_history
+from bodega.cluster.health.status import poll_cluster
+from bodega.cluster.planning.run_parameters import compare_cluster_file
 from bodega.protocol.errors import InputError
 from bodega.runtime.tasks import run_blocking
 

@@ -5,12 +5,12 @@ import socket
 
 import msgspec
 
+from bodega.cluster.access.roster import Roster
+from bodega.cluster.access.roster_exchange import fetch_ledger_roster
 from bodega.cluster.backup.restore_point import RestorePoint
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.history_check import describe_stale_ledger
-from bodega.cluster.planning import OPERATOR
-from bodega.cluster.roster import Roster
-from bodega.cluster.roster_exchange import fetch_ledger_roster
+from bodega.cluster.health.history_check import describe_stale_ledger
+from bodega.cluster.planning.plan import OPERATOR
 from bodega.protocol.errors import AccessDeniedError, RetryableError
 from bodega.protocol.identity import Role
 from bodega.transport.certificates import CertificateAuthority, issue_identity

@@ -10,13 +10,13 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from bodega.cluster.access.roster import Roster
 from bodega.cluster.backup.download import gather_results
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import BackupObject, RestorePoint
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initial_snapshot import SNAPSHOT_INDEX, compact_bootstrap_log
-from bodega.cluster.planning import ClusterPlan
-from bodega.cluster.roster import Roster
+from bodega.cluster.planning.plan import ClusterPlan
 from bodega.index.kernel import WordArray
 from bodega.index.manifest import IndexSettings
 from bodega.ledger.commands import RevokeCommand

@@ -11,6 +11,10 @@ from typing import Any, NamedTuple
 import msgspec
 
 from bodega.cluster import initialize
+from bodega.cluster.access.key_usage import inherit_usage
+from bodega.cluster.access.revocation import collect_revocations
+from bodega.cluster.access.roster import Roster
+from bodega.cluster.access.tag_keys import TagKeyFile, TagManifestFile
 from bodega.cluster.backup.authority import AuthorityFile, read_authority_file
 from bodega.cluster.backup.members import fetch_old_roster, has_successor
 from bodega.cluster.backup.node_data import NodeDataWriter
@@ -18,12 +22,8 @@ from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import RestorePoint
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions
-from bodega.cluster.key_usage import inherit_usage
-from bodega.cluster.machines import Machine
-from bodega.cluster.planning import ClusterPlan
-from bodega.cluster.revocation import collect_revocations
-from bodega.cluster.roster import Roster
-from bodega.cluster.tag_keys import TagKeyFile, TagManifestFile
+from bodega.cluster.planning.machines import Machine
+from bodega.cluster.planning.plan import ClusterPlan
 from bodega.ledger.live_state import LiveState
 from bodega.protocol.errors import InputError, TagKeyMismatchError
 from bodega.protocol.manifest import TagManifest, TagScheme

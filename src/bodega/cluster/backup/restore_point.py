@@ -5,8 +5,8 @@ from typing import Any
 
 import msgspec
 
-from bodega.cluster.machines import Machine
-from bodega.cluster.roster import Roster
+from bodega.cluster.access.roster import Roster
+from bodega.cluster.planning.machines import Machine
 from bodega.protocol.backup_messages import DONE_ENTRY_BYTES
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.ledger_messages import ModelVersion

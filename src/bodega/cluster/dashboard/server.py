@@ -8,12 +8,12 @@ from pathlib import Path
 import msgspec
 from aiohttp import typedefs, web
 
+from bodega.cluster.access.members import build_member_reports, escape_name
 from bodega.cluster.dashboard.takeovers import TakeoverTable
 from bodega.cluster.dashboard.timeline import Snapshot, Timeline
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.machines import LOOPBACK_HOST, is_loopback_host
-from bodega.cluster.members import build_member_reports, escape_name
-from bodega.cluster.status import iter_observations
+from bodega.cluster.health.status import iter_observations
+from bodega.cluster.planning.machines import LOOPBACK_HOST, is_loopback_host
 from bodega.node.http import serve_application
 from bodega.protocol.errors import BodegaError
 

@@ -6,7 +6,7 @@ import collections
 import msgspec
 
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.status import Observation
+from bodega.cluster.health.status import Observation
 from bodega.protocol.errors import RetryableError
 from bodega.protocol.takeover_messages import CountTakeovers, TakeoverCounts
 from bodega.protocol.topology import LEDGER_GROUP, parse_shard_group

@@ -5,11 +5,11 @@ import itertools
 
 import msgspec
 
+from bodega.cluster.access.members import MemberReport
 from bodega.cluster.dashboard.forecast import Forecast, compute_forecast
 from bodega.cluster.dashboard.member_progress import ProgressTracker
 from bodega.cluster.dashboard.takeovers import LostLeaseRow
-from bodega.cluster.members import MemberReport
-from bodega.cluster.status import ClusterStatus, Observation
+from bodega.cluster.health.status import ClusterStatus, Observation
 from bodega.protocol.latency import BUCKET_BOUNDS_SECONDS
 
 _MAX_SAMPLE_COUNT = 600

@@ -13,9 +13,9 @@ import msgspec
 
 from bodega.client.fake_trainer import create_fake_model
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
-from bodega.cluster.machines import assign_consecutive_ports, create_local_machines
 from bodega.cluster.model import download_newest_model
-from bodega.cluster.planning import OPERATOR
+from bodega.cluster.planning.machines import assign_consecutive_ports, create_local_machines
+from bodega.cluster.planning.plan import OPERATOR
 from bodega.node.layout import get_data_directory
 from bodega.node.parameter_record import select_parameters, write_record
 from bodega.node.process_config import read_process_config

@@ -6,7 +6,7 @@ from typing import Any
 
 import msgspec
 
-from bodega.cluster.settings import SETTINGS_TYPES
+from bodega.cluster.planning.settings import SETTINGS_TYPES
 from bodega.protocol.config import NodeConfig
 
 # The checker's time limits assume the configured durations, so those vary less than sizes and counts.

@@ -9,8 +9,8 @@ from pathlib import Path
 import msgspec
 
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.health.status import ClusterStatus, fetch_status
 from bodega.cluster.launcher import wait_until_serving
-from bodega.cluster.status import ClusterStatus, fetch_status
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.simulation.processes.client_main import ClientJob
 from bodega.simulation.processes.clients import ClientProcess

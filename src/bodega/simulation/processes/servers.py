@@ -9,8 +9,8 @@ import time
 from pathlib import Path
 
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.health.status import ClusterStatus
 from bodega.cluster.launcher import start_process
-from bodega.cluster.status import ClusterStatus
 from bodega.node import layout, supervisor
 from bodega.simulation.processes.fault_table import FaultTable
 from bodega.simulation.processes.hook import Participant

@@ -1,0 +1,1 @@
+"""What keeps a session alive and valid: renewals, history checks, addresses and submissions."""

@@ -1,0 +1,1 @@
+"""Model versions as a member holds them, and the files that users give and get."""

@@ -1,0 +1,175 @@
+"""Downloads the model with every update accepted so far, for the operator or a member."""
+
+import asyncio
+import contextlib
+import mmap
+import tempfile
+from collections.abc import Awaitable, Callable, Mapping
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from bodega.client.models.model_files import choose_output_file, write_exported_model
+from bodega.protocol.errors import InputError, NotFoundError, OutcomeUnknownError
+from bodega.protocol.ledger_messages import (
+    AggregationState,
+    GetAggregationState,
+    GetModelVersion,
+    ListModelVersions,
+    ModelVersion,
+)
+from bodega.protocol.tensors import view_tensors
+from bodega.runtime.tasks import run_blocking
+from bodega.runtime.temporary_files import open_output_file
+from bodega.transport.router import Router
+from bodega.transport.tensors import download_model_file
+
+_LEDGER_TIMEOUT_SECONDS = 10.0
+_STALL_TIMEOUT_SECONDS = 20.0
+_DOWNLOAD_TIMEOUT_SECONDS = 120.0
+_MIN_BYTES_PER_SECOND = 1e5  # Extends the timeout of a download.
+
+ResultT = TypeVar("ResultT")
+
+
+class ExportedModel(msgspec.Struct, frozen=True):
+    path: Path
+    version: int
+    update_count: int
+    skipped_update_count: int = 0  # Accepted updates that were lost, and that the operator has skipped.
+
+
+async def export_model(
+    router: Router,
+    path: Path,
+    metadata: Mapping[str, str],
+    version: int | None = None,
+    *,
+    allow_incomplete: bool = False,
+) -> ExportedModel:
+    """Write the final model, or the operator's `version`, to `path`, which a failure leaves as it was.
+
+    `metadata` is the manifest's.
+    """
+    path = choose_output_file(path, metadata)
+    skipped_count = 0
+
+    async def download_file(router: Router, model: ModelVersion) -> None:
+        nonlocal skipped_count
+        state = await _fetch_aggregation_state(router)
+        skipped_count = sum(number <= model.last_update_number for number in state.skipped_update_numbers)
+        if not metadata:
+            with open_output_file(path) as descriptor:
+                await download_model_file(router, model, descriptor)
+            return
+        with tempfile.TemporaryFile(dir=path.parent) as file:
+            await download_model_file(router, model, file.fileno())
+            data = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+            await run_blocking(write_exported_model, path, view_tensors(data), metadata)
+
+    try:
+        if version is None:
+            model, _ = await download_final_model(router, download_file, allow_incomplete)
+        else:
+            model = await _download_retained_version(router, download_file, version)
+    except OSError as error:
+        raise InputError(f"cannot write --output {path}: {error.strerror}") from error
+    return ExportedModel(path, model.version, model.last_update_number - skipped_count, skipped_count)
+
+
+async def download_final_model(
+    router: Router,
+    download: Callable[[Router, ModelVersion], Awaitable[ResultT]],
+    allow_incomplete: bool = False,
+) -> tuple[ModelVersion, ResultT]:
+    """Call `download` with the newest version, once it has every update that was accepted before the call.
+
+    If aggregation stalls first, raise NotFoundError unless `allow_incomplete`.
+    """
+    accepted_count = (await _fetch_aggregation_state(router)).accepted_count
+    await router.refresh_topology()
+    aggregated_count = await _wait_for_aggregation(router, accepted_count)
+    if aggregated_count < accepted_count and not allow_incomplete:
+        raise NotFoundError(
+            f"the newest model version has only {aggregated_count} of the {accepted_count} accepted updates, "
+            f"and aggregation has stalled for {_STALL_TIMEOUT_SECONDS:g} s; the operator's `bodega status` "
+            "shows the cause, and --allow-incomplete (allow_incomplete=True) takes that version anyway"
+        )
+    return await download_newest_version(router, download, _DOWNLOAD_TIMEOUT_SECONDS)
+
+
+async def list_retained_versions(router: Router) -> list[ModelVersion]:
+    """Return the versions that the operator can export, oldest first."""
+    return await router.call_leader(ListModelVersions(0, is_retained=True), _LEDGER_TIMEOUT_SECONDS)
+
+
+async def _download_retained_version(
+    router: Router, download: Callable[[Router, ModelVersion], Awaitable[None]], version: int
+) -> ModelVersion:
+    models = {model.version: model for model in await list_retained_versions(router)}
+    if version not in models:
+        earlier_versions = [number for number in models if number < version]
+        raise InputError(
+            f"model version {version} is not retained"
+            + (f"; the newest one before it is {earlier_versions[-1]}" if earlier_versions else "")
+        )
+    await router.refresh_topology()
+    timeout_seconds = _DOWNLOAD_TIMEOUT_SECONDS + _estimate_download_seconds(models[version])
+    try:
+        await asyncio.wait_for(download(router, models[version]), timeout_seconds)
+    except NotFoundError as error:
+        raise NotFoundError(
+            f"model version {version} is gone: its stores were lost, or deleted it to free space ({error})"
+        ) from error
+    except TimeoutError:
+        raise OutcomeUnknownError(
+            f"the stores did not deliver model version {version} within {timeout_seconds:.0f} s"
+        ) from None
+    return models[version]
+
+
+def _estimate_download_seconds(model: ModelVersion) -> float:
+    return sum(part.byte_count for part in model.slices) / _MIN_BYTES_PER_SECOND
+
+
+async def _fetch_aggregation_state(router: Router) -> AggregationState:
+    return await router.call_leader(GetAggregationState(), _LEDGER_TIMEOUT_SECONDS)
+
+
+async def _wait_for_aggregation(router: Router, update_count: int) -> int:
+    """Return the aggregated count once it reaches `update_count`, or the aggregators make no progress."""
+    wait_seconds = _STALL_TIMEOUT_SECONDS
+    while True:
+        # Each election restarts the long poll, so only the next call's timeout shows that the ledger is down.
+        with contextlib.suppress(OutcomeUnknownError):
+            await router.call_leader(GetModelVersion(update_count, wait_seconds), 2 * wait_seconds)
+        state = await _fetch_aggregation_state(router)
+        wait_seconds = _STALL_TIMEOUT_SECONDS - state.idle_seconds
+        if wait_seconds <= 0 or (state.model and state.aggregated_count >= update_count):
+            return state.aggregated_count
+
+
+async def download_newest_version(
+    router: Router, download: Callable[[Router, ModelVersion], Awaitable[ResultT]], timeout_seconds: float
+) -> tuple[ModelVersion, ResultT]:
+    start_time = asyncio.get_running_loop().time()
+    missing_model = None
+    try:
+        async with asyncio.timeout(timeout_seconds) as timeout:
+            while True:
+                model = await router.call_leader(GetModelVersion(), _LEDGER_TIMEOUT_SECONDS)
+                if model is None:
+                    raise NotFoundError("no model version is published yet; is the aggregator running?")
+                timeout.reschedule(start_time + timeout_seconds + _estimate_download_seconds(model))
+                try:
+                    return model, await download(router, model)
+                except NotFoundError:
+                    if model == missing_model:  # Otherwise a newer version may have replaced it.
+                        raise
+                    missing_model = model
+    except TimeoutError:
+        elapsed_seconds = asyncio.get_running_loop().time() - start_time
+        raise OutcomeUnknownError(
+            f"the stores did not deliver the model within {elapsed_seconds:.0f} s"
+        ) from None

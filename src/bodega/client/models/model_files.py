@@ -1,0 +1,144 @@
+"""Model files that users give and get: plain safetensors, and the directories of Transformers and PEFT."""
+
+import json
+import mmap
+from collections.abc import Mapping
+from pathlib import Path
+
+from bodega.client.models.adapter_export import convert_to_adapter
+from bodega.client.models.classifier_check import check_classifier_adapter
+from bodega.protocol.buffers import BufferList
+from bodega.protocol.errors import InputError
+from bodega.protocol.model_metadata import (
+    ADAPTER_CONFIG_KEY,
+    ADAPTER_LAYOUT_KEY,
+    BUFFER_NAMES_KEY,
+    TRANSFORMERS_CONFIGS_KEY,
+    AdapterLayout,
+    TransformersConfigs,
+    decode_compressed,
+    encode_compressed,
+)
+from bodega.protocol.tensors import Tensors, read_schema, view_file
+from bodega.runtime.disk import Disk
+from bodega.runtime.temporary_files import open_output_file
+
+ADAPTER_FILE_NAME = "adapter_model.safetensors"
+ADAPTER_CONFIG_FILE_NAME = "adapter_config.json"
+# Transformers prefers it to an index, and saving a model in the other layout leaves both in the directory.
+TRANSFORMERS_FILE_NAME = "model.safetensors"
+_CONFIG_FILE_NAME = "config.json"
+_CHECKPOINT_PREFIX = "_checkpoint_wrapped_module."
+_FRAMEWORK_METADATA = {"format": "pt"}  # Transformers refuses a file that has metadata without this.
+
+
+def map_file(path: Path) -> memoryview:
+    with path.open("rb") as file:
+        if not file.peek(1):
+            raise InputError(f"{path.name} is empty")
+        return memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+
+
+def read_model_type(directory: Path) -> str | None:
+    """Return the `model_type` of the Transformers configuration in `directory`, or None without one."""
+    try:
+        config = json.loads((directory / _CONFIG_FILE_NAME).read_bytes())
+    except (OSError, ValueError):
+        return None
+    return config.get("model_type") if isinstance(config, dict) else None
+
+
+def write_model_file(path: Path, data: BufferList) -> None:
+    disk = Disk()
+    with open_output_file(path) as descriptor:
+        offset = 0
+        for part in data.iter_parts():
+            disk.write_at(descriptor, part, offset)
+            offset += len(part)
+
+
+def choose_output_file(path: Path, metadata: Mapping[str, str]) -> Path:
+    """In a run of a PEFT adapter or a Transformers checkpoint, a directory stands for the file in it.
+
+    Only a model may be replaced, since another file may be the only copy of a private key or of records.
+    """
+    if TRANSFORMERS_CONFIGS_KEY in metadata and path.is_dir():
+        _check_existing_config(path, metadata)
+        path = path.resolve() / TRANSFORMERS_FILE_NAME
+    else:
+        path = _resolve_adapter_path(path) if ADAPTER_CONFIG_KEY in metadata else path.resolve()
+    if not path.parent.is_dir() or (path.exists() and not path.is_file()):
+        raise InputError(f"--output {path} must name a regular file in an existing directory")
+    if path.exists() and path.stat().st_size:
+        try:
+            read_schema(map_file(path))
+        except (OSError, InputError) as error:
+            raise InputError(
+                f"--output {path} exists and is not a readable safetensors file; it was not overwritten"
+            ) from error
+    return path
+
+
+def _list_config_files(metadata: Mapping[str, str]) -> dict[str, str]:
+    configs = decode_compressed(metadata[TRANSFORMERS_CONFIGS_KEY], TransformersConfigs)
+    return {_CONFIG_FILE_NAME: configs.config, "generation_config.json": configs.generation_config}
+
+
+def _check_existing_config(directory: Path, metadata: Mapping[str, str]) -> None:
+    model_type = json.loads(_list_config_files(metadata)[_CONFIG_FILE_NAME])["model_type"]
+    if (directory / _CONFIG_FILE_NAME).exists() and read_model_type(directory) != model_type:
+        raise InputError(
+            f"--output {directory} has a {_CONFIG_FILE_NAME} without {model_type=}; it was not overwritten"
+        )
+
+
+def _resolve_adapter_path(path: Path) -> Path:
+    """The file's name decides its format, so following a symbolic link must not change that name."""
+    if path.is_dir():
+        return path.resolve() / ADAPTER_FILE_NAME
+    if (path.name == ADAPTER_FILE_NAME) == (path.resolve().name == ADAPTER_FILE_NAME):
+        return path.resolve()
+    if path.name == ADAPTER_FILE_NAME:
+        return path.parent.resolve() / path.name
+    raise InputError(
+        f"--output {path} is named like a plain model, but links to the adapter {path.resolve()}; "
+        "give that path for an adapter, or another one for a plain model"
+    )
+
+
+def write_exported_model(path: Path, tensors: Tensors, metadata: Mapping[str, str]) -> None:
+    """Write the run's metadata too, so that a run that starts from this file has the same fingerprint.
+
+    Under PEFT's file name, the tensors get the names that PEFT expects, and its configuration is added.
+    Under the file name of Transformers, the configuration files that the directory lacks are added.
+    """
+    if ADAPTER_CONFIG_KEY in metadata and path.name == ADAPTER_FILE_NAME:
+        tensors, config = convert_to_adapter(tensors, metadata), metadata[ADAPTER_CONFIG_KEY].encode()
+        check_classifier_adapter(tensors, metadata)
+        write_model_file(path.with_name(ADAPTER_CONFIG_FILE_NAME), BufferList([config]))
+        metadata = {}
+    elif TRANSFORMERS_CONFIGS_KEY in metadata and path.name == TRANSFORMERS_FILE_NAME:
+        for name, text in _list_config_files(metadata).items():
+            if text and not path.with_name(name).exists():
+                write_model_file(path.with_name(name), BufferList([text.encode()]))
+    elif any(_CHECKPOINT_PREFIX in name for name in tensors):
+        tensors, metadata = _remove_checkpoint_prefixes(tensors, metadata)
+    write_model_file(path, view_file(tensors, {**_FRAMEWORK_METADATA, **metadata}))
+
+
+def _remove_checkpoint_prefixes(
+    tensors: Tensors, metadata: Mapping[str, str]
+) -> tuple[Tensors, dict[str, str]]:
+    """Release 0.3.0 put PyTorch's checkpoint wrappers into a run's names. `load_state_dict` omits them."""
+
+    def remove_prefixes(text: str) -> str:
+        return text.replace(_CHECKPOINT_PREFIX, "")
+
+    metadata = dict(metadata)
+    if BUFFER_NAMES_KEY in metadata:
+        metadata[BUFFER_NAMES_KEY] = remove_prefixes(metadata[BUFFER_NAMES_KEY])
+    if ADAPTER_LAYOUT_KEY in metadata:
+        layout = decode_compressed(metadata[ADAPTER_LAYOUT_KEY], AdapterLayout)
+        names = {saved_name: remove_prefixes(name) for saved_name, name in layout.source_names.items()}
+        metadata[ADAPTER_LAYOUT_KEY] = encode_compressed(AdapterLayout(names, layout.prompt_encoder_prefix))
+    return {remove_prefixes(name): tensor for name, tensor in tensors.items()}, metadata

@@ -1,0 +1,1 @@
+"""The life of a task: its records, its steps and its update."""

@@ -1,0 +1,188 @@
+"""Turns a trainer's delta into the bytes of an update."""
+
+import secrets
+from collections.abc import Collection, Mapping
+from types import NoneType
+from typing import Any, NamedTuple, TypeAlias
+
+import numpy as np
+import numpy.typing as npt
+
+from bodega.client.models.model_copy import MAX_COPIED_BYTES, Model
+from bodega.protocol.buffers import BlobData
+from bodega.protocol.encodings import encode_delta, find_rounded_names
+from bodega.protocol.errors import InputError, check_argument_type
+from bodega.protocol.manifest import Aggregation, Encoding, RunManifest
+from bodega.protocol.model_metadata import (
+    BUFFER_NAMES_KEY,
+    create_update_schema,
+    has_declared_buffers,
+    list_buffer_names,
+)
+from bodega.protocol.tensors import (
+    FLOAT_DTYPE_NAMES,
+    RUNNING_MEAN_SUFFIXES,
+    WIDE_INTEGER_NAMES,
+    Tensors,
+    check_undeclared_buffers,
+    describe_tensors,
+    get_dtype,
+    validate_update,
+    view_file,
+    view_tensors,
+    view_update,
+)
+
+Delta: TypeAlias = Mapping[str, npt.NDArray[Any]]
+
+_SALT_BYTES = 16
+_COMPARED_VALUE_COUNT = 4096  # Per tensor.
+_MIN_SIMILAR_VALUE_COUNT = 16  # Fewer may resemble the weights by chance.
+
+
+class WeightChange(NamedTuple):
+    delta: Delta
+    buffer_names: Collection[str] | None  # None for the usual names of running statistics.
+    may_change: bool  # The trainer goes on, and may reuse the arrays, before the verdict.
+    buffer_values: Delta | None = None  # Sent instead of base + delta. Other tensors in it are ignored.
+
+
+def check_not_weights(delta: Delta, model: Model, manifest: RunManifest) -> None:
+    """Raise InputError if most of a sample of `delta` is much nearer to the weights than to a constant."""
+    similar_count = total_count = 0
+    for name, tensor in view_tensors(model.data).items():
+        values = delta.get(name)
+        is_comparable = (
+            isinstance(values, np.ndarray)
+            and values.shape == tensor.shape
+            and np.can_cast(values.dtype, float)
+        )
+        if is_comparable and tensor.size and model.schema[name].dtype in FLOAT_DTYPE_NAMES:
+            initial, submitted = (
+                array.flat[:_COMPARED_VALUE_COUNT].astype(float) for array in (tensor, delta[name])
+            )
+            with np.errstate(all="ignore"):  # Validation names a tensor that is not finite.
+                total_count += (value_count := int(np.count_nonzero(initial != np.median(initial))))
+                similar_count += value_count if np.var(submitted - initial) < np.var(initial) / 4 else 0
+    if (
+        similar_count >= _MIN_SIMILAR_VALUE_COUNT
+        and similar_count > total_count / 2
+        and (model.version == 0 or _contains_initial_model(delta, model, manifest))
+    ):
+        raise InputError(
+            "the delta holds the weights themselves, which would be added to the model; call "
+            "task.submit(weights=...), or pass each tensor's trained value minus its initial value"
+        )
+
+
+def _contains_initial_model(delta: Delta, model: Model, manifest: RunManifest) -> bool:
+    """A true delta may repeat all earlier ones, but then differs from the weights by the initial model."""
+    validate_update(model.schema, view_file(delta))
+    buffer_names, square_sum = list_buffer_names(model.schema, manifest.model_metadata), 0.0
+    for name, weights in view_tensors(model.data).items():
+        if model.schema[name].dtype in FLOAT_DTYPE_NAMES and name not in buffer_names:
+            square_sum += float(np.linalg.norm(delta[name].astype(np.float32) - weights)) ** 2
+    return square_sum < (manifest.initial_model_norm / 2) ** 2
+
+
+def encode_change(change: WeightChange, model: Model, manifest: RunManifest) -> BlobData:
+    """Raise InputError unless the delta matches `model`. A large update may share the delta's memory."""
+    delta, salt = change.delta, secrets.token_bytes(_SALT_BYTES)
+    update = view_update(delta, salt)
+    validate_update(model.schema, update)
+    names = _choose_buffer_names(change, model, manifest)
+    if manifest.aggregation == Aggregation.MEAN:
+        base = view_tensors(model.data)
+        delta = {
+            **delta,
+            **_widen_integers(delta, base, model),
+            **_compute_buffer_values(change, base, model, names),
+        }
+        update = view_update(delta, salt, names)
+    if manifest.upload_encoding != Encoding.EXACT:  # Once, so that every retry sends the same bytes.
+        random = np.random.default_rng(int.from_bytes(salt))
+        encoded = {
+            name: encode_delta(delta[name], spec, manifest.upload_encoding, random)
+            for name, spec in model.schema.items()
+            if name not in names
+        }
+        update = view_update({**delta, **encoded}, salt, names)
+    return bytes(update) if change.may_change or len(update) <= MAX_COPIED_BYTES else update
+
+
+def _choose_buffer_names(change: WeightChange, model: Model, manifest: RunManifest) -> set[str]:
+    run_names = list_buffer_names(model.schema, manifest.model_metadata)
+    names = run_names if change.buffer_names is None else change.buffer_names
+    if isinstance(names, str) or not isinstance(names, Collection) or set(names) - model.schema.keys():
+        raise InputError(f"buffer_names={names!r} must be a list of the model's tensor names")
+    float_names = {name for name, spec in model.schema.items() if spec.dtype in FLOAT_DTYPE_NAMES}
+    rounded_names, base = find_rounded_names(model.schema, manifest), view_tensors(model.data)
+    if not has_declared_buffers(manifest):
+        # A rounded download must not replace a constant. So the stores cannot check the caller's whole list.
+        changed_names = {name for name in set(names).difference(run_names) if change.delta[name].any()}
+        if changed_names & float_names and manifest.aggregation == Aggregation.MEAN:
+            schema = create_update_schema(model.schema, manifest)
+            check_undeclared_buffers(schema, frozenset({*run_names, *names}))
+        return float_names & {*run_names, *changed_names}
+    for name in sorted(float_names.intersection(names).difference(run_names)):
+        # A constant one may travel as a delta of zero, unless the trainer has got rounded values.
+        if change.delta[name].any() or (name in rounded_names and base[name].any()):
+            raise InputError(
+                f"tensor {name!r} is submitted as a buffer, but the run's initial model does not declare "
+                f"it under {BUFFER_NAMES_KEY}; the operator must list every buffer there before `init`"
+            )
+    return float_names.intersection(run_names)
+
+
+def _compute_buffer_values(change: WeightChange, base: Tensors, model: Model, names: set[str]) -> Tensors:
+    """A mix of valid values, such as variances, is valid. A mix of changes to older values may not be."""
+    check_argument_type("buffer_values", change.buffer_values, Mapping, NoneType)
+    given_values = change.buffer_values or {}
+    values = {
+        name: given_values[name]
+        if name in given_values
+        else _recover_buffer_value(model, name, base[name], change.delta[name])
+        for name in names
+    }
+    validate_update(describe_tensors({name: base[name] for name in names}), view_file(values))
+    return values
+
+
+def _recover_buffer_value(
+    model: Model, name: str, base: npt.NDArray[Any], delta: npt.NDArray[Any]
+) -> npt.NDArray[Any]:
+    """Return the value of the loaded arrays that give this delta if they agree, or else base + delta."""
+    arrays = [
+        array
+        for array in model.list_created_arrays(name)
+        if array.shape == base.shape and np.array_equal((array - base).astype(delta.dtype), delta)
+    ]
+    if arrays and all(np.array_equal(array, arrays[0]) for array in arrays):
+        return arrays[0].copy()
+    value: npt.NDArray[Any] = base + delta.astype(base.dtype)
+    # A non-negative statistic other than a running mean may be a divisor: limit its relative error to 1/8.
+    if (
+        delta.itemsize == 2
+        and not name.endswith((*RUNNING_MEAN_SUFFIXES, ".mean", "/mean"))
+        and (base >= 0).all()
+        and (abs(value) < 4 * np.spacing(abs(delta)))[(delta < 0) & (base > 0)].any()
+    ):
+        raise InputError(
+            f"buffer {name!r} has shrunk too far to be recovered from its {delta.dtype} delta; call "
+            "task.submit(weights=...), or pass its trained value in buffer_values"
+        )
+    return value
+
+
+def _widen_integers(delta: Delta, base: Tensors, model: Model) -> Tensors:
+    """Return the differences that the aggregator would misread, since it takes a narrow one as signed."""
+    differences = {}
+    for name, spec in model.schema.items():
+        if spec.dtype in WIDE_INTEGER_NAMES:
+            narrow = np.asarray(delta[name]).astype(base[name].dtype)
+            difference = np.subtract(
+                np.add(base[name], narrow), base[name], dtype=get_dtype(WIDE_INTEGER_NAMES[spec.dtype])
+            )
+            if (difference != narrow.view(f"<i{narrow.itemsize}")).any():
+                differences[name] = difference
+    return differences

@@ -1,0 +1,121 @@
+"""Turns the arguments of `submit` into a weight change, unless it is unclear which records that covers."""
+
+import math
+from collections.abc import Collection
+from typing import NamedTuple
+
+import numpy as np
+
+from bodega.client.models.model_copy import Model
+from bodega.client.training.step_counter import has_created_optimizer
+from bodega.client.training.task_state import TaskState
+from bodega.client.training.update_encoding import Delta, WeightChange, check_not_weights
+from bodega.protocol.errors import InputError
+from bodega.protocol.manifest import Aggregation
+from bodega.protocol.model_metadata import list_buffer_names
+from bodega.protocol.tensors import FLOAT_DTYPE_NAMES, Tensors, describe_tensors, view_tensors
+
+_MAX_LISTED_NAMES = 5
+_MIN_CHECKED_WEIGHT_COUNT = 64  # One task may well halve the norm of fewer weights.
+
+
+class SubmitArguments(NamedTuple):
+    delta: Delta | None
+    weights: Delta | None
+    buffer_names: Collection[str] | None
+    buffer_values: Delta | None
+    allow_unchanged: bool
+
+
+def create_weight_change(state: TaskState, arguments: SubmitArguments, may_change: bool) -> WeightChange:
+    """This runs on the trainer's thread. After InputError the task is as it was."""
+    delta, weights, buffer_names, buffer_values, _ = arguments
+    if state.records.is_sealed:  # The caller gets the first submission's verdict, or an error.
+        return WeightChange({}, None, may_change)
+    for finish_loop in list(state.records.loop_finalizers):
+        finish_loop()
+    if weights is not None:
+        if delta is not None or buffer_values is not None:
+            raise InputError("submit(weights=...) takes neither delta nor buffer_values; it computes both")
+        if state.model is None:
+            raise InputError(f"task {state.update_id} did not call load_model, so its weights have no base")
+        delta, buffer_values = _subtract_base(weights, state.model), weights
+        _check_not_delta(state, state.model, weights)
+    elif delta is None:
+        if state.records.trained_count:
+            raise InputError("expected a dict of NumPy arrays as delta or weights, got NoneType")
+        delta = {}
+    _check_covered_records(state, arguments, delta)
+    is_mean = state.manifest.aggregation == Aggregation.MEAN
+    if is_mean and weights is None and state.model and state.records.trained_count:
+        check_not_weights(delta, state.model, state.manifest)
+    return WeightChange(delta, buffer_names, may_change, buffer_values)
+
+
+def _check_not_delta(state: TaskState, model: Model, weights: Delta) -> None:
+    """Raise InputError if `weights` have under half of the norm of `model`, as a delta has."""
+    buffer_names = set(list_buffer_names(model.schema, state.manifest.model_metadata))
+    initial = {
+        name: base
+        for name, base in view_tensors(model.data).items()
+        if model.schema[name].dtype in FLOAT_DTYPE_NAMES and name not in buffer_names
+    }
+    with np.errstate(all="ignore"):  # Validation names a tensor that is not finite.
+        norm, initial_norm = (
+            math.hypot(*(np.linalg.norm(arrays[name].astype(np.float32, copy=False)) for name in initial))
+            for arrays in (weights, initial)
+        )
+    if norm < initial_norm / 2 and sum(map(np.size, initial.values())) >= _MIN_CHECKED_WEIGHT_COUNT:
+        raise InputError(
+            f"weights have the norm {norm:.3g}, but the task's model has {initial_norm:.3g}, so they look "
+            "like a delta, which would erase the model; pass a change of the weights as task.submit(delta)"
+        )
+
+
+def _subtract_base(weights: Delta, model: Model) -> Tensors:
+    if names := sorted(describe_tensors(weights).keys() ^ model.schema.keys())[:_MAX_LISTED_NAMES]:
+        raise InputError(
+            "the tensor names of weights differ from the model's: missing "
+            f"{[name for name in names if name not in weights]}, "
+            f"unexpected {[name for name in names if name in weights]}"
+        )
+    delta = {}
+    for name, base in view_tensors(model.data).items():
+        if (values := weights[name]).shape != base.shape:  # Broadcasting would hide it.
+            raise InputError(f"tensor {name!r} of weights has shape {values.shape}, expected {base.shape}")
+        delta[name] = np.asarray(values > base if base.dtype == np.bool_ else values - base)
+    return delta
+
+
+def _check_covered_records(state: TaskState, arguments: SubmitArguments, delta: Delta) -> None:
+    records, has_steps = state.records, state.has_optimizer_steps
+    if records.trained_count:
+        describe_tensors(delta)  # Refuses anything but a mapping of arrays.
+    # A trainer that shows the client neither weights nor an optimizer may state any delta, including zero.
+    expects_change = arguments.weights is not None or has_steps
+    is_unchanged = (
+        records.trained_count > 0
+        and (expects_change or has_created_optimizer())
+        and _is_unchanged(state, delta, arguments.buffer_names)
+    )
+    # An optimizer that has never stepped belongs to this trainer unless something else changed the weights.
+    records.check_unambiguous(has_steps or (is_unchanged and has_created_optimizer()), state.has_lost_lease)
+    if is_unchanged and expects_change and not arguments.allow_unchanged:
+        raise InputError(
+            f"update {state.update_id} was not sent: it leaves the initial weights unchanged, although "
+            f"{records.trained_count} records count as trained. Submit the weights that the optimizer has "
+            "changed; state_dict() returns no copy of the initial ones. If every gradient was 0, pass "
+            "allow_unchanged=True"
+        )
+
+
+def _is_unchanged(state: TaskState, delta: Delta, buffer_names: Collection[str] | None) -> bool:
+    """PyTorch changes statistics and counters in a forward pass, so only the other tensors show a step."""
+    arrays = []
+    if has_created_optimizer():
+        names = {*list_buffer_names(delta, state.manifest.model_metadata)}
+        names.update(buffer_names if isinstance(buffer_names, Collection) else ())
+        arrays = [
+            array for name, array in delta.items() if name not in names and array.dtype.kind not in "biu"
+        ]
+    return not any(map(np.any, arrays or delta.values()))

@@ -1,0 +1,1 @@
+"""Who may take part: members, revocations, certificates and the tag key."""

@@ -1,0 +1,129 @@
+"""Revocation. The operator's directory records it first, so that no outage can lose it."""
+
+import contextlib
+import enum
+import shlex
+from pathlib import Path
+
+import msgspec
+
+from bodega.cluster.access.roster_exchange import (
+    LEDGER_TIMEOUT_SECONDS,
+    LEDGER_UNAVAILABLE_ERRORS,
+    exchange_roster,
+    pull_roster,
+)
+from bodega.cluster.directory import ClusterDirectory
+from bodega.node.control import load_control_state
+from bodega.node.layout import get_config_path, get_control_path
+from bodega.node.status_poll import StatusPoll
+from bodega.node.supervisor import update_node_config
+from bodega.protocol.config import Credentials, NodeConfig
+from bodega.protocol.errors import (
+    BodegaError,
+    ConflictError,
+    InputError,
+    OutcomeUnknownError,
+)
+from bodega.protocol.topology import LEDGER_GROUP
+from bodega.runtime.config_file import read_config_file
+from bodega.transport.certificates import read_member_number
+
+
+class RevocationResult(enum.Enum):
+    DEFERRED = enum.auto()  # It is in every node's configuration, and `up` will deliver it.
+    KNOWN_MEMBERS = enum.auto()  # Below cluster version 5, only known member numbers can be revoked.
+    COMPLETE = enum.auto()
+
+
+async def revoke_member(cluster: ClusterDirectory, name: str) -> RevocationResult:
+    """Without the ledger, write the revocation to every node directory that is present.
+
+    That covers a cluster on this host; for any other, OutcomeUnknownError is raised.
+    """
+    cluster.update_roster(lambda roster: roster.start_revocation(name))
+    try:
+        cluster.check_started()
+        async with cluster.connect_as_operator() as router:
+            ledger_roster = await pull_roster(cluster, router)
+        cluster.get_member(name)  # Raises InputError for a name that the ledger does not know either.
+        cluster.update_roster(lambda roster: roster.start_revocation(name))
+        await exchange_roster(cluster)
+    except LEDGER_UNAVAILABLE_ERRORS as error:
+        await _defer_revocation(cluster, cluster.get_member(name).name, error)
+        return RevocationResult.DEFERRED
+    if ledger_roster.names is not None or cluster.get_member(name).is_unnamed:
+        return RevocationResult.COMPLETE
+    if count := sum(member.is_unnamed and not member.revoked for member in cluster.list_members()):
+        raise InputError(
+            f"the member {name!r} of members.toml is revoked, but it lacks the names of {count} members. "
+            "If one may have the same name, revoke it by its name in `bodega member list`, or repeat this "
+            "command after `bodega upgrade DIR --finalize`"
+        )
+    return RevocationResult.KNOWN_MEMBERS
+
+
+async def revoke_credentials(cluster: ClusterDirectory, credentials: Credentials) -> RevocationResult:
+    """Like `revoke_member`, for a member that neither members.toml nor the ledger may know."""
+    number = read_member_number(cluster.read_config().authority.certificate, credentials.tls.certificate)
+    cluster.merge_roster({}, [number])
+    try:
+        await exchange_roster(cluster)
+    except LEDGER_UNAVAILABLE_ERRORS as error:
+        await _defer_revocation(cluster, credentials.name, error)
+        return RevocationResult.DEFERRED
+    return RevocationResult.COMPLETE
+
+
+async def _defer_revocation(cluster: ClusterDirectory, name: str, error: BodegaError) -> None:
+    write_revocations_to_nodes(cluster)
+    if cluster.is_stopped():
+        async with cluster.connect_as_operator() as router:
+            await (poll := StatusPoll()).ask_processes(
+                router, router.topology.processes, LEDGER_TIMEOUT_SECONDS
+            )
+            if poll.statuses and cluster.is_stopped():
+                raise ConflictError(
+                    f"the revocation of {name!r} is recorded only in {cluster.path}, and another copy of "
+                    "this directory serves; repeat the command on that copy"
+                )
+    if not all(map(cluster.is_local, cluster.read_topology().processes.values())):
+        raise OutcomeUnknownError(
+            f"the revocation of {name!r} is recorded but not yet in effect ({error}); "
+            f"run `bodega member revoke {shlex.quote(str(cluster.path))} --resend` "
+            "when the cluster serves again"
+        ) from error
+
+
+async def collect_revocations(cluster: ClusterDirectory) -> bool:
+    """Complete members.toml from the node directories that are present, and from the ledger if it answers.
+
+    Return False if the file may still lack a revocation. No directory can show by itself that it is
+    current: it may be a restored disk, or another copy may have been used.
+    """
+    for directory in cluster.list_node_directories():
+        with contextlib.suppress(InputError):  # Every node's configuration has them.
+            cluster.merge_roster({}, read_config_file(get_config_path(directory), NodeConfig).revoked_members)
+    topology = cluster.read_topology()
+    for process in topology.processes.values():
+        path = get_control_path(cluster.get_node_directory(process.node), process.name)
+        cluster.merge_roster({}, load_control_state(path, topology).revoked_members)
+    with contextlib.suppress(*LEDGER_UNAVAILABLE_ERRORS):
+        cluster.check_started()
+        async with cluster.connect_as_operator() as router:
+            await pull_roster(cluster, router)
+            await router.refresh_topology()  # Another copy of the directory may have changed the nodes too.
+        return True
+    return all(cluster.is_local(topology.processes[name]) for name in topology.replicas[LEDGER_GROUP])
+
+
+def write_revocations_to_nodes(cluster: ClusterDirectory, directories: list[Path] | None = None) -> None:
+    """`directories` are by default all node directories that are present."""
+
+    def add_revocations(config: NodeConfig) -> NodeConfig:
+        numbers = sorted({*config.revoked_members, *cluster.read_roster().list_revocation_ids()})
+        return msgspec.structs.replace(config, revoked_members=numbers)
+
+    with cluster.lock_files():
+        for directory in directories or cluster.list_node_directories():
+            update_node_config(directory, add_revocations)

@@ -1,0 +1,108 @@
+"""The tag key outside a running cluster: its backup file, and its handover between two operators."""
+
+import contextlib
+import logging
+from pathlib import Path
+
+import msgspec
+
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.planning.plan import describe_node_peer
+from bodega.node import layout
+from bodega.protocol.config import CONFIG_FORMAT_VERSION, NodeConfig
+from bodega.protocol.errors import InputError, NotFoundError, TagKeyMismatchError
+from bodega.protocol.identity import Role
+from bodega.protocol.manifest import Normalization, TagManifest, TagScheme
+from bodega.protocol.topology import ProcessRole
+from bodega.runtime.config_file import read_config_file, write_config_file
+from bodega.tagging.keys import (
+    RUN_SALT_BYTES,
+    check_tag_key,
+    compute_test_record_key,
+    create_tag_manifest,
+    derive_tags,
+    generate_tag_key,
+    replace_run_salt,
+)
+from bodega.tagging.oprf import RECORD_KEY_BYTES
+
+logger = logging.getLogger(__name__)
+
+
+class TagKeyFile(msgspec.Struct, frozen=True):
+    format_version: int
+    scheme: TagScheme
+    tag_key: bytes
+
+    def __repr__(self) -> str:
+        return f"TagKeyFile(scheme={self.scheme!r})"
+
+
+class TagManifestFile(msgspec.Struct, frozen=True):
+    """Public: what `bodega init` needs to know about a key that it does not hold."""
+
+    format_version: int
+    tags: TagManifest  # With normalization=exact.
+    test_record_key: bytes = b""  # Of `tags`. Early builds of release 0.1.0 did not write it.
+    test_record_keys: dict[Normalization, bytes] = {}  # Of the other normalizations, since release 0.2.0.
+
+
+def generate_key_file(scheme: TagScheme) -> TagKeyFile:
+    return TagKeyFile(CONFIG_FORMAT_VERSION, scheme, generate_tag_key(scheme))
+
+
+def create_manifest_file(key: TagKeyFile) -> TagManifestFile:
+    record_keys = {name: compute_test_record_key(key.scheme, key.tag_key, name) for name in Normalization}
+    tags = create_tag_manifest(key.scheme, key.tag_key, Normalization.EXACT)
+    return TagManifestFile(CONFIG_FORMAT_VERSION, tags, record_keys.pop(Normalization.EXACT), record_keys)
+
+
+def read_tag_manifest(path: Path, normalization: Normalization) -> TagManifest:
+    """Return a manifest with its own salt, so that the tags of two runs from one file cannot be linked."""
+    file = read_config_file(path, TagManifestFile)
+    if normalization != Normalization.EXACT and normalization not in file.test_record_keys:
+        raise InputError(
+            f"{path} has no test record for normalization={normalization}; "
+            "repeat `bodega key manifest` with this release, or pass --normalization exact"
+        )
+    if not file.test_record_key:
+        logger.warning("%s fixes the run's salt; for another run, repeat `bodega key manifest`", path)
+        return file.tags
+    test_record_key = file.test_record_keys.get(normalization, file.test_record_key)
+    if (
+        {len(file.test_record_key), len(test_record_key)} != {RECORD_KEY_BYTES}
+        or len(file.tags.run_salt) != RUN_SALT_BYTES
+        or derive_tags(file.test_record_key, file.tags.run_salt).tobytes() != file.tags.test_tag
+    ):
+        raise InputError(f"{path} is damaged: test_record_key and run_salt do not give test_tag")
+    return replace_run_salt(msgspec.structs.replace(file.tags, normalization=normalization), test_record_key)
+
+
+def find_tag_key(cluster: ClusterDirectory) -> TagKeyFile:
+    """Return the key from the cluster's own files, unless a separate operator holds it."""
+    plan = cluster.read_config().plan
+    keys = [plan.shared_tag_key]
+    for process in plan.topology.processes.values():
+        config_path = layout.get_config_path(cluster.get_node_directory(process.node))
+        if process.role == ProcessRole.KEY_SERVICE and config_path.exists():
+            try:
+                keys.append(read_config_file(config_path, NodeConfig).tag_key)
+            except InputError as error:
+                logger.warning("%s", error)  # Another node may have the key.
+    if not any(keys):
+        raise NotFoundError(f"no node directory in {cluster.path} holds the tag key")
+    for key in filter(None, keys):
+        with contextlib.suppress(TagKeyMismatchError):
+            check_tag_key(plan.manifest.tags, key)
+            return TagKeyFile(CONFIG_FORMAT_VERSION, plan.manifest.tags.scheme, key)
+    raise NotFoundError(f"every tag key in {cluster.path} is damaged: none matches the run manifest")
+
+
+def install_tag_key(key: TagKeyFile, node_directory: Path) -> None:
+    """Add the key to a key service node that was created without it."""
+    config_path = layout.get_config_path(node_directory)
+    config = read_config_file(config_path, NodeConfig)
+    if describe_node_peer(config.topology, config.name).role != Role.KEY_SERVICE:
+        raise InputError(f"{config.name} is not a key service node, so it must not hold the tag key")
+    check_tag_key(config.manifest.tags, key.tag_key)
+    write_config_file(config_path, msgspec.structs.replace(config, tag_key=key.tag_key))

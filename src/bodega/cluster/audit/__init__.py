@@ -1,0 +1,1 @@
+"""Checks a cluster's stored state against itself."""

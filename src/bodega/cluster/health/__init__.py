@@ -1,0 +1,1 @@
+"""Reports on a running cluster. Nothing here changes a server."""

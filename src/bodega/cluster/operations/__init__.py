@@ -1,0 +1,1 @@
+"""Changes to a running cluster's nodes, and the operator's overrides."""

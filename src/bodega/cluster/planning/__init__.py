@@ -1,0 +1,1 @@
+"""What a new run consists of: machines, topology, settings and the initial model."""

@@ -1,0 +1,1 @@
+"""Takes a run from an earlier release to this one."""

@@ -1,0 +1,84 @@
+"""Raises the cluster version once every process runs this release. Every step may be repeated.
+
+Each process first records durably that no earlier release may start on its files. Only then does the ledger
+log the new version, so no process of an earlier release is running when the first new format is written.
+"""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.upgrades.initial_version import check_initial_version, require_reference_copy
+from bodega.cluster.upgrades.optional_buffers import select_optional_buffers
+from bodega.cluster.upgrades.releases import list_finalization_blockers
+from bodega.node.status_poll import StatusPoll
+from bodega.protocol.errors import BodegaError, ConflictError
+from bodega.protocol.ledger_messages import RaiseClusterVersion, WatchControlState
+from bodega.protocol.process_messages import PinClusterVersion
+from bodega.protocol.versions import LATEST_CLUSTER_VERSION
+from bodega.runtime.config_file import write_config_file
+from bodega.transport.router import Router
+
+_STATUS_TIMEOUT_SECONDS = 5.0
+_LEDGER_TIMEOUT_SECONDS = 30.0
+
+
+async def finalize_upgrade(
+    cluster: ClusterDirectory,
+    router: Router,
+    buffer_patterns: str | None = None,
+    without_initial_model: bool = False,
+) -> bool:
+    """Raise the cluster version to LATEST_CLUSTER_VERSION. Return False if the cluster already had it.
+
+    For a run of release 0.3.0 or earlier, first check version 0, and log its buffers in the same entry.
+    """
+    control = await router.call_leader(WatchControlState(-1), _LEDGER_TIMEOUT_SECONDS)
+    assert control is not None
+    is_finalized = control.cluster_version >= LATEST_CLUSTER_VERSION
+    buffer_names = select_optional_buffers(cluster.read_config().plan, buffer_patterns, not is_finalized)
+    if is_finalized:
+        if buffer_names is not None:
+            request = RaiseClusterVersion(LATEST_CLUSTER_VERSION, [], buffer_names)
+            await router.call_leader(request, _LEDGER_TIMEOUT_SECONDS)
+        return False
+    topology, poll = control.topology, StatusPoll()
+    router.update_topology(topology)
+    await poll.ask_processes(router, topology.processes, _STATUS_TIMEOUT_SECONDS)
+    if blockers := list_finalization_blockers(topology, poll):
+        raise ConflictError(
+            f"cannot finalize the upgrade: {'; '.join(blockers)}. Start each of them with this release, or "
+            "remove its node. Nothing was changed."
+        )
+    if not without_initial_model:
+        require_reference_copy(cluster)
+    await check_initial_version(cluster, router, must_be_published=True)
+    _pin_directory(cluster)
+    results = await asyncio.gather(*(_pin_version(router, name) for name in topology.processes))
+    if failures := list(filter(None, results)):
+        raise ConflictError(
+            f"the finalization was interrupted: {'; '.join(failures)}. The other processes can no longer go "
+            "back. Start every process with this release, and repeat the command."
+        )
+    request = RaiseClusterVersion(LATEST_CLUSTER_VERSION, list(topology.processes.values()), buffer_names)
+    await router.call_leader(request, _LEDGER_TIMEOUT_SECONDS)
+    return True
+
+
+def _pin_directory(cluster: ClusterDirectory) -> None:
+    """An earlier release then refuses cluster.toml, and the files of each node that is added or replaced."""
+    with cluster.lock_files():
+        config = cluster.read_config()
+        plan = replace(config.plan, pinned_cluster_version=LATEST_CLUSTER_VERSION)
+        config = replace(config, format_version=plan.config_format_version, plan=plan)
+        write_config_file(cluster.config_path, config)
+
+
+async def _pin_version(router: Router, process_name: str) -> str | None:
+    """Return a description of the failure, if any."""
+    try:
+        await router.call_process(process_name, PinClusterVersion(LATEST_CLUSTER_VERSION))
+    except BodegaError as error:
+        return f"{process_name} did not confirm it ({error})"
+    return None

@@ -1,0 +1,90 @@
+"""Checks version 0 of a run whose manifest has no digest, with which an aggregator would have done so."""
+
+import filecmp
+import itertools
+import logging
+from pathlib import Path
+
+from bodega.client.models.model_files import map_file
+from bodega.cluster.directory import ClusterDirectory
+from bodega.protocol.digests import hash_blob
+from bodega.protocol.errors import InputError
+from bodega.protocol.ledger_messages import ListModelVersions, ModelVersion
+from bodega.runtime.tasks import run_blocking
+from bodega.transport.router import Router
+from bodega.transport.service import INITIAL_MODEL_FILE_NAME
+
+logger = logging.getLogger(__name__)
+
+_LEDGER_TIMEOUT_SECONDS = 10.0
+
+
+def require_reference_copy(cluster: ClusterDirectory) -> None:
+    """Raise InputError if the checks of version 0 would be skipped for lack of the cluster's copy."""
+    if _lacks_digest(cluster) and not (path := cluster.path / INITIAL_MODEL_FILE_NAME).exists():
+        raise InputError(
+            f"model version 0 cannot be checked, because {path} is missing. Put back the file that `init` "
+            "wrote there, or add --without-initial-model to continue unchecked. Nothing was changed."
+        )
+
+
+def check_initial_copies(cluster: ClusterDirectory) -> None:
+    """Before the first start, raise InputError if an aggregator's copy differs from the cluster's."""
+    has_started = any(cluster.nodes_path.glob("*/data/*/blobs"))
+    if not has_started and (path := _find_reference_copy(cluster)):
+        _compare_copies(cluster, path)
+
+
+async def check_initial_version(
+    cluster: ClusterDirectory, router: Router, must_be_published: bool = False
+) -> None:
+    """Raise InputError if version 0, or its source until it is published, differs from the cluster's copy."""
+    if (path := _find_reference_copy(cluster)) is None:
+        if _lacks_digest(cluster):
+            logger.warning(
+                "model version 0 is not checked: %s lacks %s", cluster.path, INITIAL_MODEL_FILE_NAME
+            )
+        return
+    models = await router.call_leader(ListModelVersions(0, max_count=1), _LEDGER_TIMEOUT_SECONDS)
+    if not models:
+        await run_blocking(_compare_copies, cluster, path)
+        if must_be_published:  # The copies on other machines cannot be compared.
+            raise InputError(
+                "model version 0 cannot be checked before an aggregator publishes it; repeat then"
+            )
+    for model in models:
+        await run_blocking(check_published_version, cluster, model)
+
+
+def check_published_version(cluster: ClusterDirectory, model: ModelVersion) -> None:
+    """Raise InputError if the digests of `model`, which is version 0, differ from the cluster's copy."""
+    if (path := _find_reference_copy(cluster)) and not _matches_digests(model, map_file(path)):
+        raise InputError(
+            f"model version 0 differs from {path}, so the run started from damaged weights, or that "
+            "file is damaged. Compare it with the model given to `init`. If the file is intact, start a "
+            "new run; to continue this run regardless, move the file away."
+        )
+
+
+def _find_reference_copy(cluster: ClusterDirectory) -> Path | None:
+    """Return the cluster's copy of the initial model, unless it is missing or the manifest has a digest."""
+    path = cluster.path / INITIAL_MODEL_FILE_NAME
+    return path if path.exists() and _lacks_digest(cluster) else None
+
+
+def _lacks_digest(cluster: ClusterDirectory) -> bool:
+    return not cluster.read_config().plan.manifest.initial_model_digest
+
+
+def _compare_copies(cluster: ClusterDirectory, path: Path) -> None:
+    for copy_path in cluster.nodes_path.glob(f"*/{INITIAL_MODEL_FILE_NAME}"):
+        if not filecmp.cmp(path, copy_path, shallow=False):
+            raise InputError(f"{copy_path} differs from {path}; replace the damaged file with the other")
+
+
+def _matches_digests(model: ModelVersion, data: memoryview) -> bool:
+    offsets = [0, *itertools.accumulate(part.byte_count for part in model.slices[:-1]), len(data)]
+    return all(
+        hash_blob(data[start:stop], location.digest) == location.digest
+        for location, (start, stop) in zip(model.weight_locations, itertools.pairwise(offsets), strict=True)
+    )
