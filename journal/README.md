@@ -13,6 +13,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Transport](transport.md)
 - [Gateways](gateways.md)
 - [The model benchmark](model-benchmark.md)
+- [Why three benchmarks were slower in 0.4.0 than in 0.3.0](regressions-of-0-4-0.md)
 
 ## Consensus
 

@@ -71,3 +71,5 @@ With `pwritev` and a test of every bucket, all of `test_cold_reads.py` passes. T
 ## `steady`
 
 A claim of a done tag reads its bucket through the same code, so the same cause is likely. This is inferred: every run of the experiment exceeded its timeout before `steady` ended.
+
+The variants of the index reads are in `experiments/index_gather_reads.patch`.
