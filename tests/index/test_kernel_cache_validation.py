@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from bodega.index import kernel_cache
+from bodega.runtime import kernel_cache
 
 CALLER_SOURCE = """
 from bodega.index.kernel import compile_kernel

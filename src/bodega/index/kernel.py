@@ -1,44 +1,22 @@
-"""The compiler settings and primitives that all Numba kernels share."""
+"""The decorators and primitives that the Numba kernels of the index and the shards share."""
 
-from collections.abc import Callable
-from typing import Any, TypeVar, cast
+from typing import Any
 
-import numba
 import numpy as np
 import numpy.typing as npt
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
-from numba.extending import intrinsic
 
-from bodega.index.kernel_cache import KernelCache
+from bodega.runtime.kernel_compiler import compile_inner_kernel as compile_inner_kernel
+from bodega.runtime.kernel_compiler import compile_kernel as compile_kernel
+from bodega.runtime.kernel_compiler import define_intrinsic as define_intrinsic
 
-FunctionT = TypeVar("FunctionT", bound=Callable[..., Any])
 WordArray = npt.NDArray[np.uint64]
 
 _INT32 = ir.IntType(32)
 _INT64 = ir.IntType(64)
 _BYTE_POINTER = ir.IntType(8).as_pointer()
-
-
-def compile_kernel(function: FunctionT) -> FunctionT:
-    """Compile `function` on its first call, cache it on disk, and release the GIL while it runs."""
-    dispatcher = numba.njit(nogil=True, error_model="numpy", no_cfunc_wrapper=True)(function)
-    dispatcher._cache = KernelCache(function)  # What `cache=True` does with Numba's own class.
-    return cast(FunctionT, dispatcher)
-
-
-def compile_inner_kernel(function: FunctionT) -> FunctionT:
-    """Compile a function that kernels call per tag. It must neither allocate nor return an array.
-
-    Counting references to array arguments would take an atomic operation for each, 50 ns per call.
-    """
-    return cast(FunctionT, numba.njit(_nrt=False, forceinline=True, error_model="numpy")(function))
-
-
-def define_intrinsic(definition: Callable[..., Any]) -> Callable[..., Any]:
-    """Register a function that emits LLVM code. Only kernels can call the result."""
-    return cast(Callable[..., Any], intrinsic(definition))
 
 
 def view_read_only(array: WordArray) -> WordArray:

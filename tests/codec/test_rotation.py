@@ -1,0 +1,113 @@
+import hashlib
+import math
+
+import ml_dtypes
+import numpy as np
+import pytest
+
+from bodega.codec.rotation import decode_blocks, encode_blocks
+from bodega.protocol.errors import InvariantError
+from bodega.protocol.rotated_blocks import MAX_SCALE, ROTATED_DTYPES, compute_rotated_norm
+
+SEED = b"seed"
+MIN_SQUARED_ERRORS = {1: 0.3634, 2: 0.1188, 3: 0.03744, 4: 0.01154}  # Max, 1960, for uniform quantizers.
+
+
+def create_values(count, seed=0):
+    return np.random.default_rng(seed).standard_t(3, count).astype(np.float32)
+
+
+def decode_values(blocks, count, seed=SEED, **options):
+    return decode_blocks(blocks, seed, np.empty(count, np.float32), **options)
+
+
+def decode_by_specification(blocks, seed):
+    indexes = np.arange(256)
+    hadamard = (-1) ** np.bitwise_count(indexes[:, None] & indexes).astype(int)
+    sign_bytes = np.frombuffer(hashlib.shake_128(seed).digest(1022 * 32), np.uint8)
+    signs = 1 - 2 * np.unpackbits(sign_bytes, bitorder="little").astype(int).reshape(1022, 256)
+    bits = np.unpackbits(blocks["planes"], axis=2, bitorder="little").astype(int)
+    levels = sum((2 * bits[:, plane] - 1) << plane for plane in range(bits.shape[1]))
+    integers = (levels @ hadamard * signs[0]) @ hadamard * signs[1 + np.arange(len(blocks)) % 1021]
+    return (integers.astype(np.float32) * blocks["scale"][:, None] + np.float32(0)).reshape(-1)
+
+
+@pytest.mark.parametrize("bit_count", ROTATED_DTYPES)
+def test_decoding_and_norm_match_the_specification(bit_count):
+    random, dtype = np.random.default_rng(bit_count), ROTATED_DTYPES[bit_count]
+    blocks = np.frombuffer(random.bytes(1030 * dtype.itemsize), dtype).copy()
+    blocks["scale"] = random.random(len(blocks)) * (random.random(len(blocks)) < 0.9)
+    expected = decode_by_specification(blocks, SEED)
+    base = create_values(expected.size)
+    assert decode_values(blocks, expected.size).tobytes() == expected.tobytes()
+    assert decode_values(blocks, expected.size, base=base).tobytes() == (base + expected).tobytes()
+    assert compute_rotated_norm(blocks) == pytest.approx(np.linalg.norm(expected.astype(float)))
+
+
+@pytest.mark.parametrize("magnitude", [1e-30, 1, 1e30])
+@pytest.mark.parametrize("is_unbiased", [False, True])
+@pytest.mark.parametrize("bit_count", ROTATED_DTYPES)
+def test_error_of_heavy_tails_equals_that_of_a_normal_distribution(bit_count, is_unbiased, magnitude):
+    values = create_values(100_000) * np.float32(magnitude)
+    decoded = decode_values(encode_blocks(values, bit_count, SEED, is_unbiased=is_unbiased), values.size)
+    error = np.square(decoded - values, dtype=float).sum() / np.square(values, dtype=float).sum()
+    expected = MIN_SQUARED_ERRORS[bit_count]
+    assert error == pytest.approx(expected / (1 - expected) if is_unbiased else expected, rel=0.06)
+
+
+@pytest.mark.parametrize(
+    ("bit_count", "nonzero_count", "max_error"),
+    [(1, 256, 0.03), (2, 256, 0.015), (1, 2, 0.07), (2, 2, 0.035)],
+)
+def test_unbiased_errors_average_out_over_seeds(bit_count, nonzero_count, max_error):
+    """Two nearly equal values rotate to points of a coarse lattice, which leaves a small bias."""
+    values = np.zeros(256, np.float32)
+    values[:nonzero_count] = create_values(nonzero_count)
+    seeds = [index.to_bytes(2) for index in range(1000)]
+    decoded = [
+        decode_values(encode_blocks(values, bit_count, seed, is_unbiased=True), 256, seed) for seed in seeds
+    ]
+    assert np.linalg.norm(np.mean(decoded, axis=0) - values) < max_error * np.linalg.norm(values)
+
+
+@pytest.mark.parametrize(
+    ("start", "stop"), [(0, 1), (3, 200), (255, 257), (256, 768), (700, 1000), (512, 512)]
+)
+def test_a_range_decodes_alone_and_in_place(start, stop):
+    blocks, total = encode_blocks(create_values(1000), 3, SEED, is_unbiased=False), create_values(1000, 1)
+    expected = total.copy()
+    expected[start:stop] += 0.5 * decode_values(blocks, 1000)[start:stop]
+    part = total[start:stop]
+    decode_blocks(blocks[start // 256 : -(-stop // 256)], SEED, part, base=part, start=start, factor=0.5)
+    assert total.tobytes() == expected.tobytes()
+
+
+@pytest.mark.parametrize("dtype", [np.float32, np.float16, ml_dtypes.bfloat16])
+def test_a_range_encodes_alone_and_subtracts_in_f32(dtype):
+    values, base = create_values(300_001).astype(dtype), create_values(300_001, 1).astype(dtype)
+    expected = encode_blocks(values.astype(np.float32) - base.astype(np.float32), 2, SEED, is_unbiased=True)
+    blocks = encode_blocks(values[512:], 2, SEED, is_unbiased=True, base=base[512:], start=512)
+    assert blocks.tobytes() == expected[2:].tobytes()
+
+
+@pytest.mark.parametrize("is_unbiased", [False, True])
+def test_scales_of_extreme_blocks(is_unbiased):
+    values = np.float32([0, 1e-44, 3e38, np.inf, np.nan]).repeat(256)
+    blocks = encode_blocks(values, 2, SEED, is_unbiased=is_unbiased)
+    np.testing.assert_array_equal(blocks["scale"], [0, 0, MAX_SCALE, np.nan, np.nan])
+    assert np.isfinite(decode_values(blocks, 768)).all()
+
+
+@pytest.mark.parametrize("scale", [np.nan, np.inf, -1, 2 * MAX_SCALE])
+def test_norm_of_an_invalid_scale_is_nan(scale):
+    blocks = np.zeros(3, ROTATED_DTYPES[2])
+    blocks["scale"][1] = scale
+    assert math.isnan(compute_rotated_norm(blocks))
+
+
+def test_sizes_are_checked_before_a_kernel_runs():
+    blocks = np.zeros(1, ROTATED_DTYPES[2])
+    with pytest.raises(InvariantError, match="expected 2 rotated blocks"):
+        decode_values(blocks, 256, start=1)
+    with pytest.raises(InvariantError, match="base has 3 values"):
+        decode_values(blocks, 256, base=create_values(3))
