@@ -18,7 +18,8 @@ LOWEST_TESTS ?= tests/cli tests/cluster/test_dashboard.py tests/cluster/test_enr
 LATEST_TESTS ?= tests/integrations/test_adapter_matrix.py tests/integrations/test_documentation.py \
 	tests/integrations/test_huggingface.py tests/integrations/test_trl.py tests/sources
 
-.PHONY: benchmark demo mutation test test-extras test-independent test-latest test-lowest test-upgrade lint environment
+.PHONY: benchmark demo mutation test test-extras test-independent test-latest test-lowest test-upgrade lint environment \
+	extra-environments
 
 demo: $(INSTALLED)
 	$(BIN)/bodega demo
@@ -49,7 +50,7 @@ test-upgrade: $(INSTALLED) $(PREVIOUS_INSTALLED)
 # PyTorch, Hugging Face, Flower and the Node.js client. Flower pins other versions of our dependencies.
 test-extras: $(EXTRAS_INSTALLED) $(NODE_INSTALLED)
 	$(EXTRAS_BIN)/mypy --cache-dir .venv-extras/mypy-cache src/bodega/integrations
-	BODEGA_REQUIRE_EXTRAS=1 $(EXTRAS_BIN)/pytest -n auto --maxprocesses 4 --dist loadfile tests/integrations
+	BODEGA_REQUIRE_EXTRAS=1 $(EXTRAS_BIN)/pytest -n auto --maxprocesses 6 --dist loadfile tests/integrations
 
 # The wheel, installed without a compiler and with the lowest versions that pyproject.toml allows.
 test-lowest: $(INSTALLED)
@@ -78,6 +79,8 @@ lint: $(INSTALLED)
 	$(BIN)/lint-imports
 
 environment: $(INSTALLED)
+
+extra-environments: $(EXTRAS_INSTALLED) $(NODE_INSTALLED) $(PREVIOUS_INSTALLED)
 
 $(INSTALLED): pyproject.toml requirements-dev.txt | $(BIN)/pip
 	$(BIN)/pip install --quiet --disable-pip-version-check --only-binary :all: -r requirements-dev.txt -e .
