@@ -16,7 +16,7 @@ LOWEST_TESTS ?= tests/cli tests/cluster/test_dashboard.py tests/cluster/test_enr
 	tests/cluster/test_monitoring.py tests/index tests/sources tests/transport \
 	tests/aggregation/test_tensors.py tests/tagging/test_suites.py
 LATEST_TESTS ?= tests/integrations/test_adapter_matrix.py tests/integrations/test_documentation.py \
-	tests/integrations/test_huggingface.py tests/integrations/test_trl.py tests/sources
+	tests/integrations/test_huggingface.py tests/integrations/test_lightning.py tests/integrations/test_trl.py tests/sources
 
 .PHONY: benchmark demo mutation test test-extras test-independent test-latest test-lowest test-upgrade lint environment \
 	extra-environments
@@ -67,7 +67,7 @@ test-lowest: $(INSTALLED)
 test-latest:
 	rm -rf .venv-latest
 	$(PYTHON) -m venv .venv-latest
-	.venv-latest/bin/pip install --quiet --disable-pip-version-check '.[trl]' \
+	.venv-latest/bin/pip install --quiet --disable-pip-version-check '.[trl,lightning]' \
 		$$(grep -E '^(pytest|hypothesis|zstandard)' requirements-dev.txt)
 	.venv-latest/bin/pytest -n auto --maxprocesses 4 --dist loadfile $(LATEST_TESTS)
 	rm -rf .venv-latest
@@ -91,7 +91,7 @@ $(BIN)/pip:
 
 $(EXTRAS_INSTALLED): pyproject.toml requirements-extras.txt | $(EXTRAS_BIN)/pip
 	$(EXTRAS_BIN)/pip install --quiet --disable-pip-version-check -r requirements-extras.txt \
-		-e '.[pytorch,huggingface,trl,flower]'
+		-e '.[pytorch,huggingface,trl,lightning,flower]'
 	touch $@
 
 $(EXTRAS_BIN)/pip:

@@ -1,13 +1,18 @@
 """Runs SFTTrainer with LoRA on a task. As a program for torchrun, it writes each rank's sequences."""
 
+import contextlib
 import json
 import sys
 from pathlib import Path
 
 import peft
+import pytest
 import torch
+from accelerate import DistributedType
+from torch.distributed.fsdp import FSDPModule, fully_shard
 from trl import SFTConfig, SFTTrainer
 
+import bodega
 from bodega.integrations.huggingface import train_task
 from bodega.integrations.pytorch import DistributedClient
 from tests.integrations.chat_model import create_chat_model, create_tokenizer, list_sequences
@@ -30,10 +35,18 @@ def train_sequences(client, model, args, max_records=5, **options):
     class RecordingTrainer(SFTTrainer):
         def training_step(self, model, inputs, *arguments):
             gradients = []
-            parameter = next(
-                value for name, value in model.named_parameters() if "lora_B" in name and "v_proj" in name
+            layer = next(
+                value for name, value in model.named_modules() if name.endswith("v_proj.lora_B.default")
             )
-            with parameter.register_hook(lambda gradient: gradients.append(gradient.clone())):
+            with contextlib.ExitStack() as hooks:
+
+                def hook_weight(layer, _):
+                    """FSDP2 has replaced the weight by now."""
+                    hooks.enter_context(
+                        layer.weight.register_hook(lambda value: gradients.append(value.clone()))
+                    )
+
+                hooks.enter_context(layer.register_forward_pre_hook(hook_weight))
                 loss = super().training_step(model, inputs, *arguments)
             sequences.extend(list_sequences(inputs) if gradients[0].any() else [])
             return loss
@@ -42,10 +55,25 @@ def train_sequences(client, model, args, max_records=5, **options):
     return [train_task(task, model, args, **options) for task in client.iter_tasks(max_records)], sequences
 
 
-def main(credentials_path, records_path, directory, options_text):
-    args = create_config(directory, **json.loads(options_text))
+def shard_model(model):
+    for layer in model.get_decoder().layers:
+        fully_shard(layer)
+    return fully_shard(model)
+
+
+def main(credentials_path, records_path, directory, options_text, parallelism):
+    args, model = create_config(directory, **json.loads(options_text)), create_lora_model()
+    if parallelism == "accelerate":  # Accelerate ignores its FSDP settings for the type MULTI_CPU.
+        args.distributed_state.distributed_type = DistributedType.MULTI_GPU
     with DistributedClient(credentials_path, [records_path], directory, text_field="id") as client:
-        _, sequences = train_sequences(client, create_lora_model(), args)
+        if parallelism == "fully_shard":
+            other_base = create_lora_model()
+            other_base.get_output_embeddings().weight.data[-1, -1] += 1  # In the last rank's shard.
+            with pytest.raises(bodega.InputError, match=r"frozen tensors differ.*lm_head"):
+                train_sequences(client, shard_model(other_base), args)
+            shard_model(model)
+        _, sequences = train_sequences(client, model, args)
+    assert isinstance(model, FSDPModule) == (parallelism != "ddp")
     Path(directory, f"rank-{args.process_index}.json").write_text(json.dumps(sequences))
     torch.distributed.destroy_process_group()
 

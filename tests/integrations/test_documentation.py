@@ -20,7 +20,7 @@ from bodega.cluster.launcher import stop_cluster
 from tests.cluster.commands import wait_until
 from tests.integrations.extras import REPOSITORY_PATH, require_modules, require_node_client
 
-PAGE_NAMES = ("integrations.md", "huggingface.md")
+PAGE_NAMES = ("integrations.md", "huggingface.md", "lightning.md")
 TEXTS = [f"Record number {index}." for index in range(60)]
 
 pytestmark = pytest.mark.timeout(420)
@@ -48,12 +48,16 @@ def read_code_blocks(heading, *languages):
     return [code for language, code in blocks if language in languages]
 
 
-def run_section(heading):
-    """Save the section's files under the names in their first lines, and return its commands' output."""
+def write_section_files(heading):
+    """Save the section's files under the names in their first lines."""
     for code in read_code_blocks(heading, "python", "toml"):
         path = Path(code.splitlines()[0].removeprefix("# "))
         path.parent.mkdir(exist_ok=True)
         path.write_text(code)
+
+
+def run_section(heading):
+    write_section_files(heading)
     (script,) = read_code_blocks(heading, "sh")
     return subprocess.run(["bash", "-ec", script], stdout=subprocess.PIPE, text=True, check=True).stdout
 
@@ -111,6 +115,17 @@ def test_own_loop_section():
     Path("byte_model.py").write_text(read_code_blocks("PyTorch", "python")[0])
     output = subprocess.check_output(["bash", "-ec", *read_code_blocks("PyTorch", "sh")], text=True)
     check_trained_model(output, "trained.safetensors")
+
+
+def test_several_gpus_section():
+    require_modules("torch")
+    write_section_files("PyTorch")
+    check_trained_model(run_section("Several GPUs"), "trained.safetensors")
+
+
+def test_lightning_section():
+    require_modules("lightning")
+    check_trained_model(run_section("Lightning example"), "trained.safetensors")
 
 
 def test_hugging_face_section():

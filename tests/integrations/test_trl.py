@@ -119,14 +119,27 @@ def test_weights_equal_those_of_trl(cluster, tmp_path):
     torch.testing.assert_close(model.state_dict(), reference_model.state_dict(), rtol=0, atol=0)
 
 
-def test_two_ranks_train_each_packed_sequence_once(cluster, tmp_path):
+@pytest.mark.parametrize(
+    ("parallelism", "rank_count", "options"),
+    [
+        (
+            "ddp",
+            2,
+            {"train_sampling_strategy": "group_by_length", "accelerator_config": {"split_batches": True}},
+        ),
+        ("fully_shard", 3, {}),  # The adapter has rank 2, so some shards are empty.
+        ("accelerate", 2, {"fsdp": True}),
+    ],
+)
+def test_several_ranks_train_each_packed_sequence_once(cluster, tmp_path, parallelism, rank_count, options):
     rows = create_rows("text", tmp_path)
-    options = {"packing": True, "packing_strategy": "bfd_split", "max_length": 9}
-    options |= {"train_sampling_strategy": "group_by_length", "accelerator_config": {"split_batches": True}}
+    options = options | {"packing": True, "packing_strategy": "bfd_split", "max_length": 9}
     (records_path := tmp_path / "records.jsonl").write_text("".join(json.dumps(row) + "\n" for row in rows))
-    run_ranks("sft_member", get_credentials_path(cluster), records_path, tmp_path, json.dumps(options))
-    first, second = (json.loads(path.read_text()) for path in tmp_path.glob("rank-*.json"))
-    sequences = sorted((ids, labels) for ids, labels in first + second if max(labels) >= 0)
+    arguments = [get_credentials_path(cluster), records_path, tmp_path, json.dumps(options), parallelism]
+    run_ranks("sft_member", *arguments, rank_count=rank_count)
+    pairs = [pair for path in tmp_path.glob("rank-*.json") for pair in json.loads(path.read_text())]
+    sequences = sorted((ids, labels) for ids, labels in pairs if max(labels) >= 0)
+    options.pop("fsdp", None)
     assert sequences == list_reference_sequences(create_config(tmp_path, **options), rows)
 
 

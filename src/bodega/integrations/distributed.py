@@ -63,12 +63,29 @@ class Ranks:
             raise error
         return list(map(_decode_outcome, messages))
 
-    def broadcast_tensor(self, tensor: torch.Tensor) -> None:
-        """Give `tensor` the value that it has on rank 0."""
+    def broadcast_tensor(self, tensor: torch.Tensor, value: torch.Tensor | None) -> None:
+        """Set `tensor` to `value`, which only rank 0 has."""
+        if value is None:
+            value = torch.empty(tensor.shape, dtype=tensor.dtype, device="cpu")
         if self.count > 1:
-            values = tensor.cpu().contiguous()
-            torch.distributed.broadcast(values.reshape(-1).view(torch.uint8), 0, self._group)
-            tensor.copy_(values)
+            torch.distributed.broadcast(_view_host_bytes(value), 0, self._group)
+        tensor.copy_(value)
+
+    def send_tensor(self, tensor: torch.Tensor, destination_rank: int) -> None:
+        if tensor.numel():
+            torch.distributed.send(_view_host_bytes(tensor), destination_rank, self._group)
+
+    def receive_tensor(self, template: torch.Tensor, source_rank: int) -> torch.Tensor:
+        """Return a tensor on the host with the shape and dtype of `template`."""
+        tensor = torch.empty(template.shape, dtype=template.dtype, device="cpu")
+        if tensor.numel():
+            torch.distributed.recv(_view_host_bytes(tensor), source_rank, self._group)
+        return tensor
+
+
+def _view_host_bytes(tensor: torch.Tensor) -> torch.Tensor:
+    """The result shares the memory of a contiguous tensor on the host."""
+    return tensor.cpu().contiguous().reshape(-1).view(torch.uint8)
 
 
 def _capture_outcome(function: Callable[[], object]) -> tuple[object, BaseException | None]:

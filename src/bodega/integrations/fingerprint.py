@@ -13,15 +13,18 @@ from typing import Any
 import torch
 
 from bodega.integrations.adapters import read_adapter_config
+from bodega.integrations.distributed import Ranks
 from bodega.integrations.frozen_weights import FrozenWeights
 from bodega.integrations.model_tensors import (
     NamedTensors,
+    TensorReader,
     hash_tensors,
     is_buffer,
     list_tensors,
     list_tensors_by_path,
     unwrap_model,
 )
+from bodega.integrations.sharding import are_replicas_equal, call_with_whole_tensors, is_model_sharded
 from bodega.protocol.errors import InputError
 from bodega.protocol.model_metadata import (
     ADAPTER_CONFIG_KEY,
@@ -62,27 +65,47 @@ def create_fingerprint(model: torch.nn.Module, frozen_tensors: NamedTensors) -> 
 
 
 def check_fingerprint(
-    model: torch.nn.Module, tensors: NamedTensors, shared_names: Collection[str], metadata: Mapping[str, str]
+    model: torch.nn.Module,
+    tensors: NamedTensors,
+    shared_names: Collection[str],
+    metadata: Mapping[str, str],
+    ranks: Ranks | None = None,
 ) -> None:
-    """`tensors` are all of the model's. A run whose initial model has no fingerprint accepts any model."""
-    model = unwrap_model(model)
-    if ADAPTER_CONFIG_KEY in metadata:
-        _check_adapter_config(model, metadata[ADAPTER_CONFIG_KEY])
-    _check_trainable_count({name: tensors[name] for name in shared_names}, metadata)
+    """`tensors` are all of the model's. A run whose initial model has no fingerprint accepts any model.
+
+    All of `ranks` call it, and all raise.
+    """
+    model, ranks = unwrap_model(model), ranks or Ranks()
+
+    def check_settings() -> None:
+        if ADAPTER_CONFIG_KEY in metadata:
+            _check_adapter_config(model, metadata[ADAPTER_CONFIG_KEY])
+        _check_trainable_count({name: tensors[name] for name in shared_names}, metadata)
+
+    ranks.call_on_all(check_settings)
     fingerprint = metadata.get(FROZEN_TENSORS_KEY, metadata.get(FROZEN_HASH_KEY))
     if fingerprint is None:
         _verified_models.pop(model, None)
         return
-    if model in _verified_models and _verified_models[model][0] == fingerprint:
-        check_frozen_tensors(model)
+    if all(ranks.gather_values(model in _verified_models and _verified_models[model][0] == fingerprint)):
+        ranks.call_on_all(lambda: check_frozen_tensors(model))
         return
     frozen_tensors = list_frozen_tensors(model, [tensors[name] for name in shared_names])
-    if FROZEN_TENSORS_KEY in metadata:
-        _check_hashes(model, frozen_tensors, json.loads(fingerprint))
-    else:
-        frozen_names = [name for name in tensors.keys() - shared_names if tensors[name].dtype != torch.bool]
-        if (digest := hash_tensors({name: tensors[name] for name in frozen_names})) != fingerprint:
+
+    def check_values(read_tensor: TensorReader) -> None:
+        if FROZEN_TENSORS_KEY in metadata:
+            _check_hashes(model, frozen_tensors, json.loads(fingerprint), read_tensor)
+            return
+        names = [name for name in tensors.keys() - shared_names if tensors[name].dtype != torch.bool]
+        if (digest := hash_tensors({name: tensors[name] for name in names}, read_tensor)) != fingerprint:
             raise _create_mismatch_error(f"their hash, which is {digest} instead of {fingerprint}")
+
+    if is_model_sharded(model):
+        call_with_whole_tensors(ranks, model, check_values)
+        if not are_replicas_equal(ranks, frozen_tensors):
+            raise _create_mismatch_error("a rank other than 0")
+    else:
+        ranks.call_on_all(lambda: check_values(torch.Tensor.detach))
     _verified_models[model] = (fingerprint, FrozenWeights(frozen_tensors))
 
 
@@ -92,13 +115,17 @@ def check_frozen_tensors(model: torch.nn.Module) -> None:
         verified[1].check_unchanged(list_tensors(model, remove_duplicate=False))
 
 
-def _check_hashes(model: torch.nn.Module, frozen_tensors: NamedTensors, hashes: dict[str, str]) -> None:
-    if not (differences := _hash_by_pattern(frozen_tensors).items() ^ hashes.items()):
+def _check_hashes(
+    model: torch.nn.Module, frozen_tensors: NamedTensors, hashes: dict[str, str], read_tensor: TensorReader
+) -> None:
+    if not (differences := _hash_by_pattern(frozen_tensors, read_tensor).items() ^ hashes.items()):
         return
     frozen_ids = set(map(id, frozen_tensors.values()))
     by_path = list_tensors_by_path(model, remove_duplicate=False)
     if (
-        _hash_by_pattern({path: value for path, value in by_path.items() if id(value) in frozen_ids})
+        _hash_by_pattern(
+            {path: value for path, value in by_path.items() if id(value) in frozen_ids}, read_tensor
+        )
         != hashes
     ):
         patterns = sorted({pattern for pattern, _ in differences})
@@ -161,9 +188,11 @@ def list_frozen_tensors(model: torch.nn.Module, shared_tensors: Collection[torch
     }
 
 
-def _hash_by_pattern(tensors: NamedTensors) -> dict[str, str]:
+def _hash_by_pattern(
+    tensors: NamedTensors, read_tensor: TensorReader = torch.Tensor.detach
+) -> dict[str, str]:
     """Names that differ only in layer or expert numbers share a hash, which keeps the manifest small."""
     groups: dict[str, NamedTensors] = {}
     for name, tensor in tensors.items():
         groups.setdefault(re.sub(r"\b\d+\b", "*", name), {})[name] = tensor
-    return {pattern: hash_tensors(group) for pattern, group in groups.items()}
+    return {pattern: hash_tensors(group, read_tensor) for pattern, group in groups.items()}

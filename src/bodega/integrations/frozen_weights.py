@@ -3,6 +3,7 @@
 import torch
 
 from bodega.integrations.model_tensors import NamedTensors, hash_tensors, is_buffer
+from bodega.integrations.sharding import get_local_tensor, is_sharded
 from bodega.protocol.errors import InputError
 
 # Relative to the largest norm of a row. Merging an adapter and unmerging it leaves rounding errors.
@@ -16,7 +17,9 @@ class FrozenWeights:
 
     def __init__(self, tensors: NamedTensors) -> None:
         self._hashes = {
-            name: hash_tensors({"": value}) for name, value in tensors.items() if _is_exact(value)
+            name: hash_tensors({"": value}, get_local_tensor)
+            for name, value in tensors.items()
+            if _is_exact(value)
         }
         self._projections = {
             name: _project_rows(tensors[name]) for name in tensors.keys() - self._hashes.keys()
@@ -38,7 +41,7 @@ class FrozenWeights:
 
     def _is_unchanged(self, name: str, tensor: torch.Tensor) -> bool:
         if _is_exact(tensor) or name not in self._projections:
-            return hash_tensors({"": tensor}) == self._hashes.get(name)
+            return hash_tensors({"": tensor}, get_local_tensor) == self._hashes.get(name)
         (expected, tolerance), (projection, _) = self._projections[name], _project_rows(tensor)
         return projection.shape == expected.shape and torch.allclose(
             projection, expected, rtol=0, atol=tolerance, equal_nan=True
@@ -46,12 +49,15 @@ class FrozenWeights:
 
 
 def _is_exact(tensor: torch.Tensor) -> bool:
-    is_plain_float = type(tensor) is torch.nn.Parameter and tensor.is_floating_point() and tensor.itemsize > 1
-    return not (is_plain_float and tensor.numel())
+    is_plain = type(tensor) is torch.nn.Parameter or is_sharded(tensor)
+    return not (
+        is_plain and tensor.is_floating_point() and tensor.itemsize > 1 and get_local_tensor(tensor).numel()
+    )
 
 
 def _project_rows(tensor: torch.Tensor) -> tuple[torch.Tensor, float]:
     """Return the projections and their tolerance. A matrix product's precision would depend on autocast."""
+    tensor = get_local_tensor(tensor)
     rows = tensor.detach().reshape(len(tensor) if tensor.ndim else 1, -1)
     generator = torch.Generator().manual_seed(0)
     direction = torch.randn(rows.shape[1], generator=generator, dtype=torch.float32, device="cpu").to(

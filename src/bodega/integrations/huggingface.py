@@ -16,13 +16,13 @@ from bodega.integrations.task_trainer import TaskTrainer
 from bodega.integrations.token_counts import TokenCounter
 from bodega.integrations.trainer_isolation import copy_arguments, copy_optimizer_options, isolate_model
 from bodega.integrations.trainer_options import (
-    check_unsharded,
     choose_trainer_class,
     is_sft_config,
     validate_arguments,
     validate_options,
 )
-from bodega.integrations.weights import Submission, start_attempt, submit_weights
+from bodega.integrations.trainer_sharding import configure_sharding, shard_as_configured
+from bodega.integrations.weights import Submission, abandon_on_error, start_attempt, submit_weights
 from bodega.protocol.errors import InputError
 
 Transform: TypeAlias = Callable[[Any], Mapping[str, Any] | None]
@@ -81,8 +81,9 @@ def train_task(
     if pack_length is not None and trainer_options.get("data_collator") is None:
         trainer_options["data_collator"] = functools.partial(_pack_items, pack_length)
     combined_class = _combine_classes(trainer_class, is_sft_config(args))
+    shard_as_configured(model, args)
     start_attempt(task, model)
-    try:
+    with abandon_on_error(task, "train_task"):
         dataset = TaskDataset(task, transform, split_row=split_row, pack_length=pack_length)
         combined_class.prepare_dataset(dataset, args)
         if dataset and dataset.can_start_step:
@@ -92,10 +93,6 @@ def train_task(
                 del trainer  # The submission does not need the optimizer's state.
             if not allow_rising_loss:
                 step_losses.check_divergence(model, distributed_task.ranks)
-    except BaseException as error:
-        if distributed_task.local_task is not None:
-            distributed_task.local_task.abandon_attempt(f"train_task was interrupted by {error!r}")
-        raise
     return submit_weights(task, model, wait=wait)
 
 
@@ -129,7 +126,7 @@ def _create_trainer(
         options["optimizer_cls_and_kwargs"] = copy_optimizer_options(options["optimizer_cls_and_kwargs"])
     parameters = _describe_parameters(model)
     trainer = trainer_class(dataset, model=model, args=args, **options)
-    check_unsharded(trainer)
+    configure_sharding(trainer)
     if _describe_parameters(trainer.model) != parameters:
         raise InputError(
             f"{trainer_class.__name__} has changed the number, shapes or dtypes of the trainable parameters, "

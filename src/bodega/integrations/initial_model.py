@@ -11,6 +11,7 @@ import torch
 from bodega.integrations.adapters import check_base_checkpoint, describe_adapter, has_adapter
 from bodega.integrations.fingerprint import create_fingerprint, list_frozen_tensors
 from bodega.integrations.model_tensors import NamedTensors, is_buffer, list_tensors, unwrap_model
+from bodega.integrations.sharding import is_model_sharded
 from bodega.protocol.errors import InputError
 from bodega.protocol.model_metadata import BUFFER_NAMES_KEY
 
@@ -43,6 +44,8 @@ def describe_initial_model(
 
     `includes_frozen_parameters` makes the export of a model without an adapter a complete checkpoint.
     """
+    if is_model_sharded(model):
+        raise InputError("FSDP2 has sharded the model; call save_initial_model before fully_shard")
     model = unwrap_model(model)
     tensors = list_tensors(model)
     trainable_names = {name for name, tensor in tensors.items() if tensor.requires_grad}

@@ -1,6 +1,6 @@
 """A PyTorch model's tensors by name, whichever wrappers a member has put around it."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any, TypeAlias
 
 import ml_dtypes
@@ -10,6 +10,7 @@ import torch
 import xxhash
 
 NamedTensors: TypeAlias = dict[str, torch.Tensor]
+TensorReader: TypeAlias = Callable[[torch.Tensor], torch.Tensor]  # Returns all values, even of a sharded one.
 
 COMPILED_PREFIX = "_orig_mod."  # torch.compile puts it before the names of the module that it wraps.
 
@@ -63,11 +64,11 @@ def is_buffer(tensor: torch.Tensor) -> bool:
     return not (isinstance(tensor, torch.nn.Parameter) or (tensor.requires_grad and tensor.is_leaf))
 
 
-def hash_tensors(tensors: Mapping[str, torch.Tensor]) -> str:
+def hash_tensors(tensors: Mapping[str, torch.Tensor], read_tensor: TensorReader = torch.Tensor.detach) -> str:
     digest = xxhash.xxh3_128()  # It guards against mistakes, not against a member who lies.
     for name, tensor in sorted(tensors.items()):
         digest.update(f"{name} {tensor.dtype} {list(tensor.shape)}".encode())
-        digest.update(tensor.detach().cpu().contiguous().reshape(-1).view(torch.uint8).numpy().data)
+        digest.update(read_tensor(tensor).cpu().contiguous().reshape(-1).view(torch.uint8).numpy().data)
     return digest.hexdigest()
 
 

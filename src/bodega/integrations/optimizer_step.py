@@ -1,6 +1,7 @@
 """Whether an optimizer step changes the weights, determined without reading the device."""
 
 import contextlib
+import weakref
 from collections.abc import Iterable, Iterator
 from typing import Any, TypeAlias
 
@@ -11,9 +12,22 @@ from bodega.protocol.errors import InputError
 # Whether a step was applied: a bool, or a boolean scalar on the device.
 StepFlag: TypeAlias = bool | torch.Tensor
 
+_used_optimizers: weakref.WeakSet[torch.optim.Optimizer] = weakref.WeakSet()
+
 
 def list_optimizer_parameters(optimizer: torch.optim.Optimizer) -> list[torch.Tensor]:
     return [parameter for group in optimizer.param_groups for parameter in group["params"]]
+
+
+def register_optimizer(
+    optimizer: torch.optim.Optimizer, parameters: Iterable[torch.Tensor], advice: str
+) -> None:
+    """Raise InputError with `advice` unless `optimizer` is new and has one of the model's `parameters`."""
+    if optimizer in _used_optimizers:
+        raise InputError(f"a reused optimizer's state would carry records into a second update; {advice}")
+    if set(map(id, parameters)).isdisjoint(map(id, list_optimizer_parameters(optimizer))):
+        raise InputError(f"the optimizer has none of the model's trainable parameters; {advice}")
+    _used_optimizers.add(optimizer)
 
 
 def has_learning_rate(optimizer: torch.optim.Optimizer) -> bool:
@@ -28,6 +42,12 @@ def check_learning_rate(optimizer: torch.optim.Optimizer) -> None:
             "a step at learning rate 0 would make its records done without changing the model; "
             "start a warmup above 0, and end a decay above 0"
         )
+
+
+def discard_scaler_step(scaler: Any) -> None:
+    """An overflow in an interrupted step would lower the scale after the next one, which was applied."""
+    if scaler is not None and scaler.is_enabled():
+        scaler._per_optimizer_states.clear()
 
 
 def read_scale(scaler: Any, device: torch.device) -> torch.Tensor:

@@ -9,6 +9,8 @@ from bodega.integrations.collation import Collator, DeclaredBatch, PackingCollat
 from bodega.integrations.distributed import DistributedClient
 from bodega.integrations.initial_model import save_initial_model
 from bodega.integrations.iteration import StepBatches
+from bodega.integrations.optimizer_step import list_optimizer_parameters
+from bodega.integrations.sharding import is_sharded
 from bodega.integrations.step_loader import StepLoader
 from bodega.integrations.step_tracker import StepTracker
 from bodega.integrations.task_dataset import TaskDataset
@@ -63,6 +65,10 @@ def iter_steps(
     if dataset.ranks.count > 1 and sampler is not None:
         raise InputError(
             "iter_steps assigns the records to the ranks itself; pass shuffle instead of a sampler"
+        )
+    if any(map(is_sharded, list_optimizer_parameters(optimizer))):
+        raise InputError(
+            "iter_steps does not support FSDP2, whose gradients it cannot observe; use train_model"
         )
     loader = StepLoader(
         dataset,

@@ -24,6 +24,7 @@ from bodega.integrations.collation import CollatedBatch, Collator, PackingCollat
 from bodega.integrations.item_states import State
 from bodega.integrations.optimizer_step import StepFlag
 from bodega.integrations.planner import PlannedStep, StepLayout, create_plan, list_split_items, plan_steps
+from bodega.integrations.sharding import is_model_sharded
 from bodega.integrations.task_account import get_account
 from bodega.integrations.task_dataset import TaskDataset
 from bodega.integrations.token_counts import TokenCounter, sum_token_counts
@@ -42,6 +43,25 @@ class _PendingStep(NamedTuple):
     applied: torch.Tensor
     indexes: list[int]
     token_count: int | None
+
+
+class PlanLength:
+    """Stands in for the training DataLoader, of which a framework and its callbacks need the length."""
+
+    def __init__(self, dataset: TaskDataset, batch_count: int) -> None:
+        self.dataset = dataset
+        self._batch_count = batch_count
+
+    def __len__(self) -> int:
+        return self._batch_count
+
+    def __iter__(self) -> Iterator[Any]:
+        return self
+
+    def __next__(self) -> Any:
+        raise InputError(
+            "only the trainer reads the training batches; train_dataloader.dataset has the items"
+        )
 
 
 class StepLoader:
@@ -191,6 +211,12 @@ class StepLoader:
         """Mark the steps whose flags are on the device, with one read. `submit` is refused until then."""
         steps, self._pending_steps = self._pending_steps, []
         flags = torch.stack([step.applied.reshape(()) for step in steps]).tolist() if steps else []
+        has_shards = steps and any(map(is_model_sharded, get_account(self._dataset.task).models))
+        if has_shards and any(other != flags for other in self._ranks.gather_values(flags)):
+            raise InputError(
+                "the GradScaler has skipped a step for only some shards of the model, so its records are "
+                "partly trained; use the same scaler settings on all ranks, or BF16"
+            )
         for step, is_applied in zip(steps, flags, strict=True):
             if is_applied:
                 self._dataset.set_states(step.indexes, State.TRAINED, step.token_count)

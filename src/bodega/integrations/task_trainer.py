@@ -4,8 +4,9 @@ The Trainer keeps its loop, loss, optimizer, evaluation, logging and callbacks. 
 is replaced. See journal/trainer-connector.md.
 """
 
+import functools
 import warnings
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from typing import Any
 
 import torch
@@ -16,8 +17,9 @@ from bodega.integrations.collation import Collator
 from bodega.integrations.optimizer_step import (
     has_learning_rate,
 )
-from bodega.integrations.step_loader import Plan
+from bodega.integrations.step_loader import Plan, PlanLength
 from bodega.integrations.step_losses import StepLosses
+from bodega.integrations.step_recorder import StepRecorder
 from bodega.integrations.task_dataset import TaskDataset
 from bodega.integrations.token_counts import TokenCounter
 from bodega.integrations.trainer_plan import create_loader, plan_epoch
@@ -53,13 +55,17 @@ class TaskTrainer(Trainer):
             if self._task_dataset
             else []
         )
-        step_losses = StepLosses()
+        self._recorder = StepRecorder(
+            self.model,
+            self._step_loader,
+            self.accelerator.scaler,
+            "give a loss of the model's trainable parameters to self.accelerator.backward",
+        )
         if self._plan:
-            self.callback_handler = StepHandler(
-                self.callback_handler, self._step_loader, self.accelerator.scaler, step_losses
-            )
+            self.callback_handler = StepHandler(self.callback_handler, self._recorder)
             self.train()
-        return step_losses
+            self._task_dataset.ranks.call_on_all(self._recorder.check_shards)
+        return self._recorder.losses
 
     def _create_train_dataset(self) -> Any:
         return self._task_dataset
@@ -73,7 +79,7 @@ class TaskTrainer(Trainer):
         return self._get_collator_with_removed_columns(self.data_collator, description="Training")
 
     def get_train_dataloader(self) -> Any:
-        return _PlanLength(self._task_dataset, len(self._plan) * self.args.gradient_accumulation_steps)
+        return PlanLength(self._task_dataset, len(self._plan) * self.args.gradient_accumulation_steps)
 
     def set_initial_training_values(self, args: Any, dataloader: Any) -> Any:
         """The plan is one epoch, and already reflects `max_steps` and `num_train_epochs`."""
@@ -105,7 +111,7 @@ class TaskTrainer(Trainer):
                 super()._run_epoch(**options)
             finally:
                 del self._steps  # Ends its workers.
-            self.callback_handler.discard_unfinished_step()
+            self._recorder.discard_unfinished_step()
 
     def _start_further_pass(self, plan: Plan) -> None:
         if self.state.global_step + len(plan) > self.state.max_steps:
@@ -138,29 +144,15 @@ class TaskTrainer(Trainer):
             return torch.zeros((), device=self.args.device)
         self.current_gradient_accumulation_steps = self._step_batch_count
         batch = next(self._step_batches)
-        with self.callback_handler.train_batch(batch, self.accelerator):
-            loss = super().training_step(model, inputs, *args, **kwargs)
-        loss = torch.zeros_like(loss) if batch.is_filler else loss
-        self.callback_handler.add_batch_loss(loss)
-        return loss
+        self.accelerator.backward = functools.partial(self._recorder.run_backward, self.accelerator.backward)
+        try:
+            with self._recorder.train_batch(batch):
+                loss = super().training_step(model, inputs, *args, **kwargs)
+        finally:
+            del self.accelerator.backward
+        self._recorder.add_batch_loss(loss)
+        return torch.zeros_like(loss) if batch.is_filler else loss
 
     def _track_num_input_tokens(self, inputs: dict[str, Any]) -> None:
         if inputs:
             super()._track_num_input_tokens(inputs)
-
-
-class _PlanLength:
-    """Stands in for the training DataLoader, of which Trainer and its callbacks need the length."""
-
-    def __init__(self, dataset: TaskDataset, batch_count: int) -> None:
-        self.dataset = dataset
-        self._batch_count = batch_count
-
-    def __len__(self) -> int:
-        return self._batch_count
-
-    def __iter__(self) -> Iterator[Any]:
-        return self
-
-    def __next__(self) -> Any:
-        raise InputError("only train_task reads the training batches; train_dataloader.dataset has the items")

@@ -15,7 +15,7 @@ from transformers import Seq2SeqTrainer, Seq2SeqTrainingArguments, Trainer, Trai
 
 from bodega.protocol.errors import InputError
 
-_SHARDING_REASON = "rank 0 must have all of the weights; use DDP"
+_SHARDING_REASON = "use DDP or FSDP2"
 _REFUSED_OPTIONS = {
     "train_dataset": "the task is the dataset",
     "model_init": "it would replace the task's weights",
@@ -100,8 +100,8 @@ def validate_arguments(args: Any, rank_count: int) -> None:
         ),
         "auto_find_batch_size": (args.auto_find_batch_size, "its restarts would repeat records"),
         "resume_from_checkpoint": (args.resume_from_checkpoint, "every task starts from the run's model"),
-        "deepspeed": (args.deepspeed or args.deepspeed_plugin, f"with DeepSpeed enabled, {_SHARDING_REASON}"),
-        "fsdp": (args.fsdp, _SHARDING_REASON),
+        "deepspeed": (args.deepspeed or args.deepspeed_plugin, f"{_SHARDING_REASON} in place of DeepSpeed"),
+        "fsdp": (args.fsdp and rank_count == 1, "it needs several ranks"),
         "parallelism_config": (args.parallelism_config is not None, _SHARDING_REASON),
         "optim": (
             args.optim.endswith(("_layerwise", "lomo")),
@@ -145,16 +145,3 @@ def _list_sft_refusals(args: Any) -> dict[str, tuple[Any, str]]:
         ),
         "max_length": (args.packing and args.max_length is None, "packing needs a length"),
     }
-
-
-def check_unsharded(trainer: Any) -> None:
-    """`accelerate launch` and `from_pretrained` can enable sharding without a field of TrainingArguments."""
-    features = {
-        "FSDP": trainer.is_fsdp_enabled,
-        "DeepSpeed": trainer.is_deepspeed_enabled,
-        "Accelerate's parallelism_config": trainer.accelerator.parallelism_config is not None,
-        "a model with a distributed_config": trainer.is_distributed_loading_by_transformers,
-    }
-    for name, is_enabled in features.items():
-        if is_enabled:
-            raise InputError(f"train_task does not support {name}: {_SHARDING_REASON}")

@@ -11,26 +11,33 @@ import torch
 
 from bodega.integrations.batch_fields import move_to_device
 from bodega.integrations.collation import CollatedBatch, Collator, PaddingCollator
-from bodega.integrations.distributed import AnyTask, as_distributed_task
+from bodega.integrations.distributed import AnyTask, Ranks, as_distributed_task
 from bodega.integrations.optimizer_step import (
     StepFlag,
     check_learning_rate,
+    discard_scaler_step,
     has_learning_rate,
     list_optimizer_parameters,
+    register_optimizer,
     step_with_scaler,
     zero_new_gradients,
 )
 from bodega.integrations.running_statistics import RunningStatistics
+from bodega.integrations.sharding import check_sharding, is_model_sharded, reshard_model
 from bodega.integrations.step_loader import Plan, StepLoader
 from bodega.integrations.step_losses import StepLosses
 from bodega.integrations.task_dataset import RowSplitter, TaskDataset
 from bodega.integrations.token_counts import TokenCounter
-from bodega.integrations.weights import Submission, start_attempt, submit_weights
+from bodega.integrations.weights import Submission, abandon_on_error, start_attempt, submit_weights
 from bodega.protocol.errors import InputError
 
 # The loss scale needs several steps to settle, so it outlives a task.
 _default_scalers: weakref.WeakKeyDictionary[torch.nn.Module, Any] = weakref.WeakKeyDictionary()
-_used_optimizers: weakref.WeakSet[torch.optim.Optimizer] = weakref.WeakSet()
+
+_OPTIMIZER_ADVICE = (
+    "pass a function that returns a new optimizer, such as "
+    "create_optimizer=lambda parameters: torch.optim.AdamW(parameters, lr=1e-4)"
+)
 
 
 class StepResult(NamedTuple):
@@ -91,9 +98,9 @@ def train_model(
         autocast_dtype,
         after_step,
     )
-    trainer = _Trainer(model, options, scaler, distributed_task.ranks.count)
+    trainer = _Trainer(model, options, scaler, distributed_task.ranks)
     start_attempt(task, model)
-    try:
+    with abandon_on_error(task, "train_model"), contextlib.closing(trainer):
         dataset = TaskDataset(task, transform, split_row=split_row, pack_length=pack_length)
         loader = StepLoader(
             dataset,
@@ -110,13 +117,6 @@ def train_model(
             trainer.train_plan(loader, pass_plan)
         if not allow_rising_loss:
             trainer.step_losses.check_divergence(model, distributed_task.ranks)
-    except BaseException as error:
-        _default_scalers.pop(model, None)  # It may be in the middle of a step.
-        if distributed_task.local_task is not None:
-            distributed_task.local_task.abandon_attempt(f"train_model was interrupted by {error!r}")
-        raise
-    finally:
-        trainer.release_memory()
     return submit_weights(task, model, wait=wait)
 
 
@@ -142,34 +142,33 @@ class _StepOptions:
                 f"autocast_dtype={self.autocast_dtype!r} must be torch.float16, torch.bfloat16 or None"
             )
         if not callable(self.create_optimizer):
-            raise _create_optimizer_error(f"create_optimizer is a {type(self.create_optimizer).__name__}")
-
-
-def _create_optimizer_error(cause: str) -> InputError:
-    return InputError(
-        f"{cause}; pass a function that returns a new optimizer, such as "
-        "create_optimizer=lambda parameters: torch.optim.AdamW(parameters, lr=1e-4)"
-    )
+            raise InputError(
+                f"create_optimizer is a {type(self.create_optimizer).__name__}; {_OPTIMIZER_ADVICE}"
+            )
 
 
 class _Trainer:
     """Runs the optimizer steps of one attempt. It never reads a value from the device."""
 
-    def __init__(self, model: torch.nn.Module, options: _StepOptions, scaler: Any, rank_count: int) -> None:
+    def __init__(self, model: torch.nn.Module, options: _StepOptions, scaler: Any, ranks: Ranks) -> None:
+        ranks.call_on_all(lambda: check_sharding(model, ranks.count))
         self._parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]
         if not self._parameters:
             raise InputError("the model has no parameter with requires_grad")
-        if rank_count > 1 and not hasattr(model, "no_sync"):
+        # FSDP2 reduces after every batch. Otherwise each rank would keep the whole model's gradients.
+        self._defers_reduction = ranks.count > 1 and not is_model_sharded(model)
+        if self._defers_reduction and not hasattr(model, "no_sync"):
             raise InputError(
-                f"the task has {rank_count} ranks, whose gradients must be averaged; pass "
-                "torch.nn.parallel.DistributedDataParallel(model)"
+                f"the task has {ranks.count} ranks, whose gradients must be averaged; pass "
+                "torch.nn.parallel.DistributedDataParallel(model), or call fully_shard(model)"
             )
         self._model: Any = model
         self._options = options
-        self._rank_count = rank_count
+        self._rank_count = ranks.count
         self._device = next(model.parameters()).device
         if scaler is None and options.autocast_dtype == torch.float16:
             scaler = _default_scalers.setdefault(model, torch.GradScaler(self._device.type))
+        discard_scaler_step(scaler)
         self._scaler = scaler
         self._statistics = RunningStatistics(model)
         self.step_losses = StepLosses(is_summed=options.loss_reduction == "sum")
@@ -197,22 +196,17 @@ class _Trainer:
             if self._options.after_step is not None:
                 self._options.after_step(result)
 
-    def release_memory(self) -> None:
+    def close(self) -> None:
         """The gradients and the optimizer's state are not needed to submit, or to retry after an error."""
+        reshard_model(self._model)
         self._model.zero_grad()
         self._optimizer = self._scheduler = None
 
     def _create_optimizer_and_scheduler(self, step_count: int) -> None:
         self._optimizer = optimizer = self._options.create_optimizer(list(self._parameters))
         if not isinstance(optimizer, torch.optim.Optimizer):
-            raise _create_optimizer_error(f"create_optimizer returned a {type(optimizer).__name__}")
-        if optimizer in _used_optimizers:
-            raise _create_optimizer_error(
-                "a reused optimizer's state would carry records into a second update"
-            )
-        if set(map(id, self._parameters)).isdisjoint(map(id, list_optimizer_parameters(optimizer))):
-            raise _create_optimizer_error("the optimizer has none of the model's trainable parameters")
-        _used_optimizers.add(optimizer)
+            raise InputError(f"create_optimizer returned a {type(optimizer).__name__}; {_OPTIMIZER_ADVICE}")
+        register_optimizer(optimizer, self._parameters, _OPTIMIZER_ADVICE)
         create_scheduler = self._options.create_scheduler
         self._scheduler = create_scheduler(optimizer, step_count) if create_scheduler else None
 
@@ -249,7 +243,7 @@ class _Trainer:
         """Add the batch's gradient, and return its term of the step's loss."""
         dtype, had_gradient = self._options.autocast_dtype, self._has_gradient()
         with contextlib.ExitStack() as contexts:
-            if self._rank_count > 1 and not is_last:
+            if self._defers_reduction and not is_last:
                 contexts.enter_context(self._model.no_sync())
             if batch.is_filler:
                 contexts.enter_context(zero_new_gradients(self._parameters))
@@ -266,6 +260,6 @@ class _Trainer:
                     "compute_loss has cleared the gradients of earlier batches; remove zero_grad()"
                 )
             fraction = batch.step_fraction if self._options.loss_reduction == "mean" else not batch.is_filler
-            loss = loss * (fraction * self._rank_count)  # DDP divides the gradients by the number of ranks.
+            loss = loss * (fraction * self._rank_count)  # The ranks' gradients are averaged.
             (loss if self._scaler is None else self._scaler.scale(loss)).backward()
         return loss.detach()

@@ -1,7 +1,8 @@
 """Moves weights between a PyTorch model and the cluster."""
 
 import contextlib
-from collections.abc import Collection, Mapping
+import functools
+from collections.abc import Collection, Iterator, Mapping
 from concurrent.futures import Future
 from typing import Literal, TypeAlias, overload
 
@@ -9,19 +10,25 @@ import torch
 
 from bodega.client.task import Task
 from bodega.client.training.task_state import SubmitResult
-from bodega.integrations.distributed import AnyTask, as_distributed_task
+from bodega.integrations.distributed import AnyTask, Ranks, as_distributed_task
 from bodega.integrations.fingerprint import check_fingerprint, check_frozen_tensors
 from bodega.integrations.model_check import check_tensor_names
 from bodega.integrations.model_tensors import (
     COMPILED_PREFIX,
     NamedTensors,
+    TensorReader,
     convert_to_array,
-    hash_tensors,
     is_buffer,
     list_tensors,
     list_tensors_by_path,
     list_wrapped_tensors,
     view_as_tensor,
+)
+from bodega.integrations.sharding import (
+    are_replicas_equal,
+    call_with_whole_tensors,
+    check_sharding,
+    distribute_tensor,
 )
 from bodega.integrations.task_account import get_account, get_records
 from bodega.integrations.wrappers import check_rank_count
@@ -29,6 +36,7 @@ from bodega.protocol.errors import InputError
 from bodega.protocol.tensors import Tensors
 
 Submission: TypeAlias = SubmitResult | Future[SubmitResult] | None
+_Layout: TypeAlias = dict[str, tuple[tuple[int, ...], torch.dtype]]  # Shapes and dtypes by tensor name.
 
 
 def load_weights(task: AnyTask, model: torch.nn.Module) -> None:
@@ -45,6 +53,17 @@ def start_attempt(task: AnyTask, model: torch.nn.Module) -> None:
     _load_model(task, model, starts_attempt=True)
 
 
+@contextlib.contextmanager
+def abandon_on_error(task: AnyTask, function_name: str) -> Iterator[None]:
+    """After an exception in this context, nothing of the task's current attempt can be submitted."""
+    try:
+        yield
+    except BaseException as error:
+        if (local_task := as_distributed_task(task).local_task) is not None:
+            local_task.abandon_attempt(f"{function_name} was interrupted by {error!r}")
+        raise
+
+
 def edit_weights(task: AnyTask, model: torch.nn.Module) -> contextlib.AbstractContextManager[None]:
     """Allow `load_state_dict`, and writes to all parameters of `model`, within this context.
 
@@ -55,30 +74,23 @@ def edit_weights(task: AnyTask, model: torch.nn.Module) -> contextlib.AbstractCo
 
 def _load_model(task: AnyTask, model: torch.nn.Module, starts_attempt: bool) -> None:
     task = as_distributed_task(task)
-    check_rank_count(model, task.ranks.count)
-    copies: list[tuple[torch.Tensor, torch.Tensor]] = []  # On rank 0, each tensor and its new value.
+    _check_parallelism(task.ranks, model)
+    values: NamedTensors = {}  # Only rank 0 has them.
 
-    def fetch_weights(task: Task) -> tuple[list[str], Mapping[str, str]]:
+    def fetch_weights(task: Task) -> tuple[_Layout, Mapping[str, str]]:
         arrays = task.load_model(as_reference=True)
-        for name, tensor in _match_tensors(model, arrays).items():
-            copies.append((tensor, view_as_tensor(arrays[name])))
-        return list(arrays), task.model_metadata
+        values.update({name: view_as_tensor(array) for name, array in arrays.items()})
+        return _describe_layout(values), task.model_metadata
 
     with torch.no_grad():
-        names, metadata = task.call_task(fetch_weights)
+        layout, metadata = task.call_task(fetch_weights)
+        tensors: NamedTensors = {}
+        task.ranks.call_on_all(lambda: tensors.update(_match_tensors(model, layout)))
         get_account(task).record_load(task, model, starts_attempt)
         model.zero_grad()  # Gradients that no step has applied belong to records that are not trained.
-        for tensor, value in copies:
-            tensor.copy_(value)
-        tensors = _list_tensors_as_named(model, names)
-
-        def check_model() -> None:
-            _check_names(tensors, names)
-            check_fingerprint(model, tensors, names, metadata)
-
-        task.ranks.call_on_all(check_model)
-        for name in names:
-            task.ranks.broadcast_tensor(tensors[name])
+        for name, tensor in tensors.items():
+            distribute_tensor(task.ranks, tensor, values.get(name))
+        check_fingerprint(model, _list_tensors_as_named(model, layout), layout, metadata, task.ranks)
     # DDP's constructor writes every parameter, and may run after the load.
     if task.local_task is not None and not (
         torch.distributed.is_available() and torch.distributed.is_initialized()
@@ -108,13 +120,13 @@ def submit_weights(
     than data, limits the run (journal/overlapped-transfers.md).
     """
     task = as_distributed_task(task)
-    check_rank_count(model, task.ranks.count)
+    _check_parallelism(task.ranks, model)
     account = get_account(task)
     task.ranks.call_on_all(account.finish_loops)
     task.ranks.call_on_all(lambda: account.check_model(model))
     if task.ranks.count > 1:
         parameters = {name: tensor for name, tensor in list_tensors(model).items() if tensor.requires_grad}
-        if len(set(task.ranks.gather_values(hash_tensors(parameters)))) > 1:
+        if not are_replicas_equal(task.ranks, parameters):
             raise InputError(
                 f"the ranks have different weights after task {task.update_id}, so those of rank 0 lack the "
                 "others' records; train through DistributedDataParallel"
@@ -123,12 +135,13 @@ def submit_weights(
     task.ranks.call_on_all(lambda: check_frozen_tensors(model))
     future = None
 
-    def submit_delta(task: Task) -> SubmitResult | None:
+    def submit_delta(task: Task, read_tensor: TensorReader) -> SubmitResult | None:
         nonlocal future
         delta, records = task.load_model(as_reference=True), get_records(task)
-        tensors = _match_tensors(model, delta)
-        for name, array in delta.items():
-            _replace_with_difference(view_as_tensor(array), tensors[name].detach())
+        differences = {name: view_as_tensor(array) for name, array in delta.items()}
+        tensors = _match_tensors(model, _describe_layout(differences))
+        for name, difference in differences.items():
+            _replace_with_difference(difference, read_tensor(tensors[name]))
         values = {name: convert_to_array(tensor) for name, tensor in tensors.items() if is_buffer(tensor)}
         if not task.record_count:
             _check_unchanged(task, delta, values)
@@ -146,7 +159,14 @@ def submit_weights(
         future = result
         return None
 
-    return task.call_task(submit_delta) or future
+    return (
+        call_with_whole_tensors(task.ranks, model, functools.partial(submit_delta, task.local_task)) or future
+    )
+
+
+def _check_parallelism(ranks: Ranks, model: torch.nn.Module) -> None:
+    check_rank_count(model, ranks.count)
+    ranks.call_on_all(lambda: check_sharding(model, ranks.count))
 
 
 def _replace_with_difference(initial: torch.Tensor, trained: torch.Tensor) -> None:
@@ -175,20 +195,38 @@ def _list_tensors_as_named(model: torch.nn.Module, run_names: Collection[str]) -
 def _check_names(tensors: NamedTensors, run_names: Collection[str]) -> None:
     """The run decides which buffers and frozen parameters are exchanged."""
     trainable_names = {name for name, tensor in tensors.items() if tensor.requires_grad}
+    if prefix := _find_prefix(trainable_names, run_names):
+        raise InputError(
+            f"the model's trainable tensors have the unexpected prefix {prefix!r}; pass its submodule "
+            f"{prefix[:-1]}, or give fit_task submodule={prefix[:-1]!r}"
+        )
     check_tensor_names(
         "the PyTorch model's trainable tensors", trainable_names | (tensors.keys() & run_names), run_names
     )
 
 
-def _match_tensors(model: torch.nn.Module, arrays: Tensors) -> NamedTensors:
-    """Return the model's tensor for each array of the run's model."""
-    tensors = _list_tensors_as_named(model, arrays)
-    _check_names(tensors, arrays)
-    for name, array in arrays.items():
-        tensor, weights = tensors[name], view_as_tensor(array)
-        if (tensor.shape, tensor.dtype) != (weights.shape, weights.dtype):
+def _find_prefix(names: Collection[str], run_names: Collection[str]) -> str:
+    """Return the shortest path, with its last dot, without which all `names` are the run's. Or else ''."""
+    parts = min(names, default="").split(".")
+    prefixes = ("".join(f"{part}." for part in parts[:count]) for count in range(len(parts)))
+    return next(
+        (prefix for prefix in prefixes if all(name.removeprefix(prefix) in run_names for name in names)), ""
+    )
+
+
+def _describe_layout(tensors: NamedTensors) -> _Layout:
+    return {name: (tuple(tensor.shape), tensor.dtype) for name, tensor in tensors.items()}
+
+
+def _match_tensors(model: torch.nn.Module, layout: _Layout) -> NamedTensors:
+    """Return the model's tensor for each one of the run's model."""
+    tensors = _list_tensors_as_named(model, layout)
+    _check_names(tensors, layout)
+    for name, (shape, dtype) in layout.items():
+        tensor = tensors[name]
+        if (tensor.shape, tensor.dtype) != (shape, dtype):
             raise InputError(
                 f"tensor {name!r} has shape {tuple(tensor.shape)} and {tensor.dtype}, but the cluster's "
-                f"model has shape {tuple(weights.shape)} and {weights.dtype}"
+                f"model has shape {shape} and {dtype}"
             )
-    return {name: tensors[name] for name in arrays}
+    return {name: tensors[name] for name in layout}
