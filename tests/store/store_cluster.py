@@ -173,6 +173,7 @@ class StoreCluster:
                     "collection_interval_seconds": 0.03,
                     "min_free_bytes": 2**20,
                     "third_copy_delay_seconds": 0.1,
+                    "confirmed_third_copy_delay_seconds": 0.1,
                     **store_settings,
                 },
                 "aggregator": {"min_publication_interval_seconds": 0.02, "takeover_seconds": 0.2},

@@ -133,11 +133,11 @@ def test_torn_segment_is_deleted_once_the_blobs_that_it_might_hold_have_a_quorum
 def test_upload_leaves_a_store_whose_reads_hang(tmp_path, monkeypatch):
     read_chunk, readers = BlobStorage.read_chunk, []
 
-    async def hang_on_first_store(storage, *arguments):
+    async def hang_on_first_store(storage, *arguments, **options):
         readers.append(storage)
         if storage is readers[0]:
             await asyncio.sleep(3600)
-        return await read_chunk(storage, *arguments)
+        return await read_chunk(storage, *arguments, **options)
 
     async def scenario(cluster):
         async with asyncio.timeout(30):
@@ -146,6 +146,7 @@ def test_upload_leaves_a_store_whose_reads_hang(tmp_path, monkeypatch):
         assert len(await cluster.find_stores(key)) >= 2
 
     monkeypatch.setattr(BlobStorage, "read_chunk", hang_on_first_store)
+    monkeypatch.setattr("bodega.store.blob_storage._MAX_UNSENT_CHUNKS", 0)  # Replication must read the disk.
     run_scenario(tmp_path, scenario, LARGE_ELEMENT_COUNT)
 
 

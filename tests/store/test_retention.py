@@ -277,6 +277,19 @@ def test_third_copy_waits_but_a_receipt_store_restores_its_copy_at_once(tmp_path
     run_scenario(tmp_path, scenario, third_copy_delay_seconds=3600.0)
 
 
+def test_large_update_gets_its_third_copy_early_only_if_a_receipt_store_fails(tmp_path):
+    async def scenario(cluster):
+        _, key = await cluster.submit_update("a")
+        receipt_stores = cluster.ledger.updates[0].receipt_stores
+        await cluster.wait_for_collection()
+        assert await cluster.find_stores(key) == sorted(receipt_stores)
+        await cluster.stop_process(receipt_stores[0])
+        await cluster.wait_for_stores(key, set(cluster.stores) - {receipt_stores[0]})
+
+    delays = {"third_copy_delay_seconds": 0.0, "confirmed_third_copy_delay_seconds": 3600.0}
+    run_scenario(tmp_path, scenario, LARGE_ELEMENT_COUNT, **delays)
+
+
 @both_sizes
 def test_retained_version_follows_its_stores_and_its_loss_is_reported(tmp_path, element_count):
     async def scenario(cluster):

@@ -18,6 +18,7 @@ import xxhash
 
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.store_messages import BlobKey
+from bodega.runtime.disk import DIRECT_BLOCK_BYTES, read_at
 
 STORE_FORMAT_VERSION = 2  # Version 1 has no run id, and two norms per record.
 FORMAT_FILE_NAME = "format"
@@ -27,6 +28,7 @@ DAMAGE_ERRNOS = frozenset({errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN
 
 _HEADER = struct.Struct("<IQ")
 _MAX_METADATA_BYTES = 2**24
+_MIN_PADDING_BYTES = 256  # From this length, the header of a MessagePack binary has a constant size.
 _MAX_READ_GAP_BYTES = 2**16
 _SCAN_BUFFER_BYTES = 2**18
 
@@ -53,6 +55,7 @@ class StoredBlob(msgspec.Struct, gc=False, eq=False):
     checksums: bytes  # XXH3-64 of each chunk.
     path: Path
     data_offset: int
+    read_chunk_count: int = 0  # From the disk, for requests.
 
 
 class FileScan(NamedTuple):
@@ -67,8 +70,18 @@ compute_checksum = xxhash.xxh3_64_digest
 
 
 def encode_record_prefix(info: BlobInfo, checksums: bytes) -> bytes:
-    """Return the part of a record that precedes the blob."""
-    metadata = _encode_metadata((info, checksums))
+    """Return the part of a record that precedes the blob.
+
+    A blob of several chunks starts at a block boundary, for direct I/O. The padding is an extra element of
+    the BlobInfo array, which the decoder of every release ignores.
+    """
+    if len(checksums) == CHECKSUM_BYTES:
+        metadata = _encode_metadata((info, checksums))
+    else:
+        fields = msgspec.structs.astuple(info)
+        min_length = _HEADER.size + len(_encode_metadata(((*fields, bytes(_MIN_PADDING_BYTES)), checksums)))
+        padding = bytes(_MIN_PADDING_BYTES + -min_length % DIRECT_BLOCK_BYTES)
+        metadata = _encode_metadata(((*fields, padding), checksums))
     prefix = _HEADER.pack(len(metadata), xxhash.xxh3_64_intdigest(metadata)) + metadata
     return prefix + bytes(-len(prefix) % 8)
 
@@ -116,10 +129,10 @@ def has_read_error(path: Path) -> bool:
     return False
 
 
-def read_chunk(blob: StoredBlob, offset: int) -> bytes | None:
+def read_chunk(blob: StoredBlob, offset: int, uses_page_cache: bool = False) -> memoryview | None:
     """Return the chunk at `offset`, or None if it is missing or corrupt."""
     byte_count = min(MAX_BLOB_CHUNK_BYTES, blob.info.byte_count - offset)
-    data = _read_range(blob.path, blob.data_offset + offset, byte_count)
+    data = _read_range(blob.path, blob.data_offset + offset, byte_count, uses_page_cache)
     start = offset // MAX_BLOB_CHUNK_BYTES * CHECKSUM_BYTES
     return data if compute_checksum(data) == blob.checksums[start : start + CHECKSUM_BYTES] else None
 
@@ -146,14 +159,14 @@ def read_small_blobs(blobs: Sequence[StoredBlob]) -> dict[BlobKey, bytes]:
             start = blob.data_offset - start_offset
             data = span_data[start : start + blob.info.byte_count]
             if compute_checksum(data) == blob.checksums:
-                intact_blobs[blob.info.key] = data
+                intact_blobs[blob.info.key] = bytes(data)
     return intact_blobs
 
 
-def _read_range(path: Path, offset: int, byte_count: int) -> bytes:
+def _read_range(path: Path, offset: int, byte_count: int, uses_page_cache: bool = True) -> memoryview:
     with _suppress_lost_data(), path.open("rb", buffering=0) as file:
-        return os.pread(file.fileno(), byte_count, offset)
-    return b""
+        return read_at(file.fileno(), byte_count, offset, uses_page_cache)
+    return memoryview(b"")
 
 
 @contextlib.contextmanager

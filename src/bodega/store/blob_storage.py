@@ -24,6 +24,7 @@ from bodega.store import blob_format
 from bodega.store.blob_format import DAMAGE_ERRNOS, STORE_FORMAT_VERSION, BlobInfo, FileScan, StoredBlob
 from bodega.store.blob_index import BlobIndex
 from bodega.store.blob_log import SEGMENT_SUFFIX, BlobLog
+from bodega.store.chunk_cache import ChunkCache
 from bodega.store.partial_upload import BLOB_SUFFIX, PARTIAL_SUFFIX, PartialUpload, check_digest
 from bodega.store.read_timeout import ReadTimeout
 from bodega.store.settings import StoreSettings
@@ -33,6 +34,8 @@ logger = logging.getLogger(__name__)
 _COMPACTION_LIVE_FRACTION = 0.25
 _LOAD_RETRY_SECONDS = 1.0
 _MAX_UNSENT_CHUNKS = 64
+# A blob that is read from the disk more often is popular and exceeds the chunk cache: it uses the page cache.
+_MAX_DIRECT_READS_PER_CHUNK = 3
 _MAX_RECENT_BYTES = 32 * 2**20
 _SPACE_ERROR_SECONDS = 15.0  # Longer than the pause between a member's attempts to upload.
 
@@ -76,8 +79,9 @@ class BlobStorage:
         self._older_blobs: dict[BlobKey, bytes] = {}
         self._recent_byte_count = 0
         self._unsynced_blobs: dict[BlobKey, bytes] = {}  # In the log's queue. They are replicated meanwhile.
-        # The newest chunks that wait for replication, by upload and offset. Older ones are read again.
-        self._unsent_chunks: dict[tuple[PartialUpload, int], bytes] = {}
+        # The newest chunks that wait for replication, by file stem and offset. Older ones are read again.
+        self._unsent_chunks: dict[tuple[str, int], bytes | memoryview] = {}
+        self._chunk_cache = ChunkCache(settings.chunk_cache_bytes, self._read_requested_chunk)
         self._read_timeout = ReadTimeout()
         self.log = BlobLog(self._directory, disk, self.index, settings)
 
@@ -99,7 +103,12 @@ class BlobStorage:
         self._measure_free_space()
 
     def write_chunk(
-        self, info: BlobInfo, offset: int, data: bytes, min_free_bytes: int, checks_constants: bool = False
+        self,
+        info: BlobInfo,
+        offset: int,
+        data: bytes | memoryview,
+        min_free_bytes: int,
+        checks_constants: bool = False,
     ) -> Awaitable[int]:
         """Return the next offset to write. It is `info.byte_count` once the blob is validated and durable.
 
@@ -122,7 +131,7 @@ class BlobStorage:
             return info.byte_count if next_offset is None else next_offset
 
         if info.byte_count <= MAX_BLOB_CHUNK_BYTES:
-            return finish_write(self._append_to_log(info, data, min_free_bytes, checks_constants))
+            return finish_write(self._append_to_log(info, bytes(data), min_free_bytes, checks_constants))
         if not offset and not self.has_started(info):
             self._start_upload(info, min_free_bytes, checks_constants)
         return finish_write(
@@ -172,9 +181,10 @@ class BlobStorage:
         )
 
     async def wait_for_bytes(self, info: BlobInfo, byte_count: int) -> None:
-        """Return once an upload has written `byte_count` bytes, or has ended."""
+        """Return once an upload has written `byte_count` bytes, or has ended. For replications."""
         upload_key = (info.key, info.byte_count)
         if upload := self.partial_uploads.get(upload_key):
+            upload.is_replicated = True
             await upload.changed.wait_until(
                 lambda: (
                     self.get_next_offset(info) >= byte_count
@@ -182,17 +192,16 @@ class BlobStorage:
                 )
             )
 
-    async def read_written_chunk(self, info: BlobInfo, offset: int) -> bytes:
+    async def read_written_chunk(self, info: BlobInfo, offset: int) -> bytes | memoryview:
         """Read from a blob that may still be partial.
 
         Raise LookupError if the chunk is not there, and TimeoutError if the disk's reads hang.
         """
-        data = self._unsynced_blobs.get(info.key)
+        data: bytes | memoryview | None = self._unsynced_blobs.get(info.key)
         if offset < self.get_next_offset(info) and (
             upload := self.partial_uploads.get((info.key, info.byte_count))
         ):
-            upload.is_replicated = True
-            data = self._unsent_chunks.pop((upload, offset), None) or await self._read_timeout.run_read(
+            data = self._pop_unsent_chunk(upload.path, offset) or await self._read_timeout.run_read(
                 lambda: self._read_from_disk(upload.describe_blob(), offset)
             )
             if data is None:  # The file was renamed meanwhile, or is damaged.
@@ -200,26 +209,41 @@ class BlobStorage:
                     if info.key not in self.index.blobs:
                         await self._discard_upload(upload)
         if data is None and (blob := self.index.blobs.get(info.key)):
-            data = self._get_recent_blob(info.key) or await self._read_timeout.run_read(
-                lambda: self.read_chunk(blob, offset)
+            data = (
+                self._get_recent_blob(info.key)
+                or self._pop_unsent_chunk(blob.path, offset)
+                or await self._read_timeout.run_read(lambda: self.read_chunk(blob, offset, uses_cache=False))
             )
         if data is None:
             raise LookupError(f"the local copy of {info.name} is gone")
         return data
 
-    async def read_chunk(self, blob: StoredBlob, offset: int, uses_cache: bool = True) -> bytes | None:
+    def _pop_unsent_chunk(self, path: Path, offset: int) -> bytes | memoryview | None:
+        return self._unsent_chunks.pop((path.stem, offset), None)
+
+    async def read_chunk(
+        self, blob: StoredBlob, offset: int, uses_cache: bool = True
+    ) -> bytes | memoryview | None:
         """Return None, and drop the copy, if it is corrupt."""
-        if uses_cache and (data := self._get_recent_blob(blob.info.key)):
-            return data
-        data = await self._read_from_disk(blob, offset)
+        if uses_cache and (recent_data := self._get_recent_blob(blob.info.key)):
+            return recent_data
+        data = await (self._chunk_cache.read_chunk if uses_cache else self._read_from_disk)(blob, offset)
         if data is None:
             self._drop_corrupt_blob(blob)
         return data
 
-    async def _read_from_disk(self, blob: StoredBlob, offset: int) -> bytes | None:
+    async def _read_requested_chunk(self, blob: StoredBlob, offset: int) -> memoryview | None:
+        blob.read_chunk_count += 1
+        chunk_count = len(blob.checksums) // blob_format.CHECKSUM_BYTES
+        uses_page_cache = blob.read_chunk_count > _MAX_DIRECT_READS_PER_CHUNK * chunk_count
+        return await self._read_from_disk(blob, offset, uses_page_cache)
+
+    async def _read_from_disk(
+        self, blob: StoredBlob, offset: int, uses_page_cache: bool = False
+    ) -> memoryview | None:
         loop = asyncio.get_running_loop()
         with self._disk.track_read():
-            return await loop.run_in_executor(None, blob_format.read_chunk, blob, offset)
+            return await loop.run_in_executor(None, blob_format.read_chunk, blob, offset, uses_page_cache)
 
     async def read_small_blobs(self, keys: Iterable[BlobKey]) -> dict[BlobKey, bytes]:
         """Return the intact single-chunk blobs among `keys`, up to MAX_BATCH_BYTES."""
@@ -267,7 +291,7 @@ class BlobStorage:
     async def _verify_blob(self, blob: StoredBlob, delay_seconds: float) -> None:
         """Read every chunk, pausing `delay_seconds` after each."""
         for offset in range(0, blob.info.byte_count, MAX_BLOB_CHUNK_BYTES):
-            if await self.read_chunk(blob, offset) is None:
+            if await self.read_chunk(blob, offset, uses_cache=False) is None:
                 return
             await asyncio.sleep(delay_seconds)
 
@@ -279,15 +303,18 @@ class BlobStorage:
     async def reclaim_space(self, collected_update_number: int) -> None:
         """Delete files without blobs, and move the blobs out of the sparsest old segment."""
         self._older_blobs, self._recent_blobs, self._recent_byte_count = self._recent_blobs, {}, 0
+        self._chunk_cache.evict_idle_chunks()
         if not self._directory.is_dir():
             logger.error("recreating %s, which was deleted", self._directory)
             await asyncio.to_thread(self._create_directory)
         sealed_files = {
             path: blobs for path, blobs in self.index.file_blobs.items() if path is not self.log.active_path
         }
-        for path, blobs in sealed_files.items():
-            if not blobs and path not in self.suspect_files:
-                await asyncio.to_thread(_delete_file, path)
+        if paths := [
+            path for path, blobs in sealed_files.items() if not blobs and path not in self.suspect_files
+        ]:
+            await asyncio.to_thread(lambda: list(map(_delete_file, paths)))
+            for path in paths:
                 del self.index.file_blobs[path]
         self._measure_free_space()
         # Most blobs are deleted within seconds, so the newest segments empty without being copied.
@@ -349,7 +376,9 @@ class BlobStorage:
         self.partial_uploads[info.key, info.byte_count] = upload
         self.index.member_byte_counts[info.member_number] += info.byte_count
 
-    async def _append_to_file(self, info: BlobInfo, offset: int, data: bytes, min_free_bytes: int) -> int:
+    async def _append_to_file(
+        self, info: BlobInfo, offset: int, data: bytes | memoryview, min_free_bytes: int
+    ) -> int:
         upload_key = (info.key, info.byte_count)
         upload = self.partial_uploads.get(upload_key)
         if upload is None:
@@ -368,8 +397,8 @@ class BlobStorage:
                         )
                     await loop.run_in_executor(None, upload.append_chunk, data)
                     self._check_header_size(info)
-                    if upload.is_replicated and upload.next_offset < info.byte_count:
-                        self._unsent_chunks[upload, offset] = data
+                    if upload.is_replicated:
+                        self._unsent_chunks[upload.path.stem, offset] = data
                         if len(self._unsent_chunks) > _MAX_UNSENT_CHUNKS:
                             del self._unsent_chunks[next(iter(self._unsent_chunks))]
                 upload.last_activity_time = loop.time()

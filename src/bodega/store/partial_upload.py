@@ -23,7 +23,7 @@ from bodega.store.blob_format import (
 PARTIAL_SUFFIX = ".partial"
 BLOB_SUFFIX = ".blob"
 
-_SYNC_BYTES = 32 * 2**20  # Bounds the dirty pages of one upload.
+_SYNC_BYTES = 32 * 2**20  # Bounds the dirty pages of one upload on a file system without direct I/O.
 
 
 def check_digest(info: BlobInfo, digest: bytes) -> None:
@@ -50,17 +50,17 @@ class PartialUpload:
         chunk_count = -(-info.byte_count // MAX_BLOB_CHUNK_BYTES)
         self._data_offset = len(encode_record_prefix(info, bytes(chunk_count * CHECKSUM_BYTES)))
 
-    def check_chunk(self, data: bytes) -> None:
+    def check_chunk(self, data: bytes | memoryview) -> None:
         """Call it on the event loop. In a thread, each of its many NumPy calls would hand over the GIL."""
         if self._validator is not None:
             self._validator.check_bytes(data)
         self._checksums += compute_checksum(data)
 
-    def append_chunk(self, data: bytes) -> None:
+    def append_chunk(self, data: bytes | memoryview) -> None:
         """Call it after `check_chunk`."""
         descriptor = os.open(self.path, os.O_WRONLY | (0 if self.next_offset else os.O_CREAT), 0o600)
         try:
-            self._disk.write_at(descriptor, data, self._data_offset + self.next_offset)
+            self._disk.write_uncached(descriptor, data, self._data_offset + self.next_offset)
             if self.next_offset >= self._synced_offset + _SYNC_BYTES:
                 self._disk.sync_file(descriptor)
                 self._synced_offset = self.next_offset

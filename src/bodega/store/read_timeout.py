@@ -14,13 +14,15 @@ class ReadTimeout:
         # The replications that queued behind a hung read fail with it, instead of timing out in turn.
         self._refusal_end_time = 0.0
 
-    async def run_read(self, start_read: Callable[[], Awaitable[bytes | None]]) -> bytes | None:
+    async def run_read(
+        self, start_read: Callable[[], Awaitable[bytes | memoryview | None]]
+    ) -> bytes | memoryview | None:
         """Raise TimeoutError if this read hangs, or another one just did."""
         loop, timeout_seconds = asyncio.get_running_loop(), self._timeout_seconds
         if (start_time := loop.time()) < self._refusal_end_time:
             raise TimeoutError
 
-        def record_duration(read: asyncio.Future[bytes | None]) -> None:
+        def record_duration(read: asyncio.Future[bytes | memoryview | None]) -> None:
             if not read.cancelled() and read.exception() is None:
                 duration_seconds = min(loop.time() - start_time, timeout_seconds)
                 self._timeout_seconds = max(_MIN_TIMEOUT_SECONDS, 2 * duration_seconds)

@@ -16,7 +16,7 @@ from bodega.store.blob_storage import BlobStorage
 from bodega.store.collector import Collector
 from bodega.store.settings import StoreSettings
 from bodega.store.space_limits import SpaceLimits
-from bodega.transport.blobs import BlobReader
+from bodega.transport.blobs import BlobReader, locate_blobs
 from bodega.transport.service import ServiceContext
 
 logger = logging.getLogger(__name__)
@@ -76,6 +76,7 @@ class Repairer:
             pass_count = collector.pass_count
             incarnation = collector.incarnation if collector.is_incarnation_reported else b""
             state = incarnation, self._router.topology.digest
+            locations = await self._remove_postponed_copies(locations)
             due_count = len(locations) + _MAX_RETAINED_BLOBS_PER_PASS
             locations += self._iter_missing_retained_blobs()
             self.missing_blob_count = len(locations) + self._deferred_blob_count
@@ -118,6 +119,32 @@ class Repairer:
                 if is_assigned:
                     locations.append(location)
         return locations
+
+    async def _remove_postponed_copies(self, locations: list[BlobLocation]) -> list[BlobLocation]:
+        """Omit the third copies of recent large updates that a quorum of their receipt stores confirms now.
+
+        Such an update is usually deleted with the next version, and a third copy adds half to its cost.
+        """
+        topology = self._router.topology
+        min_time = asyncio.get_running_loop().time() - self._settings.confirmed_third_copy_delay_seconds
+        receipt_stores = {
+            location.key: set(location.receipt_stores)
+            for location in locations
+            if self._update_byte_count > MAX_BLOB_CHUNK_BYTES
+            and location.key in self._collector.pending_updates
+            and self._absence_times[location.key] > min_time
+            and is_third_copy(topology, self._name, location)
+        }
+        if not receipt_stores:
+            return locations
+        stores = sorted(set().union(*receipt_stores.values()) & {*topology.active_stores})
+        stores_by_key, _ = await locate_blobs(self._router, stores, list(receipt_stores))
+        confirmed_keys = {
+            key
+            for key, holders in stores_by_key.items()
+            if topology.is_blob_quorum(holders & receipt_stores[key])
+        }
+        return [location for location in locations if location.key not in confirmed_keys]
 
     def _iter_missing_retained_blobs(self) -> Iterator[BlobLocation]:
         """The newest come first. Those that would take the room for the next version wait."""

@@ -9,12 +9,15 @@ class StoreSettings(msgspec.Struct, frozen=True):
     # New updates are refused while this much is accepted but not yet aggregated.
     max_pending_update_count: int = 200_000
     max_pending_bytes: int = 0  # 0 for 16 GiB, or 32 updates if that is more.
+    chunk_cache_bytes: int = 512 * 2**20  # For chunks that were read in the last two collection intervals.
     segment_bytes: int = 16 * 2**20
     commit_interval_seconds: float = 0.03  # The longest delay between fsyncs of the log.
     partial_timeout_seconds: float = 300.0
     collection_interval_seconds: float = 1.0
     # A blob that was accepted with two copies gets a third if it is still needed after this long.
     third_copy_delay_seconds: float = 10.0
+    # The delay for an update of several chunks, for as long as its receipt stores confirm their copies.
+    confirmed_third_copy_delay_seconds: float = 300.0
     # A superseded model version is kept this long, and for as long as members keep downloading it.
     model_retention_seconds: float = 5.0
     scrub_interval_seconds: float = 30.0
