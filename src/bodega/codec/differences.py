@@ -1,0 +1,227 @@
+"""Anchors, and the quantized differences from them that tasks download (journal/difference-downloads.md).
+
+An *anchor* approximates the model's encoded tensors with 16 bits per value: F16 for an F16 tensor, and
+otherwise BF16. One slice of it is a uint64 with the slice's index, then those values in the slice's order.
+
+A *difference* turns an anchor slice into the slice of a version, or into that of the next anchor. It is an
+8-byte seed, then segments. A segment has a `_SEGMENT_HEADER`, and one of three payloads:
+- with type 0, `count` bytes that are not in the anchor;
+- with another type and a bit count of 0, `count` exact values, which replace as many of the anchor;
+- otherwise the rotated blocks of `count` values. Each is added to the anchor's value in F32, and the sum is
+  rounded to the nearest finite value of the type. Blocks are numbered through the whole difference.
+
+The functions block in proportion to a slice's size, and are deterministic.
+"""
+
+import math
+import struct
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from typing import Any, NamedTuple, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from bodega.codec.rotation import decode_blocks, encode_blocks
+from bodega.protocol.encodings import MIN_ENCODED_ELEMENTS
+from bodega.protocol.manifest import TensorSpec
+from bodega.protocol.model_metadata import list_buffer_names
+from bodega.protocol.rotated_blocks import ROTATED_BLOCK_ELEMENTS, ROTATED_DTYPES, count_rotated_blocks
+from bodega.protocol.tensors import Tensors, get_dtype, view_bytes
+
+Array: TypeAlias = NDArray[Any]
+
+STEP_BIT_COUNT = 2  # Of the difference between two anchors.
+VERSION_BIT_COUNT = 3  # Of the difference between an anchor and a version.
+
+_ANCHOR_HEADER = struct.Struct("<Q")
+_SEED_BYTES = 8
+_VERSION_SEED = b"\xff" * _SEED_BYTES
+_SEGMENT_HEADER = struct.Struct("<BBxxI")  # The type, the bit count and `count`.
+_BYTE, _F32, _BF16, _F16 = _SEGMENT_DTYPES = tuple(map(get_dtype, ("U8", "F32", "BF16", "F16")))
+_MAX_F16 = 65504.0
+_MAX_SAFE_SCALE = 2.0**80  # A decoded value is then too small to make a finite F32 value overflow.
+_PIECE_ELEMENTS = 2**17  # Keeps the F32 values in the L2 cache.
+
+
+class _Segment(NamedTuple):
+    dtype: np.dtype[Any]
+    payload: Array  # Rotated blocks, or exact values of `dtype`.
+    base: Array  # The anchor's values.
+    start: int  # The number of its first block, times ROTATED_BLOCK_ELEMENTS.
+
+
+def find_encoded_names(schema: Mapping[str, TensorSpec], model_metadata: Mapping[str, str]) -> frozenset[str]:
+    """Return the tensors that anchors contain. Each version's difference has the others exactly."""
+    names = (
+        name
+        for name, spec in schema.items()
+        if spec.dtype in ("F32", "BF16", "F16") and math.prod(spec.shape) >= MIN_ENCODED_ELEMENTS
+    )
+    return frozenset(names).difference(list_buffer_names(schema, model_metadata))
+
+
+def create_anchor(slice_index: int, tensors: Tensors, encoded_names: Collection[str]) -> memoryview:
+    """Return the anchor slice that is nearest to `tensors`, which are flat and in the slice's order."""
+    arrays = [values for name, values in tensors.items() if name in encoded_names]
+    anchor = np.empty(_ANCHOR_HEADER.size + 2 * sum(values.size for values in arrays), np.uint8).data
+    _ANCHOR_HEADER.pack_into(anchor, 0, slice_index)
+    for values, target in zip(arrays, _iter_anchor_arrays(anchor, arrays), strict=True):
+        _convert_values(values, target)
+    return anchor
+
+
+def encode_step(
+    anchor: memoryview,
+    tensors: Tensors,
+    encoded_names: Collection[str],
+    version: int,
+    bit_count: int = STEP_BIT_COUNT,
+) -> bytes:
+    """Return the difference with which `apply_step` moves `anchor` toward `tensors`.
+
+    The target is rounded to 16 bits first, so the anchor of a constant tensor stays constant. `version` seeds
+    the rotation, because with a fixed one the coordinates that the quantizer clips would fall further behind.
+    """
+    arrays = [values for name, values in tensors.items() if name in encoded_names]
+    pairs = (
+        (_convert_values(values, np.empty_like(base)), base)
+        for values, base in zip(arrays, _iter_anchor_arrays(anchor, arrays), strict=True)
+    )
+    return _encode_segments(pairs, version.to_bytes(_SEED_BYTES, "little"), bit_count)
+
+
+def encode_version(
+    anchor: memoryview,
+    tensors: Tensors,
+    encoded_names: Collection[str],
+    header: bytes = b"",
+    bit_count: int = VERSION_BIT_COUNT,
+) -> bytes:
+    """Return the difference that `decode_version` turns into `header` and an approximation of `tensors`.
+
+    The seed is fixed, so a constant tensor decodes to the same values in every version.
+    """
+    bases = _iter_anchor_arrays(anchor, [values for name, values in tensors.items() if name in encoded_names])
+    pairs = [(values, next(bases) if name in encoded_names else None) for name, values in tensors.items()]
+    return _encode_segments([(np.frombuffer(header, _BYTE), None), *pairs], _VERSION_SEED, bit_count)
+
+
+def apply_step(anchor: memoryview, step: bytes | memoryview) -> None:
+    """Turn the writable `anchor` into the next one."""
+    for segment in _iter_segments(anchor, step):
+        if not segment.payload.dtype.names:
+            segment.base[:] = segment.payload
+            continue
+        for piece, values in _iter_sums(segment, bytes(step[:_SEED_BYTES])):
+            _convert_values(values, segment.base[piece])
+
+
+def decode_version(anchor: memoryview, difference: bytes | memoryview) -> Iterator[memoryview]:
+    """Yield the bytes of the version's slice in pieces. Each piece is overwritten by the next."""
+    for segment in _iter_segments(anchor, difference):
+        if not segment.payload.dtype.names:
+            yield view_bytes(segment.payload)
+            continue
+        for _, values in _iter_sums(segment, bytes(difference[:_SEED_BYTES])):
+            is_wide = segment.dtype == _F32
+            yield view_bytes(
+                values if is_wide else _convert_values(values, np.empty_like(values, segment.dtype))
+            )
+
+
+def _encode_segments(pairs: Iterable[tuple[Array, Array | None]], seed: bytes, bit_count: int) -> bytes:
+    """Each pair has values, and the anchor's values or None."""
+    parts: list[bytes | memoryview] = [seed]
+    exact_parts: list[memoryview] = []
+    start = 0
+
+    def end_exact_segment() -> None:
+        if byte_count := sum(map(len, exact_parts)):
+            parts.extend((_SEGMENT_HEADER.pack(0, 0, byte_count), *exact_parts))
+        exact_parts.clear()
+
+    for values, base in pairs:
+        if base is None:
+            exact_parts.append(view_bytes(values))
+            continue
+        end_exact_segment()
+        pieces = [
+            encode_blocks(
+                _widen_values(values[piece]),
+                bit_count,
+                seed,
+                is_unbiased=False,
+                base=wide_base,
+                start=start + piece.start,
+            )
+            for piece, wide_base in _iter_wide_pieces(base)
+        ]
+        type_index = _SEGMENT_DTYPES.index(values.dtype)
+        if all(blocks["scale"].max() <= _MAX_SAFE_SCALE for blocks in pieces):  # False for a NaN.
+            parts.append(_SEGMENT_HEADER.pack(type_index, bit_count, values.size))
+            parts += (blocks.view(np.uint8).data for blocks in pieces)
+            start += count_rotated_blocks(values.size) * ROTATED_BLOCK_ELEMENTS
+        else:
+            parts += (_SEGMENT_HEADER.pack(type_index, 0, values.size), view_bytes(values))
+    end_exact_segment()
+    return b"".join(parts)
+
+
+def _iter_segments(anchor: memoryview, difference: bytes | memoryview) -> Iterator[_Segment]:
+    offset, anchor_offset, start = _SEED_BYTES, _ANCHOR_HEADER.size, 0
+    while offset < len(difference):
+        type_index, bit_count, count = _SEGMENT_HEADER.unpack_from(difference, offset)
+        dtype, block_count = _SEGMENT_DTYPES[type_index], count_rotated_blocks(count) if bit_count else 0
+        offset += _SEGMENT_HEADER.size
+        payload_dtype = ROTATED_DTYPES[bit_count] if bit_count else dtype
+        payload = np.frombuffer(difference, payload_dtype, block_count or count, offset)
+        base = np.frombuffer(anchor, _get_anchor_dtype(dtype), count if type_index else 0, anchor_offset)
+        yield _Segment(dtype, payload, base, start)
+        offset += payload.nbytes
+        anchor_offset += base.nbytes
+        start += block_count * ROTATED_BLOCK_ELEMENTS
+
+
+def _iter_sums(segment: _Segment, seed: bytes) -> Iterator[tuple[slice, Array]]:
+    for piece, values in _iter_wide_pieces(segment.base):
+        blocks = segment.payload[piece.start // ROTATED_BLOCK_ELEMENTS :]
+        yield piece, decode_blocks(blocks, seed, values, base=values, start=segment.start + piece.start)
+
+
+def _iter_wide_pieces(values: Array) -> Iterator[tuple[slice, Array]]:
+    """Yield F32 copies of consecutive pieces, which all use one buffer."""
+    buffer = np.empty(min(values.size, _PIECE_ELEMENTS), _F32)
+    for start in range(0, values.size, _PIECE_ELEMENTS):
+        piece = slice(start, start + _PIECE_ELEMENTS)
+        yield piece, _convert_values(values[piece], buffer[: values.size - start])
+
+
+def _iter_anchor_arrays(anchor: memoryview, arrays: list[Array]) -> Iterator[Array]:
+    offset = _ANCHOR_HEADER.size
+    for values in arrays:
+        yield np.frombuffer(anchor, _get_anchor_dtype(values.dtype), values.size, offset)
+        offset += 2 * values.size
+
+
+def _get_anchor_dtype(dtype: np.dtype[Any]) -> np.dtype[Any]:
+    return _F16 if dtype == _F16 else _BF16
+
+
+def _widen_values(values: Array) -> Array:
+    return values if values.dtype == _F32 else _convert_values(values, np.empty_like(values, _F32))
+
+
+def _convert_values(source: Array, target: Array) -> Array:
+    """Copy `source` to `target` and return that. F32 values become the nearest finite 16-bit values."""
+    from bodega.codec.bf16_kernels import narrow_bits, widen_bits  # Exact runs need no Numba.
+
+    source = source.view()
+    source.setflags(write=False)  # So that each kernel is compiled for one signature.
+    if source.dtype == _BF16 and target.dtype == _F32:
+        widen_bits(source.view(np.uint16), target.view(np.uint32))
+    elif source.dtype == _F32 and target.dtype == _BF16:
+        narrow_bits(source.view(np.uint32), target.view(np.uint16))
+    else:
+        with np.errstate(under="ignore"):
+            target[:] = source.clip(-_MAX_F16, _MAX_F16) if source.dtype == _F32 else source
+    return target

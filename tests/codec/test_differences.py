@@ -1,0 +1,97 @@
+"""The arithmetic of anchors and differences."""
+
+import numpy as np
+import pytest
+
+from bodega.codec import differences
+from bodega.protocol.manifest import TensorSpec
+from bodega.protocol.model_metadata import BUFFER_NAMES_KEY
+from bodega.protocol.tensors import get_dtype
+
+DTYPE_NAMES = ["F32", "BF16", "F16"]
+
+
+def download_tensors(anchor, tensors, encoded_names):
+    difference = differences.encode_version(anchor, tensors, encoded_names, b"header..")
+    data = b"".join(map(bytes, differences.decode_version(anchor, difference)))
+    assert data[:8] == b"header.."
+    decoded, offset = {}, 8
+    for name, values in tensors.items():
+        decoded[name] = np.frombuffer(data, values.dtype, values.size, offset)
+        offset += values.nbytes
+    assert offset == len(data)
+    return decoded
+
+
+def advance_anchor(anchor, tensors, encoded_names, version):
+    step = differences.encode_step(anchor, tensors, encoded_names, version)
+    differences.apply_step(anchor, step)
+    return step
+
+
+@pytest.mark.parametrize("dtype_name", DTYPE_NAMES)
+def test_the_error_does_not_accumulate_under_a_constant_drift(dtype_name):
+    weights, drift = np.random.default_rng(0).normal(size=(2, 2**17 + 300)) * [[1], [0.1]]
+    anchor = differences.create_anchor(0, {"w": weights.astype(get_dtype(dtype_name))}, {"w"})
+    for version in range(1, 30):
+        tensors = {"w": (weights + version * drift).astype(get_dtype(dtype_name))}
+        for max_error in (0.25, 0.1):  # Before and after the round's anchor.
+            error = download_tensors(anchor, tensors, {"w"})["w"].astype(float) - tensors["w"].astype(float)
+            assert np.linalg.norm(error) < max_error * np.linalg.norm(drift)
+            if max_error == 0.25:
+                assert len(advance_anchor(anchor, tensors, {"w"}, version)) < 0.27 * drift.size
+
+
+@pytest.mark.parametrize("dtype_name", DTYPE_NAMES)
+def test_zero_constant_and_unencoded_tensors_get_no_noise_from_their_neighbors(dtype_name):
+    random, dtype = np.random.default_rng(1), get_dtype(dtype_name)
+    tensors = {
+        "steps": np.array([2**60 + 1]),
+        "trained": random.normal(size=4100).astype(dtype),
+        "zero": np.zeros(4100, dtype),
+        "bias": random.normal(size=7).astype(dtype),
+        "frozen": random.normal(size=4100).astype(dtype),
+        "mask": np.array([True, False, True]),
+    }
+    names = {"trained", "zero", "frozen"}
+    anchor = differences.create_anchor(0, tensors, names)
+    first = download_tensors(anchor, tensors, names)
+    np.testing.assert_allclose(
+        first["frozen"].astype(float), tensors["frozen"].astype(float), atol=0.003 * (dtype_name == "F32")
+    )
+    for version in range(1, 4):
+        tensors["trained"] = tensors["trained"] + random.normal(size=4100).astype(dtype)
+        advance_anchor(anchor, tensors, names, version)
+        decoded = download_tensors(anchor, tensors, names)
+        assert decoded["frozen"].tobytes() == first["frozen"].tobytes()
+        for name in ("steps", "zero", "bias", "mask"):
+            assert decoded[name].tobytes() == tensors[name].tobytes()
+
+
+@pytest.mark.parametrize("dtype_name", DTYPE_NAMES)
+def test_finite_values_stay_finite_and_infinite_ones_stay_exact(dtype_name):
+    random, dtype = np.random.default_rng(2), get_dtype(dtype_name)
+    limit = float(np.nextafter(dtype.type(np.inf), dtype.type(0)))
+    tensors = {"large": np.zeros(4096, dtype), "mask": random.choice([0, -np.inf], 4096).astype(dtype)}
+    anchor = differences.create_anchor(0, tensors, tensors)
+    for version in range(1, 4):
+        tensors["large"] = random.choice([-limit, limit], 4096).astype(dtype)
+        advance_anchor(anchor, tensors, tensors, version)
+        decoded = download_tensors(anchor, tensors, tensors)
+        assert np.isfinite(decoded["large"].astype(float)).all()
+        assert decoded["mask"].tobytes() == tensors["mask"].tobytes()
+
+
+def test_an_anchor_rounds_to_the_nearest_even_bf16_value():
+    bits = np.random.default_rng(3).integers(0, 0x7F7F0000, 2**16, np.uint32)
+    bits[::2] &= 0xFFFF8000  # Ties.
+    bits[::3] |= 0x80000000
+    values = bits.view(np.float32)
+    anchor = differences.create_anchor(5, {"w": values}, {"w"})
+    assert bytes(anchor) == (5).to_bytes(8, "little") + values.astype(get_dtype("BF16")).tobytes()
+
+
+def test_buffers_integers_and_small_tensors_are_not_encoded():
+    schema = {name: TensorSpec(name, [64, 64]) for name in [*DTYPE_NAMES, "F64", "I32"]}
+    schema |= {"bias": TensorSpec("F32", [4095]), "table": TensorSpec("F32", [4096])}
+    assert differences.find_encoded_names(schema, {BUFFER_NAMES_KEY: '["table"]'}) == set(DTYPE_NAMES)
