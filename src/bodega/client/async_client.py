@@ -4,7 +4,8 @@ import asyncio
 import contextlib
 import numbers
 import os
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from pathlib import Path
 from types import NoneType
 from typing import Self
@@ -22,11 +23,13 @@ from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.source import Source
 from bodega.client.state_directory import compute_slot_id, get_default_state_directory
 from bodega.client.statistics import Statistics
+from bodega.client.stopping import Deadline, convert_deadline, handle_stop_signals
 from bodega.client.tag_cache.cached_corpus import CachedCorpus
 from bodega.client.task import AsyncTask, await_on_loop, check_positive_integer
 from bodega.client.training.record_filter import RecordFilter
 from bodega.client.training.step_counter import count_process_steps
 from bodega.client.training.task_state import TaskState
+from bodega.client.training.time_limit import check_max_seconds
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError, check_argument_type
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
@@ -52,6 +55,10 @@ class AsyncClient:
     `state_directory` caches tags, and is by default under the user's cache directory. Losing it
     costs time and key quota. `record_filter` gets each record's fields, on a worker thread, and returns
     whether to train it; the others are never registered or claimed.
+
+    `stop` is called at `deadline`, a datetime or a Unix time. With `stop_on_signals`, SIGTERM and SIGUSR1
+    call it too, within the `with` block. That is off by default because handlers are global to the process;
+    turn it on in a batch queue, where it saves the running task (journal/batch-queues.md).
     """
 
     def __init__(
@@ -67,11 +74,17 @@ class AsyncClient:
         record_filter: RecordFilter | None = None,
         tagging_worker_count: int | None = None,
         settings: ClientSettings | None = None,
+        deadline: Deadline | None = None,
+        stop_on_signals: bool = False,
     ) -> None:
         check_argument_type("credentials", credentials, str, os.PathLike, Credentials)
         check_argument_type("state_directory", state_directory, str, os.PathLike, NoneType)
         check_argument_type("tagging_worker_count", tagging_worker_count, numbers.Integral, NoneType)
         check_argument_type("settings", settings, ClientSettings, NoneType)
+        check_argument_type("stop_on_signals", stop_on_signals, bool)
+        self._deadline_time = None if deadline is None else convert_deadline(deadline)
+        self._stop_on_signals = stop_on_signals
+        self._signal_handlers = contextlib.ExitStack()
         if record_filter is not None and not callable(record_filter):
             raise InputError(f"{record_filter=} must be a function of a record's fields")
         self.credentials = load_credentials(credentials)
@@ -113,6 +126,7 @@ class AsyncClient:
         )  # Records that the Flower mod's earlier clients declined.
         self._task: TaskState | None = None
         self._task_count = 0
+        self._timed_record_count = MAX_UPDATE_RECORDS  # What fits into `max_seconds` at the last known rate.
         self._initial_step_count = 0
 
     @classmethod
@@ -153,11 +167,22 @@ class AsyncClient:
         return client
 
     async def __aenter__(self) -> Self:
-        await self.open()
+        with self._install_signal_handlers():
+            await self.open()
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        await self.close()
+        with self._signal_handlers:
+            await self.close()
+
+    @contextlib.contextmanager
+    def _install_signal_handlers(self) -> Iterator[None]:
+        """Unless the block raises, the handlers stay until `_signal_handlers` is closed."""
+        with contextlib.ExitStack() as handlers:
+            if self._stop_on_signals:
+                handlers.enter_context(handle_stop_signals(self.stop))
+            yield
+            self._signal_handlers.push(handlers.pop_all())
 
     async def open(self) -> None:
         """Start tagging, and wait for a session. An unreachable service is logged and retried for ever."""
@@ -192,6 +217,11 @@ class AsyncClient:
                 self._resources.push_async_callback(engine.close)
                 engine.excluded_entries = self._excluded_entries
                 engine.start()
+                if self._deadline_time is not None:
+                    timer = asyncio.get_running_loop().call_later(
+                        self._deadline_time - time.time(), self.stop
+                    )
+                    self._resources.callback(timer.cancel)
             if self.is_stopping:
                 engine.request_stop()
             await engine.wait_until_connected()
@@ -222,27 +252,38 @@ class AsyncClient:
             async with self._resources_lock:
                 await self._resources.aclose()
 
-    async def iter_tasks(self, max_records: int = DEFAULT_MAX_RECORDS) -> AsyncIterator[AsyncTask]:
+    async def iter_tasks(
+        self, max_records: int = DEFAULT_MAX_RECORDS, *, max_seconds: float | None = None
+    ) -> AsyncIterator[AsyncTask]:
         """Yield a task whenever there is work, until every record of this member is done or declined.
 
         A client has one open task: asking for the next abandons one whose `submit` has not been called.
+
+        With `max_seconds`, a task ends at the first step boundary after that much training, and gets only as
+        many records as fit into that time at the previous task's rate.
         """
         _check_max_records(max_records)
         await self.open()
         loop = self._get_loop()
         while True:
             await asyncio.sleep(0)  # Lets a submission that was passed to create_task seal its task.
-            if (state := await await_on_loop(loop, self._pid, self._start_next_task(max_records))) is None:
+            state = await await_on_loop(loop, self._pid, self._start_next_task(max_records, max_seconds))
+            if state is None:
                 return
             yield AsyncTask(state, loop)
 
-    async def _start_next_task(self, max_records: int) -> TaskState | None:
+    async def _start_next_task(self, max_records: int, max_seconds: float | None) -> TaskState | None:
         _check_max_records(max_records)
+        check_max_seconds(max_seconds)
         await self._open_engine()
         engine = self._get_engine()
         expected_count = max_records = int(max_records)
         if self._task is not None:
             self._task.abandon()
+            if max_seconds is not None:
+                predicted_count = self._task.time_limit.predict_record_count(max_seconds)
+                self._timed_record_count = predicted_count or self._timed_record_count
+                max_records = min(max_records, self._timed_record_count)
             expected_count = self._task.predict_next_count(max_records)
             self._task = None
         if engine.unproductive_task_count >= _MAX_UNPRODUCTIVE_TASK_COUNT:
@@ -261,7 +302,7 @@ class AsyncClient:
         self._task_count += 1
         update_id = f"{claimer.session.session_id}-{self._task_count}"
         self._task = TaskState(
-            engine, claimer, update_id, max_records, expected_count, self._initial_step_count
+            engine, claimer, update_id, max_records, expected_count, self._initial_step_count, max_seconds
         )
         return self._task
 

@@ -41,14 +41,16 @@ class Client:
 
     def __enter__(self) -> Self:
         try:
-            call_on_loop(self._loop, self._pid, self._client._open_engine())
+            with self._client._install_signal_handlers():
+                call_on_loop(self._loop, self._pid, self._client._open_engine())
         except BaseException:
             self.close()
             raise
         return self
 
     def __exit__(self, *_: object) -> None:
-        self.close()
+        with self._client._signal_handlers:
+            self.close()
 
     def close(self) -> None:
         """Wait a bounded time for pending verdicts, then close the session, which frees its claims."""
@@ -56,9 +58,13 @@ class Client:
             self._thread.request_stop()
             self._thread.join()
 
-    def iter_tasks(self, max_records: int = DEFAULT_MAX_RECORDS) -> Iterator[Task]:
+    def iter_tasks(
+        self, max_records: int = DEFAULT_MAX_RECORDS, *, max_seconds: float | None = None
+    ) -> Iterator[Task]:
         """See `AsyncClient.iter_tasks`."""
-        while state := call_on_loop(self._loop, self._pid, self._client._start_next_task(max_records)):
+        while state := call_on_loop(
+            self._loop, self._pid, self._client._start_next_task(max_records, max_seconds)
+        ):
             yield Task(state, self._loop)
 
     def stop(self) -> None:

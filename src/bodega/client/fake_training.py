@@ -31,6 +31,7 @@ async def run_fake_training(
     client: AsyncClient,
     *,
     records_per_update: int = DEFAULT_MAX_RECORDS,
+    seconds_per_update: float | None = None,
     batch_size: int = DEFAULT_BATCH_SIZE,
     delay_seconds_per_record: float = 0.0,
     hooks: TrainingHooks | None = None,
@@ -59,7 +60,7 @@ async def run_fake_training(
 
     with unwrap_exception_group():
         async with asyncio.TaskGroup() as submissions:
-            async for task in client.iter_tasks(records_per_update):
+            async for task in client.iter_tasks(records_per_update, max_seconds=seconds_per_update):
                 submissions.create_task(submit_task(task, await train_task(task)))
 
 

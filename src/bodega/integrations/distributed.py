@@ -14,6 +14,7 @@ import torch.distributed
 
 from bodega.client.async_client import DEFAULT_MAX_RECORDS
 from bodega.client.blocking_client import Client
+from bodega.client.stopping import handle_stop_signals
 from bodega.client.task import Task
 from bodega.protocol.errors import InputError
 
@@ -156,6 +157,7 @@ class DistributedClient:
                 "TrainingArguments or call torch.distributed.init_process_group"
             )
         self.client: Client | None = None
+        self._stop_on_signals = options.get("stop_on_signals", False)
         self._create_client = lambda: Client(*arguments, **options)
         self._ranks = Ranks(torch.distributed.new_group(timeout=_COLLECTIVE_TIMEOUT, backend="gloo"))
         self._resources = contextlib.ExitStack()
@@ -164,16 +166,22 @@ class DistributedClient:
         def open_client() -> None:
             self.client = self._resources.enter_context(self._create_client())
 
-        self._ranks.call_on_first(open_client)
+        with contextlib.ExitStack() as handlers:
+            if self._stop_on_signals and self._ranks.index:  # Rank 0 stops all ranks at the same step.
+                handlers.enter_context(handle_stop_signals(lambda: None))
+            self._ranks.call_on_first(open_client)
+            self._resources.push(handlers.pop_all())
         return self
 
     def __exit__(self, *_: object) -> None:
         with contextlib.closing(self._ranks):
             self._resources.close()
 
-    def iter_tasks(self, max_records: int = DEFAULT_MAX_RECORDS) -> Iterator[DistributedTask]:
+    def iter_tasks(
+        self, max_records: int = DEFAULT_MAX_RECORDS, *, max_seconds: float | None = None
+    ) -> Iterator[DistributedTask]:
         """See `Client.iter_tasks`. `max_records` counts the records of all ranks."""
-        tasks = self.client.iter_tasks(max_records) if self.client else iter(())
+        tasks = self.client.iter_tasks(max_records, max_seconds=max_seconds) if self.client else iter(())
         local_task = None
 
         def start_task() -> str | None:

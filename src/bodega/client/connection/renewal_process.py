@@ -25,6 +25,7 @@ from bodega.client.connection.lease import (
     LeaseState,
     renew_lease,
 )
+from bodega.client.stopping import STOP_SIGNALS
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.identity import TlsIdentity
 from bodega.protocol.topology import Topology
@@ -142,7 +143,8 @@ async def _renew_for_parent(config: _RenewalConfig, shared_memory: mmap.mmap) ->
 
 
 def main() -> None:
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    for signal_number in (signal.SIGINT, *STOP_SIGNALS):  # The parent still needs its lease to submit.
+        signal.signal(signal_number, signal.SIG_IGN)
     shared_memory = mmap.mmap(sys.stdin.fileno(), 0)
     config = msgspec.msgpack.decode(shared_memory[_CONFIG_OFFSET:], type=_RenewalConfig)
     try:

@@ -20,6 +20,7 @@ from bodega.client.training.batch import Batch
 from bodega.client.training.range_budget import RangeBudget
 from bodega.client.training.rebase import rebase_update
 from bodega.client.training.step_counter import count_process_steps
+from bodega.client.training.time_limit import TimeLimit
 from bodega.client.training.update_encoding import WeightChange, encode_change
 from bodega.client.training.work import create_outlier_error, round_work
 from bodega.protocol.buffers import BlobData
@@ -60,6 +61,7 @@ class TaskState:
         max_records: int,
         expected_count: int,
         initial_step_count: int,
+        max_seconds: float | None = None,
     ) -> None:
         self.update_id = update_id
         self._claims = TaskClaims(update_id, claimer, engine.manifest, self._resume_task)
@@ -68,6 +70,7 @@ class TaskState:
         self.manifest = engine.manifest
         self.model: Model | None = None
         self.is_stopped = False
+        self.time_limit = TimeLimit(max_seconds, asyncio.get_running_loop().time)
         self._engine = engine
         self._max_records = max_records
         self._range_budget = RangeBudget(engine.shard_count)
@@ -109,6 +112,7 @@ class TaskState:
             model = await self._engine.fetch_task_model()
             if self.model is None:  # Otherwise a concurrent call has returned a version already.
                 self.model, self._is_model_outdated = model, self._engine.models.is_model_outdated
+                self.time_limit.record_start()
         if not as_reference:
             self.records.record_load()
         return self.model.create_arrays()
@@ -169,6 +173,7 @@ class TaskState:
                     "call submit before asking for the next task"
                 )
             self.records.is_sealed = True
+            self.time_limit.record_end(self.records.trained_count + self.records.declined_count)
             self._is_encoded = False
             self._engine.models.is_upload_overlapped = change.may_change
             self._submission = self._engine.start_submission(self._submit_change(change))
@@ -197,6 +202,8 @@ class TaskState:
         return await self.wait_for_result(await self.start_submission(change))
 
     def is_over(self) -> bool:
+        if self.time_limit.is_exceeded and self.records.has_marks:  # Every task gets at least one step.
+            return True
         engine = self._engine
         return self.is_stopped or self.records.is_sealed or engine.is_stopping or not engine.is_running
 

@@ -1,0 +1,42 @@
+"""Sizes tasks by time (journal/batch-queues.md)."""
+
+import math
+import numbers
+from collections.abc import Callable
+
+from bodega.protocol.errors import InputError
+
+# A task is planned for this part of its limit, so that it usually finishes its learning rate schedule.
+_PLANNED_FRACTION = 0.9
+
+
+def check_max_seconds(max_seconds: object) -> None:
+    if max_seconds is not None and not (
+        isinstance(max_seconds, numbers.Real) and 0 < float(max_seconds) < math.inf
+    ):
+        raise InputError(f"{max_seconds=} must be a positive finite number, or None for no limit")
+
+
+class TimeLimit:
+    """Measures one task from the end of its model's download to the start of its submission."""
+
+    def __init__(self, max_seconds: float | None, get_time: Callable[[], float]) -> None:
+        self._max_seconds = max_seconds
+        self._get_time = get_time
+        self._start_time = get_time()
+        self._records_per_second = 0.0
+
+    @property
+    def is_exceeded(self) -> bool:
+        return self._max_seconds is not None and self._get_time() - self._start_time >= self._max_seconds
+
+    def record_start(self) -> None:
+        self._start_time = self._get_time()
+
+    def record_end(self, record_count: int) -> None:
+        if seconds := self._get_time() - self._start_time:
+            self._records_per_second = record_count / seconds
+
+    def predict_record_count(self, max_seconds: float) -> int | None:
+        """Return the size of a task of `max_seconds` at this task's rate, or None if that is unknown."""
+        return math.ceil(_PLANNED_FRACTION * max_seconds * self._records_per_second) or None
