@@ -30,7 +30,7 @@ _VISIBLE_EVENT_COUNT = 8
 @json_option
 def run_demo(files: tuple[Path, ...], as_json: bool, **source_options: Any) -> None:
     """Run the main job on a temporary cluster, one client per FILE, kill processes, and check the model."""
-    options = SourceOptions(**source_options)
+    options = SourceOptions(**{name: value for name, value in source_options.items() if value is not None})
     # The demo is a workload, which compares texts exactly, so a new run's normalization is applied here.
     client_texts = [list(iter_texts([path], options, Normalization.LINES)) for path in files]
     for path, texts in zip(files, client_texts, strict=True):

@@ -1,15 +1,18 @@
 """`bodega init`."""
 
 import asyncio
+import contextlib
 from pathlib import Path
 from typing import Any
 
 import click
 
 from bodega.cli.options import PATH, print_progress
+from bodega.cli.recipes import base_model_option, create_initial_model
+from bodega.client.recipe import Recipe, find_pinned_recipe
 from bodega.cluster.access.revocation import collect_revocations
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.initialize import ClusterOptions, initialize_cluster
+from bodega.cluster.initialize import ClusterOptions, check_empty, initialize_cluster
 from bodega.cluster.planning.machines import MachinesFile
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import (
@@ -95,6 +98,15 @@ from bodega.runtime.config_file import read_config_file
     "a Transformers checkpoint.  [default: the fake trainer's]",
 )
 @click.option(
+    "--recipe",
+    "recipe_path",
+    type=PATH,
+    metavar="FILE",
+    help="A TOML file that names a base model and how to fine-tune it. It replaces --model, and members then "
+    "train without code.  [default: that of --previous-run]",
+)
+@base_model_option
+@click.option(
     "--aggregation",
     type=click.Choice([aggregation.value for aggregation in Aggregation]),
     help="[default: mean with --model, else sum]",
@@ -117,7 +129,12 @@ from bodega.runtime.config_file import read_config_file
     "[default: bf16 for mean with a model over 1 MiB, else exact]",
 )
 def init_cluster(
-    directory: Path, machines_path: Path | None, trust_members_file: bool, **arguments: Any
+    directory: Path,
+    machines_path: Path | None,
+    trust_members_file: bool,
+    recipe_path: Path | None,
+    base_model_path: Path | None,
+    **arguments: Any,
 ) -> None:
     """Write a cluster's configuration and keys into an empty directory."""
     arguments = {name: value for name, value in arguments.items() if value is not None}
@@ -138,7 +155,13 @@ def init_cluster(
             )
     elif trust_members_file:
         raise InputError("--trust-members-file has no effect without --previous-run")
-    cluster = initialize_cluster(directory, ClusterOptions(**arguments))
+    with contextlib.ExitStack() as cleanup:
+        if recipe := _choose_recipe(recipe_path, arguments):
+            check_empty(directory)  # Before the download of the base model.
+            arguments["model_path"] = cleanup.enter_context(create_initial_model(recipe, base_model_path))
+        elif base_model_path:
+            raise InputError("--base-model has no effect without --recipe")
+        cluster = initialize_cluster(directory, ClusterOptions(**arguments))
     plan = cluster.read_config().plan
     print_progress(
         f"Created {cluster.path}: {len(plan.topology.processes)} processes, {plan.manifest.shard_count} "
@@ -146,11 +169,25 @@ def init_cluster(
         f"{plan.manifest.aggregation} aggregation, {plan.manifest.upload_encoding} uploads, "
         f"{plan.manifest.download_encoding} downloads."
     )
+    if pinned := find_pinned_recipe(plan.manifest.model_metadata):
+        print_progress(f"Its recipe trains {pinned.recipe.model.name} at {pinned.recipe.model.revision}.")
     if "tag_manifest_path" in arguments:
         print_progress("The key's operator must run `bodega key install` on each key service node.")
     if "previous_run_path" in arguments:
         print_progress("Members keep their credentials files, and run `bodega refresh` once this run serves.")
     print_start_command(cluster, directory)
+
+
+def _choose_recipe(recipe_path: Path | None, arguments: dict[str, Any]) -> Recipe | dict[str, str] | None:
+    """Return the argument of `create_initial_model`. A file for --model has its recipe in its metadata."""
+    if recipe_path and "model_path" in arguments:
+        raise InputError("--recipe makes the initial model, so it replaces --model")
+    if recipe_path:
+        return read_config_file(recipe_path, Recipe)
+    if "model_path" in arguments or "previous_run_path" not in arguments:
+        return None
+    metadata = ClusterDirectory(arguments["previous_run_path"]).read_config().plan.manifest.model_metadata
+    return metadata if find_pinned_recipe(metadata) else None
 
 
 def print_start_command(cluster: ClusterDirectory, directory: Path) -> None:

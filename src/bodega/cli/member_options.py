@@ -7,7 +7,7 @@ from typing import Any, TypeVar
 import click
 
 from bodega.cli.options import PATH
-from bodega.client.sources.options import DEFAULT_TEXT_FIELD, SourceFormat
+from bodega.client.sources.options import SourceFormat
 
 CommandT = TypeVar("CommandT", bound=Callable[..., Any])
 
@@ -27,9 +27,9 @@ def add_format_options(command: CommandT) -> CommandT:
             "--text-field",
             multiple=True,
             metavar="FIELD",
-            callback=lambda _context, _option, paths: paths or DEFAULT_TEXT_FIELD,
+            callback=lambda _context, _option, paths: paths or None,
             help="The field, or dotted path, that identifies a record. Repeat it for several fields, "
-            "in the same order on every member.  [default: text]",
+            "in the same order on every member.  [default: the recipe's, else text]",
         ),
         click.option("--encoding", default="utf-8", show_default=True, help="The encoding of text files."),
         click.option(

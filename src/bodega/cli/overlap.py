@@ -1,10 +1,8 @@
 """`bodega overlap`: which of a member's records are unique, shared or done."""
 
 import asyncio
-import contextlib
 import functools
 import json
-import logging
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -16,19 +14,15 @@ import numpy.typing as npt
 
 from bodega.cli.member_options import add_source_options, credentials_option
 from bodega.cli.options import json_option
-from bodega.client.connection.outage_monitor import log_outages
-from bodega.client.opening import load_credentials, open_member_corpus
+from bodega.cli.tagging import open_tagged_corpus
+from bodega.client.opening import load_credentials
 from bodega.client.queries import register_tags
-from bodega.client.sources.options import SourceOptions
 from bodega.client.tag_cache.cached_corpus import CachedCorpus
 from bodega.protocol.shard_messages import Sharing
 from bodega.protocol.tags import TAG_BYTES, decode_tags
 
-logger = logging.getLogger(__name__)
-
 _STATE_NAMES = {state.value: state.name.lower() for state in Sharing}
 _LISTING_RECORD_COUNT = 65_536
-_PROGRESS_SECONDS = 5.0
 _SORTED_RECORD_COUNT = 2**20  # These are registered together, which hides their order from the registry.
 
 
@@ -51,9 +45,6 @@ class _ListedRecord(msgspec.Struct, gc=False):
 @json_option
 def report_overlap(
     credentials: Path,
-    data: tuple[str, ...],
-    state_directory: Path | None,
-    tagging_worker_count: int | None,
     listed_states: tuple[str, ...],
     as_json: bool,
     **source_options: Any,
@@ -63,34 +54,19 @@ def report_overlap(
     This registers the records, as training does, so other members then see them as shared. It claims
     nothing. Records that repeat within DATA are counted each time.
     """
-    logging.basicConfig(level=logging.INFO, format="%(message)s")
     member_credentials = load_credentials(credentials)
 
     async def run_report() -> None:
-        loop = asyncio.get_running_loop()
-        progress_time = loop.time() + _PROGRESS_SECONDS
-        options = SourceOptions(**source_options)
         states = bytearray()
-        async with (
-            open_member_corpus(
-                member_credentials, list(data), options, state_directory, tagging_worker_count
-            ) as member,
-            contextlib.aclosing(member.corpus.iter_tags()) as windows,
-            log_outages(member.router, member.tagger),
-        ):
+        async with open_tagged_corpus(member_credentials, **source_options) as (member, windows):
             shard_count, pending_tags = member_credentials.manifest.shard_count, bytearray()
             async for tags in windows:
-                if member.corpus.quota_error:
-                    raise member.corpus.quota_error
                 pending_tags += tags.tobytes()
                 if len(pending_tags) >= _SORTED_RECORD_COUNT * TAG_BYTES:
                     states += (
                         await register_tags(member.router, shard_count, decode_tags(bytes(pending_tags)))
                     ).data
                     pending_tags.clear()
-                if loop.time() > progress_time:
-                    progress_time = loop.time() + _PROGRESS_SECONDS
-                    logger.info("tagged %s records", f"{len(states) + len(pending_tags) // TAG_BYTES:,}")
             states += (await register_tags(member.router, shard_count, decode_tags(bytes(pending_tags)))).data
             counts = {
                 "record_count": len(states),

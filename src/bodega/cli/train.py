@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ctypes
+import datetime
 import inspect
 import json
 import logging
@@ -12,13 +13,15 @@ import signal
 import sys
 from collections.abc import Callable, Coroutine, Iterator
 from concurrent.futures import Future
-from typing import Any, TypeAlias, cast
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, TypeAlias, cast
 
 import click
 import msgspec
 
 from bodega.cli.member_options import add_source_options, credentials_option
 from bodega.cli.options import json_option
+from bodega.cli.recipes import base_model_option, require_huggingface_extra
 from bodega.cli.signals import (
     block_interrupts,
     exit_on_worker_deadlock,
@@ -28,14 +31,22 @@ from bodega.cli.signals import (
 from bodega.cli.training_progress import TrainingProgress
 from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
 from bodega.client.fake_training import run_fake_training
+from bodega.client.recipe import choose_text_field, find_pinned_recipe
+from bodega.client.sources.options import SourceOptions
+from bodega.client.statistics import StepStatistics
+from bodega.client.stopping import WARNING_SIGNAL, Deadline
 from bodega.client.task import DEFAULT_BATCH_SIZE, Task
 from bodega.client.training.batch import Batch
 from bodega.client.training.task_state import SubmitResult
 from bodega.client.training.update_encoding import Delta
+from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.protocol.tensors import Tensors
 from bodega.runtime.tasks import cancel_tasks, unwrap_exception_group
+
+if TYPE_CHECKING:
+    from bodega.integrations.recipes.trainer import RecipeTrainer
 
 logger = logging.getLogger(__name__)
 
@@ -43,6 +54,17 @@ Trainer: TypeAlias = Callable[[Tensors, Iterator[Batch]], Delta | None]
 
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 _STOP_OUTAGE_SECONDS = 5
+
+
+def _parse_deadline(_context: click.Context, _option: click.Parameter, text: str | None) -> Deadline | None:
+    if text is None:
+        return None
+    with contextlib.suppress(ValueError):
+        return float(text)
+    try:
+        return datetime.datetime.fromisoformat(text)
+    except ValueError:
+        raise click.BadParameter(f"{text!r} is neither a Unix time nor an ISO 8601 date and time") from None
 
 
 @click.command(name="train")
@@ -53,8 +75,9 @@ _STOP_OUTAGE_SECONDS = 5
     "trainer_name",
     metavar="MODULE:FUNCTION",
     help="Called as function(weights, batches) per update; returns the delta, or None after training the "
-    "arrays in place.  [default: the fake trainer]",
+    "arrays in place.  [default: the run's recipe, else the fake trainer]",
 )
+@base_model_option
 @click.option(
     "--record-filter",
     "filter_name",
@@ -64,11 +87,25 @@ _STOP_OUTAGE_SECONDS = 5
 @click.option(
     "--records-per-update",
     type=click.IntRange(1, MAX_UPDATE_RECORDS),
-    default=DEFAULT_MAX_RECORDS,
-    show_default=True,
-    help="The most records in one update.",
+    help=f"The most records in one update.  [default: the recipe's, else {DEFAULT_MAX_RECORDS}]",
 )
-@click.option("--batch-size", type=click.IntRange(min=1), default=DEFAULT_BATCH_SIZE, show_default=True)
+@click.option(
+    "--seconds-per-update",
+    type=click.FloatRange(0, min_open=True),
+    help="End an update at the first step after this much training.  [default: no limit]",
+)
+@click.option(
+    "--deadline",
+    metavar="TIME",
+    callback=_parse_deadline,
+    help="Stop training at this Unix time or ISO 8601 date and time, then submit and exit.",
+)
+@click.option(
+    "--batch-size",
+    type=click.IntRange(min=1),
+    help=f"Records per batch; with a recipe, the most sequences per forward pass.  "
+    f"[default: {DEFAULT_BATCH_SIZE}; with a recipe, 4]",
+)
 @click.option(
     "--delay-seconds-per-record",
     type=click.FloatRange(0, 3600),
@@ -81,8 +118,10 @@ def train_records(
     data: tuple[str, ...],
     trainer_name: str | None,
     filter_name: str | None,
-    records_per_update: int,
-    batch_size: int,
+    base_model_path: Path | None,
+    records_per_update: int | None,
+    seconds_per_update: float | None,
+    batch_size: int | None,
     delay_seconds_per_record: float,
     allow_unchanged: bool,
     as_json: bool,
@@ -90,8 +129,8 @@ def train_records(
 ) -> None:
     """Train the records in DATA (files, directories or globs) that no other member has trained.
 
-    Ctrl-C submits the finished batches and closes the session; a second one exits at once. Running the
-    command again resumes from the cached tags.
+    Ctrl-C, SIGTERM, SIGUSR1 and --deadline submit the finished batches and close the session; a second
+    Ctrl-C or SIGTERM exits at once. Running the command again resumes from the cached tags.
     """
     if trainer_name and delay_seconds_per_record:
         raise click.UsageError("--delay-seconds-per-record applies only to the fake trainer")
@@ -99,24 +138,49 @@ def train_records(
         record_filter = _load_function("--record-filter", filter_name, "row") if filter_name else None
         client = AsyncClient(source=list(data), record_filter=record_filter, **client_options)
         client._needs_thread = False  # No step blocks this command's event loop.
+        pinned = find_pinned_recipe(client.credentials.manifest.model_metadata)
+        if pinned and (trainer_name or delay_seconds_per_record or allow_unchanged):
+            raise click.UsageError(
+                "this run is trained by its recipe, so --trainer, --delay-seconds-per-record and "
+                "--allow-unchanged do not apply; for a trainer of your own, call load_recipe in Python"
+            )
+        if base_model_path and not pinned:
+            raise click.UsageError("--base-model applies only to a run that has a recipe")
         trainer = _load_function("--trainer", trainer_name, "weights", "batches") if trainer_name else None
+        recipe_trainer = (
+            _create_recipe_trainer(client.credentials, base_model_path, batch_size, client_options)
+            if pinned
+            else None
+        )
+        max_records = records_per_update or (
+            pinned.recipe.records_per_update if pinned else DEFAULT_MAX_RECORDS
+        )
+        records_per_batch = batch_size or DEFAULT_BATCH_SIZE
 
         async def train() -> None:
-            if trainer is not None:
-                await _run_trainer(client, trainer, records_per_update, batch_size, allow_unchanged)
+            if recipe_trainer is not None:
+                await _run_recipe(client, recipe_trainer, max_records, seconds_per_update)
+            elif trainer is not None:
+                await _run_trainer(
+                    client, trainer, max_records, records_per_batch, allow_unchanged, seconds_per_update
+                )
             else:
                 await run_fake_training(
                     client,
-                    records_per_update=records_per_update,
-                    batch_size=batch_size,
+                    records_per_update=max_records,
+                    seconds_per_update=seconds_per_update,
+                    batch_size=records_per_batch,
                     delay_seconds_per_record=delay_seconds_per_record,
                 )
+
+        def get_step_statistics() -> StepStatistics | None:
+            return recipe_trainer.statistics if recipe_trainer else None
 
         watchdog = (
             exit_on_worker_deadlock(lambda: client.is_stopping) if trainer else contextlib.nullcontext()
         )
         with watchdog, isolate_forked_processes():
-            summary = asyncio.run(_run_client(client, train))
+            summary = asyncio.run(_run_client(client, train, get_step_statistics))
     click.echo(json.dumps(summary) if as_json else _format_summary(summary))
     if unconfirmed_count := summary["unconfirmed_update_count"]:
         click.echo(f"{unconfirmed_count} more updates got no verdict, and may have been accepted.", err=True)
@@ -157,12 +221,37 @@ def _load_function(option: str, name: str, *parameters: str) -> Callable[..., An
     return cast(Callable[..., Any], function)
 
 
+def _create_recipe_trainer(
+    credentials: Credentials,
+    base_model_path: Path | None,
+    batch_size: int | None,
+    client_options: dict[str, Any],
+) -> "RecipeTrainer":
+    with require_huggingface_extra():
+        from bodega.integrations.recipes import load_recipe
+        from bodega.integrations.recipes.trainer import RecipeTrainer
+
+    loaded = load_recipe(credentials, base_model=base_model_path)
+    options = SourceOptions(choose_text_field(client_options["text_field"], credentials.manifest))
+    trainer = RecipeTrainer(loaded, options.field_paths, batch_size, client_options["skip_invalid"])
+    click.echo(f"Fine-tuning {loaded.recipe.model.name} on {trainer.device}.", err=True)
+    return trainer
+
+
+async def _run_recipe(
+    client: AsyncClient, trainer: "RecipeTrainer", records_per_update: int, seconds_per_update: float | None
+) -> None:
+    async for task in client.iter_tasks(records_per_update, max_seconds=seconds_per_update):
+        await asyncio.to_thread(trainer.train_task, task.create_blocking_task())
+
+
 async def _run_trainer(
     client: AsyncClient,
     trainer: Trainer,
     records_per_update: int,
     batch_size: int,
     allow_unchanged: bool = False,
+    seconds_per_update: float | None = None,
 ) -> None:
     def train_task(task: Task) -> Future[SubmitResult]:
         batches = task.iter_batches(batch_size)
@@ -185,7 +274,7 @@ async def _run_trainer(
 
     with unwrap_exception_group():
         async with asyncio.TaskGroup() as submissions:
-            async for task in client.iter_tasks(records_per_update):
+            async for task in client.iter_tasks(records_per_update, max_seconds=seconds_per_update):
                 submission = await asyncio.to_thread(train_task, task.create_blocking_task())
                 submissions.create_task(wait_for_verdict(submission))
 
@@ -209,7 +298,11 @@ async def _wait_for_training(client: AsyncClient, training: asyncio.Task[None]) 
         await cancel_tasks([training])
 
 
-async def _run_client(client: AsyncClient, train: Callable[[], Coroutine[Any, Any, None]]) -> dict[str, Any]:
+async def _run_client(
+    client: AsyncClient,
+    train: Callable[[], Coroutine[Any, Any, None]],
+    get_step_statistics: Callable[[], StepStatistics | None] = lambda: None,
+) -> dict[str, Any]:
     loop = asyncio.get_running_loop()
 
     def stop_training() -> None:
@@ -221,7 +314,9 @@ async def _run_client(client: AsyncClient, train: Callable[[], Coroutine[Any, An
 
     for number in _STOP_SIGNALS:
         loop.add_signal_handler(number, stop_training)
-    progress = asyncio.create_task(TrainingProgress(client.get_statistics).run())
+    if signal.getsignal(WARNING_SIGNAL) == signal.SIG_DFL:  # Otherwise the trainer's module handles it.
+        loop.add_signal_handler(WARNING_SIGNAL, client.stop)  # A SIGTERM may follow, and counts as the first.
+    progress = asyncio.create_task(TrainingProgress(client.get_statistics, get_step_statistics).run())
     try:
         async with client:
             await _wait_for_training(client, asyncio.create_task(train()))
@@ -231,7 +326,9 @@ async def _run_client(client: AsyncClient, train: Callable[[], Coroutine[Any, An
         progress.cancel()
         await asyncio.wait([progress])
     # Closing waits for pending verdicts, so the statistics are final only now.
-    return {"distinct_record_count": distinct_count} | msgspec.structs.asdict(client.get_statistics())
+    summary = {"distinct_record_count": distinct_count} | msgspec.structs.asdict(client.get_statistics())
+    steps = get_step_statistics()
+    return summary | ({"loss": steps.loss, "tokens_per_second": steps.tokens_per_second} if steps else {})
 
 
 def _format_summary(summary: dict[str, Any]) -> str:
@@ -247,4 +344,9 @@ def _format_summary(summary: dict[str, Any]) -> str:
         "were done already or duplicates"
         + (f"; declined {declined_count:,}" if declined_count else "")
         + (f"; left out {invalid_count:,} invalid records" if invalid_count else "")
+        + (
+            "; last loss {loss:.3f} at {tokens_per_second:,.0f} tokens/s".format(**summary)
+            if "loss" in summary
+            else ""
+        )
     )

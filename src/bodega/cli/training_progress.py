@@ -11,7 +11,7 @@ from rich.live import Live
 from rich.progress_bar import ProgressBar
 from rich.table import Table
 
-from bodega.client.statistics import Statistics
+from bodega.client.statistics import Statistics, StepStatistics
 
 _REFRESH_SECONDS = 0.25
 _PLAIN_LINE_SECONDS = 5.0
@@ -32,7 +32,12 @@ class _ConsoleHandler(logging.Handler):
 class TrainingProgress:
     """Draws a live table on a terminal, and a plain line every few seconds elsewhere."""
 
-    def __init__(self, get_statistics: Callable[[], Statistics]) -> None:
+    def __init__(
+        self,
+        get_statistics: Callable[[], Statistics],
+        get_step_statistics: Callable[[], StepStatistics | None],
+    ) -> None:
+        self._get_step_statistics = get_step_statistics
         self._get_statistics = get_statistics
         self._console = Console(stderr=True, markup=False, highlight=False, soft_wrap=True)
         self._samples: collections.deque[tuple[float, int]] = collections.deque(maxlen=_RATE_SAMPLE_COUNT)
@@ -82,17 +87,30 @@ class TrainingProgress:
             ),
             "trained": f"{statistics.trained_record_count:,} in {statistics.accepted_update_count:,} updates",
             "skipped": f"{statistics.skipped_record_count:,}",
-            "time left": self._estimate_time_left(statistics),
         }
+        if steps := self._get_step_statistics():
+            done_count = statistics.trained_record_count + statistics.skipped_record_count
+            rows |= {
+                "loss": f"{steps.loss:.3f}",
+                "tokens/s": f"{steps.tokens_per_second:,.0f}",
+                "records done": f"{done_count:,} of {statistics.record_count:,}, "
+                f"and {steps.unsubmitted_record_count:,} in this task",
+            }
+        rows["time left"] = self._estimate_time_left(statistics, steps)
         return rows | {"service": f"{statistics.outage}; retrying"} if statistics.outage else rows
 
-    def _estimate_time_left(self, statistics: Statistics) -> str:
+    def _estimate_time_left(self, statistics: Statistics, steps: StepStatistics | None) -> str:
         """Assume that this client trains every remaining record itself, at its recent rate."""
         now = asyncio.get_running_loop().time()
         if not self._samples or self._samples[-1][1] != statistics.trained_record_count:
             self._samples.append((now, statistics.trained_record_count))
         (first_time, first_count), (last_time, last_count) = self._samples[0], self._samples[-1]
-        if statistics.is_tagging or last_count == first_count:
+        if last_count != first_count:
+            records_per_second = (last_count - first_count) / (last_time - first_time)
+        else:  # No update is accepted yet.
+            records_per_second = steps.records_per_second if steps else 0.0
+        if statistics.is_tagging or not records_per_second:
             return "unknown"
-        seconds = statistics.remaining_record_count * (last_time - first_time) / (last_count - first_count)
+        remaining_count = statistics.remaining_record_count - (steps.unsubmitted_record_count if steps else 0)
+        seconds = max(0, remaining_count) / records_per_second
         return f"about {datetime.timedelta(seconds=round(seconds))}"

@@ -18,6 +18,7 @@ from bodega.client.models.model_export import ExportedModel, export_model
 from bodega.client.opening import PathArgument, load_credentials, open_member_corpus
 from bodega.client.pipeline.engine import Engine
 from bodega.client.pipeline.record_queue import decode_entries
+from bodega.client.recipe import choose_text_field
 from bodega.client.settings import ClientSettings
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.source import Source
@@ -54,7 +55,8 @@ class AsyncClient:
     directories or globs, a sequence of mappings such as a Hugging Face dataset, or `Texts`.
     `state_directory` caches tags, and is by default under the user's cache directory. Losing it
     costs time and key quota. `record_filter` gets each record's fields, on a worker thread, and returns
-    whether to train it; the others are never registered or claimed.
+    whether to train it; the others are never registered or claimed. `text_field` is by default that of the
+    run's recipe, or else "text".
 
     `stop` is called at `deadline`, a datetime or a Unix time. With `stop_on_signals`, SIGTERM and SIGUSR1
     call it too, within the `with` block. That is off by default because handlers are global to the process;
@@ -67,7 +69,7 @@ class AsyncClient:
         source: Source,
         state_directory: PathArgument | None = None,
         *,
-        text_field: str | Sequence[str] = "text",
+        text_field: str | Sequence[str] | None = None,
         encoding: str = "utf-8",
         format: str | None = None,
         skip_invalid: bool = False,
@@ -90,6 +92,7 @@ class AsyncClient:
         self.credentials = load_credentials(credentials)
         self._state_root = None if state_directory is None else Path(state_directory).absolute()
         self._cached_corpus: CachedCorpus | None = None
+        text_field = choose_text_field(text_field, self.credentials.manifest)
         options = SourceOptions(
             text_field=text_field, encoding=encoding, format=format, skip_invalid=skip_invalid
         )

@@ -1,6 +1,17 @@
 """A snapshot of a client's progress."""
 
+from typing import NamedTuple
+
 import msgspec
+
+
+class StepStatistics(NamedTuple):
+    """What a trainer has measured in its latest task."""
+
+    loss: float
+    tokens_per_second: float
+    records_per_second: float
+    unsubmitted_record_count: int  # Trained in the running task.
 
 
 class Statistics(msgspec.Struct, frozen=True, kw_only=True):

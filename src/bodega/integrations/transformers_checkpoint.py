@@ -28,6 +28,11 @@ def load_checkpoint(directory: Path) -> tuple[Tensors, dict[str, str]]:
         raise
     except Exception as error:  # Each file format and each model class has its own error types.
         raise InputError(f"Transformers {transformers.__version__} cannot load it: {error}") from error
+    return describe_full_model(model)
+
+
+def describe_full_model(model: Any) -> tuple[Tensors, dict[str, str]]:
+    """Like `load_checkpoint`, for a model that is loaded."""
     tensors, metadata = describe_initial_model(model, includes_frozen_parameters=True)
     generation_config = model.generation_config.to_json_string() if model.can_generate() else ""
     vars(model.config).pop("transformers_weights", None)  # An export has the default file name.

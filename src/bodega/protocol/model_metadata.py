@@ -20,6 +20,7 @@ BUFFER_NAMES_KEY = "bodega.buffer_names"  # A JSON list. Tasks download these te
 ADAPTER_CONFIG_KEY = "bodega.adapter_config"  # PEFT's adapter_config.json.
 ADAPTER_LAYOUT_KEY = "bodega.adapter_layout"  # An encoded AdapterLayout.
 TRANSFORMERS_CONFIGS_KEY = "bodega.transformers_configs"  # An encoded TransformersConfigs.
+RECIPE_KEY = "bodega.recipe"  # An encoded PinnedRecipe of client/recipe.py.
 
 # By task type, the modules that `PeftModel.from_pretrained` expects in an adapter's file.
 HEAD_NAMES = {

@@ -1,0 +1,105 @@
+"""A recipe: the data from which every member builds the same model, tokenizer and optimizer.
+
+The operator writes it and members read it, so no field may name code or a file (journal/recipes.md).
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+from typing import Annotated, Literal, TypeAlias
+
+import msgspec
+
+from bodega.client.sources.options import DEFAULT_TEXT_FIELD, SourceOptions
+from bodega.protocol.errors import InputError
+from bodega.protocol.limits import MAX_UPDATE_RECORDS
+from bodega.protocol.manifest import RunManifest
+from bodega.protocol.model_metadata import RECIPE_KEY, decode_compressed
+
+_HubName: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"^\w[\w.-]*(/\w[\w.-]*)?\Z")]
+_Identifier: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"^\w[\w.-]*\Z")]
+_PositiveInteger: TypeAlias = Annotated[int, msgspec.Meta(gt=0)]
+_PositiveFloat: TypeAlias = Annotated[float, msgspec.Meta(gt=0)]
+
+
+class _Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    def __post_init__(self) -> None:
+        for name, value in msgspec.structs.asdict(self).items():
+            if isinstance(value, float) and not math.isfinite(value):
+                raise ValueError(f"{name}={value} must be finite")
+
+
+class ModelSection(_Section, frozen=True):
+    name: _HubName  # Of a causal language model on the Hugging Face Hub.
+    revision: _Identifier = "main"  # `bodega init` replaces a branch or tag by its commit.
+    dtype: Literal["float32", "bfloat16"] = "float32"  # Of the base weights. An adapter is always float32.
+
+
+class TokenizerSection(_Section, frozen=True):
+    name: _HubName | None = None  # Default: the model's name and revision.
+    revision: _Identifier | None = None
+    chat_template: str | None = None  # Jinja text that replaces the tokenizer's own.
+
+
+class AdapterSection(_Section, frozen=True):
+    type: Literal["lora"] = "lora"
+    rank: _PositiveInteger = 16
+    alpha: _PositiveInteger = 32
+    dropout: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.0
+    target_modules: Literal["all-linear"] | tuple[_Identifier, ...] = "all-linear"
+
+
+class OptimizerSection(_Section, frozen=True):
+    learning_rate: _PositiveFloat
+    type: Literal["adamw", "sgd"] = "adamw"
+    batch_size: _PositiveInteger = 8  # Sequences per optimizer step.
+    weight_decay: Annotated[float, msgspec.Meta(ge=0)] = 0.0
+    max_grad_norm: _PositiveFloat = 1.0
+    warmup_steps: Annotated[int, msgspec.Meta(ge=0)] = 0  # At the start of each task.
+
+
+class Recipe(_Section, frozen=True):
+    model: ModelSection
+    optimizer: OptimizerSection
+    tokenizer: TokenizerSection = TokenizerSection()
+    adapter: AdapterSection | None = None  # Without one, all weights are trained.
+    text_field: str | Annotated[tuple[str, ...], msgspec.Meta(min_length=1, max_length=2)] = (
+        DEFAULT_TEXT_FIELD
+    )
+    sequence_length: Annotated[int, msgspec.Meta(ge=2)] = 1024
+    assistant_only_loss: bool = False
+    gradient_checkpointing: bool = False
+    records_per_update: Annotated[int, msgspec.Meta(gt=0, le=MAX_UPDATE_RECORDS)] = 256
+
+    def __post_init__(self) -> None:
+        SourceOptions(self.text_field)  # Refuses a repeated field.
+        if self.adapter is None and self.model.dtype != "float32":
+            raise ValueError(f"model.dtype={self.model.dtype!r} loses small steps, so it needs an [adapter]")
+
+    @property
+    def field_paths(self) -> tuple[str, ...]:
+        return SourceOptions(self.text_field).field_paths
+
+
+class PinnedRecipe(_Section, frozen=True):
+    """What a run stores. The hashes of the base weights are in the model's fingerprint."""
+
+    recipe: Recipe
+    model_config: str  # The base model's config.json.
+    tokenizer_hashes: dict[str, str]  # By the name of a part of the tokenizer.
+
+
+def find_pinned_recipe(model_metadata: Mapping[str, str]) -> PinnedRecipe | None:
+    if RECIPE_KEY not in model_metadata:
+        return None
+    try:
+        return decode_compressed(model_metadata[RECIPE_KEY], PinnedRecipe)
+    except msgspec.DecodeError as error:
+        raise InputError(f"the run's recipe is invalid, or needs a newer bodega: {error}") from error
+
+
+def choose_text_field(text_field: str | Sequence[str] | None, manifest: RunManifest) -> str | Sequence[str]:
+    """Members deduplicate only if they select the same fields, so a run's recipe sets the default."""
+    if text_field is not None:
+        return text_field
+    pinned = find_pinned_recipe(manifest.model_metadata)
+    return pinned.recipe.text_field if pinned else DEFAULT_TEXT_FIELD

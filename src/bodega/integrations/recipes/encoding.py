@@ -1,0 +1,112 @@
+"""Turns a record into training sequences, with the tokens and labels that TRL's SFTTrainer would give it.
+
+The fields that identify a record are the ones that are trained: a text, a list of messages, or a prompt and
+a completion that are both texts or both lists of messages.
+"""
+
+import json
+import re
+from collections.abc import Mapping, Sequence
+from typing import Any, TypeAlias
+
+from bodega.client.recipe import Recipe
+from bodega.client.sources.identity import InvalidRecordError, select_values
+from bodega.integrations.batch_fields import IGNORED_LABEL
+from bodega.protocol.errors import InputError
+
+_TokensAndMask: TypeAlias = tuple[list[int], list[bool]]  # The mask selects the tokens of the loss.
+
+_find_generation_tag = re.compile(r"\{%-?\s*generation\s*-?%\}").search
+_SAMPLE_CHAT = [{"role": "user", "content": "Question"}, {"role": "assistant", "content": "Answer"}]
+
+
+def check_record_format(recipe: Recipe, tokenizer: Any) -> None:
+    """Raise InputError if no member could train chats that the recipe provides for."""
+    if recipe.assistant_only_loss and not _find_generation_tag(str(tokenizer.chat_template)):
+        raise InputError(
+            "assistant_only_loss=true needs a chat template that marks the assistant's text with "
+            "{% generation %}; set one as chat_template in [tokenizer]"
+        )
+    if recipe.tokenizer.chat_template is not None or "messages" in recipe.field_paths:
+        try:
+            _encode_chat(tokenizer, _SAMPLE_CHAT, recipe.assistant_only_loss, tools=None)
+        except InvalidRecordError as error:
+            raise InputError(f"{error}; check chat_template in the recipe's [tokenizer]") from error
+
+
+def encode_record(
+    row: Mapping[str, Any], field_paths: Sequence[str], recipe: Recipe, tokenizer: Any
+) -> list[dict[str, list[int]]]:
+    """Return the record's windows that have a label, or raise InvalidRecordError.
+
+    Windows overlap by one token, so each token of the loss is predicted once, and nothing is truncated.
+    """
+    values = select_values(row, field_paths)
+    if len(values) <= 2 and all(isinstance(value, str) for value in values):
+        ids, mask = _encode_texts(tokenizer, values)
+    elif len(values) <= 2 and all(map(_is_chat, values)):
+        ids, mask = _encode_chats(tokenizer, values, recipe.assistant_only_loss, row.get("tools"))
+    else:
+        raise InvalidRecordError(
+            f"the fields {list(field_paths)} must be a text, a list of messages with 'role', or a prompt and "
+            "a completion that are both texts or both such lists"
+        )
+    labels = [token if is_trained else IGNORED_LABEL for token, is_trained in zip(ids, mask, strict=True)]
+    length = recipe.sequence_length
+    return [
+        {"input_ids": ids[start : start + length], "labels": labels[start : start + length]}
+        for start in range(0, len(ids) - 1, length - 1)
+        if any(mask[start + 1 : start + length])
+    ]
+
+
+def _is_chat(value: object) -> bool:
+    return isinstance(value, list) and all(isinstance(item, Mapping) and "role" in item for item in value)
+
+
+def _encode_texts(tokenizer: Any, texts: list[str]) -> _TokensAndMask:
+    text = "".join(texts).removesuffix(tokenizer.eos_token) + tokenizer.eos_token
+    ids = tokenizer(text, verbose=False)["input_ids"]
+    prompt_ids = tokenizer(texts[0], verbose=False)["input_ids"] if len(texts) == 2 else []
+    return ids, _mask_prompt(ids, [True] * len(ids), prompt_ids)
+
+
+def _encode_chats(tokenizer: Any, chats: list[Any], is_assistant_only: bool, tools: Any) -> _TokensAndMask:
+    if not chats[-1]:
+        return [], []
+    ids, mask = _encode_chat(tokenizer, [item for chat in chats for item in chat], is_assistant_only, tools)
+    if len(chats) == 1 or not chats[0]:
+        return ids, mask
+    prompt_ids, _ = _encode_chat(tokenizer, chats[0], False, tools, add_generation_prompt=True)
+    return ids, _mask_prompt(ids, mask, prompt_ids)
+
+
+def _encode_chat(
+    tokenizer: Any,
+    messages: list[Any],
+    is_assistant_only: bool,
+    tools: Any,
+    add_generation_prompt: bool = False,
+) -> _TokensAndMask:
+    """Transformers renders the template in Jinja's immutable sandbox, which has no file loader."""
+    try:
+        result = tokenizer.apply_chat_template(
+            messages,
+            tools=(json.loads(tools) if tools and isinstance(tools, str) else tools) or None,
+            add_generation_prompt=add_generation_prompt,
+            return_assistant_tokens_mask=is_assistant_only,
+            return_dict=True,
+            tokenizer_kwargs={"verbose": False},
+        )
+    except Exception as error:  # A template's expressions can raise any type.
+        raise InvalidRecordError(f"the chat template failed: {error}") from error
+    ids = result["input_ids"]
+    return ids, list(map(bool, result["assistant_masks"])) if is_assistant_only else [True] * len(ids)
+
+
+def _mask_prompt(ids: list[int], mask: list[bool], prompt_ids: list[int]) -> list[bool]:
+    """A token that spans the end of the prompt belongs to the completion."""
+    length, max_length = 0, min(len(ids), len(prompt_ids))
+    while length < max_length and ids[length] == prompt_ids[length]:
+        length += 1
+    return [False] * length + mask[length:]

@@ -1,0 +1,124 @@
+"""The trainer of `bodega train` in a run that has a recipe."""
+
+import functools
+import logging
+import time
+from collections.abc import Sequence
+from typing import Any
+
+import torch
+
+from bodega.client.sources.identity import InvalidRecordError
+from bodega.client.statistics import StepStatistics
+from bodega.client.task import Task
+from bodega.integrations.collation import PaddingCollator
+from bodega.integrations.recipes.encoding import encode_record
+from bodega.integrations.recipes.loading import LoadedRecipe
+from bodega.integrations.task_account import get_records
+from bodega.integrations.training import StepResult, train_model
+from bodega.protocol.errors import InputError
+
+logger = logging.getLogger(__name__)
+
+_DEFAULT_MAX_BATCH_SIZE = 4
+_MEASUREMENT_SECONDS = 2.0  # Reading the loss synchronizes with the device, so it is not done in every step.
+
+
+class RecipeTrainer:
+    """`max_batch_size` bounds the sequences of a forward pass. Accumulation gives the recipe's step size."""
+
+    def __init__(
+        self, loaded: LoadedRecipe, field_paths: Sequence[str], max_batch_size: int | None, skip_invalid: bool
+    ) -> None:
+        model, self._tokenizer, self._recipe = loaded
+        self.device = torch.accelerator.current_accelerator(check_available=True) or torch.device("cpu")
+        self.statistics: StepStatistics | None = None  # Replaced as a whole, since another thread reads it.
+        self._model = model.to(self.device)
+        if self._recipe.gradient_checkpointing:
+            model.gradient_checkpointing_enable({"use_reentrant": False})
+        self._field_paths = field_paths
+        self._skip_invalid = skip_invalid
+        step_size = self._recipe.optimizer.batch_size
+        sizes = range(1, min(step_size, max_batch_size or _DEFAULT_MAX_BATCH_SIZE) + 1)
+        self._batch_size = max(size for size in sizes if step_size % size == 0)
+
+    def train_task(self, task: Task) -> None:
+        has_bfloat16 = self.device.type == "cuda" and torch.cuda.is_bf16_supported(including_emulation=False)
+        task.load_model(as_reference=True)  # The measured rates exclude the download.
+        meter = _StepMeter(task)
+
+        def record_step(result: StepResult) -> None:
+            self.statistics = meter.add_step(result) or self.statistics
+
+        try:
+            train_model(
+                task,
+                self._model,
+                compute_loss=lambda model, batch: model(**batch, use_cache=False).loss,
+                create_optimizer=self._create_optimizer,
+                create_scheduler=self._create_scheduler,
+                split_row=self._encode_row,
+                batch_size=self._batch_size,
+                accumulation_steps=self._recipe.optimizer.batch_size // self._batch_size,
+                collate_fn=PaddingCollator(self._tokenizer.pad_token_id),
+                max_grad_norm=self._recipe.optimizer.max_grad_norm,
+                autocast_dtype=torch.bfloat16 if has_bfloat16 else None,
+                after_step=record_step,
+                pin_memory=self.device.type == "cuda",
+            )
+        except torch.OutOfMemoryError as error:
+            raise InputError(
+                f"{self.device} ran out of memory with {self._batch_size} sequences per forward pass; pass a "
+                "smaller --batch-size"
+            ) from error
+        if statistics := meter.measure_steps() or self.statistics:
+            self.statistics = statistics._replace(unsubmitted_record_count=0)
+
+    def _encode_row(self, row: dict[str, Any]) -> list[Any]:
+        try:
+            return encode_record(row, self._field_paths, self._recipe, self._tokenizer)
+        except InvalidRecordError as error:
+            if not self._skip_invalid:
+                raise InputError(
+                    f"cannot train the record {row!r:.200}: {error}. --skip-invalid declines such records"
+                ) from error
+            logger.warning("declining the record %.80r: %s", row, error)
+            return []
+
+    def _create_optimizer(self, parameters: list[torch.nn.Parameter]) -> torch.optim.Optimizer:
+        section = self._recipe.optimizer
+        create_adamw = functools.partial(torch.optim.AdamW, fused=self.device.type == "cuda")
+        optimizer_class = create_adamw if section.type == "adamw" else torch.optim.SGD
+        return optimizer_class(parameters, lr=section.learning_rate, weight_decay=section.weight_decay)
+
+    def _create_scheduler(self, optimizer: torch.optim.Optimizer, _: int) -> Any:
+        warmup_steps = self._recipe.optimizer.warmup_steps
+        return torch.optim.lr_scheduler.LambdaLR(
+            optimizer, lambda step: min(1.0, (step + 1) / (warmup_steps + 1))
+        )
+
+
+class _StepMeter:
+    """Measures a task's rates since its start, and the mean loss since the previous measurement."""
+
+    def __init__(self, task: Task) -> None:
+        self._task = task
+        self._start_time = self._measurement_time = time.monotonic()
+        self._losses: list[torch.Tensor] = []
+        self._step_time = 0.0
+
+    def add_step(self, result: StepResult) -> StepStatistics | None:
+        self._losses.append(result.loss)
+        self._step_time = time.monotonic()
+        return (
+            self.measure_steps() if self._step_time >= self._measurement_time + _MEASUREMENT_SECONDS else None
+        )
+
+    def measure_steps(self) -> StepStatistics | None:
+        if not self._losses:
+            return None
+        loss = torch.stack(self._losses).mean().item()
+        self._losses, self._measurement_time = [], self._step_time
+        seconds, record_count = self._step_time - self._start_time, self._task.record_count
+        token_count = get_records(self._task).token_count or 0
+        return StepStatistics(loss, token_count / seconds, record_count / seconds, record_count)
