@@ -35,6 +35,7 @@ _COMMANDS = {
     "enroll": ("enroll:enroll_member", "Create a member's credentials from a token."),
     "refresh": ("enroll:refresh_credentials", "Point credentials at the cluster's current run."),
     "train": ("train:train_records", "Train the records that no member has trained."),
+    "doctor": ("doctor:check_member", "Check that this member's machine can train."),
     "tag": ("tag:tag_records", "Tag records ahead of training."),
     "overlap": ("overlap:report_overlap", "Count unique, shared and done records."),
     "lookup": ("lookup:look_up_records", "Tell whether a record has been trained."),

@@ -19,6 +19,12 @@ credentials_option = click.option(
     help="The member's credentials, from `bodega member add`.",
 )
 
+state_directory_option = click.option(
+    "--state-directory",
+    type=click.Path(path_type=Path, file_okay=False),
+    help="Where tags are cached.  [default: under $XDG_CACHE_HOME or ~/.cache]",
+)
+
 
 def add_format_options(command: CommandT) -> CommandT:
     """Add the fields of SourceOptions."""
@@ -46,11 +52,7 @@ def add_source_options(command: CommandT) -> CommandT:
     """Add DATA... and the options that say how to read and tag it."""
     decorators = [
         click.argument("data", nargs=-1, required=True),
-        click.option(
-            "--state-directory",
-            type=click.Path(path_type=Path, file_okay=False),
-            help="Where tags are cached.  [default: under $XDG_CACHE_HOME or ~/.cache]",
-        ),
+        state_directory_option,
         add_format_options,
         click.option(
             "--tagging-workers",

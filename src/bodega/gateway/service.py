@@ -119,7 +119,7 @@ class GatewayService:
     async def _describe_run(self, peer: Peer, request: DescribeRun) -> RunDescription:
         if self._leaders.get_leader(LEDGER_GROUP) is None:  # The next run may have replaced this one.
             raise UnreachableError(f"this gateway reaches no ledger leader of run {self._manifest.run_id}")
-        return RunDescription(self._manifest, self._router.topology)
+        return RunDescription(self._manifest, self._router.topology, self._router.runtime.get_unix_time())
 
     async def _enroll_member(self, peer: Peer, request: EnrollMember) -> str:
         return await self._router.call_leader(CertifyMember(peer, request), CALL_TIMEOUT_SECONDS)

@@ -21,3 +21,9 @@ class EvaluateElements(Request[bytes]):
     elements: Annotated[bytes, msgspec.Meta(max_length=MAX_BLINDED_ELEMENTS * ELEMENT_BYTES)]
     # The elements are Montgomery u coordinates. A service that cannot take them answers with no bytes.
     has_coordinates: bool = False
+
+
+class GetRemainingQuota(Request[int]):
+    """Return the evaluations that the member has left in this process, or 0 if the collective has none."""
+
+    roles = MEMBERS

@@ -15,7 +15,7 @@ import msgspec
 
 from bodega.protocol.errors import InputError, InvariantError, QuotaExceededError, RequestRefusedError
 from bodega.protocol.identity import Peer
-from bodega.protocol.key_messages import ELEMENT_BYTES, EvaluateElements
+from bodega.protocol.key_messages import ELEMENT_BYTES, EvaluateElements, GetRemainingQuota
 from bodega.protocol.manifest import TagScheme
 from bodega.runtime.tasks import unwrap_exception_group
 from bodega.tagging import libsodium
@@ -93,7 +93,7 @@ class KeyService:
         )
 
     def get_handlers(self) -> Handlers:
-        return {EvaluateElements: self._handle_evaluation}
+        return {EvaluateElements: self._handle_evaluation, GetRemainingQuota: self._get_remaining_quota}
 
     def get_metrics(self) -> dict[str, float]:
         return {
@@ -117,6 +117,9 @@ class KeyService:
                 await self._quota.release_reservations(keep_active=True)
         finally:
             await self._quota.release_reservations(keep_active=False)
+
+    async def _get_remaining_quota(self, member: Peer, request: GetRemainingQuota) -> int:
+        return self._quota.get_remaining_count(member)
 
     async def _handle_evaluation(self, member: Peer, request: EvaluateElements) -> bytes:
         element_count, excess_bytes = divmod(len(request.elements), ELEMENT_BYTES)

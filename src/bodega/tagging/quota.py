@@ -81,6 +81,12 @@ class EvaluationQuota:
     def member_count(self) -> int:
         return len(self._usage)
 
+    def get_remaining_count(self, member: Peer) -> int:
+        """The collective's remainder would reveal how much the others tag, so only its exhaustion shows."""
+        if self._total_limit is not None and self.total_count >= self._total_limit:
+            return 0
+        return max(0, self._member_limit - _get_count(self._usage, member.member_number))
+
     async def charge_member(self, member: Peer, element_count: int) -> None:
         """Return once the charge is durable. Raise QuotaExceededError or OSError without charging."""
         number = member.member_number

@@ -24,6 +24,10 @@ _DEFAULT_MAX_BATCH_SIZE = 4
 _MEASUREMENT_SECONDS = 2.0  # Reading the loss synchronizes with the device, so it is not done in every step.
 
 
+def choose_device() -> torch.device:
+    return torch.accelerator.current_accelerator(check_available=True) or torch.device("cpu")
+
+
 class RecipeTrainer:
     """`max_batch_size` bounds the sequences of a forward pass. Accumulation gives the recipe's step size."""
 
@@ -31,7 +35,7 @@ class RecipeTrainer:
         self, loaded: LoadedRecipe, field_paths: Sequence[str], max_batch_size: int | None, skip_invalid: bool
     ) -> None:
         model, self._tokenizer, self._recipe = loaded
-        self.device = torch.accelerator.current_accelerator(check_available=True) or torch.device("cpu")
+        self.device = choose_device()
         self.statistics: StepStatistics | None = None  # Replaced as a whole, since another thread reads it.
         self._model = model.to(self.device)
         if self._recipe.gradient_checkpointing:
