@@ -27,7 +27,7 @@ TEXTS = create_texts(100)
 @pytest.fixture(autouse=True)
 def use_small_batches(monkeypatch):
     """64 elements, or 47 records."""
-    for name in ("_MIN_BATCH_SIZE", "MAX_BATCH_SIZE"):
+    for name in ("MIN_BATCH_SIZE", "MAX_BATCH_SIZE"):
         monkeypatch.setattr(key_client, name, 64)
 
 

@@ -5,7 +5,7 @@ from collections.abc import Callable, Mapping
 from typing import Any, Literal, TypeAlias, overload
 
 import torch
-from transformers import Trainer, TrainingArguments
+from transformers import PreTrainedTokenizerBase, Trainer, TrainingArguments
 
 from bodega.client.training.task_state import SubmitResult
 from bodega.integrations.collation import PackingCollator
@@ -14,6 +14,7 @@ from bodega.integrations.model_tensors import list_trainable_parameters
 from bodega.integrations.task_dataset import RowSplitter, TaskDataset, cut_item
 from bodega.integrations.task_trainer import TaskTrainer
 from bodega.integrations.token_counts import TokenCounter
+from bodega.integrations.tokenizer_check import check_tokenizer
 from bodega.integrations.trainer_isolation import copy_arguments, copy_optimizer_options, isolate_model
 from bodega.integrations.trainer_options import (
     choose_trainer_class,
@@ -80,6 +81,8 @@ def train_task(
         raise InputError(f"SFTTrainer does not take {pack_length=}; set packing and max_length in SFTConfig")
     if pack_length is not None and trainer_options.get("data_collator") is None:
         trainer_options["data_collator"] = functools.partial(_pack_items, pack_length)
+    if isinstance(tokenizer := trainer_options.get("processing_class"), PreTrainedTokenizerBase):
+        distributed_task.call_task(lambda task: check_tokenizer(tokenizer, task.model_metadata))
     combined_class = _combine_classes(trainer_class, is_sft_config(args))
     shard_as_configured(model, args)
     start_attempt(task, model)

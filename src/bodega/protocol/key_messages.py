@@ -24,6 +24,6 @@ class EvaluateElements(Request[bytes]):
 
 
 class GetRemainingQuota(Request[int]):
-    """Return the evaluations that the member has left in this process, or 0 if the collective has none."""
+    """Return the evaluations that the member has left in this process."""
 
     roles = MEMBERS

@@ -16,7 +16,7 @@ from bodega.transport.router import Router
 logger = logging.getLogger(__name__)
 
 # In elements. Two of the smallest batches need no credit, which saves a slow link a round trip.
-_MIN_BATCH_SIZE, MAX_BATCH_SIZE = 1008, 8064
+MIN_BATCH_SIZE, MAX_BATCH_SIZE = 1008, 8064
 _SLACK_SECONDS = 10.0
 _MAX_TIMEOUT_SECONDS = 30.0
 _EXCLUSION_SECONDS = 60.0  # After a quota error, since the operator may raise the quota.
@@ -31,7 +31,7 @@ class _Exclusion(NamedTuple):
 
 class KeyClient:
     def __init__(self, router: Router) -> None:
-        self.batch_size = _MIN_BATCH_SIZE  # The elements that the next call should have.
+        self.batch_size = MIN_BATCH_SIZE  # The elements that the next call should have.
         self._router = router
         self._call_counts: collections.Counter[str] = collections.Counter()
         # By process name. Such a process gets no batch until it answers a ping.
@@ -154,5 +154,5 @@ class KeyClient:
         if not was_transfer_slow and element_count > self.batch_size // 2:
             self.batch_size = min(2 * self.batch_size, MAX_BATCH_SIZE)
         elif was_transfer_slow and element_count <= self.batch_size:
-            self.batch_size = max(self.batch_size // 2, _MIN_BATCH_SIZE)
-        self._is_link_slow = was_transfer_slow and self.batch_size == _MIN_BATCH_SIZE
+            self.batch_size = max(self.batch_size // 2, MIN_BATCH_SIZE)
+        self._is_link_slow = was_transfer_slow and self.batch_size == MIN_BATCH_SIZE

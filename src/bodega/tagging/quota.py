@@ -9,6 +9,7 @@ from typing import NamedTuple
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import CorruptionError, QuotaExceededError
 from bodega.protocol.identity import Peer
+from bodega.protocol.limits import MAX_BLINDED_ELEMENTS
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.checked_file import decode_checked_value, write_checked_file
 from bodega.runtime.disk import Disk
@@ -82,10 +83,11 @@ class EvaluationQuota:
         return len(self._usage)
 
     def get_remaining_count(self, member: Peer) -> int:
-        """The collective's remainder would reveal how much the others tag, so only its exhaustion shows."""
-        if self._total_limit is not None and self.total_count >= self._total_limit:
-            return 0
-        return max(0, self._member_limit - _get_count(self._usage, member.member_number))
+        """The collective's remainder would reveal how much the others tag, so only its last batch counts."""
+        count = self._member_limit - _get_count(self._usage, member.member_number)
+        if self._total_limit is not None and self._total_limit - self.total_count < MAX_BLINDED_ELEMENTS:
+            count = min(count, self._total_limit - self.total_count)
+        return max(0, count)
 
     async def charge_member(self, member: Peer, element_count: int) -> None:
         """Return once the charge is durable. Raise QuotaExceededError or OSError without charging."""

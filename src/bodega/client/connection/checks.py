@@ -14,6 +14,7 @@ from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError, T
 from bodega.protocol.key_messages import GetRemainingQuota
 from bodega.protocol.ledger_messages import GetModelVersion, ModelVersion
 from bodega.protocol.topology import ProcessInfo, ProcessRole
+from bodega.tagging.key_client import MIN_BATCH_SIZE
 from bodega.transport.blobs import BlobReader
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.proxy import connect_through_proxy, find_proxy_url
@@ -111,14 +112,15 @@ class ConnectionChecks:
             self._router.call_process(name, GetRemainingQuota(), _CALL_TIMEOUT_SECONDS) for name in names
         )
         results = await asyncio.gather(*calls, return_exceptions=True)
-        if remaining_count := sum(result for result in results if isinstance(result, int)):
-            return f"{remaining_count:,} evaluations are left, about one per record; {summary}"
+        counts = [result for result in results if isinstance(result, int)]
+        if max(counts, default=0) >= MIN_BATCH_SIZE:
+            return f"{sum(counts):,} evaluations are left, about one per record; {summary}"
         if InputError in map(type, results):  # The method is unknown.
             raise CheckSkippedError(f"a key service of release 0.4.0 does not report it; {summary}")
-        if 0 not in results:
+        if not counts:
             raise BodegaError(_describe_error(results[0]))
         raise CheckFailedError(
-            f"no evaluation is left, so only records with cached tags can be trained; {summary}",
+            f"only {sum(counts):,} evaluations are left for records whose tags are not cached; {summary}",
             "Ask the key service's operator to raise max_evaluations_per_member or max_total_evaluations.",
         )
 
@@ -143,7 +145,7 @@ class ConnectionChecks:
         if 8 * byte_count / seconds < _MIN_BITS_PER_SECOND:
             raise CheckFailedError(
                 f"{summary}; the client needs 1 Mbit/s",
-                "Use a faster link or proxy, and raise --records-per-update to transfer the model less often.",
+                "Use a faster link or proxy, and raise --records-per-update for fewer transfers.",
             )
         return summary
 
@@ -183,8 +185,8 @@ class ConnectionChecks:
         ):  # A certificate.
             raise CheckFailedError(
                 summary,
-                f"{_CLOCK_REMEDY} Exempt these addresses from TLS inspection. If neither helps, ask the operator "
-                "for credentials of this cluster.",
+                f"{_CLOCK_REMEDY} Exempt these addresses from TLS inspection. If neither helps, ask the "
+                "operator for credentials of this cluster.",
             )
         raise CheckFailedError(summary, _ADDRESS_REMEDY)
 

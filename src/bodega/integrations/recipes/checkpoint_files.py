@@ -23,6 +23,7 @@ TOKENIZER_PATTERNS = [
     CONFIG_FILE_NAME,
     *_TOKENIZER_CONFIG_FILE_NAMES,
     "added_tokens.json",
+    "additional_chat_templates/*.jinja",
     "chat_template.jinja",
     "merges.txt",
     "tokenizer.json",

@@ -4,7 +4,9 @@ The fields that identify a record are the ones that are trained: a text, a list 
 a completion that are both texts or both lists of messages.
 """
 
+import dataclasses
 import json
+import logging
 import re
 from collections.abc import Mapping, Sequence
 from typing import Any, TypeAlias
@@ -13,6 +15,8 @@ from bodega.client.recipe import Recipe
 from bodega.client.sources.identity import InvalidRecordError, select_values
 from bodega.integrations.batch_fields import IGNORED_LABEL
 from bodega.protocol.errors import InputError
+
+logger = logging.getLogger(__name__)
 
 _TokensAndMask: TypeAlias = tuple[list[int], list[bool]]  # The mask selects the tokens of the loss.
 
@@ -32,6 +36,28 @@ def check_record_format(recipe: Recipe, tokenizer: Any) -> None:
             _encode_chat(tokenizer, _SAMPLE_CHAT, recipe.assistant_only_loss, tools=None)
         except InvalidRecordError as error:
             raise InputError(f"{error}; check chat_template in the recipe's [tokenizer]") from error
+
+
+@dataclasses.dataclass(frozen=True)
+class RecordEncoder:
+    """A `split_row`. A record of another form raises InputError, or is declined with `skip_invalid`."""
+
+    recipe: Recipe
+    tokenizer: Any
+    field_paths: Sequence[str]
+    skip_invalid: bool = False
+
+    def __call__(self, row: Mapping[str, Any]) -> list[dict[str, list[int]]]:
+        try:
+            return encode_record(row, self.field_paths, self.recipe, self.tokenizer)
+        except InvalidRecordError as error:
+            if not self.skip_invalid:
+                raise InputError(
+                    f"cannot train the record {row!r:.200}: {error}. Leave such records out with "
+                    "`bodega train --skip-invalid`, or with a record_filter"
+                ) from error
+            logger.warning("declining the record %.80r: %s", row, error)
+            return []
 
 
 def encode_record(

@@ -16,7 +16,7 @@ from bodega.integrations.fingerprint import create_fingerprint, list_frozen_tens
 from bodega.integrations.initial_model import describe_initial_model
 from bodega.integrations.model_tensors import convert_to_array, list_tensors
 from bodega.integrations.recipes import checkpoint_files
-from bodega.integrations.recipes.encoding import check_record_format
+from bodega.integrations.recipes.encoding import RecordEncoder, check_record_format
 from bodega.integrations.tokenizer_check import check_tokenizer, hash_tokenizer
 from bodega.integrations.transformers_checkpoint import describe_full_model
 from bodega.protocol.config import Credentials
@@ -34,6 +34,11 @@ class LoadedRecipe(NamedTuple):
     model: Any  # On the CPU and in training mode. Each task loads its own trainable weights into it.
     tokenizer: Any
     recipe: Recipe
+
+    @property
+    def split_row(self) -> RecordEncoder:
+        """The `split_row` for `train_model` and the other connectors. It does not refer to the model."""
+        return RecordEncoder(self.recipe, self.tokenizer, self.recipe.field_paths)
 
 
 def load_recipe(
@@ -132,7 +137,7 @@ def _build_tokenizer(recipe: Recipe, directory: Path) -> Any:
 
 
 def _build_model(recipe: Recipe, directory: Path) -> Any:
-    model, report = transformers.AutoModelForCausalLM.from_pretrained(
+    result: Any = transformers.AutoModelForCausalLM.from_pretrained(
         directory,
         dtype=getattr(torch, recipe.model.dtype),
         local_files_only=True,
@@ -141,6 +146,7 @@ def _build_model(recipe: Recipe, directory: Path) -> Any:
         use_kernels=False,
         use_safetensors=True,
     )
+    model, report = result
     if report["missing_keys"]:
         raise InputError(f"the checkpoint lacks the tensor {min(report['missing_keys'])!r}")
     if (adapter := recipe.adapter) is not None:

@@ -1,24 +1,20 @@
 """The trainer of `bodega train` in a run that has a recipe."""
 
 import functools
-import logging
 import time
 from collections.abc import Sequence
 from typing import Any
 
 import torch
 
-from bodega.client.sources.identity import InvalidRecordError
 from bodega.client.statistics import StepStatistics
 from bodega.client.task import Task
 from bodega.integrations.collation import PaddingCollator
-from bodega.integrations.recipes.encoding import encode_record
+from bodega.integrations.recipes.encoding import RecordEncoder
 from bodega.integrations.recipes.loading import LoadedRecipe
 from bodega.integrations.task_account import get_records
 from bodega.integrations.training import StepResult, train_model
 from bodega.protocol.errors import InputError
-
-logger = logging.getLogger(__name__)
 
 _DEFAULT_MAX_BATCH_SIZE = 4
 _MEASUREMENT_SECONDS = 2.0  # Reading the loss synchronizes with the device, so it is not done in every step.
@@ -39,9 +35,8 @@ class RecipeTrainer:
         self.statistics: StepStatistics | None = None  # Replaced as a whole, since another thread reads it.
         self._model = model.to(self.device)
         if self._recipe.gradient_checkpointing:
-            model.gradient_checkpointing_enable({"use_reentrant": False})
-        self._field_paths = field_paths
-        self._skip_invalid = skip_invalid
+            model.activation_checkpointing_enable()
+        self._encode_row = RecordEncoder(self._recipe, self._tokenizer, field_paths, skip_invalid)
         step_size = self._recipe.optimizer.batch_size
         sizes = range(1, min(step_size, max_batch_size or _DEFAULT_MAX_BATCH_SIZE) + 1)
         self._batch_size = max(size for size in sizes if step_size % size == 0)
@@ -77,17 +72,6 @@ class RecipeTrainer:
             ) from error
         if statistics := meter.measure_steps() or self.statistics:
             self.statistics = statistics._replace(unsubmitted_record_count=0)
-
-    def _encode_row(self, row: dict[str, Any]) -> list[Any]:
-        try:
-            return encode_record(row, self._field_paths, self._recipe, self._tokenizer)
-        except InvalidRecordError as error:
-            if not self._skip_invalid:
-                raise InputError(
-                    f"cannot train the record {row!r:.200}: {error}. --skip-invalid declines such records"
-                ) from error
-            logger.warning("declining the record %.80r: %s", row, error)
-            return []
 
     def _create_optimizer(self, parameters: list[torch.nn.Parameter]) -> torch.optim.Optimizer:
         section = self._recipe.optimizer

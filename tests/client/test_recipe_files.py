@@ -1,0 +1,40 @@
+"""A recipe is refused if it is malformed, or names anything but Hub repositories and built-in choices."""
+
+import msgspec
+import pytest
+
+from bodega import InputError
+from bodega.client.recipe import find_pinned_recipe
+from bodega.protocol.model_metadata import RECIPE_KEY, encode_compressed
+from tests.cluster.commands import run_command
+
+RECIPE = {"model": {"name": "owner/model"}, "optimizer": {"learning_rate": 0.001}}
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [
+        *(
+            ({"model": {"name": name}}, "model.name")
+            for name in ("/srv/model", "../model", "~/model", "a/b/c")
+        ),
+        ({"model": {"name": "a/b", "revision": "../main"}}, "model.revision"),
+        ({"model": {"name": "a/b", "trust_remote_code": True}}, "trust_remote_code"),
+        ({"model": {"name": "a/b", "dtype": "bfloat16"}}, "needs an"),
+        ({"tokenizer": {"name": "./tokenizer"}}, "tokenizer.name"),
+        ({"optimizer": {"learning_rate": 0.1, "type": "package.Optimizer"}}, "optimizer.type"),
+        ({"optimizer": {"learning_rate": 0}}, "learning_rate"),
+        ({"optimizer": {"learning_rate": float("inf")}}, "learning_rate"),
+        ({"adapter": {"target_modules": "(a+)+"}}, "target_modules"),
+        ({"text_field": ["a", "b", "c"]}, "text_field"),
+        ({"sequence_length": 1}, "sequence_length"),
+    ],
+)
+def test_the_operator_and_members_refuse_an_invalid_recipe(tmp_path, changes, message):
+    (path := tmp_path / "recipe.toml").write_bytes(msgspec.toml.encode(RECIPE | changes))
+    assert message in run_command("init", tmp_path / "cluster", "--recipe", path, expected_exit_code=2).stderr
+    assert not (tmp_path / "cluster").exists()
+
+    pinned = {"recipe": RECIPE | changes, "model_config": "{}", "tokenizer_hashes": {}}
+    with pytest.raises(InputError, match=message):
+        find_pinned_recipe({RECIPE_KEY: encode_compressed(pinned)})

@@ -1,0 +1,268 @@
+"""Runs with a recipe, whose base is a tiny chat model in a Hub cache of the test's own."""
+
+import json
+import re
+import shutil
+from pathlib import Path
+
+import msgspec
+import pytest
+
+import bodega
+from bodega.client.recipe import Recipe, find_pinned_recipe
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.launcher import stop_cluster
+from tests.cluster.commands import get_status, run_command, wait_until
+from tests.integrations.extras import REPOSITORY_PATH, require_modules
+
+require_modules("torch", "transformers", "accelerate", "peft", "trl", "lightning")
+
+import datasets  # noqa: E402
+import huggingface_hub.constants  # noqa: E402
+import peft  # noqa: E402
+import safetensors.torch  # noqa: E402
+import torch  # noqa: E402
+import transformers  # noqa: E402
+import trl  # noqa: E402
+
+from bodega.integrations.huggingface import train_task  # noqa: E402
+from bodega.integrations.recipes import load_recipe  # noqa: E402
+from bodega.integrations.recipes.encoding import encode_record  # noqa: E402
+from bodega.integrations.recipes.loading import build_recipe, describe_recipe_model  # noqa: E402
+from tests.integrations.chat_model import create_chat_model, create_tokenizer  # noqa: E402
+
+NAME, COMMIT = "HuggingFaceTB/SmolLM2-135M-Instruct", "1" * 40
+QUESTION, ANSWER = {"role": "user", "content": "Where?"}, {"role": "assistant", "content": "On the shelf."}
+SMALL_CLUSTER_OPTIONS = ["--nodes", 1, "--registry-processes", 1, "--tag-scheme", "shared-key"]
+
+
+def read_documented_code(language, index=0):
+    page = (REPOSITORY_PATH / "docs" / "recipes.md").read_text()
+    return re.findall(rf"```{language}\n(.*?)```", page, re.DOTALL)[index]
+
+
+def create_recipe(**changes):
+    return msgspec.convert(msgspec.toml.decode(read_documented_code("toml")) | changes, Recipe)
+
+
+def write_rows(rows):
+    Path("chats.jsonl").write_text("".join(json.dumps(row) + "\n" for row in rows))
+
+
+def write_chats(indexes):
+    write_rows({"messages": [{"role": "user", "content": f"Where is {i}?"}, ANSWER]} for i in indexes)
+
+
+def train_rows(*options, expected_exit_code=0):
+    arguments = ["train", "--credentials", "member.toml", "chats.jsonl", "--json", *options]
+    return json.loads(run_command(*arguments, expected_exit_code=expected_exit_code).stdout)
+
+
+def read_metadata(cluster_path):
+    return ClusterDirectory(cluster_path).read_config().plan.manifest.model_metadata
+
+
+@pytest.fixture(scope="module", autouse=True)
+def snapshot_path(tmp_path_factory):
+    cache_path = tmp_path_factory.mktemp("hub")
+    repository_path = cache_path / f"models--{NAME.replace('/', '--')}"
+    for part in (create_chat_model(), create_tokenizer()):
+        part.save_pretrained(repository_path / "snapshots" / COMMIT)
+    (repository_path / "refs").mkdir()
+    (repository_path / "refs" / "main").write_text(COMMIT)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(huggingface_hub.constants, "HF_HUB_CACHE", str(cache_path))
+        patch.setattr(huggingface_hub.constants, "HF_HUB_OFFLINE", True)
+        yield repository_path / "snapshots" / COMMIT
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, snapshot_path):
+    directory = tmp_path_factory.mktemp("recipe")
+    (directory / "recipe.toml").write_text(read_documented_code("toml"))
+    run_command("init", directory / "cluster", "--recipe", directory / "recipe.toml", *SMALL_CLUSTER_OPTIONS)
+    try:
+        run_command("up", directory / "cluster", "--detach")
+        yield ClusterDirectory(directory / "cluster")
+    finally:
+        stop_cluster(ClusterDirectory(directory / "cluster"))
+
+
+@pytest.fixture(autouse=True)
+def enter_member_directory(cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    cluster.add_member(tmp_path.name, tmp_path / "member.toml")
+
+
+@pytest.fixture
+def copy_path(snapshot_path, tmp_path):
+    return shutil.copytree(snapshot_path, tmp_path / "copy")
+
+
+def test_the_command_trl_and_lightning_train_one_adapter(cluster, copy_path, capsys):
+    initial_count = get_status(cluster).done_tag_count
+    write_chats([*range(60), *range(10)])
+    summary = train_rows("--records-per-update", 30, "--base-model", copy_path)
+    assert (summary["record_count"], summary["trained_record_count"]) == (70, 60)
+    assert summary["loss"] > 0
+    assert summary["tokens_per_second"] > 0
+
+    write_chats(range(40, 100))
+    assert "20 done" in run_command("overlap", "--credentials", "member.toml", "chats.jsonl").stdout
+    exec(read_documented_code("python"), {})
+    write_chats(range(90, 120))
+    exec(read_documented_code("python", 1), {})
+    assert sum(map(int, re.findall(r"accepted=True, .*?record_count=(\d+)", capsys.readouterr().out))) == 60
+    wait_until(lambda: get_status(cluster).done_tag_count == initial_count + 120)
+
+    Path("adapter").mkdir()
+    bodega.download_model("member.toml", "adapter")
+    model = peft.PeftModel.from_pretrained(create_chat_model(), "adapter")
+    config = model.active_peft_config
+    assert (config.base_model_name_or_path, config.revision) == (NAME, COMMIT)
+    ids = create_tokenizer().apply_chat_template([QUESTION, ANSWER], return_tensors="pt")["input_ids"]
+    trained_loss = model(ids, labels=ids).loss
+    with model.disable_adapter():
+        assert trained_loss < model(ids, labels=ids).loss
+
+
+@pytest.mark.parametrize(
+    ("row", "is_assistant_only"),
+    [
+        ({"text": "A text."}, False),
+        ({"prompt": "Where?", "completion": " Here."}, False),
+        ({"messages": [QUESTION, ANSWER]}, False),
+        ({"messages": [QUESTION, ANSWER, QUESTION, ANSWER]}, True),
+        ({"prompt": [QUESTION], "completion": [ANSWER]}, False),
+    ],
+)
+def test_tokens_and_labels_equal_those_of_trl(row, is_assistant_only):
+    args = trl.SFTConfig(use_cpu=True, assistant_only_loss=is_assistant_only)
+    dataset, tokenizer = datasets.Dataset.from_list([row]), create_tokenizer()
+    (example,) = trl.SFTTrainer(create_chat_model(), args, None, dataset, None, tokenizer).train_dataset
+    recipe = create_recipe(assistant_only_loss=is_assistant_only)
+    assert encode_record(row, list(row), recipe, tokenizer) == [
+        {name: example[name] for name in ("input_ids", "labels")}
+    ]
+
+    windows = encode_record(row, list(row), msgspec.structs.replace(recipe, sequence_length=4), tokenizer)
+    assert max(len(window["input_ids"]) for window in windows) == 4
+    predicted_labels = [label for window in windows for label in window["labels"][1:] if label != -100]
+    assert predicted_labels == [label for label in example["labels"][1:] if label != -100]
+
+
+def test_a_malformed_record_is_refused_or_declined():
+    write_rows([{"messages": [{"from": "human", "value": "Where?"}]}, {"messages": [QUESTION, ANSWER]}])
+    assert "--skip-invalid" in train_rows(expected_exit_code=2)["error"]
+    summary = train_rows("--skip-invalid")
+    assert (summary["trained_record_count"], summary["declined_record_count"]) == (1, 1)
+
+
+@pytest.mark.parametrize(
+    "option", ["--trainer=operator:add", "--delay-seconds-per-record=1", "--allow-unchanged"]
+)
+def test_no_other_trainer_replaces_the_recipe(option):
+    write_chats([1000])
+    assert "trained by its recipe" in train_rows(option, expected_exit_code=2)["error"]
+
+
+@pytest.mark.parametrize(
+    ("file_name", "changes", "message"),
+    [
+        ("config.json", {"rms_norm_eps": 0.1}, "rms_norm_eps=0.1"),
+        ("tokenizer_config.json", {"eos_token": "\3"}, "eos_token"),
+        ("config.json", {"attn_implementation": "owner/kernel"}, "load code"),
+        ("config.json", {"text_config": {"_experts_implementation": "owner/kernel"}}, "load code"),
+        ("config.json", {"transformers_weights": "adapter_model.bin"}, "load code"),
+        ("config.json", {"model_type": "own", "auto_map": {"AutoConfig": "own.Config"}}, "custom code"),
+        ("adapter_config.json", {"base_model_name_or_path": "other"}, "load code"),
+        ("model.safetensors.index.json", {"weight_map": {"x": "../other.safetensors"}}, "load code"),
+        ("tokenizer_config.json", {"vocab_file": "../other.txt"}, "load code"),
+    ],
+)
+def test_changed_or_unsafe_files_are_refused(copy_path, file_name, changes, message):
+    path = copy_path / file_name
+    path.write_text(json.dumps((json.loads(path.read_text()) if path.exists() else {}) | changes))
+    with pytest.raises(bodega.InputError, match=message):
+        load_recipe("member.toml", base_model=copy_path)
+
+
+def test_other_weights_and_pickles_are_refused(copy_path):
+    tensors = safetensors.torch.load((path := copy_path / "model.safetensors").read_bytes())
+    safetensors.torch.save_file(tensors | {"lm_head.weight": 2 * tensors["lm_head.weight"]}, path)
+    with pytest.raises(bodega.InputError, match="weights differ"):
+        load_recipe("member.toml", base_model=copy_path)
+    path.unlink()
+    torch.save(tensors, copy_path / "pytorch_model.bin")
+    with pytest.raises(bodega.InputError, match="safetensors"):
+        load_recipe("member.toml", base_model=copy_path)
+
+
+def test_a_name_is_never_a_local_path(snapshot_path):
+    shutil.copytree(snapshot_path, NAME)
+    assert load_recipe("member.toml").model.config.name_or_path == str(snapshot_path)
+    shutil.copytree(snapshot_path, "local/model")
+    with pytest.raises(bodega.InputError, match="--base-model DIR"):
+        build_recipe(create_recipe(model={"name": "local/model"}), None)
+
+
+def test_train_task_refuses_another_tokenizer():
+    write_chats([1001])
+    model, tokenizer, _ = load_recipe("member.toml")
+    tokenizer.chat_template += " "
+    args = trl.SFTConfig(num_train_epochs=1, use_cpu=True)
+    with (
+        bodega.Client("member.toml", ["chats.jsonl"]) as client,
+        pytest.raises(bodega.InputError, match="chat template"),
+    ):
+        train_task(next(client.iter_tasks()), model, args, processing_class=tokenizer)
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [
+        ({"tokenizer": {"chat_template": "{{ messages.__class__.__name__ }}"}}, "unsafe"),
+        ({"tokenizer": {"chat_template": "{% include 'member.toml' %}"}}, "no loader"),
+        ({"tokenizer": {"chat_template": "{{ messages }}"}, "assistant_only_loss": True}, "generation"),
+        ({"sequence_length": 10**6}, "exceeds the model's limit"),
+        ({"adapter": {"target_modules": ["absent"]}}, "absent"),
+    ],
+)
+def test_init_refuses_a_recipe_that_members_could_not_train(changes, message):
+    with pytest.raises(bodega.InputError, match=message):
+        describe_recipe_model(build_recipe(create_recipe(**changes), None))
+
+
+def test_the_recipe_survives_a_restore(cluster):
+    run_command("key", "export", cluster.path, "--output", "key.toml")
+    run_command("key", "export-authority", cluster.path, "--output", "authority.toml")
+    run_command("backup", cluster.path, "--output", "backups")
+    run_command("restore", "backups", "restored", "--tag-key", "key.toml", "--authority", "authority.toml")
+    assert find_pinned_recipe(read_metadata("restored")).recipe.model.revision == COMMIT
+
+
+def test_a_full_model_is_trained_and_its_recipe_reaches_the_next_runs():
+    recipe = create_recipe(
+        text_field=["prompt", "completion"], sequence_length=4, gradient_checkpointing=True
+    )
+    settings = msgspec.to_builtins(recipe) | {"tokenizer": {"name": NAME}}
+    del settings["adapter"]
+    Path("recipe.toml").write_bytes(msgspec.toml.encode(settings))
+    run_command("init", "first", "--recipe", "recipe.toml", *SMALL_CLUSTER_OPTIONS)
+    write_rows({"prompt": f"Where is {index}?", "completion": " On the shelf."} for index in range(10))
+    try:
+        run_command("up", "first", "--detach")
+        Path("member.toml").unlink()
+        run_command("member", "add", "first", "library", "--output", "member.toml")
+        assert train_rows()["trained_record_count"] == 10
+        Path("trained").mkdir()
+        run_command("model", "export", "first", "--output", "trained")
+    finally:
+        run_command("down", "first")
+    model = transformers.AutoModelForCausalLM.from_pretrained("trained")
+    assert not torch.equal(model.lm_head.weight, create_chat_model().lm_head.weight)
+
+    for name, options in {"restarted": [], "continued": ["--model", "trained"]}.items():
+        run_command("init", name, "--previous-run", "first", "--trust-members-file", *options)
+        assert read_metadata(name) == read_metadata("first")
