@@ -108,3 +108,39 @@ def test_values_that_equal_column_names_are_records(tmp_path):
     assert read_texts(tmp_path / "a.csv", data) == ["hello", "id", "text", "last"]
     data = b"type,text\nimage,a cat\ntext,hello\ntext,text\ntext,two words\n"
     assert read_texts(tmp_path / "a.csv", data) == ["a cat", "hello", "text", "two words"]
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "source_format", "text"),
+    [
+        ("a.txt", "\na\ufeffb\n", "text", "a\ufeffb"),
+        ("a.txt", "\na\ufeff", "text", "a\ufeff"),
+        ("a.csv", "text\na\ufefftext\n", "csv", "a\ufefftext"),
+        ("a.csv", "id,text\n1,a\ufeff", "csv", "a\ufeff"),
+    ],
+)
+def test_a_mark_inside_a_line_is_text_only_if_the_format_is_declared(
+    tmp_path, name, content, source_format, text
+):
+    with pytest.raises(InputError, match=f":2: a byte-order mark inside.*trained.*--format {source_format}"):
+        read_texts(tmp_path / name, content.encode(), skip_invalid=True)
+    assert read_texts_of_earlier_run(tmp_path / name, content, format=source_format) == [text]
+
+
+def test_a_mark_inside_quotation_marks_is_no_boundary(tmp_path):
+    assert read_texts(tmp_path / "a.csv", 'text\n"a,\ufeffb"\n'.encode()) == ["a,\ufeffb"]
+
+
+def test_joined_rows_are_refused_with_their_cause(tmp_path):
+    with pytest.raises(InputError, match=r":2: a byte-order mark inside"):
+        read_texts(tmp_path / "a.csv", "id,text\n1,a\ufefftext,id\nb,2\n".encode(), skip_invalid=True)
+    with pytest.raises(InputError, match=r":1: .*end each part with a line break"):
+        read_texts(tmp_path / "a.jsonl", '{"text": "a"}\ufeff{"text": "b"}'.encode())
+
+
+@pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])
+@pytest.mark.parametrize("template", ['{"text": "%s"}\n', '{\n "text": "%s"\n}', '[{"text": "%s"}]'])
+def test_json_parts_with_marks_give_their_records(tmp_path, template, encoding):
+    parts = ["", template % "a", "", template % "b", template % "c", "", ""]
+    data = b"".join(part.encode(encoding) for part in parts)
+    assert read_texts(tmp_path / "a.json", data, encoding=encoding.removesuffix("-sig")) == ["a", "b", "c"]

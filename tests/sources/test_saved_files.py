@@ -87,7 +87,7 @@ def test_file_is_read(tmp_path, name, data, options):
     [
         ("a.json", b'[{"text":"a"},{"text":"b"}', {}, "expected ',' or ']' after record 2"),
         ("a.json", b'[{"text":"a"},{"text":"b', {}, "invalid JSON in record 2"),
-        ("a.json", b'[{"text":"a"}]\n[{"text":"b"}]', {}, "data follows the JSON array"),
+        ("a.json", b'[{"text": "a"}]{"text": "b"}', {}, "data follows the JSON array"),
         (
             "a.json",
             b'{\n "data": [\n{"text":"a"},\n{"text":"b"}\n]\n}',

@@ -1,34 +1,12 @@
-"""Recognizes where one part of a concatenated text file ends and the next begins.
+"""Recognizes the header of a table that has been appended to another."""
 
-Each part may start with a byte-order mark of its own, and each part of a table with a header.
-"""
-
-import codecs
 import re
 from collections.abc import Callable, Iterable, Sequence
 
+from bodega.client.sources.byte_order_marks import SEPARATE_FILES_HINT
 from bodega.client.sources.streams import InvalidFileError
 
-BYTE_ORDER_MARK = "\ufeff"
-# Earlier identity versions kept some marks in the text. Removing them in such a run would give a record
-# that is already done a second tag, so the record is invalid there.
-MARK_REMOVAL_IDENTITY_VERSION = 3
-RETAINED_MARK_REASON = (
-    "the record follows a byte-order mark, which the release that created this run tagged as text; skip the "
-    "record if this file has already been trained in the run, and otherwise remove the mark"
-)
-
-_SEPARATE_FILES_HINT = "pass concatenated files separately"
 _DELIMITER = re.compile(r"[,;\t|]")
-UTF8_PART_REASON = (
-    f"a byte-order mark starts a UTF-8 part, which contradicts --encoding; {_SEPARATE_FILES_HINT}"
-)
-
-
-def list_misread_marks(encoding: str) -> tuple[str, ...]:
-    """Return the text that the mark of UTF-8 becomes in another `encoding`, for `str.startswith`."""
-    text = codecs.BOM_UTF8.decode(encoding, "replace")
-    return () if text in ("", BYTE_ORDER_MARK) or "\ufffd" in text else (text,)
 
 
 class HeaderDetector:
@@ -57,7 +35,7 @@ class HeaderDetector:
         """Return the reason to reject a repetition of the header, and raise for a different header."""
         is_repetition = [value.casefold() for value in values] == self._header
         if is_repetition and (len(values) > 1 or follows_mark):
-            return f"the row repeats the header; {_SEPARATE_FILES_HINT}"
+            return f"the row repeats the header; {SEPARATE_FILES_HINT}"
         if len(values) != len(self._header):  # The part may have another delimiter.
             values = _DELIMITER.split(",".join(values))
         names = set(map(_normalize_name, values))
@@ -66,7 +44,7 @@ class HeaderDetector:
         shared_count = len(names & self._names)
         if shared_count > 1 and shared_count in (len(values), len(self._names)):
             raise InvalidFileError(
-                line, f"the row is a header that differs from the first one; {_SEPARATE_FILES_HINT}"
+                line, f"the row is a header that differs from the first one; {SEPARATE_FILES_HINT}"
             )
         replaces_number = any(
             previous_value[:1].isdigit() and value[:1].isalpha()
@@ -81,7 +59,7 @@ class HeaderDetector:
         ):
             raise InvalidFileError(
                 line,
-                f"the row could be a second header; if so, {_SEPARATE_FILES_HINT}; "
+                f"the row could be a second header; if so, {SEPARATE_FILES_HINT}; "
                 f"otherwise {self._declaration_hint}",
             )
         return None

@@ -7,12 +7,13 @@ from functools import partial
 from itertools import chain
 from typing import Any, TextIO
 
-from bodega.client.sources.appended_parts import (
+from bodega.client.sources.appended_parts import HeaderDetector
+from bodega.client.sources.byte_order_marks import (
     BYTE_ORDER_MARK,
     MARK_REMOVAL_IDENTITY_VERSION,
     RETAINED_MARK_REASON,
     UTF8_PART_REASON,
-    HeaderDetector,
+    describe_inner_mark,
     list_misread_marks,
 )
 from bodega.client.sources.file_content import FileContent
@@ -68,6 +69,7 @@ class _LineReader:
         self.is_exhausted = False
         self.row_line_number = 1  # Where the next row starts. The caller advances it.
         self.marked_line_number = 0  # Of the last row that followed a byte-order mark.
+        self.inner_mark_line = ""  # The last line with a mark after its start. The caller resets it.
 
     def __iter__(self) -> Iterator[str]:
         is_cr_text = False
@@ -84,6 +86,8 @@ class _LineReader:
                 line, self.marked_line_number = line.lstrip(BYTE_ORDER_MARK), line_number
             elif self._misread_marks and line.startswith(self._misread_marks):
                 raise InvalidFileError(line_number, UTF8_PART_REASON)
+            if BYTE_ORDER_MARK in line:
+                self.inner_mark_line = line
             if '"' in line or "\\" in line:
                 self.has_quote_or_backslash = True
                 if "\\" in line and '\\"' in line:
@@ -164,6 +168,8 @@ class _TableReader:
                 if line_reader.has_placeholder:
                     line_reader.has_placeholder = False
                     values = [value.replace(_CR_PLACEHOLDER, "\r") for value in values]
+                if line_reader.inner_mark_line:
+                    self._check_inner_mark(line, values, field_count)
                 text = values[text_index] if len(values) == field_count else None
                 follows_mark = line == line_reader.marked_line_number
                 if (
@@ -194,6 +200,18 @@ class _TableReader:
             raise InvalidFileError(line, f"the first row must be a header, but {error}") from None
         except csv.Error as error:
             self._raise_unless_growing(line, error)
+
+    def _check_inner_mark(self, line: int, values: list[str], field_count: int) -> None:
+        """Refuse a row that may join the last row of one part, without a line break, to the next part."""
+        source_line, self._line_reader.inner_mark_line = self._line_reader.inner_mark_line, ""
+        if not any(BYTE_ORDER_MARK in value for value in values):
+            return
+        if len(values) > field_count:  # Skipping the row could skip a header that reorders the columns.
+            raise InvalidFileError(line, describe_inner_mark(None))
+        is_unquoted_row = values == [source_line.rstrip("\r\n")]
+        is_ambiguous = is_unquoted_row or source_line.endswith(BYTE_ORDER_MARK)
+        if is_ambiguous and not self._content.source_file.is_dialect_declared:
+            raise InvalidFileError(line, describe_inner_mark(self._describe_declaration()))
 
     def _iter_table_rows(self) -> Iterator[TableRow]:
         """Yield the header and each row, with the lines that they were parsed from."""

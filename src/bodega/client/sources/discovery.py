@@ -64,7 +64,7 @@ class SourceFile(msgspec.Struct, frozen=True, gc=False):
     byte_count: int
     change_time_ns: int
     signature: int | None  # See `compute_signature`. None if the file had changed when it was parsed.
-    # `format` says how to read an ambiguous table only if the file's extension did not require it anyway.
+    # `format` says how to read an ambiguous file only if the file's extension did not require it anyway.
     is_dialect_declared: bool = False
     tail_digest: int | None = None  # See `add_tail_digest`.
     is_rescan: bool = False  # Its records are compared with tagged ones, which also detects a truncation.
@@ -206,6 +206,7 @@ class FileFinder:
             raise InputError(f"{path} is not a regular file; save piped input to a file first")
         signature = compute_signature(status)
         is_declared = bool(self._options.format) and _FORMATS.get(extension) in _TABLE_FORMATS
+        is_declared |= self._options.format == _FORMATS.get(extension) == SourceFormat.TEXT_LINES
         return SourceFile(
             path,
             SourceFormat(source_format),

@@ -26,7 +26,7 @@ def read_json(content: FileContent, options: SourceOptions) -> Iterator[PayloadB
     if VALUES_START.match(data):
         blocks = read_json_values(data, lambda size: read_utf8(size, False), content.has_grown)
         blocks = map(_reject_invalid_utf8, blocks)
-        if data.removeprefix(codecs.BOM_UTF8).lstrip().startswith(b"["):
+        if data.lstrip(codecs.BOM_UTF8).lstrip().startswith(b"["):
             return blocks
     elif _CR_BETWEEN_OBJECTS.match(data.partition(b"\n")[0]):
         raise InvalidFileError(1, "the lines end with a carriage return (CR); convert the line endings to LF")
@@ -58,7 +58,7 @@ def _read_lines(
 
         is_record = np.frombuffer(data, np.uint8)[starts] == ord("{")
         for index in np.flatnonzero(~is_record).tolist():
-            is_record[index] = bool(payloads[index].removeprefix(codecs.BOM_UTF8).strip())
+            is_record[index] = bool(payloads[index].replace(codecs.BOM_UTF8, b"").strip())
         is_unterminated = not payloads[-1].endswith(b"\n") and len(payloads[-1]) <= MAX_RECORD_BYTES
         if is_unterminated and is_last_line_cut():
             is_record[-1] = False

@@ -1,4 +1,4 @@
-"""JSON that is not divided by lines: one array of objects, or indented objects one after another.
+"""JSON that is not divided by lines: arrays of objects, or indented objects, one after another.
 
 A record's line is its position among them. The standard library's decoder finds where each one ends, in
 bytes read as Latin-1 so that its indexes are byte offsets. Memory is bounded by the longest record.
@@ -15,10 +15,10 @@ from bodega.client.sources.payloads import BLOCK_BYTES, MAX_RECORD_BYTES, OVERSI
 from bodega.client.sources.streams import InvalidFileError
 
 # An array that starts with an object or a line break, or an object whose first line has no member.
-VALUES_START = re.compile(rb"(?:\xef\xbb\xbf)?\s*(?:\[[ \t]*[{\]\r\n]|\{[ \t]*[\r\n]\s*\")")
+VALUES_START = re.compile(rb"(?:\xef\xbb\xbf)*\s*(?:\[[ \t]*[{\]\r\n]|\{[ \t]*[\r\n]\s*\")")
 
 _PARTIAL_TOKEN = re.compile(r"[-+.\w\\]*")
-_skip_white_space = re.compile(r"[ \t\r\n]*").match
+_skip_white_space = re.compile(r"[ \t\r\n]*(?:\xef\xbb\xbf[ \t\r\n]*)*").match  # And byte-order marks.
 _decode_value = json.JSONDecoder(strict=False, parse_int=len).raw_decode  # `int` refuses long numbers.
 
 
@@ -26,7 +26,7 @@ class _Scanner:
     def __init__(self, data: bytes, read_bytes: Callable[[int], bytes]) -> None:
         self._read_bytes = read_bytes
         self._text = data.decode("latin-1")
-        self._index = len(codecs.BOM_UTF8) if data.startswith(codecs.BOM_UTF8) else 0
+        self._index = 0
         self._text_offset = 0  # Of `_text` in the stream.
         self.is_truncated = False  # The stream has ended inside a value.
 
@@ -41,7 +41,7 @@ class _Scanner:
         """Move to the next character that is not white space. Return "" at the end."""
         while True:
             self._index = _skip_white_space(self._text, self._index).end()  # type: ignore[union-attr]
-            if self._index < len(self._text) or not self._read_more():
+            if self._index + len(codecs.BOM_UTF8) <= len(self._text) or not self._read_more():
                 return self._text[self._index : self._index + 1]
 
     def skip_character(self, expected: str) -> bool:
@@ -83,14 +83,19 @@ def read_json_values(
     is_array = scanner.skip_character("[")
     payloads: list[bytes] = []
     offsets: list[int] = []
-    line = 0
+    line = array_start_line = 0
 
     def create_block() -> PayloadBlock:
         lines = np.arange(line - len(payloads) + 1, line + 1, dtype=np.int64)
         return PayloadBlock(payloads, lines, np.array(offsets, np.int64))
 
-    while not scanner.skip_character("]" if is_array else ""):
-        if is_array and line and not scanner.skip_character(","):
+    while True:
+        if scanner.skip_character("]" if is_array else ""):
+            if not scanner.skip_character("["):
+                break
+            array_start_line = line
+            continue
+        if is_array and line > array_start_line and not scanner.skip_character(","):
             if not scanner.peek_character() and has_grown():
                 break
             raise InvalidFileError(line + 1, f"invalid JSON: expected ',' or ']' after record {line}")
@@ -108,6 +113,6 @@ def read_json_values(
             payloads, offsets = [], []
     if is_array and not scanner.is_truncated and scanner.peek_character():
         raise InvalidFileError(
-            line + 1, "data follows the JSON array; expected one array per file, or one object per line"
+            line + 1, "data follows the JSON array; expected only arrays, or one object per line"
         )
     yield create_block()

@@ -14,6 +14,7 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 
+from bodega.client.sources.byte_order_marks import BYTE_ORDER_MARK, describe_inner_mark
 from bodega.client.sources.identity import (
     InvalidRecordError,
     decode_identities,
@@ -96,8 +97,10 @@ def decode_json(data: bytes, syntax_hint: str = "") -> Any:
         pass
     # Unlike msgspec, json accepts NaN and Infinity, which json.dumps writes, and raw control characters.
     try:
-        return json.loads(data.decode("utf-8-sig"), strict=False, parse_int=_parse_integer)
+        return json.loads(data.decode().lstrip(BYTE_ORDER_MARK), strict=False, parse_int=_parse_integer)
     except json.JSONDecodeError as error:
+        if error.doc.startswith(BYTE_ORDER_MARK, error.pos):
+            syntax_hint = f": {describe_inner_mark(None)}"
         raise InvalidRecordError(
             f"invalid JSON at column {error.pos + 1} ({error.msg}){syntax_hint}"
         ) from None

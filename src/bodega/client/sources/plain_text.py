@@ -3,11 +3,12 @@
 from collections.abc import Iterator
 from functools import partial
 
-from bodega.client.sources.appended_parts import (
+from bodega.client.sources.byte_order_marks import (
     BYTE_ORDER_MARK,
     MARK_REMOVAL_IDENTITY_VERSION,
     RETAINED_MARK_REASON,
     UTF8_PART_REASON,
+    describe_inner_mark,
     list_misread_marks,
 )
 from bodega.client.sources.file_content import FileContent
@@ -27,6 +28,7 @@ def _iter_rows(content: FileContent, options: SourceOptions, identity_version: i
     stream, text_field = open_text(content.open_stream(), options, newline=None), options.field_paths[0]
     read_line = partial(stream.readline, MAX_RECORD_BYTES + 1)
     misread_marks = list_misread_marks(options.encoding)
+    is_declared = content.source_file.is_dialect_declared
     for line_number, line in enumerate(iter(read_line, ""), 1):
         if "\0" in line:
             raise InvalidFileError(line_number, NUL_REASON)
@@ -40,6 +42,9 @@ def _iter_rows(content: FileContent, options: SourceOptions, identity_version: i
             return
         # Each part of a concatenated file may start with a mark, so an empty part leaves two in a row.
         elif (text := line.lstrip(BYTE_ORDER_MARK).rstrip("\n")).strip(" \t"):
+            if not is_declared and (BYTE_ORDER_MARK in text or (misread_marks and misread_marks[0] in text)):
+                renaming = "give the file the extension .txt and " if options.format else ""
+                raise InvalidFileError(line_number, describe_inner_mark(f"{renaming}pass --format text"))
             if identity_version < MARK_REMOVAL_IDENTITY_VERSION and line.startswith(2 * BYTE_ORDER_MARK):
                 yield line_number, RETAINED_MARK_REASON
             else:
