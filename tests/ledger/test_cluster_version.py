@@ -165,3 +165,12 @@ def test_new_leader_learns_releases_from_renewals(tmp_path):
 
     assert run_term(tmp_path, open_sessions) == ["9.0", "0.4.0"]
     assert run_term(tmp_path, renew_session) == ["9.0", None]
+
+
+def test_a_poll_of_release_0_4_0_ends_only_for_a_change_that_it_can_see(tmp_path):
+    poll = messages.WatchControlState(call_ledger(tmp_path, messages.WatchControlState(-1)).digest)
+    call_ledger(tmp_path, FINALIZATION)
+    assert call_ledger(tmp_path, poll) is None
+    assert call_ledger(tmp_path, replace(poll, has_full_digest=True)).cluster_version == 5
+    call_ledger(tmp_path, messages.RevokeMember(7))
+    assert call_ledger(tmp_path, poll).revoked_members == [7]

@@ -382,7 +382,9 @@ class LedgerLeader:
     ) -> ControlState | None:
         def has_changed() -> bool:
             control = self._live.get_control_state()
-            return control is not None and control.digest != request.known_digest
+            if control is None or control.digest == request.known_digest:
+                return False
+            return request.has_full_digest or control.version_4_digest != request.known_digest
 
         if not request.wait_seconds:
             await self._leadership.confirm_leadership()

@@ -67,7 +67,7 @@ class ControlFollower:
             tasks.create_task(self._poll_followers())
             while True:
                 try:
-                    request = WatchControlState(self._known_digest, _POLL_SECONDS)
+                    request = WatchControlState(self._known_digest, _POLL_SECONDS, has_full_digest=True)
                     self._adopt_state(await self._router.call_leader(request))
                 except (BodegaError, OSError) as error:
                     logger.warning("cannot follow the control state: %s", error)
@@ -125,7 +125,9 @@ class ControlFollower:
             await asyncio.sleep(_POLL_SECONDS)
             for name in router.topology.replicas[LEDGER_GROUP]:
                 if (failed_replicas := self._list_failed_replicas()) and name not in failed_replicas:
-                    request = RelayLedgerRequest(WatchControlState(self._known_digest), failed_replicas)
+                    request = RelayLedgerRequest(
+                        WatchControlState(self._known_digest, has_full_digest=True), failed_replicas
+                    )
                     with contextlib.suppress(BodegaError, OSError):
                         response = await router.call_process(name, request, _RETRY_SECONDS)
                         self._adopt_state(msgspec.msgpack.decode(response, type=ControlState | None))

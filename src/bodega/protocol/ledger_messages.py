@@ -488,6 +488,7 @@ class WatchControlState(LedgerRequest[ControlState | None]):
     roles = EVERYONE - {Role.MEMBER}
     known_digest: int
     wait_seconds: WaitSeconds = 0.0
+    has_full_digest: bool = False  # Release 0.4.0 sends `ControlState.version_4_digest` instead.
 
 
 class SetTopology(LedgerRequest[None]):

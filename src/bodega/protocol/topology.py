@@ -171,6 +171,10 @@ class ControlState(Membership, frozen=True, kw_only=True):
         later_values = msgspec.structs.astuple(self)[2:] if self.cluster_version > CLUSTER_VERSION_4 else ()
         return _compute_digest((self.topology.digest, self.revoked_members, *later_values))
 
+    @property
+    def version_4_digest(self) -> int:
+        return ControlState(self.topology, self.revoked_members).digest
+
 
 def _compute_digest(value: object) -> int:
     return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(value, order="deterministic")) % 2**53

@@ -213,7 +213,8 @@ class ServerConnection(FramedConnection):
             subject = transport.get_extra_info("peercert")["subject"]
             if (("dnQualifier", qualifier),) not in subject:
                 self.fail_connection(AccessDeniedError(f"{self.peer.name} has a certificate of another run"))
-        if self.peer.role in SERVER_ROLES:
+        # A key service of any release may only read the control state, and must keep receiving revocations.
+        if self.peer.role in SERVER_ROLES and self.peer.role != Role.KEY_SERVICE:
             self._check_peer_version(transport)
         self.close_if_revoked()
         self.send_report()
