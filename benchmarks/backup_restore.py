@@ -137,7 +137,7 @@ def main() -> None:
         with print_duration("restore"):
             restored = restore_cluster(repository, directory / "restored", options).cluster
         stop_cluster(cluster)
-        shutil.rmtree(repository.path)
+        shutil.rmtree(repository.location)
         cleanup.callback(stop_cluster, restored)
         asyncio.run(launch_cluster(restored))
         asyncio.run(measure_backups(restored, directory))

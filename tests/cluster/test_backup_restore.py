@@ -3,6 +3,7 @@
 import asyncio
 import json
 import shutil
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -19,6 +20,7 @@ from bodega.cluster.model import fetch_model
 from bodega.ledger.live_state import LiveState
 from bodega.protocol.errors import AccessDeniedError, TagKeyMismatchError
 from bodega.protocol.ledger_messages import ListUpdates
+from bodega.tagging.quota import IMPORT_MARKER_FILE_NAME
 from tests.cluster.backups import Member, back_up_cluster, create_texts, export_keys
 from tests.cluster.commands import check_model, get_status, run_command, wait_until
 
@@ -105,7 +107,7 @@ def test_a_backup_under_load_restores_exact_counts_after_the_loss_of_every_serve
     late_members = [Member(cluster, tmp_path, name, texts[:1]) for name in ("late", "revoked")]
     stop_cluster(cluster)
 
-    refusal = run_command("restore", repository.path, tmp_path / "new", *keys, expected_exit_code=2)
+    refusal = run_command("restore", repository.location, tmp_path / "new", *keys, expected_exit_code=2)
     assert "--trust-backup-members" in refusal.output
     restored = restore_backup("new", *keys, "--shards", 5, "--trust-backup-members", "--revoke", "revoked")
     run_command("up", restored.path, "--detach")
@@ -188,7 +190,7 @@ def test_two_restores_beside_the_running_cluster_are_independent_and_keep_later_
     member.append_texts(["after the last backup"])
     member.train_records()
     stop_cluster(earlier)
-    run_command("member", "revoke", earlier.path, "member")
+    run_command("member", "revoke", earlier.path, "member", "--this-run-only")
     third = restore_backup("third", *keys, "--previous-run", earlier.path, "--trust-backup-members")
     assert [entry.revoked for entry in third.list_members()] == [True] * 3
     check_audit(third, 900)
@@ -252,7 +254,7 @@ def test_a_mean_run_continues_bit_for_bit(start_new_cluster, restore_backup, tmp
     check_audit(restored, 114)
 
     # The stopped directory lacks the revocations of the run that has replaced it.
-    arguments = repository.path, tmp_path / "second", *keys, "--previous-run", cluster.path
+    arguments = repository.location, tmp_path / "second", *keys, "--previous-run", cluster.path
     assert "served last" in run_command("restore", *arguments, expected_exit_code=2).output
 
 
@@ -312,22 +314,56 @@ def test_damaged_foreign_and_interrupted_backups(start_new_cluster, tmp_path, mo
     with monkeypatch.context() as patch:
         patch.setattr(BackupRepository, "write_point", fail_write)
         run_command("backup", cluster.path, "--output", backup_path, "--keep", 1, expected_exit_code=1)
-    run_command("backups", "verify", backup_path)
     run_command("backups", "prune", backup_path, "--keep", 1)
-    assert {path: path.read_bytes() for path in backup_path.glob("*/*")} == contents
+    run_command("backups", "verify", backup_path)
+    assert {path: path.read_bytes() for path in contents} == contents
 
     # A new restore point does not inherit the damage of its predecessor.
     repository = BackupRepository(backup_path)
-    repository.get_object_path(repository.read_point(2).history.updates[0]).unlink()
+    Path(repository.get_object_location(repository.read_point(2).history.updates[0])).unlink()
     assert back_up_cluster(cluster, backup_path)["record_count"] == 400
     assert [len(messages) for messages in repository.verify_points().values()] == [1, 0]
     rows = json.loads(run_command("backups", "list", backup_path, "--json").stdout)
     assert [(row["number"], row["record_count"]) for row in rows] == [(2, 300), (3, 400)]
 
     # The damaged file of an earlier restore point blocks no command.
-    repository.get_point_path(2).write_bytes(b"")
+    Path(repository.get_point_location(2)).write_bytes(b"")
     assert back_up_cluster(cluster, backup_path)["number"] == 4
     run_command("restore", backup_path, tmp_path / "new", *keys)
     assert [len(messages) for messages in repository.verify_points().values()] == [1, 0, 0]
     run_command("backups", "prune", backup_path, "--keep", 2)
     assert repository.verify_points() == {3: [], 4: []}
+    used_names = {item.name for point in repository.iter_points() for item in point.list_objects()}
+    assert {path.name for path in backup_path.glob("objects/*")} == used_names
+
+
+def test_a_replaced_directory_reports_that_its_revocation_misses_the_restored_run(
+    start_new_cluster, restore_backup, tmp_path
+):
+    def check_refusal(path):
+        result = run_command("member", "revoke", path, "member", expected_exit_code=2)
+        assert f"does not reach run {restored.read_config().plan.manifest.run_id}" in result.stderr
+
+    cluster = start_new_cluster(node_count=1)
+    keys = export_keys(cluster, tmp_path)
+    cluster.add_member("member", tmp_path / "member.toml")
+    copy_path = shutil.copytree(cluster.path, tmp_path / "copy", ignore=shutil.ignore_patterns("nodes"))
+    assert "Last restore point  none" in run_command("status", cluster.path).stdout
+    back_up_cluster(cluster, tmp_path / "backup")
+    unix_time = BackupRepository(tmp_path / "backup").read_point(1).unix_time
+    assert get_status(cluster).restore_point_unix_time == unix_time
+    assert " ago\n" in run_command("status", cluster.path).stdout
+    restore_backup("trial", *keys, "--nodes", 1, "--trial")
+    run_command("member", "revoke", cluster.path, "member")
+    restored = restore_backup("restored", *keys, "--nodes", 1)
+    check_refusal(copy_path)  # Only the ledger can tell this copy.
+    stop_cluster(cluster)
+    check_refusal(cluster.path)  # Only the backup can tell the stopped cluster.
+    run_command("member", "revoke", cluster.path, "member", "--this-run-only")
+    run_command("member", "revoke", restored.path, "member")
+
+    # A truncated file of an old key node does not fail the restore, and resets no quota unnoticed.
+    config_path = restored.get_node_directory("key-1") / "node.toml"
+    config_path.write_bytes(config_path.read_bytes()[:300])
+    second = restore_backup("second", *keys, "--nodes", 1, "--previous-run", restored.path)
+    assert (second.get_node_directory("key-1") / IMPORT_MARKER_FILE_NAME).exists()

@@ -1,6 +1,7 @@
 """The cut of a backup under load and elections, in the deterministic simulator."""
 
 import asyncio
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -63,7 +64,7 @@ def test_a_backup_needs_cluster_version_5():
 def test_the_tags_and_the_model_of_a_backup_agree_despite_elections(tmp_path, monkeypatch):
     monkeypatch.setattr(cuts, "_PAGE_BYTES", 256)
     repository = BackupRepository(tmp_path)
-    repository.create_directories()
+    repository.start_point()
     texts = create_texts("record", 900)
     texts_by_tag = dict(zip(map(bytes, compute_simulated_tags(texts)), texts, strict=True))
 
@@ -72,11 +73,12 @@ def test_the_tags_and_the_model_of_a_backup_agree_despite_elections(tmp_path, mo
         [model_blob] = await download_model_blobs(cluster.router, repository, cut.model, [])
         history = await HistoryDownload(cluster.router, repository, cut, None).download_objects()
         data = b"".join(
-            repository.get_object_path(item).read_bytes() for [item] in filter(None, history.done_tags)
+            Path(repository.get_object_location(item)).read_bytes()
+            for [item] in filter(None, history.done_tags)
         )
         done_texts = [texts_by_tag[data[start : start + 16]] for start in range(0, len(data), 24)]
         np.testing.assert_equal(
-            dict(decode_tensors(repository.get_object_path(model_blob).read_bytes())),
+            dict(decode_tensors(Path(repository.get_object_location(model_blob)).read_bytes())),
             compute_fake_delta(cluster.credentials.fake_trainer_seed, done_texts),
         )
         return len(done_texts)

@@ -1,17 +1,16 @@
 """`bodega backup` and `bodega backups`."""
 
 import asyncio
-from pathlib import Path
 
 import click
 
 from bodega.cli.operator_options import cluster_argument
-from bodega.cli.options import PATH, json_option, print_json, print_progress
+from bodega.cli.options import json_option, print_json, print_progress
 from bodega.cluster.backup.creation import create_backup
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import RestorePoint
+from bodega.cluster.backup.schedule import repeat_backup
 from bodega.cluster.directory import ClusterDirectory
-from bodega.protocol.errors import InputError
 
 _ROW_FORMAT = "{:>6}  {:<20}  {:<16}  {:>13}  {:>12}  {:>15}"
 _KEEP_COUNT = click.IntRange(min=1)
@@ -19,34 +18,58 @@ _KEEP_COUNT = click.IntRange(min=1)
 backup_argument = click.argument(
     "repository",
     metavar="BACKUP",
-    type=PATH,
-    callback=lambda context, parameter, path: BackupRepository(path),
+    callback=lambda context, parameter, location: BackupRepository(location),
 )
 
 
 @click.command("backup")
 @cluster_argument
-@click.option("--output", required=True, metavar="PATH", help="The backup directory of this run.")
+@click.option(
+    "--output",
+    required=True,
+    metavar="BACKUP",
+    help="A directory, or an s3://, gs:// or az:// URL, for this run.",
+)
 @click.option("--keep", "keep_count", type=_KEEP_COUNT, help="Then keep only this many restore points.")
+@click.option(
+    "--interval-seconds",
+    type=click.IntRange(min=1),
+    help="Start a backup this often until interrupted, also after one has failed.",
+)
+@click.option(
+    "--trust-earlier-files",
+    is_flag=True,
+    help="Check only the sizes of the earlier updates and tags, instead of reading 24 bytes per record. "
+    "For a large backup in a bucket; run `bodega backups verify` regularly.",
+)
 @json_option
-def back_up_cluster(cluster: ClusterDirectory, output: str, keep_count: int | None, as_json: bool) -> None:
-    """Add a restore point of the running cluster to a backup directory, copying only what is new.
+def back_up_cluster(
+    cluster: ClusterDirectory,
+    output: str,
+    keep_count: int | None,
+    interval_seconds: int | None,
+    trust_earlier_files: bool,
+    as_json: bool,
+) -> None:
+    """Add a restore point of the running cluster to a backup, copying only what is new.
 
     A restore also needs the files of `bodega key export` and `bodega key export-authority`.
     """
-    if "://" in output:
-        raise InputError(f"--output {output} is a URL, but it must be a directory")
-    repository = BackupRepository(Path(output))
-    point = asyncio.run(create_backup(cluster, repository, keep_count))
-    if as_json:
-        print_json(_describe_point(point))
-    else:
-        print_progress(f"Wrote {point.describe_cut()} to {repository.path}.")
+    repository = BackupRepository(output)
+
+    async def run_backup() -> None:
+        point = await create_backup(cluster, repository, keep_count, not trust_earlier_files)
+        if as_json:
+            print_json(_describe_point(point))
+        else:
+            print_progress(f"Wrote {point.describe_cut()} to {repository.location}.")
+
+    asyncio.run(repeat_backup(run_backup, interval_seconds) if interval_seconds else run_backup())
 
 
 @click.group("backups")
 def manage_backups() -> None:
-    """List, verify or prune the restore points of a backup directory. No cluster is needed."""
+    """List, verify or prune the restore points of a backup. No cluster is needed."""
 
 
 @manage_backups.command("list")
@@ -67,8 +90,7 @@ def list_points(repository: BackupRepository, as_json: bool) -> None:
 @backup_argument
 def verify_points(repository: BackupRepository) -> None:
     """Read every file of every restore point. Exit with 1 if one is damaged."""
-    with repository.lock_files(is_exclusive=False):
-        findings = repository.verify_points()
+    findings = repository.verify_points()
     for number, messages in findings.items():
         click.echo(f"Restore point {number}: {'; '.join(messages) or 'intact'}")
     if any(findings.values()):
@@ -80,9 +102,8 @@ def verify_points(repository: BackupRepository) -> None:
 @click.option("--keep", "keep_count", type=_KEEP_COUNT, required=True, help="The number of restore points.")
 def prune_points(repository: BackupRepository, keep_count: int) -> None:
     """Delete all but the newest restore points. It refuses if the newest is damaged."""
-    with repository.lock_files(is_exclusive=True):
-        repository.check_point(repository.read_newest_point())
-        deleted_numbers = repository.prune_points(keep_count)
+    repository.check_point(repository.read_newest_point())
+    deleted_numbers = repository.prune_points(keep_count)
     print_progress(f"Deleted {len(deleted_numbers)} restore points.")
 
 

@@ -14,6 +14,7 @@ from bodega.cli.options import PATH, json_option, output_option, print_json, pri
 from bodega.cluster.access import invitations, revocation
 from bodega.cluster.access.members import escape_name, fetch_member_reports
 from bodega.cluster.access.roster_exchange import LEDGER_UNAVAILABLE_ERRORS, exchange_roster
+from bodega.cluster.backup.successors import find_successor_run_ids
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.history_check import check_ledger_history
 from bodega.protocol.config import Credentials
@@ -107,8 +108,13 @@ def renew_member(cluster: ClusterDirectory, name: str, output_path: Path) -> Non
     metavar="FILE",
     help="Instead of NAME: the member with this file, which an old members.toml may lack.",
 )
+@click.option("--this-run-only", is_flag=True, help="Succeed although a restore has replaced this run.")
 def revoke_member(
-    cluster: ClusterDirectory, name: str | None, resend: bool, credentials_path: Path | None
+    cluster: ClusterDirectory,
+    name: str | None,
+    resend: bool,
+    credentials_path: Path | None,
+    this_run_only: bool,
 ) -> None:
     """Refuse every certificate issued for NAME so far, on open connections too. Its accepted updates stay."""
     if resend + (name is not None) + (credentials_path is not None) != 1:
@@ -123,10 +129,17 @@ def revoke_member(
         result = asyncio.run(revocation.revoke_member(cluster, name))
     else:
         asyncio.run(exchange_roster(cluster))
+        result = revocation.RevocationResult.COMPLETE
+    if not this_run_only and (run_ids := asyncio.run(find_successor_run_ids(cluster))):
+        raise InputError(
+            f"the revocation does not reach run {', '.join(sorted(run_ids))}, which `bodega restore` has "
+            f"created in place of the run in {cluster.path}; repeat the command on the restored directory. "
+            "It applies only to the replaced run; if that one is still in use, pass --this-run-only"
+        )
+    if resend:
         _check_revocation_delivery(cluster)
         print_progress("The ledger has every revocation.")
-        return
-    if result != revocation.RevocationResult.DEFERRED:
+    elif result != revocation.RevocationResult.DEFERRED:
         _check_revocation_delivery(cluster)
         print_progress(
             f"Revoked {name!r}."

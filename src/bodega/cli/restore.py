@@ -69,6 +69,12 @@ from bodega.runtime.config_file import read_config_file
     metavar="NAME",
     help="Revoke this member too, even if it was added after the last backup. Repeatable.",
 )
+@click.option(
+    "--trial",
+    "is_trial",
+    is_flag=True,
+    help="A test of the backup, which replaces no run and is not recorded.",
+)
 def restore_backup(
     repository: BackupRepository, directory: Path, machines_path: Path | None, **arguments: Any
 ) -> None:
@@ -88,7 +94,7 @@ def restore_backup(
         f"Restored {point.describe_cut()} into {cluster.path}, as run {plan.manifest.run_id} with "
         f"{plan.manifest.shard_count} shards."
     )
-    if is_old_cluster_serving:
+    if is_old_cluster_serving and not options.is_trial:
         print_progress("The old cluster still serves. Stop it: this run gets none of its further changes.")
     if options.tag_manifest_path:
         print_progress("The key's operator must run `bodega key install` on each key service node.")

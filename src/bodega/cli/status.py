@@ -1,6 +1,8 @@
 """`bodega status`."""
 
 import asyncio
+import datetime
+import time
 
 import click
 
@@ -62,6 +64,7 @@ def _format_status(status: ClusterStatus) -> str:
         counts["Skipped updates"] = status.skipped_update_count
     lines = [f"Run {status.run_id}: {state}", ""]
     lines += [f"{label:<20}{'unknown' if count is None else f'{count:,}'}" for label, count in counts.items()]
+    lines.append(f"{'Last restore point':<20}{_format_age(status.restore_point_unix_time)}")
     rows = [
         ("PROCESS", "ADDRESS", "PID", "RELEASE", "STATE", "LEADS"),
         *map(_format_process, status.processes),
@@ -80,6 +83,12 @@ def _format_status(status: ClusterStatus) -> str:
     for problem in status.problems:
         lines += ["", f"! {problem.description}", f"  {problem.action}"]
     return "\n".join(lines)
+
+
+def _format_age(unix_time: int | None) -> str:
+    if not unix_time:
+        return "unknown" if unix_time is None else "none"
+    return f"{datetime.timedelta(seconds=max(0, int(time.time()) - unix_time))} ago"
 
 
 def _format_upgrade(upgrade: UpgradeReport) -> list[str]:

@@ -3,6 +3,7 @@
 cluster.toml               The plan, the certificate authority and the operator's identity.
 run-parameters             The fixed fields of cluster.toml; see bodega.protocol.run_parameters.
 members.toml               Every member that was ever added.
+backup-locations           The backups that it has used; see backup/successors.py.
 initial-model.safetensors  For aggregator nodes that are added later.
 nodes/<node>/              One machine's share; see bodega.node.layout.
 """

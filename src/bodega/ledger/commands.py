@@ -7,6 +7,7 @@ fields of nested structs, such as Opening: their writers must check the cluster 
 
 import msgspec
 
+from bodega.protocol.backup_messages import BackupRecord
 from bodega.protocol.errors import check_format_version
 from bodega.protocol.ledger_messages import ModelVersion
 from bodega.protocol.outliers import LimitKind, Outlier
@@ -119,6 +120,10 @@ class MemberNamesCommand(msgspec.Struct, array_like=True, tag=18):
     names: dict[int, str]  # By member number.
 
 
+class BackupRecordCommand(msgspec.Struct, array_like=True, tag=77):
+    change: BackupRecord
+
+
 class NormLimitsCommand(msgspec.Struct, array_like=True, tag=20):
     changes: dict[LimitKind, float]
 
@@ -151,6 +156,7 @@ Command = (
     | TimelineCommand
     | EnrollCommand
     | MemberNamesCommand
+    | BackupRecordCommand
     | NormLimitsCommand
     | SettingsCommand
     | ClusterVersionCommand

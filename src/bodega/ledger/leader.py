@@ -21,6 +21,7 @@ from bodega.ledger.submissions import Submissions
 from bodega.ledger.version_gate import VersionGate
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.backlog_reports import SessionBacklog
+from bodega.protocol.backup_messages import ChangeBackupRecord
 from bodega.protocol.enrollment_messages import CertifyMember
 from bodega.protocol.errors import (
     AccessDeniedError,
@@ -430,6 +431,9 @@ class LedgerLeader:
             await self._commit_command(commands.MemberNamesCommand({member.member_number: member.name}))
         await self._commit_command(commands.EnrollCommand(member.member_number, public_key))
         return certificate
+
+    async def change_backup_record(self, peer: Peer, request: ChangeBackupRecord) -> Any:
+        return await self._commit_command(commands.BackupRecordCommand(request.change))
 
     async def record_member_names(self, peer: Peer, request: RecordMemberNames) -> None:
         await self._commit_command(commands.MemberNamesCommand(request.names))

@@ -7,6 +7,7 @@ from bodega.ledger.outliers import OutlierState
 from bodega.ledger.ranges import AcceptedRanges
 from bodega.ledger.retained_models import RetainedModels
 from bodega.ledger.weighting import Sample, Weighting
+from bodega.protocol.backup_messages import BackupRecord
 from bodega.protocol.contributions import LostLease, MemberTotals
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.ledger_messages import AcceptedUpdate, LedgerEvent, ModelVersion
@@ -87,6 +88,7 @@ class LiveState(msgspec.Struct):
     settings: RunSettings | None = None
     # Earlier settings that open sessions were opened with, each after the last position at which it applied.
     superseded_settings: tuple[tuple[int, RunSettings], ...] = ()
+    backup_record: BackupRecord = BackupRecord()
     optional_buffer_names: tuple[str, ...] | None = None  # See RaiseClusterVersion.
     enabled_features: tuple[str, ...] = ()  # See protocol/features.py.
     member_names: dict[int, str] = {}  # By member number. Never mutated.

@@ -26,7 +26,7 @@ from bodega.ledger.live_state import Feed, LiveState
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
 from bodega.protocol import ledger_messages as messages
-from bodega.protocol.backup_messages import ReadLedgerCut
+from bodega.protocol.backup_messages import ChangeBackupRecord, ReadLedgerCut
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.enrollment_messages import CertifyMember
 from bodega.protocol.errors import NotLeaderError, RetryableError
@@ -70,6 +70,7 @@ _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awa
     messages.RevokeMember: LedgerLeader.revoke_member,
     ChangeRunSettings: LedgerLeader.change_settings,
     CertifyMember: LedgerLeader.certify_member,
+    ChangeBackupRecord: LedgerLeader.change_backup_record,
     RecordMemberNames: LedgerLeader.record_member_names,
     ListMemberNames: LedgerLeader.list_member_names,
     messages.GetLedgerSummary: LedgerLeader.get_summary,
@@ -245,6 +246,7 @@ class LedgerService:
             "aggregated_updates_total": last_number - sum(n <= last_number for n in live.lost_update_numbers),
             "skipped_updates_total": len(live.lost_update_numbers),
             "aggregation_lag_seconds": self._aggregation_lag.compute_seconds(),
+            "restore_point_timestamp_seconds": live.backup_record.point_unix_time,
             "timed_out_sessions_total": live.timed_out_session_count,
             "retained_event_count": sum(len(feed.events) for feed in live.feeds),
         }

@@ -13,6 +13,7 @@ import msgspec
 
 from bodega.ledger.commands import (
     AcceptCommand,
+    BackupRecordCommand,
     CloseCommand,
     ClusterVersionCommand,
     Command,
@@ -146,6 +147,9 @@ class LedgerState:
                 return None
             case EnrollCommand():
                 return self._enroll_member(command)
+            case BackupRecordCommand():
+                self.live.backup_record = self.live.backup_record.merge_change(command.change)
+                return self.live.backup_record
             case MemberNamesCommand():
                 self.live.member_names = self.live.member_names | command.names
                 return None

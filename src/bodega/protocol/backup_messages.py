@@ -1,4 +1,4 @@
-"""The requests with which `bodega backup` reads a consistent cut. Both need cluster version 5."""
+"""The requests with which `bodega backup` reads and records a cut. They need cluster version 5."""
 
 from typing import Annotated
 
@@ -27,6 +27,24 @@ class ReadLedgerCut(LedgerRequest[LedgerCutPage]):
     roles = OPERATORS
     cut_id: Count
     offset: Count = 0
+
+
+class BackupRecord(msgspec.Struct, frozen=True):
+    """What the ledger knows of the backups of its run."""
+
+    point_unix_time: Count = 0  # Of the cut of the restore point that was completed last. 0 if there is none.
+    restored_run_ids: tuple[str, ...] = ()  # The runs that were restored in place of this one.
+
+    def merge_change(self, change: "BackupRecord") -> "BackupRecord":
+        run_ids = tuple(sorted({*self.restored_run_ids, *change.restored_run_ids}))
+        return BackupRecord(change.point_unix_time or self.point_unix_time, run_ids)
+
+
+class ChangeBackupRecord(LedgerRequest[BackupRecord]):
+    """Return the record after `change`. The default only reads it."""
+
+    roles = OPERATORS
+    change: BackupRecord = BackupRecord()
 
 
 class DoneTagPage(msgspec.Struct):

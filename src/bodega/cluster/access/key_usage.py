@@ -140,8 +140,13 @@ def inherit_usage(previous_run: ClusterDirectory, cluster: ClusterDirectory, pla
         # A limit that was changed for this run stays.
         limit_names = [name for name in _LIMIT_SETTINGS if current.get(name) in (None, previous.get(name))]
         import_usage(sources, targets, limit_names)
-        return
-    for directory in targets:
+    else:
+        require_usage_import(cluster, plan.topology)
+
+
+def require_usage_import(cluster: ClusterDirectory, topology: Topology) -> None:
+    """Keep the key nodes from starting until `import_usage` has run."""
+    for directory in _list_key_node_directories(cluster, topology):
         Disk().replace_file(directory / IMPORT_MARKER_FILE_NAME, b"")
 
 

@@ -28,10 +28,10 @@ def create_authority_file(cluster: ClusterDirectory) -> AuthorityFile:
     return AuthorityFile(CONFIG_FORMAT_VERSION, config.plan.fake_trainer_seed, authority)
 
 
-def read_authority_file(path: Path, expected_certificate: str, point_path: Path) -> AuthorityFile:
+def read_authority_file(path: Path, expected_certificate: str, point_location: str) -> AuthorityFile:
     file = read_config_file(path, AuthorityFile)
     if file.authority.certificate != expected_certificate:
-        raise InputError(f"{path} holds another certificate authority than that of {point_path}")
+        raise InputError(f"{path} holds another certificate authority than that of {point_location}")
     _check_key_pair(file.authority, path)
     return file
 

@@ -1,97 +1,120 @@
-"""Adds a restore point of a running cluster to a backup directory."""
+"""Adds a restore point of a running cluster to a backup."""
 
 import logging
-import time
 
 from bodega.cluster.access.roster_exchange import pull_roster
 from bodega.cluster.backup.cut import STALL_TIMEOUT_SECONDS, Cut, fetch_cut
 from bodega.cluster.backup.download import HistoryDownload, download_model_blobs
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import RestorePoint
+from bodega.cluster.backup.successors import add_backup_location
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
 from bodega.cluster.health.history_check import check_ledger_history
 from bodega.cluster.health.status import poll_cluster
 from bodega.cluster.planning.run_parameters import compare_cluster_file
+from bodega.protocol.backup_messages import BackupRecord, ChangeBackupRecord
 from bodega.protocol.errors import InputError
 from bodega.runtime.tasks import run_blocking
+from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)
 
 
 async def create_backup(
-    cluster: ClusterDirectory, repository: BackupRepository, keep_count: int | None = None
+    cluster: ClusterDirectory,
+    repository: BackupRepository,
+    keep_count: int | None = None,
+    reads_history: bool = True,
 ) -> RestorePoint:
-    """Afterwards keep only the newest `keep_count` restore points, or all."""
-    config = cluster.read_config()
+    """Check the cluster, and call `add_restore_point`."""
     cluster.check_started()
     await check_ledger_history(cluster)
-    repository.create_directories()
-    with repository.lock_files(is_exclusive=True):
-        previous = _read_previous_point(repository, config)
-        async with cluster.connect_as_operator() as router:
-            if problem := await compare_cluster_file(cluster, router, await poll_cluster(router)):
-                raise InputError(f"{problem.description} {problem.action}")
-            cut, unix_time = await fetch_cut(router), int(time.time())
-            # The model comes first, because the stores soon delete a superseded version that nobody reads.
-            stored_blobs = previous.model_blobs if previous else []
-            model_blobs = await download_model_blobs(router, repository, cut.model, stored_blobs)
-            is_incremental = await run_blocking(_can_extend, repository, previous, config, cut)
-            download = HistoryDownload(router, repository, cut, previous if is_incremental else None)
-            history = await download.download_objects()
-            await pull_roster(cluster, router, STALL_TIMEOUT_SECONDS)
-        roster, run_ids = cluster.read_roster(), frozenset[str]()
-        if previous is not None:
-            roster = roster.merge_roster(previous.roster)
-            run_ids = previous.superseded_run_ids | {previous.manifest.run_id}
-        point = RestorePoint(
-            number=previous.number + 1 if previous else 1,
-            unix_time=unix_time,
-            manifest=config.plan.manifest,
-            model_schema=config.plan.model_schema,
-            settings=config.plan.settings,
-            topology=cut.state.get_topology(config.plan.topology),
-            machines=cluster.read_config().machines,
-            authority_certificate=config.authority.certificate,
-            node_name_suffix=config.authority.node_name_suffix,
-            roster=roster.finish_revocations(uses_name_ids=True),
-            superseded_run_ids=run_ids - {config.plan.manifest.run_id},
-            mark=cut.mark,
-            record_count=cut.state.record_count,
-            model=cut.model,
-            model_blobs=model_blobs,
-            ledger_state=repository.write_value(cut.state),
-            history=history,
-        )
-        repository.write_point(point)
-        repository.prune_points(keep_count)
+    async with cluster.connect_as_operator() as router:
+        if problem := await compare_cluster_file(cluster, router, await poll_cluster(router)):
+            raise InputError(f"{problem.description} {problem.action}")
+        return await add_restore_point(cluster, router, repository, keep_count, reads_history)
+
+
+async def add_restore_point(
+    cluster: ClusterDirectory,
+    router: Router,
+    repository: BackupRepository,
+    keep_count: int | None = None,
+    reads_history: bool = True,
+) -> RestorePoint:
+    """Afterwards keep only the newest `keep_count` restore points, or all.
+
+    Without `reads_history`, the earlier updates and tags are checked only by their files' sizes.
+    """
+    config = cluster.read_config()
+    previous = await run_blocking(_read_previous_point, repository, config)
+    cut, unix_time = await fetch_cut(router), int(router.runtime.get_unix_time())
+    # The model comes first, because the stores soon delete a superseded version that nobody reads.
+    stored_blobs = previous.model_blobs if previous else []
+    model_blobs = await download_model_blobs(router, repository, cut.model, stored_blobs)
+    is_incremental = await run_blocking(_can_extend, repository, previous, config, cut, reads_history)
+    download = HistoryDownload(router, repository, cut, previous if is_incremental else None)
+    history = await download.download_objects()
+    await pull_roster(cluster, router, STALL_TIMEOUT_SECONDS)
+    roster, run_ids = cluster.read_roster(), frozenset[str]()
+    if previous is not None:
+        roster = roster.merge_roster(previous.roster)
+        run_ids = previous.superseded_run_ids | {previous.manifest.run_id}
+    point = RestorePoint(
+        number=previous.number + 1 if previous else 1,
+        unix_time=unix_time,
+        manifest=config.plan.manifest,
+        model_schema=config.plan.model_schema,
+        settings=config.plan.settings,
+        topology=cut.state.get_topology(config.plan.topology),
+        machines=cluster.read_config().machines,
+        authority_certificate=config.authority.certificate,
+        node_name_suffix=config.authority.node_name_suffix,
+        roster=roster.finish_revocations(uses_name_ids=True),
+        superseded_run_ids=run_ids - {config.plan.manifest.run_id},
+        mark=cut.mark,
+        record_count=cut.state.record_count,
+        model=cut.model,
+        model_blobs=model_blobs,
+        ledger_state=repository.write_value(cut.state),
+        history=history,
+    )
+    await run_blocking(repository.write_point, point)
+    add_backup_location(cluster, repository.location)
+    await router.call_leader(ChangeBackupRecord(BackupRecord(unix_time)), STALL_TIMEOUT_SECONDS)
+    await run_blocking(repository.prune_points, keep_count)
     return point
 
 
 def _read_previous_point(repository: BackupRepository, config: ClusterConfig) -> RestorePoint | None:
-    if not (numbers := repository.list_numbers()):
+    if (point := repository.start_point()) is None:
         return None
-    point = repository.read_point(numbers[-1])
     if not point.has_lineage(config.plan.manifest, config.authority.certificate):
         raise InputError(
-            f"{repository.get_point_path(point.number)} is from the unrelated run {point.manifest.run_id}; "
-            "give each run its own backup directory"
+            f"{repository.get_point_location(point.number)} is from the unrelated run "
+            f"{point.manifest.run_id}; give each run its own backup directory"
         )
     if config.plan.manifest.run_id in point.superseded_run_ids:
         raise InputError(
             f"the restored run {point.manifest.run_id} has replaced run {config.plan.manifest.run_id} in "
-            f"{repository.path}; stop the replaced cluster, or give it another backup directory"
+            f"{repository.location}; stop the replaced cluster, or give it another backup directory"
         )
     return point
 
 
 def _can_extend(
-    repository: BackupRepository, point: RestorePoint | None, config: ClusterConfig, cut: Cut
+    repository: BackupRepository,
+    point: RestorePoint | None,
+    config: ClusterConfig,
+    cut: Cut,
+    reads_history: bool,
 ) -> bool:
     """A restored or rolled back cluster uses update numbers again, so `point` must be in its history."""
     if point is None or point.manifest.run_id != config.plan.manifest.run_id:
         return False
     if not cut.state.contains_mark(point.mark):
         return False
-    if damage := repository.find_damage(point.history.list_objects()):
+    find_damage = repository.find_damage if reads_history else repository.find_missing_objects
+    if damage := find_damage(point.history.list_objects()):
         logger.warning("copying the whole history again: %s", min(damage.values()))
     return not damage

@@ -1,4 +1,4 @@
-"""Copies the model and the history of a cut from the servers into a backup directory."""
+"""Copies the model and the history of a cut from the servers into a backup."""
 
 import asyncio
 import contextlib
@@ -20,6 +20,7 @@ from bodega.transport.blobs import BlobReader
 from bodega.transport.router import Router
 
 _MAX_CONCURRENT_SHARD_COUNT = 4
+_TAG_OBJECT_BYTES = 8 * 2**20  # Also bounds the dirty pages that a Raft log on the same disk may wait for.
 
 ResultT = TypeVar("ResultT")
 
@@ -126,21 +127,22 @@ class HistoryDownload:
             return []
         state = self._cut.state
         prefix: int | None = 0
+        items, parts, byte_count = [], [], 0
         async with self._shard_slots:
-            with self._repository.open_writer() as writer:
-                while prefix is not None:
-                    request = ReadDoneTags(
-                        shard, state.position, self._base_update_number, state.update_count, prefix
-                    )
-                    page = await self._router.call_leader(request, STALL_TIMEOUT_SECONDS)
-                    numbers = np.frombuffer(page.entries, "<i8").reshape(-1, DONE_ENTRY_WORD_COUNT)[:, -1]
-                    np.subtract.at(
-                        self._missing_counts, numbers - (self._base_update_number + 1), np.int32(1)
-                    )
-                    await run_blocking(writer.append_bytes, page.entries)
-                    prefix = page.next_prefix
-                self._lost_tag_count += page.lost_tag_count
-                return [await run_blocking(writer.commit_object)] if writer.byte_count else []
+            while prefix is not None:
+                request = ReadDoneTags(
+                    shard, state.position, self._base_update_number, state.update_count, prefix
+                )
+                page = await self._router.call_leader(request, STALL_TIMEOUT_SECONDS)
+                numbers = np.frombuffer(page.entries, "<i8").reshape(-1, DONE_ENTRY_WORD_COUNT)[:, -1]
+                np.subtract.at(self._missing_counts, numbers - (self._base_update_number + 1), np.int32(1))
+                parts.append(page.entries)
+                prefix, byte_count = page.next_prefix, byte_count + len(page.entries)
+                if byte_count >= _TAG_OBJECT_BYTES or (byte_count and prefix is None):
+                    items.append(await run_blocking(self._repository.write_parts, parts))
+                    parts, byte_count = [], 0
+        self._lost_tag_count += page.lost_tag_count
+        return items
 
     def _check_tag_counts(self) -> None:
         """Each update must have one tag per record, except for the loss that the shards have recorded."""

@@ -2,16 +2,21 @@
 
 import contextlib
 import socket
+from collections.abc import AsyncIterator
 
 import msgspec
 
 from bodega.cluster.access.roster import Roster
-from bodega.cluster.access.roster_exchange import fetch_ledger_roster
+from bodega.cluster.access.roster_exchange import (
+    LEDGER_TIMEOUT_SECONDS,
+    LEDGER_UNAVAILABLE_ERRORS,
+    fetch_ledger_roster,
+)
 from bodega.cluster.backup.restore_point import RestorePoint
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.history_check import describe_stale_ledger
 from bodega.cluster.planning.plan import OPERATOR
-from bodega.protocol.errors import AccessDeniedError, RetryableError
+from bodega.protocol.backup_messages import BackupRecord, ChangeBackupRecord
 from bodega.protocol.identity import Role
 from bodega.transport.certificates import CertificateAuthority, issue_identity
 from bodega.transport.router import Router
@@ -31,16 +36,28 @@ def has_successor(cluster: ClusterDirectory) -> bool:
 
 async def fetch_old_roster(point: RestorePoint, authority: CertificateAuthority) -> Roster | None:
     """Ask the ledger of the run that wrote `point`. Return None unless it gives a current answer."""
+    async with _connect_to_old_run(point, authority) as router:
+        ledger_roster = await fetch_ledger_roster(router)
+        if not await describe_stale_ledger(router):
+            return Roster(members=[]).merge_members(ledger_roster.names or {}, ledger_roster.revocation_ids)
+    return None
+
+
+async def report_restored_run(point: RestorePoint, authority: CertificateAuthority, run_id: str) -> None:
+    """Tell the ledger of the run that wrote `point`, if it answers, that `run_id` replaces it."""
+    async with _connect_to_old_run(point, authority) as router:
+        request = ChangeBackupRecord(BackupRecord(restored_run_ids=(run_id,)))
+        await router.call_leader(request, LEDGER_TIMEOUT_SECONDS)
+
+
+@contextlib.asynccontextmanager
+async def _connect_to_old_run(point: RestorePoint, authority: CertificateAuthority) -> AsyncIterator[Router]:
+    """The block ends without an error if that run's ledger is unavailable."""
     authority = msgspec.structs.replace(authority, node_name_suffix=point.node_name_suffix)
     identity = msgspec.structs.replace(issue_identity(authority, OPERATOR), run_id=point.manifest.run_id)
     router = Router(create_runtime(identity, Role.OPERATOR), point.topology)
     try:
-        with contextlib.suppress(RetryableError, AccessDeniedError):  # Another run may have its addresses.
-            ledger_roster = await fetch_ledger_roster(router)
-            if not await describe_stale_ledger(router):
-                return Roster(members=[]).merge_members(
-                    ledger_roster.names or {}, ledger_roster.revocation_ids
-                )
-        return None
+        with contextlib.suppress(*LEDGER_UNAVAILABLE_ERRORS):
+            yield router
     finally:
         await router.close()

@@ -28,7 +28,7 @@ from bodega.ledger.service import create_ledger_state
 from bodega.ledger.settings import LedgerSettings
 from bodega.node import layout
 from bodega.node.run_identity import write_store_run_id
-from bodega.protocol.backup_messages import DONE_ENTRY_BYTES, DONE_ENTRY_WORD_COUNT
+from bodega.protocol.backup_messages import DONE_ENTRY_BYTES, DONE_ENTRY_WORD_COUNT, BackupRecord
 from bodega.protocol.blobs import BlobLocation
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InvariantError
@@ -107,6 +107,7 @@ class NodeDataWriter:
             feeds=[Feed(old.position) for _ in range(self._config.manifest.shard_count)],
             applied_index=SNAPSHOT_INDEX,
             timeline_id=0,
+            backup_record=BackupRecord(self._point.unix_time),
             timeline_ends={},
             model=self._model,
             retained_models=add_retained_model((), self._model),

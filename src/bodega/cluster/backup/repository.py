@@ -1,134 +1,124 @@
-"""A backup directory. Every method blocks.
+"""The restore points of one run and of its successors. Every method blocks.
 
-restore-points/NUMBER  A checked file with a RestorePoint. It is written after all of its objects are durable.
-objects/DIGEST         An immutable file that any number of restore points name.
-restored-run-RUN_ID    Empty. That run was restored from here, and may have revoked members since.
+restore-points/NUMBER   A checked file with a RestorePoint. It is created exclusively, after its objects.
+objects/NUMBER-DIGEST   An immutable file, written for that restore point. Later ones may name it too.
+restored-run-RUN_ID     That run was restored from here. The file lists the ids of the runs that it replaces.
+
+Concurrent commands need no lock. Restore point N names only its own objects and those of N - 1, and pruning
+deletes neither kind until some command has created N, after which no other command can.
 """
 
 import contextlib
-import fcntl
+import io
 import logging
 import os
 import re
 import tempfile
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
 from bodega.cluster.backup.restore_point import BackupObject, RestorePoint
+from bodega.cluster.backup.storage import BackupStorage
 from bodega.protocol.digests import BlobHasher
 from bodega.protocol.errors import ConflictError, CorruptionError, InputError
-from bodega.runtime.checked_file import read_checked_file, write_checked_file
-from bodega.runtime.disk import Disk
+from bodega.runtime.checked_file import decode_checked_value, encode_checked_value
+from bodega.runtime.temporary_files import explain_temporary_file_errors
 
 logger = logging.getLogger(__name__)
 
 FORMAT_VERSION = 1
 
 _READ_BYTES = 2**20
-_SYNC_INTERVAL_BYTES = 32 * 2**20  # Bounds the dirty pages that a Raft log on the same disk may wait for.
+_MAX_BUFFER_BYTES = 64 * 2**20  # Per ObjectWriter. A larger object goes through a temporary file.
 _VERIFICATION_THREAD_COUNT = 4
-_RESTORED_RUN_PREFIX = "restored-run-"
-_PARTIAL_PREFIX = "bodega-partial-"
-_match_object_name = re.compile(rf"[0-9a-f]{{64,66}}|{_PARTIAL_PREFIX}\w+").fullmatch
+_POINTS_DIRECTORY = "restore-points"
+_OBJECTS_DIRECTORY = "objects"
+_match_point_name = re.compile(r"\d{8}").fullmatch
+_match_object_name = re.compile(r"(\d{8})-[0-9a-f]{32}").match  # Also that of its temporary file.
+_match_restore_name = re.compile(r"restored-run-(\w+)").fullmatch
 
 ValueT = TypeVar("ValueT")
 
 
 class ObjectWriter:
-    """Streams one object. Closing it without `commit_object` leaves no file."""
+    """Collects one object. Closing it without `commit_object` leaves no file."""
 
-    def __init__(self, directory: Path, expected_digest: bytes) -> None:
-        self._descriptor, name = tempfile.mkstemp(prefix=_PARTIAL_PREFIX, dir=directory)
-        self._path = Path(name)
+    def __init__(self, storage: BackupStorage, point_number: int, expected_digest: bytes) -> None:
+        self._storage = storage
+        self._point_number = point_number
+        self._buffer = tempfile.SpooledTemporaryFile(_MAX_BUFFER_BYTES)  # noqa: SIM115
         self._hasher = BlobHasher(expected_digest)
-        self.byte_count = self._synced_byte_count = 0
+        self.byte_count = 0
 
     def append_bytes(self, data: bytes) -> None:
-        Disk().write_at(self._descriptor, data, self.byte_count)
+        with explain_temporary_file_errors():
+            self.byte_count += self._buffer.write(data)
         self._hasher.add_bytes(data)
-        self.byte_count += len(data)
-        if self.byte_count >= self._synced_byte_count + _SYNC_INTERVAL_BYTES:
-            Disk().sync_file(self._descriptor)
-            self._synced_byte_count = self.byte_count
 
     def commit_object(self) -> BackupObject:
-        Disk().sync_file(self._descriptor)
-        digest = self._hasher.compute_digest()
-        self._path.replace(self._path.with_name(digest.hex()))
-        return BackupObject(digest, self.byte_count)
+        item = BackupObject(self._hasher.compute_digest(), self.byte_count, self._point_number)
+        self._buffer.seek(0)
+        self._storage.write_file(f"{_OBJECTS_DIRECTORY}/{item.name}", self._buffer)
+        return item
 
     def close(self) -> None:
-        os.close(self._descriptor)
-        self._path.unlink(missing_ok=True)
+        self._buffer.close()
 
 
 class BackupRepository:
-    def __init__(self, path: str | os.PathLike[str]) -> None:
-        self.path = Path(path).resolve()
-        self._points_path = self.path / "restore-points"
-        self._objects_path = self.path / "objects"
+    def __init__(self, location: str | os.PathLike[str]) -> None:
+        """`location` is a directory, or the URL of a prefix in a bucket."""
+        self._storage = BackupStorage(location)
+        self.location = self._storage.location
+        self._next_number = 1  # Of the restore point that new objects are written for.
 
-    def record_restored_run(self, run_id: str) -> None:
-        Disk().replace_file(self.path / f"{_RESTORED_RUN_PREFIX}{run_id}", b"")
+    def record_restored_run(self, run_id: str, replaced_run_ids: Iterable[str]) -> None:
+        content = io.BytesIO("\n".join(sorted(replaced_run_ids)).encode())
+        self._storage.write_file(f"restored-run-{run_id}", content)
 
-    def list_restored_run_ids(self) -> set[str]:
-        paths = self.path.glob(f"{_RESTORED_RUN_PREFIX}*")
-        return {path.name.removeprefix(_RESTORED_RUN_PREFIX) for path in paths}
+    def read_restored_runs(self) -> dict[str, list[str]]:
+        """Return the ids of the replaced runs, by the id of each restored run."""
+        matches = filter(None, map(_match_restore_name, self._storage.list_sizes("")))
+        return {m[1]: self._storage.read_file(m[0]).decode(errors="replace").split() for m in matches}
 
-    def create_directories(self) -> None:
-        for path in (self.path, self._points_path, self._objects_path):
-            try:
-                path.mkdir(mode=0o700, parents=True, exist_ok=True)
-            except OSError as error:
-                raise InputError(f"cannot create {path}: {error.strerror}") from error
-            Disk().sync_directory(path.parent)
+    def start_point(self) -> RestorePoint | None:
+        """Prepare to write the next restore point. Return the newest one, whose objects it may share."""
+        self._storage.create_directories(_POINTS_DIRECTORY, _OBJECTS_DIRECTORY)
+        number = max(self.list_numbers(), default=0)
+        self._next_number = number + 1
+        return self.read_point(number) if number else None
 
-    @contextlib.contextmanager
-    def lock_files(self, is_exclusive: bool) -> Iterator[None]:
-        """A command that adds or deletes files needs the exclusive lock."""
-        if not self._points_path.is_dir():
-            raise InputError(f"{self.path} is not a backup: it has no directory {self._points_path.name}")
-        descriptor = os.open(self._points_path, os.O_RDONLY | os.O_DIRECTORY)
-        try:
-            try:
-                fcntl.flock(descriptor, (fcntl.LOCK_EX if is_exclusive else fcntl.LOCK_SH) | fcntl.LOCK_NB)
-            except BlockingIOError:
-                raise ConflictError(f"another command is using {self.path}; repeat this one later") from None
-            yield
-        finally:
-            os.close(descriptor)
+    def get_point_location(self, number: int) -> str:
+        return f"{self.location}/{_format_point_name(number)}"
 
-    def get_point_path(self, number: int) -> Path:
-        return self._points_path / f"{number:08d}"
-
-    def get_object_path(self, item: BackupObject) -> Path:
-        return self._objects_path / item.digest.hex()
+    def get_object_location(self, item: BackupObject) -> str:
+        return f"{self.location}/{_OBJECTS_DIRECTORY}/{item.name}"
 
     def list_numbers(self) -> list[int]:
-        return sorted(int(path.name) for path in self._points_path.glob("[0-9]" * 8))
+        return sorted(map(int, filter(_match_point_name, self._storage.list_sizes(_POINTS_DIRECTORY))))
 
     def iter_points(self) -> Iterator[RestorePoint]:
-        """Yield the restore points, oldest first. Skip those whose own file is damaged, with a warning."""
+        """Yield the restore points, oldest first. Skip a damaged or just pruned one, with a warning."""
         for number in self._require_numbers():
             try:
                 yield self.read_point(number)
-            except CorruptionError as error:
+            except (CorruptionError, InputError) as error:
                 logger.warning("%s", error)
 
     def read_newest_point(self) -> RestorePoint:
         return self.read_point(self._require_numbers()[-1])
 
     def read_point(self, number: int) -> RestorePoint:
-        path = self.get_point_path(number)
+        path = self.get_point_location(number)
         try:
-            point = read_checked_file(path, RestorePoint, FORMAT_VERSION)
+            data = self._storage.read_file(_format_point_name(number))
+            point = decode_checked_value(data, RestorePoint, FORMAT_VERSION, path)
         except FileNotFoundError:
             raise InputError(
-                f"{self.path} has no restore point {number}; see `bodega backups list`"
+                f"{self.location} has no restore point {number}; see `bodega backups list`"
             ) from None
         except (CorruptionError, msgspec.DecodeError) as error:
             raise CorruptionError(f"{path} is damaged; replace it from a copy, or move it away") from error
@@ -138,39 +128,66 @@ class BackupRepository:
 
     def _require_numbers(self) -> list[int]:
         if not (numbers := self.list_numbers()):
-            raise InputError(f"{self.path} has no restore point")
+            raise InputError(f"{self.location} has no restore point")
         return numbers
 
     def write_point(self, point: RestorePoint) -> None:
-        Disk().sync_directory(self._objects_path)
-        write_checked_file(Disk(), self.get_point_path(point.number), point, FORMAT_VERSION)
+        """Raise ConflictError if a concurrent backup has added a restore point since `start_point`."""
+        content = io.BytesIO(encode_checked_value(point, FORMAT_VERSION))
+        with contextlib.suppress(FileExistsError):
+            if max(self.list_numbers(), default=0) < point.number:
+                self._storage.write_file(_format_point_name(point.number), content, may_replace=False)
+                # If the others have meanwhile created and pruned this number, its objects may be deleted.
+                if not self.find_missing_objects(point.list_objects()):
+                    return
+                self._storage.delete_files(_POINTS_DIRECTORY, [f"{point.number:08d}"])
+        raise ConflictError(f"another command has changed {self.location} during this backup; repeat it")
 
     def open_writer(self, expected_digest: bytes = b"") -> contextlib.closing[ObjectWriter]:
         """`expected_digest` only selects the hash algorithm."""
-        return contextlib.closing(ObjectWriter(self._objects_path, expected_digest))
+        return contextlib.closing(ObjectWriter(self._storage, self._next_number, expected_digest))
+
+    def write_parts(self, parts: Iterable[bytes]) -> BackupObject:
+        with self.open_writer() as writer:
+            for part in parts:
+                writer.append_bytes(part)
+            return writer.commit_object()
 
     def write_value(self, value: object) -> BackupObject:
-        with self.open_writer() as writer:
-            writer.append_bytes(msgspec.msgpack.encode(value))
-            return writer.commit_object()
+        return self.write_parts([msgspec.msgpack.encode(value)])
 
     def read_value(self, item: BackupObject, value_type: type[ValueT]) -> ValueT:
         return msgspec.msgpack.decode(b"".join(self.iter_chunks(item)), type=value_type)
 
     def iter_chunks(self, item: BackupObject, chunk_bytes: int = _READ_BYTES) -> Iterator[bytes]:
-        """Raise CorruptionError for a damaged object, at the latest after its last chunk."""
-        path, hasher = self.get_object_path(item), BlobHasher(item.digest)
+        """Yield chunks of `chunk_bytes`. Damage raises CorruptionError, at the latest for the last chunk."""
+        location, hasher = self.get_object_location(item), BlobHasher(item.digest)
+        pending, byte_count = b"", 0
         try:
-            with path.open("rb") as file:
-                if (byte_count := os.fstat(file.fileno()).st_size) != item.byte_count:
-                    raise CorruptionError(f"{path} has {byte_count} bytes, expected {item.byte_count}")
-                while chunk := file.read(chunk_bytes):
-                    hasher.add_bytes(chunk)
-                    yield chunk
+            for data in self._storage.iter_chunks(f"{_OBJECTS_DIRECTORY}/{item.name}", chunk_bytes):
+                while len(pending) >= chunk_bytes:
+                    yield pending[:chunk_bytes]
+                    pending = pending[chunk_bytes:]
+                hasher.add_bytes(data)
+                pending, byte_count = pending + data, byte_count + len(data)
+        except FileNotFoundError:
+            raise CorruptionError(f"{location} is missing") from None
         except OSError as error:
-            raise CorruptionError(f"cannot read {path}: {error.strerror}") from error
+            raise CorruptionError(f"cannot read {location}: {error}") from error
+        if byte_count != item.byte_count:
+            raise CorruptionError(f"{location} has {byte_count} bytes, expected {item.byte_count}")
         if hasher.compute_digest() != item.digest:
-            raise CorruptionError(f"{path} does not match its digest")
+            raise CorruptionError(f"{location} does not match its digest")
+        yield from (pending[start : start + chunk_bytes] for start in range(0, len(pending), chunk_bytes))
+
+    def find_missing_objects(self, items: Iterable[BackupObject]) -> dict[BackupObject, str]:
+        """Like `find_damage`, but only compare the names and sizes with a listing."""
+        sizes = self._storage.list_sizes(_OBJECTS_DIRECTORY)
+        return {
+            item: f"{self.get_object_location(item)} is missing or truncated"
+            for item in items
+            if sizes.get(item.name) != item.byte_count
+        }
 
     def find_damage(self, items: Iterable[BackupObject]) -> dict[BackupObject, str]:
         """Read `items`, and return a message with the file's name for each damaged one."""
@@ -190,13 +207,16 @@ class BackupRepository:
         """Return the damage of each restore point, by number. Each object is read once."""
         verified: set[BackupObject] = set()
         damage: dict[BackupObject, str] = {}
-        findings = {number: [f"{self.get_point_path(number)} is damaged"] for number in self.list_numbers()}
+        findings = {
+            number: [f"{self.get_point_location(number)} is damaged"] for number in self.list_numbers()
+        }
         for point in self.iter_points():
             items = set(point.list_objects())
             damage |= self.find_damage(items - verified)
             verified |= items
             findings[point.number] = sorted(damage[item] for item in items & damage.keys())
-        return findings
+        kept_numbers = set(self.list_numbers())  # A concurrent backup may have pruned the others.
+        return {number: messages for number, messages in findings.items() if number in kept_numbers}
 
     def check_point(self, point: RestorePoint) -> None:
         if damage := self.find_damage(point.list_objects()):
@@ -207,19 +227,21 @@ class BackupRepository:
 
         Return the numbers of the deleted restore points. While a kept one is unreadable, every object stays.
         """
-        numbers = self.list_numbers()
+        numbers = self._require_numbers()
         deleted_numbers = numbers[:-keep_count] if keep_count else []
-        for number in deleted_numbers:
-            self.get_point_path(number).unlink()
-        Disk().sync_directory(self._points_path)  # No restore point may outlive its objects in a power loss.
-        kept_objects: set[BackupObject] = set()
+        self._storage.delete_files(_POINTS_DIRECTORY, [f"{number:08d}" for number in deleted_numbers])
+        names = set(self._storage.list_sizes(_OBJECTS_DIRECTORY))
         unread_numbers = set(numbers[len(deleted_numbers) :])
         for point in self.iter_points():
-            kept_objects.update(point.list_objects())
-            unread_numbers.remove(point.number)
-        if unread_numbers:
-            return deleted_numbers
-        for name in set(os.listdir(self._objects_path)) - {item.digest.hex() for item in kept_objects}:
-            if _match_object_name(name):
-                (self._objects_path / name).unlink()
+            names.difference_update(item.name for item in point.list_objects())
+            unread_numbers.discard(point.number)
+        if not unread_numbers:
+            # An object with a higher number may belong to a backup that is still running.
+            matches = filter(None, map(_match_object_name, sorted(names)))
+            unused_names = [match.string for match in matches if int(match[1]) <= numbers[-1]]
+            self._storage.delete_files(_OBJECTS_DIRECTORY, unused_names)
         return deleted_numbers
+
+
+def _format_point_name(number: int) -> str:
+    return f"{_POINTS_DIRECTORY}/{number:08d}"

@@ -11,25 +11,27 @@ from typing import Any, NamedTuple
 import msgspec
 
 from bodega.cluster import initialize
-from bodega.cluster.access.key_usage import inherit_usage
+from bodega.cluster.access.key_usage import inherit_usage, require_usage_import
 from bodega.cluster.access.revocation import collect_revocations
 from bodega.cluster.access.roster import Roster
 from bodega.cluster.access.tag_keys import TagKeyFile, TagManifestFile
 from bodega.cluster.backup.authority import AuthorityFile, read_authority_file
-from bodega.cluster.backup.members import fetch_old_roster, has_successor
+from bodega.cluster.backup.members import fetch_old_roster, has_successor, report_restored_run
 from bodega.cluster.backup.node_data import NodeDataWriter
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import RestorePoint
+from bodega.cluster.backup.successors import add_backup_location
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions
 from bodega.cluster.planning.machines import Machine
 from bodega.cluster.planning.plan import ClusterPlan
 from bodega.ledger.live_state import LiveState
-from bodega.protocol.errors import InputError, TagKeyMismatchError
+from bodega.protocol.errors import CorruptionError, InputError, TagKeyMismatchError
 from bodega.protocol.manifest import TagManifest, TagScheme
 from bodega.protocol.tensors import count_tensor_bytes
 from bodega.runtime.config_file import read_config_file
 from bodega.tagging.keys import check_tag_key
+from bodega.tagging.quota import IMPORT_MARKER_FILE_NAME
 
 logger = logging.getLogger(__name__)
 
@@ -50,6 +52,7 @@ class RestoreOptions:
     previous_run_path: Path | None = None  # The replaced cluster's directory, for its revocations.
     revoked_names: tuple[str, ...] = ()  # Further members to revoke, which the backup may not know.
     trusts_backup_members: bool = False  # The operator confirms that no later revocation is missing.
+    is_trial: bool = False  # It replaces no run, so neither the backup nor the old ledger records it.
 
 
 class RestoreResult(NamedTuple):
@@ -64,39 +67,61 @@ def restore_cluster(
     """Fill the empty or missing `directory`. A failure leaves it as it was."""
     cluster = ClusterDirectory(directory)
     initialize.check_empty(cluster.path)
-    with repository.lock_files(is_exclusive=False):
-        newest = repository.read_newest_point()
-        point = newest if options.point_number is None else repository.read_point(options.point_number)
-        point_path = repository.get_point_path(point.number)
-        if not point.has_lineage(newest.manifest, newest.authority_certificate):
-            raise InputError(
-                f"{point_path} and {repository.get_point_path(newest.number)} are from unrelated runs; "
-                "move the foreign file away"
-            )
-        authority_file = read_authority_file(options.authority_path, point.authority_certificate, point_path)
-        tag_key = _read_tag_key(options, point.manifest.tags)
-        repository.check_point(point)
-        state = repository.read_value(point.ledger_state, LiveState)
-        config = _plan_cluster(point, newest, state, options, authority_file, tag_key)
-        old_roster = asyncio.run(fetch_old_roster(newest, authority_file.authority))
-        roster = _merge_rosters(newest, old_roster, repository.list_restored_run_ids(), options)
+    newest = repository.read_newest_point()
+    point = newest if options.point_number is None else repository.read_point(options.point_number)
+    point_location = repository.get_point_location(point.number)
+    if not point.has_lineage(newest.manifest, newest.authority_certificate):
+        raise InputError(
+            f"{point_location} and {repository.get_point_location(newest.number)} are from unrelated runs; "
+            "move the foreign file away"
+        )
+    authority_file = read_authority_file(options.authority_path, point.authority_certificate, point_location)
+    tag_key = _read_tag_key(options, point.manifest.tags)
+    repository.check_point(point)
+    state = repository.read_value(point.ledger_state, LiveState)
+    config = _plan_cluster(point, newest, state, options, authority_file, tag_key)
+    old_roster = asyncio.run(fetch_old_roster(newest, authority_file.authority))
+    restored_run_ids = set(repository.read_restored_runs())
+    roster = _merge_rosters(newest, old_roster, restored_run_ids, options)
+    previous_run = ClusterDirectory(options.previous_run_path) if options.previous_run_path else None
 
-        def write_data() -> None:
-            asyncio.run(NodeDataWriter(repository, point, cluster, config.plan).write_data(roster))
-            if (
-                options.previous_run_path
-                and (previous_run := ClusterDirectory(options.previous_run_path)).is_stopped()
-            ):
-                inherit_usage(previous_run, cluster, config.plan)
+    def write_data() -> None:
+        asyncio.run(NodeDataWriter(repository, point, cluster, config.plan).write_data(roster))
+        if previous_run and previous_run.is_stopped():
+            _inherit_readable_usage(previous_run, cluster, config.plan)
 
-        initialize.write_cluster(cluster, config, tag_key, None, roster, write_data)
+    initialize.write_cluster(cluster, config, tag_key, None, roster, write_data)
+    if not options.is_trial:
+        run_id = config.plan.manifest.run_id
+        for known_cluster in filter(None, (cluster, previous_run)):
+            add_backup_location(known_cluster, repository.location)
+        replaced_run_ids = {newest.manifest.run_id, *newest.superseded_run_ids, *restored_run_ids}
         try:
-            repository.record_restored_run(config.plan.manifest.run_id)
+            repository.record_restored_run(run_id, replaced_run_ids)
         except OSError as error:  # The backup may be read-only.
             logger.warning(
                 "to replace this run, pass it as --previous-run: the backup cannot record it (%s)", error
             )
+        if old_roster is not None:
+            asyncio.run(report_restored_run(newest, authority_file.authority, run_id))
     return RestoreResult(cluster, point, old_roster is not None)
+
+
+def _inherit_readable_usage(
+    previous_run: ClusterDirectory, cluster: ClusterDirectory, plan: ClusterPlan
+) -> None:
+    """Damage in the old cluster is a reason for a restore, so it must not prevent one."""
+    try:
+        inherit_usage(previous_run, cluster, plan)
+    except (InputError, CorruptionError) as error:
+        require_usage_import(cluster, plan.topology)
+        logger.warning(
+            "cannot take the quota counts and limits from --previous-run: %s. Before the new key nodes can "
+            "start, run `bodega key import-usage` with an intact old key node, or delete their files named "
+            "%s to count from zero",
+            error,
+            IMPORT_MARKER_FILE_NAME,
+        )
 
 
 def _merge_rosters(

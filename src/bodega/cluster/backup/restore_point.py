@@ -15,10 +15,15 @@ from bodega.protocol.topology import Topology
 
 
 class BackupObject(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """An immutable file, named by the digest of its content."""
+    """An immutable file."""
 
     digest: bytes
     byte_count: int
+    point_number: int  # Of the restore point that it was written for.
+
+    @property
+    def name(self) -> str:
+        return f"{self.point_number:08d}-{self.digest.hex()}"
 
 
 class HistoryObjects(msgspec.Struct, frozen=True):

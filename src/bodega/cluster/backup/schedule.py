@@ -1,0 +1,26 @@
+"""Repeats a backup at a fixed interval."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+
+from bodega.protocol.errors import BodegaError, InputError
+
+logger = logging.getLogger(__name__)
+
+_RETRY_SECONDS = 300.0
+
+
+async def repeat_backup(run_backup: Callable[[], Awaitable[None]], interval_seconds: float) -> None:
+    """Run until cancelled, or until an InputError, which no retry resolves."""
+    loop = asyncio.get_running_loop()
+    while True:
+        next_time = loop.time() + interval_seconds
+        try:
+            await run_backup()
+        except InputError:
+            raise
+        except (BodegaError, OSError) as error:
+            logger.warning("the backup has failed, and will be repeated: %s", error)
+            next_time = min(next_time, loop.time() + _RETRY_SECONDS)
+        await asyncio.sleep(next_time - loop.time())

@@ -1,0 +1,88 @@
+"""The files of a backup, in a directory or a bucket. Every method blocks, and raises OSError on a failure."""
+
+import contextlib
+import os
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+from typing import IO, Any
+
+from bodega.protocol.errors import InputError
+from bodega.runtime.disk import Disk
+from bodega.runtime.temporary_files import open_output_file
+
+_URL_PREFIXES = ("s3://", "gs://", "az://")
+_UPLOAD_PART_BYTES = 16 * 2**20  # A smaller file takes one request.
+
+
+class BackupStorage:
+    """A bucket's credentials and endpoint come from the environment variables that obstore documents."""
+
+    def __init__(self, location: str | os.PathLike[str]) -> None:
+        location = os.fspath(location)
+        if "://" in location and not location.startswith(_URL_PREFIXES):
+            raise InputError(f"{location} must be a directory, or start with one of {_URL_PREFIXES}")
+        self._directory = None if "://" in location else Path(location).resolve()
+        self.location = str(self._directory or location.rstrip("/"))
+        self._store: Any = None
+
+    def create_directories(self, *names: str) -> None:
+        """A bucket has no directories, and must exist."""
+        for path in [self._directory / name for name in ("", *names)] if self._directory else ():
+            try:
+                path.mkdir(mode=0o700, parents=True, exist_ok=True)
+            except OSError as error:
+                raise InputError(f"cannot create {path}: {error.strerror}") from error
+            Disk().sync_directory(path.parent)
+
+    def list_sizes(self, directory: str) -> dict[str, int]:
+        """Return the byte count of each file directly in `directory`, by its name there."""
+        with self._open_store() as store:
+            files = store.list_with_delimiter(directory)["objects"]
+        return {file["path"].rpartition("/")[2]: file["size"] for file in files}
+
+    def iter_chunks(self, name: str, min_chunk_bytes: int = 2**20) -> Iterator[bytes]:
+        with self._open_store() as store:
+            yield from map(bytes, store.get(name).stream(min_chunk_bytes))
+
+    def read_file(self, name: str) -> bytes:
+        return b"".join(self.iter_chunks(name))
+
+    def write_file(self, name: str, content: IO[bytes], *, may_replace: bool = True) -> None:
+        """Write atomically and durably. Without `may_replace`, an existing file raises FileExistsError."""
+        if self._directory is None:
+            with self._open_store() as store:
+                mode = "overwrite" if may_replace else "create"
+                store.put(name, content, mode=mode, chunk_size=_UPLOAD_PART_BYTES, max_concurrency=4)
+            return
+        # obstore's LocalStore never calls fsync.
+        with (
+            open_output_file(self._directory / name, may_replace=may_replace) as descriptor,
+            open(descriptor, "wb", closefd=False) as file,
+        ):
+            shutil.copyfileobj(content, file, 2**20)
+
+    def delete_files(self, directory: str, names: list[str]) -> None:
+        """Delete durably. A concurrent command may have deleted some of them."""
+        for name in names:
+            with contextlib.suppress(FileNotFoundError), self._open_store() as store:
+                store.delete(f"{directory}/{name}")
+        if self._directory is not None:
+            Disk().sync_directory(self._directory / directory)
+
+    @contextlib.contextmanager
+    def _open_store(self) -> Iterator[Any]:
+        import obstore  # Only the commands that use a backup load the library.
+
+        if self._directory is not None and not self._directory.is_dir():
+            raise InputError(f"{self.location} is not a backup: there is no such directory")
+        try:
+            if self._store is None and self._directory is not None:
+                self._store = obstore.store.LocalStore(self._directory)
+            elif self._store is None:
+                self._store = obstore.store.from_url(self.location)
+            yield self._store
+        except obstore.exceptions.AlreadyExistsError as error:
+            raise FileExistsError(self.location) from error
+        except obstore.exceptions.BaseError as error:
+            raise OSError(f"{self.location}: {str(error).splitlines()[0]}") from error

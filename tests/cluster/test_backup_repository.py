@@ -1,0 +1,111 @@
+"""Directories and buckets, concurrent commands, and the schedule."""
+
+import asyncio
+from unittest import mock
+
+import msgspec
+import pytest
+
+from bodega.cluster.backup.repository import BackupRepository
+from bodega.cluster.backup.restore_point import BackupObject
+from bodega.cluster.backup.schedule import repeat_backup
+from bodega.cluster.directory import ClusterDirectory
+from bodega.protocol.errors import ConflictError, InputError, OutcomeUnknownError
+from tests.cluster.backups import Member, back_up_cluster, create_texts, export_keys
+from tests.cluster.commands import run_command
+from tests.cluster.s3_mock import serve_bucket
+from tests.cluster.test_backup_restore import check_audit
+
+URL = "s3://bucket/run"
+
+
+class SmallPoint(msgspec.Struct):
+    number: int
+    items: list[BackupObject]
+
+    def list_objects(self):
+        return self.items
+
+
+@pytest.fixture
+def bucket_files(monkeypatch):
+    with serve_bucket(monkeypatch) as files:
+        yield files
+
+
+@pytest.fixture(params=["directory", "bucket"])
+def start_backup(request, bucket_files, tmp_path, monkeypatch):
+    """Return a function that writes one object, and returns the repository and an unwritten point."""
+    monkeypatch.setattr("bodega.cluster.backup.repository.RestorePoint", SmallPoint)
+
+    def write_object(data):
+        repository = BackupRepository(URL if request.param == "bucket" else tmp_path / "a #1 %20")
+        previous = repository.start_point()
+        return repository, SmallPoint(
+            previous.number + 1 if previous else 1, [repository.write_parts([data])]
+        )
+
+    return write_object
+
+
+def finish_backup(repository, point):
+    repository.write_point(point)
+    repository.prune_points(1)
+    assert repository.verify_points() == {point.number: []}
+
+
+def test_pruning_keeps_the_objects_of_a_running_backup(start_backup):
+    finish_backup(*start_backup(b"first"))
+    repository, point = start_backup(b"second")
+    BackupRepository(repository.location).prune_points(1)
+    finish_backup(repository, point)
+
+
+@pytest.mark.parametrize("is_listing_stale", [False, True])
+@pytest.mark.parametrize("overtaking_count", [1, 2])
+def test_an_overtaken_backup_changes_no_restore_point(start_backup, overtaking_count, is_listing_stale):
+    repository, point = start_backup(b"slow")
+    for _ in range(overtaking_count):
+        finish_backup(*start_backup(b"fast"))
+    numbers = [] if is_listing_stale else repository.list_numbers()
+    with mock.patch.object(repository, "list_numbers", return_value=numbers), pytest.raises(ConflictError):
+        repository.write_point(point)
+    assert repository.verify_points() == {overtaking_count: []}
+
+
+@pytest.mark.parametrize("chunk_bytes", [999, 100_000, 2**20])
+def test_chunks_have_the_requested_size(start_backup, chunk_bytes):
+    repository, point = start_backup(data := bytes(range(250)) * 1200)
+    expected = [data[start : start + chunk_bytes] for start in range(0, len(data), chunk_bytes)]
+    assert list(repository.iter_chunks(point.items[0], chunk_bytes)) == expected
+
+
+def test_unusable_locations_are_explained(bucket_files, tmp_path, monkeypatch):
+    for location, message in [(URL, "no restore point"), (tmp_path / "a", "no such"), ("ftp://a", "s3://")]:
+        assert message in run_command("backups", "verify", location, expected_exit_code=2).stderr
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "wrong")
+    assert "403" in run_command("backups", "list", URL, expected_exit_code=1).stderr
+
+
+def test_a_run_is_restored_from_a_bucket(start_new_cluster, bucket_files, tmp_path):
+    cluster = start_new_cluster(node_count=1, tag_scheme="shared-key")
+    member = Member(cluster, tmp_path, "member", [])
+    for start in (0, 100, 200):
+        member.append_texts(create_texts(start, start + 100))
+        member.train_records()
+        back_up_cluster(cluster, URL, "--keep", 1, "--trust-earlier-files")
+        if not start:
+            [item] = BackupRepository(URL).read_point(1).history.updates
+            bucket_files[f"run/objects/{item.name}"] = b"truncated"
+            assert item.name in run_command("backups", "verify", URL, expected_exit_code=1).stdout
+    run_command("restore", URL, tmp_path / "restored", *export_keys(cluster, tmp_path), "--nodes", 1)
+    check_audit(ClusterDirectory(tmp_path / "restored"), 300)
+
+
+def test_the_schedule_continues_after_an_outage_and_ends_on_bad_input():
+    run_backup = mock.AsyncMock(
+        side_effect=[None, OutcomeUnknownError(""), OSError(), InputError("replaced")]
+    )
+    with mock.patch("asyncio.sleep") as sleep, pytest.raises(InputError, match="replaced"):
+        asyncio.run(repeat_backup(run_backup, 3600))
+    assert [call.args[0] for call in sleep.call_args_list] == pytest.approx([3600, 300, 300], abs=60)
