@@ -11,17 +11,15 @@ import gzip
 import itertools
 import multiprocessing
 import time
-import zlib
 from pathlib import Path
 
-import ml_dtypes
 import numpy as np
 import problems
 import simulate
 import torch
+from encoded_run import EncodedRun
 
-from bodega.protocol.encodings import MIN_ENCODED_ELEMENTS, decode_rounded_slice, encode_rounded_slice
-from bodega.protocol.quantization import dequantize_blocks, quantize_values
+from bodega.protocol.encodings import MIN_ENCODED_ELEMENTS
 
 MODEL_NAME = "distilbert/distilgpt2"
 LANGUAGE_PROBLEMS = ("distilgpt2", "distilgpt2-f32", "distilgpt2-lora")
@@ -68,44 +66,6 @@ def create_language_problem(name, data_directory, record_count):
     return problem
 
 
-class EncodedProblem:
-    """Trains from the weights as downloaded, and adds the delta as uploaded."""
-
-    def __init__(self, problem, variant, seed, min_element_count):
-        self.min_element_count = min_element_count
-        self.problem, self.random = problem, np.random.default_rng(seed)
-        self.upload_encoding, self.download_encoding = variant.split("/")
-        self.initial_weights, self.buffer_names = problem.initial_weights, problem.buffer_names
-
-    def train_weights(self, weights, rows):
-        names = [
-            n for n, values in weights.items() if values.dtype.kind == "f" and n not in self.buffer_names
-        ]
-        names = [name for name in names if weights[name].size >= self.min_element_count]
-        base = weights | {name: self.download_values(weights[name]) for name in names}
-        result = self.problem.train_weights(base, rows)
-        for name in names:
-            result[name] = weights[name] + self.round_values(result[name] - base[name], self.upload_encoding)
-        return result
-
-    def download_values(self, values):
-        """`bf16` is the production download, and `plain-bf16` leaves the low bits zero."""
-        if self.download_encoding != "bf16":
-            return self.round_values(values, self.download_encoding.removeprefix("plain-"))
-        data = memoryview(bytes(encode_rounded_slice(b"", {"values": values}, ["values"])))
-        # As in the client, all tasks that start from one version get the same low bits.
-        random = np.random.default_rng(zlib.crc32(values.ravel()[:MIN_ENCODED_ELEMENTS]))
-        return np.frombuffer(b"".join(decode_rounded_slice(data, random)), np.float32)
-
-    def round_values(self, values, encoding):
-        if encoding == "exact":
-            return values
-        if encoding == "bf16":
-            return values.astype(ml_dtypes.bfloat16).astype(values.dtype)
-        blocks = quantize_values(values, {"int8": "Q8", "int4": "Q4"}[encoding], self.random)
-        return dequantize_blocks(blocks, values.size)
-
-
 def measure_loss(case, variant, seed, data_directory):
     name, member_count, record_count, task_record_count, scenario = case.split(",")
     arguments = simulate.parse_arguments(
@@ -117,7 +77,7 @@ def measure_loss(case, variant, seed, data_directory):
     rows = problem.rows[np.random.default_rng(seed).permutation(len(problem.rows))]
     # The small problems would otherwise stay exact.
     min_element_count = MIN_ENCODED_ELEMENTS if name in LANGUAGE_PROBLEMS else 0
-    run = simulate.AsynchronousRun(EncodedProblem(problem, variant, seed, min_element_count), rows, arguments)
+    run = EncodedRun(problem, rows, arguments, variant, min_element_count)
     for weights in run.iter_versions():  # noqa: B007
         pass
     return problem.compute_loss(weights), run.updates[-1].weight.round_index

@@ -191,13 +191,22 @@ class AsynchronousRun:
             return
         self.issued_count += row_count
         del self.versions[: bisect.bisect_right(self.versions, (time - arguments.prefetch, math.inf)) - 1]
-        base = self.versions[-1 if self.must_wait.get(member) else 0]
+        base = self.download_version(member)
         self.weighting.start_task(
             member, "", member, math.ceil(row_count / self.count_rows_per_record(member))
         )
         jitter = self.random.lognormal(0, 0.01 if arguments.scenario == "together" else 0.2)
         end_time = time + self.durations[member] * size * jitter
-        heapq.heappush(self.events, (end_time, member, (row_count, base[1], base[3])))
+        heapq.heappush(self.events, (end_time, member, (row_count, *base)))
+
+    def download_version(self, member):
+        """Return the last update number and the weights of the version that a task starts from."""
+        _, update_count, _, weights = self.versions[-1 if self.must_wait.get(member) else 0]
+        return update_count, weights
+
+    def upload_delta(self, delta):
+        """Return `delta` as the aggregator decodes it."""
+        return delta
 
     def finish_task(self, time, member, row_count, base_update_number, base_weights):
         _, update_count, accepted_count, weights = self.versions[-1]
@@ -218,6 +227,7 @@ class AsynchronousRun:
                 values -= (weights if accepted.rebased_version and is_float else base_weights)[name]
             if is_float:
                 values *= self.arguments.outlier if member == 1 else 1
+        update = self.upload_delta(update)
         accepted.norm, *other_norms = compute_norms(update, self.problem.buffer_names)
         norms = UpdateNorms(record_count, work, self.rule.estimate_own_norm(accepted, base), *other_norms)
         if self.outliers.submit_norms(member, norms):
