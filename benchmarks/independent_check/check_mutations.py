@@ -198,8 +198,8 @@ MEAN_MUTATIONS = {
         is_outlier=True
     ),
     "Mean: an update's work is not its tokens": partial(set_first_entry, "work", 1),
-    "Mean: a quantized value is over one step from the delta": partial(scale_upload, "extremes", 1.2),
-    "Mean: quantization is biased": partial(scale_upload, "copies", 0.99),
+    "Mean: the quantization error is too large": partial(scale_upload, "deviations", 1.2),
+    "Mean: quantization is biased": partial(scale_upload, "copies", 0.97),
     "P1: the final model differs in copies": round_export,
     "P1: the final model differs in record_sum": aggregate_update_twice,
     "P1: a loaded model differs in copies": partial(scale_upload, "copies", 0.5),

@@ -21,8 +21,9 @@ FLOAT_TOLERANCE = 1e-4  # The service computes in F32, and this module in F64.
 INTEGER_TOLERANCE = 4  # Under `mean`: rounding, and the error of F64 sums of up to 2**50.
 OPTIMUM_TOLERANCE = 0.5  # Five standard deviations of one member's noise.
 BF16_RELATIVE_ERROR = 2**-8
-MAX_INT4_CODE = 7
-BIAS_TOLERANCE = 0.03  # In quantization steps. Rounding to the nearest code would give up to 0.5.
+# The next two are relative to the root mean square of the quantized values.
+MAX_QUANTIZATION_ERROR = 0.39  # The standard deviation of 2 bits with an unbiased scale is 0.367.
+BIAS_TOLERANCE = 0.02  # Seven standard errors of the copies' mean. The least-error scale would give 0.12.
 WORK_RELATIVE_ERROR = 1 / 16
 MAX_LATENESS_DIVISOR = 21  # docs/operator-guide.md
 
@@ -75,6 +76,10 @@ def find_weight_errors(history: History) -> Iterator[tuple[str, str]]:
             round_index, progress = round_index + 1, 0.0
 
 
+def compute_root_mean_square(values: np.ndarray) -> float:
+    return math.sqrt(np.square(values, dtype=float).mean())
+
+
 def find_upload_errors(history: History) -> Iterator[tuple[str, str]]:
     """Compare the quantized values that each accepted update sent with its trainer's delta."""
     models = compute_expected_models(history)
@@ -84,14 +89,14 @@ def find_upload_errors(history: History) -> Iterator[tuple[str, str]]:
             continue
         update = history.updates[update_id]
         delta = np.frombuffer(update.submission["weight_delta"], np.float32)
-        copies, extremes = (
+        copies, deviations = (
             np.frombuffer(update.upload[name], np.float32).reshape(-1, WEIGHT_COUNT)
-            for name in ("copies", "extremes")
+            for name in ("copies", "deviations")
         )
-        step = np.abs(delta).max() / MAX_INT4_CODE
-        if not (np.abs(extremes - delta) <= step * (1 + FLOAT_TOLERANCE)).all():
-            yield "a quantized value is over one step from the delta", update_id
-        if not (np.abs(copies[-1] - delta) <= step * BIAS_TOLERANCE).all():
+        magnitude = compute_root_mean_square(delta)
+        if not (deviations <= magnitude * MAX_QUANTIZATION_ERROR).all():
+            yield "the quantization error is too large", update_id
+        if not (np.abs(copies[-1] - delta) <= magnitude * BIAS_TOLERANCE).all():
             yield "quantization is biased", update_id
 
 
@@ -104,11 +109,15 @@ def find_rebase_errors(history: History, models: list[dict], update_id: str) -> 
         for field in ("base_version", "rebased_version")
     )
     delta = np.frombuffer(update.submission["weight_delta"], np.float32)
-    copies, extremes = (np.frombuffer(update.upload[name], np.float32) for name in ("copies", "extremes"))
-    step = (np.abs(delta).max() + np.abs(extremes).max()) / MAX_INT4_CODE
+    copies = np.frombuffer(update.upload["copies"], np.float32)
+    # The second quantization has 4 bits, and under a third of the error.
+    magnitude = compute_root_mean_square(delta) + compute_root_mean_square(copies) / 3
     errors = np.abs(copies.reshape(old.shape) - (delta - (new - old)))
     errors -= BF16_RELATIVE_ERROR * (np.abs(old) + np.abs(new))
-    if not ((errors <= step).all() and (errors[-1] <= step * BIAS_TOLERANCE).all()):
+    if not (
+        errors.max() <= 7 * magnitude * MAX_QUANTIZATION_ERROR
+        and errors[-1].max() <= magnitude * BIAS_TOLERANCE
+    ):
         yield "a rebased upload is not the delta minus the model's change", update_id
 
 

@@ -14,9 +14,9 @@ MARKER = "INDEPENDENTCHECKMARKER"  # In every text; no server may ever store it.
 TENSOR_NAME = "record_sum"
 TENSOR_LENGTH = 128
 # A `mean` run also has float weights, a buffer, and copies of the weights. Only the copies are large enough
-# to be quantized. They make the model two slices, and an int4 update two chunks.
+# to be quantized. They make the model two slices, and an update two chunks.
 WEIGHTS_NAME, BUFFER_NAME, COPIES_NAME = "weights", "running_var", "copies"
-WEIGHT_COUNT, COPY_COUNT = 16, 132_000
+WEIGHT_COUNT, COPY_COUNT = 16, 250_000
 SAMPLED_COPY_INDEXES = [0, 1, 2, 3, 4, COPY_COUNT // 2, -2, -1]
 OPTIMUM = np.linspace(1, 4, WEIGHT_COUNT)
 BUFFER_RANGE = (1.0, 2.0)

@@ -4,17 +4,17 @@ import msgspec
 import numpy as np
 import pytest
 
+from bodega.codec.deltas import decode_delta, encode_delta
 from bodega.protocol import slices
 from bodega.protocol.encodings import (
     choose_encodings,
     decode_rounded_slice,
-    encode_delta,
     encode_rounded_slice,
 )
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import Aggregation, Encoding, TensorSpec
 from bodega.protocol.quantization import BLOCK_ELEMENTS, dequantize_blocks, quantize_values
-from bodega.protocol.tensors import decode_tensors, encode_update, get_dtype, validate_update
+from bodega.protocol.tensors import decode_tensors, encode_update, get_dtype, validate_update, view_update
 from bodega.transport.tensors import download_model
 from bodega.transport.uploads import upload_blob
 from tests.store.store_cluster import run_scenario
@@ -62,9 +62,28 @@ def test_invalid_blocks_are_refused():
             validate_update({"a": TensorSpec("F32", [300])}, encode_update({"a": blocks}, b""))
 
 
+def test_invalid_rotated_blocks_are_refused():
+    schema = {"a": TensorSpec("F32", [3, 100])}
+    blocks = encode_delta("a", np.ones(300, np.float32), schema["a"], Encoding.ROTATED2, b"seed")
+    assert validate_update(schema, view_update({"a": blocks}, b"", (), b"seed"))[0] == pytest.approx(
+        18.4, rel=0.03
+    )
+    for tensor, seed, message in [
+        (blocks, b"", "has no rotation_seed"),
+        (blocks, bytes(33), "invalid header.*rotation_seed"),
+        (blocks[:1], b"seed", "has shape"),
+    ]:
+        with pytest.raises(InputError, match=message):
+            validate_update(schema, view_update({"a": tensor}, b"", (), seed))
+    for scale in (np.inf, np.nan, 1e34, -1):
+        blocks["scale"][1] = scale
+        with pytest.raises(InputError, match="scale is not between 0 and"):
+            validate_update(schema, view_update({"a": blocks}, b"", (), b"seed"))
+
+
 def test_only_large_mean_runs_are_encoded_by_default():
     small, large = ({"a": TensorSpec("F32", [count])} for count in (2**18, 2**18 + 1))
-    assert choose_encodings(large, Aggregation.MEAN, None, None) == ("int4", "bf16")
+    assert choose_encodings(large, Aggregation.MEAN, None, None) == ("rotated2", "bf16")
     assert choose_encodings(large, Aggregation.MEAN, "exact", None) == ("exact", "bf16")
     assert choose_encodings(small, Aggregation.MEAN, None, None) == ("exact", "exact")
     assert choose_encodings(large, Aggregation.SUM, None, None) == ("exact", "exact")
@@ -75,7 +94,16 @@ def test_only_large_mean_runs_are_encoded_by_default():
 
 
 @pytest.mark.parametrize(
-    ("encoding", "element_count"), [("int4", 5001), ("int4", 400_001), ("int8", 400_001), ("bf16", 400_001)]
+    ("encoding", "element_count"),
+    [
+        ("int4", 5001),
+        ("int4", 400_001),
+        ("int8", 400_001),
+        ("bf16", 400_001),
+        ("rotated2", 5001),
+        ("rotated2", 400_001),
+        ("rotated1", 400_001),
+    ],
 )
 def test_model_is_the_sum_of_the_decoded_updates(tmp_path, monkeypatch, encoding, element_count):
     monkeypatch.setattr(slices, "MIN_SLICE_BYTES", 600_040)  # Slices then begin inside blocks.
@@ -86,9 +114,10 @@ def test_model_is_the_sum_of_the_decoded_updates(tmp_path, monkeypatch, encoding
         expected = cluster.initial_weights.astype(float)
         for update_id in "abc":
             delta = 1000 * cluster.random.standard_normal(element_count, np.float32)
-            delta = encode_delta(delta, cluster.config.model_schema["weights"], encoding, cluster.random)
-            expected += dequantize_blocks(delta, element_count) if delta.dtype.names else delta.astype(float)
-            data = encode_update({"weights": delta}, b"")
+            seed = update_id.encode()
+            delta = encode_delta("weights", delta, cluster.config.model_schema["weights"], encoding, seed)
+            expected += decode_delta("weights", delta, element_count, seed).astype(float)
+            data = bytes(view_update({"weights": delta}, b"", (), seed))
             assert len(data) < 2.1 * element_count
             blob = await upload_blob(cluster.member, f"update.1.{update_id}", data)
             cluster.ledger.accept_update(update_id, blob.digest)

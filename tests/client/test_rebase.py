@@ -8,13 +8,21 @@ import pytest
 from bodega.client.fake_trainer import FAKE_TENSOR_LENGTH, FAKE_TENSOR_NAME
 from bodega.client.models.model_copy import Model, fetch_model
 from bodega.client.training.rebase import rebase_update
+from bodega.codec.deltas import decode_delta, encode_delta
 from bodega.ledger.submissions import Submissions
-from bodega.protocol.encodings import MIN_ENCODED_ELEMENTS, encode_delta
+from bodega.protocol.encodings import MIN_ENCODED_ELEMENTS
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import ModelVersion
 from bodega.protocol.manifest import Aggregation, Encoding
 from bodega.protocol.quantization import dequantize_blocks
-from bodega.protocol.tensors import encode_tensors, read_buffer_names, read_schema, view_tensors, view_update
+from bodega.protocol.tensors import (
+    encode_tensors,
+    parse_header,
+    read_buffer_names,
+    read_schema,
+    view_tensors,
+    view_update,
+)
 from tests.client.simulated import create_texts, simulate
 from tests.ledger.released_ledgers import MANIFEST
 
@@ -52,12 +60,23 @@ def test_random_low_bits_of_downloads_do_not_change_a_constant_tensor():
         create_model(constant=download_values(1), weight=download_values(value)) for value in (1, 4)
     )
     delta = {
-        name: encode_delta(np.full(count, value, np.float32), base.schema[name], Encoding.INT4, random)
+        name: encode_delta(name, np.full(count, value, np.float32), base.schema[name], Encoding.INT4, b"")
         for name, value in {"constant": 0, "weight": 10}.items()
     }
     tensors = view_tensors(bytes(rebase_update(view_update(delta, b""), base, newest, manifest)))
     assert not dequantize_blocks(tensors["constant"], count).any()
     assert dequantize_blocks(tensors["weight"], count).mean() == pytest.approx(7, rel=1e-3)
+
+
+def test_rotated_update_is_rebased_with_little_further_error():
+    delta, progress = np.random.default_rng(0).standard_normal((2, 50, 100), np.float32)
+    base, newest = create_model(weight=0 * progress), create_model(weight=progress)
+    blocks = encode_delta("weight", delta, base.schema["weight"], Encoding.ROTATED2, b"seed")
+    data = bytes(rebase_update(view_update({"weight": blocks}, b"", (), b"seed"), base, newest, MANIFEST))
+    seed = parse_header(data, len(data)).rotation_seed
+    rebased = decode_delta("weight", view_tensors(data)["weight"], delta.size, seed)
+    expected = decode_delta("weight", blocks, delta.size, b"seed") - progress.ravel()
+    assert np.linalg.norm(rebased - expected) < 0.12 * np.linalg.norm(expected)
 
 
 @pytest.mark.parametrize(("server_has_request", "expected_values"), [(True, [1, 0]), (False, [1.5, -0.5])])

@@ -7,6 +7,7 @@ from safetensors.numpy import save_file
 
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
+from bodega.protocol.encodings import get_upload_encoding
 from tests.cluster.commands import run_command
 
 
@@ -43,17 +44,17 @@ def test_the_next_run_has_the_same_manifest(create_manifests, model_path, option
 @pytest.mark.parametrize(
     ("first_options", "second_options", "expected"),
     [
-        ("--lease-seconds 60", "--model {}", ("mean", "int4", 60)),
+        ("--lease-seconds 60", "--model {}", ("mean", "rotated2", 60)),
         ("--model {} --lease-seconds 60", "--lease-seconds 30", ("sum", "exact", 30)),
         ("--model {} --upload-encoding int8", "--model {} --aggregation sum", ("sum", "exact", 30)),
-        ("--model {} --aggregation sum", "--model {} --aggregation mean", ("mean", "int4", 30)),
+        ("--model {} --aggregation sum", "--model {} --aggregation mean", ("mean", "rotated2", 30)),
     ],
 )
 def test_a_new_choice_replaces_what_depends_on_it(
     create_manifests, model_path, first_options, second_options, expected
 ):
     _, manifest = create_manifests(first_options.format(model_path), second_options.format(model_path))
-    assert (manifest.aggregation, manifest.upload_encoding, manifest.lease_seconds) == expected
+    assert (manifest.aggregation, get_upload_encoding(manifest), manifest.lease_seconds) == expected
 
 
 def test_settings_carry_over_to_other_machines(create_cluster, tmp_path):

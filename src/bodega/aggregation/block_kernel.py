@@ -15,7 +15,7 @@ _SCALE_BYTES = 4
 def add_quantized_range(total: NDArray[Any], values: QuantizedRange, factor: float) -> None:
     rows = values.blocks.view(np.int8).reshape(-1, values.blocks.itemsize)
     rows.setflags(write=False)  # One signature for all buffers.
-    _add_blocks(total, rows, values.blocks["scale"] * np.float32(factor), values.start)
+    _add_blocks(total, rows, values.blocks["scale"] * np.float32(factor), values.start % BLOCK_ELEMENTS)
 
 
 @compile_kernel

@@ -21,9 +21,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from bodega.aggregation import outer_step
+from bodega.codec.rotation import decode_blocks
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.quantization import Deltas, QuantizedRange
+from bodega.protocol.rotated_blocks import compute_tensor_start, is_rotated
 from bodega.protocol.tensors import Tensors
 from bodega.protocol.weights import UpdateWeight
 
@@ -152,7 +154,10 @@ class _FloatTensor:
         if self._total is None:
             is_wide = factor is None and self._dtype.itemsize == 4  # A sum of F32 values is rounded once.
             self._total = np.zeros(delta.size, np.float64 if is_wide else self._weights.dtype)
-        _add_product(self._total, delta, factor)
+        if isinstance(delta, QuantizedRange):
+            _add_blocks(self._total, self._name, delta, 1.0 if factor is None else factor)
+        else:
+            _add_product(self._total, delta, factor)
 
     def add_buffer_values(self, values: Array, weight: UpdateWeight) -> None:
         """After the first round, the previous round's mean stands for the shares that are still missing."""
@@ -264,12 +269,20 @@ def _interpolate(start: Array, end: Array, fraction: float) -> Array:
     return result
 
 
-def _add_product(total: Array, values: Array | QuantizedRange, factor: float | None) -> None:
-    if isinstance(values, QuantizedRange):
+def _add_blocks(total: Array, name: str, values: QuantizedRange, factor: float) -> None:
+    if not is_rotated(values.blocks.dtype):
         from bodega.aggregation.block_kernel import add_quantized_range  # Exact runs need no Numba.
 
-        add_quantized_range(total, values, 1.0 if factor is None else factor)
+        add_quantized_range(total, values, factor)
         return
+    blocks, seed, start = values.blocks, values.rotation_seed, compute_tensor_start(name) + values.start
+    if total.dtype == np.float32:
+        decode_blocks(blocks, seed, total, base=total, start=start, factor=factor)
+    else:
+        total += decode_blocks(blocks, seed, np.empty(total.size, np.float32), start=start, factor=factor)
+
+
+def _add_product(total: Array, values: Array, factor: float | None) -> None:
     if factor is None:
         np.add(total, values, out=total, dtype=total.dtype)
         return

@@ -13,14 +13,20 @@ from bodega.protocol.aggregator_messages import FoldedSlice, FoldSlice
 from bodega.protocol.blob_sizes import compute_batch_size, estimate_update_bytes
 from bodega.protocol.blobs import BlobKind, UploadedBlob, format_model_blob_name
 from bodega.protocol.buffers import BlobData
-from bodega.protocol.encodings import find_rounded_names
+from bodega.protocol.encodings import find_rounded_names, get_upload_encoding
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.quantization import Deltas, QuantizedRange
 from bodega.protocol.run_parameters import check_aggregation
 from bodega.protocol.slices import ModelLayout
-from bodega.protocol.tensors import TensorBuffer, Tensors, read_buffer_names, view_file, view_tensors
+from bodega.protocol.tensors import (
+    TensorBuffer,
+    Tensors,
+    parse_header,
+    view_file,
+    view_tensors,
+)
 from bodega.runtime.tasks import cancel_futures
 from bodega.transport.blobs import compute_digest
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME, ServiceContext
@@ -52,7 +58,9 @@ class SliceWorker:
         self._rounded_names = find_rounded_names(self.layout.schema, context.config.manifest)
         update_byte_count = estimate_update_bytes(context.config.model_schema)
         self._batch_size = compute_batch_size(update_byte_count) if len(self.layout.slices) == 1 else 1
-        upload_byte_count = estimate_update_bytes(self.layout.schema, context.config.manifest.upload_encoding)
+        upload_byte_count = estimate_update_bytes(
+            self.layout.schema, get_upload_encoding(context.config.manifest)
+        )
         batch_byte_count = self._batch_size * upload_byte_count // len(self.layout.slices)
         self._prefetch_count = min(max(2, _PREFETCHED_BYTES // batch_byte_count), _MAX_PREFETCHED_BATCHES)
         self._node = context.config.name
@@ -151,14 +159,14 @@ class SliceWorker:
         ]
 
     def _view_update(self, data: TensorBuffer) -> SliceUpdate:
-        arrays = view_tensors(data)
+        arrays, header = view_tensors(data), parse_header(data, len(data))
         tensors: Deltas = {
-            name: QuantizedRange(arrays[name], 0, stop)
+            name: QuantizedRange(arrays[name], 0, stop, header.rotation_seed)
             if arrays[name].dtype.names
             else arrays[name].reshape(-1)
             for name, _, stop in self.layout.slices[0]
         }
-        return SliceUpdate(tensors, read_buffer_names(data) if self._aggregation == Aggregation.MEAN else ())
+        return SliceUpdate(tensors, header.buffer_names if self._aggregation == Aggregation.MEAN else ())
 
     async def _read_update(self, update: AcceptedUpdate, index: int) -> SliceUpdate:
         if update.is_lost:

@@ -21,6 +21,7 @@ from bodega.protocol.identity import TlsIdentity
 from bodega.protocol.ledger_messages import (
     AcceptUpdate,
     CloseSession,
+    Lease,
     OpenSession,
     Rejection,
     ShardClaims,
@@ -77,7 +78,7 @@ class Session:
         self._tasks: list[asyncio.Task[None]] = []
         self._ended = asyncio.Event()
         self._end_cause: BodegaError = SessionExpiredError("the session was closed")
-        self.required_features: tuple[str, ...] = ()  # Of the run, when the session opened.
+        self.required_features: tuple[str, ...] = ()  # Of the run, as of the newest lease.
         self.was_closed = False  # Whether `close` ended it, before any expiry was known.
 
     async def __aenter__(self) -> Self:
@@ -130,8 +131,7 @@ class Session:
         except BaseException:
             await self.close()
             raise
-        self._history.observe_mark(lease.mark)
-        self.required_features = lease.required_features
+        self._observe_lease(lease)
         self._lease.start_lease(lease, send_time)
         self._tasks.append(asyncio.create_task(self._renew_lease()))
 
@@ -238,10 +238,15 @@ class Session:
                 EVENT_LOOP_RENEWAL_FRACTION,
                 prepare_renewal,
                 self._on_change,
-                self._history.observe_mark,
+                self._observe_lease,
                 self._describe_backlog,
             )
         )
+
+    def _observe_lease(self, lease: Lease) -> None:
+        self._history.observe_mark(lease.mark)
+        # Features are only added, and replies may arrive out of order.
+        self.required_features = max(self.required_features, lease.required_features, key=len)
 
     def _mark_ended(self, cause: BodegaError) -> None:
         if not self.has_ended:

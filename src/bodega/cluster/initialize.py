@@ -37,7 +37,7 @@ from bodega.node import layout
 from bodega.node.parameter_record import select_parameters, write_record
 from bodega.protocol.buffers import BufferList
 from bodega.protocol.digests import hash_blob
-from bodega.protocol.encodings import choose_encodings
+from bodega.protocol.encodings import choose_encodings, get_upload_encoding, replace_upload_encoding
 from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.limits import MAX_SHARD_COUNT
@@ -87,7 +87,7 @@ class ClusterOptions:
     model_path: Path | None = None  # Default: the fake trainer's model.
     aggregation: Aggregation | None = None  # Default: mean with `model_path`, else sum.
     work_unit: WorkUnit | None = None  # Default: tokens for mean.
-    upload_encoding: Encoding | None = None  # Default: int4 for `mean` with a model over 1 MiB, else exact.
+    upload_encoding: Encoding | None = None  # Default: rotated2 for a `mean` model over 1 MiB, else exact.
     download_encoding: Encoding | None = None  # Default: bf16 in that case.
     settings: dict[str, dict[str, Any]] = dataclasses.field(default_factory=dict)
     machines: list[Machine] | None = None  # Replaces the three counts of nodes and processes.
@@ -133,7 +133,6 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         options.lease_seconds or DEFAULT_LEASE_SECONDS,
         options.progress_timeout_seconds or DEFAULT_PROGRESS_TIMEOUT_SECONDS,
         model_metadata=model_metadata,
-        upload_encoding=upload_encoding,
         download_encoding=download_encoding,
         work_unit=WorkUnit(options.work_unit or default_unit),
         initial_model_digest=hash_blob(model_data),
@@ -141,6 +140,7 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         has_fixed_buffers=aggregation == Aggregation.MEAN,
         initial_cluster_version=options.cluster_version,
     )
+    manifest = replace_upload_encoding(manifest, upload_encoding)
     plan = ClusterPlan(
         manifest,
         topology,
@@ -289,7 +289,7 @@ def _inherit_options(options: ClusterOptions, previous: ClusterPlan) -> ClusterO
     if (options.aggregation or values.get("aggregation")) == manifest.aggregation == Aggregation.MEAN:
         values |= {
             "work_unit": manifest.work_unit,
-            "upload_encoding": manifest.upload_encoding,
+            "upload_encoding": get_upload_encoding(manifest),
             "download_encoding": manifest.download_encoding,
         }
     values = {name: value for name, value in values.items() if getattr(options, name) is None}

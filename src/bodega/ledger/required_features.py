@@ -6,7 +6,7 @@ from bodega.ledger.commands import FeatureCommand, encode_command
 from bodega.ledger.live_state import LiveState
 from bodega.protocol import features
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import RunManifest
+from bodega.protocol.manifest import Aggregation, RunManifest
 from bodega.protocol.versions import RELEASE
 from bodega.raft.interface import Leadership
 
@@ -16,6 +16,7 @@ class RequiredFeatures:
 
     def __init__(self, manifest: RunManifest, live: LiveState, leadership: Leadership) -> None:
         self._initial_features = manifest.required_features
+        self._aggregation = manifest.aggregation
         self._live = live
         self._leadership = leadership
         self._proposed_features = set(self.list_committed())
@@ -31,6 +32,8 @@ class RequiredFeatures:
         if name not in features.SUPPORTED_FEATURES:
             supported_names = ", ".join(features.SUPPORTED_FEATURES) or "none"
             raise InputError(f"release {RELEASE} has no feature {name!r}; it has: {supported_names}")
+        if name == features.ROTATED_UPLOADS and self._aggregation == Aggregation.SUM:
+            raise InputError(f"a run with sum aggregation is exact, so it cannot use {name}")
         if name not in self._initial_features:
             applied = self._leadership.propose_command(encode_command(FeatureCommand(name)))
             self._proposed_features.add(name)

@@ -9,20 +9,27 @@ import struct
 from collections.abc import Collection, Iterator, Mapping
 from typing import Any
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from bodega.protocol.buffers import BufferList
 from bodega.protocol.errors import InputError
+from bodega.protocol.features import ROTATED_UPLOADS
 from bodega.protocol.manifest import Aggregation, Encoding, RunManifest, TensorSpec
 from bodega.protocol.model_metadata import list_buffer_names
-from bodega.protocol.quantization import count_blocks, quantize_values
+from bodega.protocol.quantization import count_blocks
+from bodega.protocol.rotated_blocks import ROTATED_BLOCK_ELEMENTS
 from bodega.protocol.tensors import count_tensor_bytes, get_dtype, view_bytes
+from bodega.protocol.versions import CLUSTER_VERSION_5
 
 MIN_ENCODED_ELEMENTS = 4096  # Biases and normalization layers are sensitive, and have few of the bytes.
+ROTATED_BIT_COUNTS = {Encoding.ROTATED1: 1, Encoding.ROTATED2: 2, Encoding.ROTATED3: 3, Encoding.ROTATED4: 4}
 
 _MAX_EXACT_MODEL_BYTES = 2**20  # The default encodings of a smaller model are exact.
-_DTYPE_NAMES = {Encoding.BF16: "BF16", Encoding.INT8: "Q8", Encoding.INT4: "Q4"}
+_DTYPE_NAMES = {Encoding.BF16: "BF16", Encoding.INT8: "Q8", Encoding.INT4: "Q4"} | {
+    encoding: f"R{bit_count}" for encoding, bit_count in ROTATED_BIT_COUNTS.items()
+}
 _SEGMENT_HEADER = struct.Struct("<I")
 _MAX_BF16 = float.fromhex("0x1.fep127")
 _DECODED_PIECE_ELEMENTS = 2**17
@@ -33,7 +40,7 @@ def choose_encodings(
 ) -> tuple[Encoding, Encoding]:
     """Fill in the defaults of a new run (journal/update-encodings.md), and check the operator's choice."""
     is_encoded = aggregation == Aggregation.MEAN and count_tensor_bytes(schema) > _MAX_EXACT_MODEL_BYTES
-    upload = upload or (Encoding.INT4 if is_encoded else Encoding.EXACT)
+    upload = upload or (Encoding.ROTATED2 if is_encoded else Encoding.EXACT)
     download = download or (Encoding.BF16 if is_encoded else Encoding.EXACT)
     if upload not in tuple(Encoding):
         raise InputError(f"--upload-encoding is {upload!r}, expected one of {', '.join(Encoding)}")
@@ -46,22 +53,52 @@ def choose_encodings(
     return Encoding(upload), Encoding(download)
 
 
+def replace_upload_encoding(manifest: RunManifest, encoding: Encoding) -> RunManifest:
+    """Return the manifest of a new run with `encoding`. Cluster version 4 has int4 for a rotated one."""
+    if encoding not in ROTATED_BIT_COUNTS:
+        return msgspec.structs.replace(manifest, upload_encoding=encoding)
+    features = (ROTATED_UPLOADS,) if manifest.initial_cluster_version >= CLUSTER_VERSION_5 else ()
+    return msgspec.structs.replace(
+        manifest,
+        upload_encoding=Encoding.INT4,
+        rotated_upload_encoding=encoding,
+        required_features=manifest.required_features + features,
+    )
+
+
+def get_upload_encoding(manifest: RunManifest, enabled_features: Collection[str] = ()) -> Encoding:
+    """Return the encoding that members use."""
+    has_feature = ROTATED_UPLOADS in (*manifest.required_features, *enabled_features)
+    is_mean = manifest.aggregation == Aggregation.MEAN
+    return manifest.rotated_upload_encoding if has_feature and is_mean else manifest.upload_encoding
+
+
 def describe_upload(spec: TensorSpec, encoding: Encoding) -> TensorSpec:
     """Return the dtype and shape with which the delta of a tensor is uploaded, unless it is a buffer."""
     dtype_names = ("F32",) if encoding == Encoding.BF16 else ("F32", "F16", "BF16")
     element_count = math.prod(spec.shape)
-    if encoding == Encoding.EXACT or spec.dtype not in dtype_names or element_count < MIN_ENCODED_ELEMENTS:
+    # An adapter of low rank, or one for many experts, consists of small matrices.
+    is_rotated_matrix = encoding in ROTATED_BIT_COUNTS and len(spec.shape) > 1
+    min_element_count = ROTATED_BLOCK_ELEMENTS if is_rotated_matrix else MIN_ENCODED_ELEMENTS
+    if encoding == Encoding.EXACT or spec.dtype not in dtype_names or element_count < min_element_count:
         return spec
-    shape = spec.shape if encoding == Encoding.BF16 else [count_blocks(element_count)]
-    return TensorSpec(_DTYPE_NAMES[encoding], shape)
+    dtype_name = _DTYPE_NAMES[encoding]
+    shape = spec.shape if encoding == Encoding.BF16 else [count_blocks(element_count, dtype_name)]
+    return TensorSpec(dtype_name, shape)
 
 
-def encode_delta(
-    delta: NDArray[Any], spec: TensorSpec, encoding: Encoding, random: np.random.Generator
-) -> NDArray[Any]:
-    if (dtype_name := describe_upload(spec, encoding).dtype) == spec.dtype:
-        return delta
-    return _round_to_bf16(delta) if dtype_name == "BF16" else quantize_values(delta, dtype_name, random)
+def find_rotated_bit_counts(
+    schema: Mapping[str, TensorSpec], manifest: RunManifest, encoding: Encoding
+) -> dict[str, int]:
+    """Return the bits per value of each tensor whose delta is uploaded as rotated blocks."""
+    if encoding not in ROTATED_BIT_COUNTS:
+        return {}
+    buffer_names = set(list_buffer_names(schema, manifest.model_metadata))
+    return {
+        name: ROTATED_BIT_COUNTS[encoding]
+        for name, spec in schema.items()
+        if name not in buffer_names and describe_upload(spec, encoding) is not spec
+    }
 
 
 def find_rounded_names(schema: Mapping[str, TensorSpec], manifest: RunManifest) -> frozenset[str]:
@@ -78,7 +115,7 @@ def encode_rounded_slice(
     """`tensors` are in the order of the slice."""
     parts: list[bytes | memoryview] = [_SEGMENT_HEADER.pack(2 * len(header)), header]
     for name, values in tensors.items():
-        data = view_bytes(_round_to_bf16(values) if name in rounded_names else values)
+        data = view_bytes(round_to_bf16(values) if name in rounded_names else values)
         parts += (_SEGMENT_HEADER.pack(2 * len(data) + (name in rounded_names)), data)
     return BufferList(parts)
 
@@ -105,7 +142,7 @@ def decode_rounded_slice(data: memoryview, random: np.random.Generator) -> Itera
             yield view_bytes(piece)
 
 
-def _round_to_bf16(values: NDArray[Any]) -> NDArray[Any]:
+def round_to_bf16(values: NDArray[Any]) -> NDArray[Any]:
     """The largest finite values would round to infinity."""
     if values.dtype == get_dtype("BF16"):
         return values

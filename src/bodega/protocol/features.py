@@ -10,8 +10,9 @@ import msgspec
 
 from bodega.protocol.errors import InputError
 
+ROTATED_UPLOADS = "rotated-uploads"
 # The features that this release's servers and its Python client implement. docs/protocol.md defines each.
-SUPPORTED_FEATURES: tuple[str, ...] = ()
+SUPPORTED_FEATURES: tuple[str, ...] = (ROTATED_UPLOADS,)
 
 ReleaseName: TypeAlias = Annotated[str, msgspec.Meta(max_length=64)]
 FeatureName: TypeAlias = Annotated[str, msgspec.Meta(max_length=64)]

@@ -40,8 +40,12 @@ class Encoding(enum.StrEnum):
 
     EXACT = "exact"
     BF16 = "bf16"
-    INT8 = "int8"  # This and the next are only for uploads.
+    INT8 = "int8"  # This and the following are only for uploads.
     INT4 = "int4"
+    ROTATED1 = "rotated1"  # These need the feature `rotated-uploads`. The number is the bits per value.
+    ROTATED2 = "rotated2"
+    ROTATED3 = "rotated3"
+    ROTATED4 = "rotated4"
 
 
 class WorkUnit(enum.StrEnum):
@@ -100,3 +104,6 @@ class RunManifest(msgspec.Struct, frozen=True):
     # The following are absent from the files of releases up to 0.4.0.
     initial_cluster_version: int = CLUSTER_VERSION_4  # The ledger's first entry starts it.
     required_features: tuple[str, ...] = ()  # See features.py. The ledger has those that were enabled later.
+    # Replaces `upload_encoding` once the run requires `rotated-uploads`. It is a separate field so that a
+    # client of release 0.4.0 can decode the manifest, and is then told which feature it lacks.
+    rotated_upload_encoding: Encoding = Encoding.ROTATED2

@@ -3,6 +3,7 @@
 A block stands for BLOCK_ELEMENTS consecutive values of a flattened tensor: an F32 scale, then one signed
 code per value. A value is its code times the scale. In a Q4 block, byte i holds the code of value i in its
 low half and that of value i + 64 in its high half. A tensor's last block is padded with zeros.
+The dtypes R1 to R4 are the blocks of rotated_blocks.py.
 """
 
 import math
@@ -12,10 +13,18 @@ from typing import Any, NamedTuple, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
+from bodega.protocol.rotated_blocks import (
+    ROTATED_BLOCK_ELEMENTS,
+    ROTATED_DTYPES,
+    compute_rotated_norm,
+    is_rotated,
+)
+
 BLOCK_ELEMENTS = 128
 BLOCK_DTYPES: Mapping[str, np.dtype[Any]] = {
     "Q8": np.dtype([("scale", "<f4"), ("codes", "i1", BLOCK_ELEMENTS)], align=True),
     "Q4": np.dtype([("scale", "<f4"), ("codes", "i1", BLOCK_ELEMENTS // 2)], align=True),
+    **{f"R{bit_count}": dtype for bit_count, dtype in ROTATED_DTYPES.items()},
 }
 
 _MAX_CODES = {"Q8": 127, "Q4": 7}
@@ -27,24 +36,29 @@ _MAX_MAGNITUDE = np.float32(float.fromhex("0x1.fffff8p127"))  # Keeps the larges
 
 
 class QuantizedRange(NamedTuple):
-    """`size` consecutive values, of which the first is value `start` of the first block."""
+    """`size` values of a flattened tensor from index `start` on. The first block contains that index."""
 
     blocks: NDArray[Any]
     start: int
     size: int
+    rotation_seed: bytes = b""
 
 
 Deltas: TypeAlias = Mapping[str, NDArray[Any] | QuantizedRange]  # Flat, by tensor name.
 
 
-def count_blocks(element_count: int) -> int:
-    return -(-element_count // BLOCK_ELEMENTS)
+def get_block_size(dtype_name: str) -> int:
+    return ROTATED_BLOCK_ELEMENTS if is_rotated(BLOCK_DTYPES[dtype_name]) else BLOCK_ELEMENTS
+
+
+def count_blocks(element_count: int, dtype_name: str) -> int:
+    return -(-element_count // get_block_size(dtype_name))
 
 
 def quantize_values(values: NDArray[Any], dtype_name: str, random: np.random.Generator) -> NDArray[Any]:
     """Round each of the finite `values` up or down at random, so that its expected error is zero."""
     values, max_code = values.reshape(-1), _MAX_CODES[dtype_name]
-    blocks = np.empty(count_blocks(values.size), BLOCK_DTYPES[dtype_name])
+    blocks = np.empty(count_blocks(values.size, dtype_name), BLOCK_DTYPES[dtype_name])
     # A random window of one table per piece. A new number per value would triple the cost.
     noise_count = min(_PIECE_ELEMENTS, blocks.size * BLOCK_ELEMENTS)
     noise = random.random(2 * noise_count, np.float32)
@@ -79,6 +93,8 @@ def dequantize_blocks(blocks: NDArray[Any], element_count: int) -> NDArray[np.fl
 
 def compute_block_norm(blocks: NDArray[Any]) -> float:
     """Return the L2 norm of the values. It is NaN if a value is not finite in F32."""
+    if is_rotated(blocks.dtype):
+        return compute_rotated_norm(blocks)
     square_sum = 0.0
     for index in range(0, len(blocks), 2 * _PIECE_BLOCKS):
         piece = blocks[index : index + 2 * _PIECE_BLOCKS]

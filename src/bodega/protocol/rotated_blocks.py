@@ -16,6 +16,7 @@ import functools
 import hashlib
 import itertools
 import math
+import zlib
 from collections.abc import Mapping
 from typing import Any
 
@@ -39,6 +40,15 @@ ROTATED_DTYPES: Mapping[int, np.dtype[Any]] = {
 
 def count_rotated_blocks(element_count: int) -> int:
     return -(-element_count // ROTATED_BLOCK_ELEMENTS)
+
+
+def is_rotated(dtype: np.dtype[Any]) -> bool:
+    return dtype.names == ("scale", "planes")
+
+
+def compute_tensor_start(name: str) -> int:
+    """Return the sequence index at which an update's tensor starts, so that tensors differ in signs."""
+    return zlib.crc32(name.encode()) * ROTATED_BLOCK_ELEMENTS
 
 
 def get_bit_count(blocks: NDArray[Any]) -> int:

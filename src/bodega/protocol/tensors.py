@@ -20,6 +20,7 @@ from bodega.protocol.buffers import BlobData, BufferList, wrap_buffer
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.quantization import BLOCK_DTYPES, compute_block_norm, count_blocks
+from bodega.protocol.rotated_blocks import MAX_SCALE, is_rotated
 
 Tensors: TypeAlias = dict[str, NDArray[Any]]
 TensorBuffer: TypeAlias = bytes | bytearray | memoryview | mmap.mmap
@@ -60,10 +61,12 @@ class Header(NamedTuple):
     data_start: int  # The offset of the tensor bytes.
     entries: dict[str, HeaderEntry]  # They cover those bytes in order, without gap or overlap.
     buffer_names: frozenset[str]  # The tensors of an update that hold values instead of deltas.
+    rotation_seed: bytes = b""  # Of an update's rotated blocks.
 
 
 class _Metadata(msgspec.Struct):
     buffers: str = ""  # A JSON list of tensor names; safetensors allows only strings here.
+    rotation_seed: Annotated[str, msgspec.Meta(pattern="^([0-9a-f]{2}){1,32}$")] = ""
 
 
 _decode_metadata = msgspec.json.Decoder(_Metadata | None).decode
@@ -135,10 +138,15 @@ def view_file(tensors: Mapping[str, NDArray[Any]], metadata: dict[str, str] | No
 
 
 def view_update(
-    delta: Mapping[str, NDArray[Any]], salt: bytes, buffer_names: Collection[str] = ()
+    delta: Mapping[str, NDArray[Any]],
+    salt: bytes,
+    buffer_names: Collection[str] = (),
+    rotation_seed: bytes = b"",
 ) -> BufferList:
     """The secret `salt` keeps the update's digest from being an unkeyed hash of its records."""
     metadata = {"salt": salt.hex()}
+    if rotation_seed:
+        metadata["rotation_seed"] = rotation_seed.hex()
     if buffer_names:
         metadata["buffers"] = msgspec.json.encode(sorted(buffer_names)).decode()
     return view_file(delta, metadata)
@@ -156,7 +164,7 @@ def encode_update(
 
 def view_tensors(data: TensorBuffer) -> Tensors:
     """Return arrays that share memory with `data`."""
-    data_start, entries, _ = parse_header(data, len(data))
+    data_start, entries, *_ = parse_header(data, len(data))
     return {name: _view_tensor(data, data_start, name, entry) for name, entry in entries.items()}
 
 
@@ -228,7 +236,9 @@ def parse_header(prefix: TensorBuffer, byte_count: int) -> Header:
         offset = expected_offsets[1]
     if data_start + offset != byte_count:
         raise InputError(f"not safetensors data: found {byte_count} bytes, expected {data_start + offset}")
-    return Header(data_start, entries, buffer_names)
+    return Header(
+        data_start, entries, buffer_names, bytes.fromhex(metadata.rotation_seed if metadata else "")
+    )
 
 
 class UpdateValidator:
@@ -240,6 +250,7 @@ class UpdateValidator:
         """With `checks_constants`, an integer tensor that is known to be constant needs a delta of 0."""
         # L2 norms of the values so far: of the floats' deltas, the buffers and the integers' deltas.
         self.norm = self.buffer_norm = self.integer_norm = 0.0
+        self.is_rotated = False  # The header has a tensor of rotated blocks.
         self._buffer_names: frozenset[str] = frozenset()
         self._schema = schema
         self._byte_count = byte_count
@@ -280,7 +291,12 @@ class UpdateValidator:
         """Return whether `data` contains all of it."""
         if len(data) < min(8, self._byte_count) or len(data) < read_header_length(data, self._byte_count):
             return False
-        self._data_start, entries, self._buffer_names = parse_header(data, self._byte_count)
+        self._data_start, entries, self._buffer_names, rotation_seed = parse_header(data, self._byte_count)
+        self.is_rotated = any(
+            is_rotated(get_dtype(name)) for name in {entry.dtype for entry in entries.values()}
+        )
+        if self.is_rotated and not rotation_seed:
+            raise InputError("the update has rotated blocks, but its metadata has no rotation_seed")
         if unknown_names := self._buffer_names - entries.keys():
             raise InputError(
                 f"the update marks {min(unknown_names)[:200]!r} as a buffer, but has no such tensor"
@@ -301,6 +317,11 @@ class UpdateValidator:
             self.integer_norm = math.hypot(self.integer_norm, _compute_norm(differences))
             return
         norm = compute_block_norm(values) if values.dtype.names else _compute_norm(values)
+        if math.isnan(norm) and is_rotated(values.dtype):
+            raise InputError(
+                f"tensor {name!r} of the update has a value that is not finite (NaN or infinity), or a block "
+                f"whose scale is not between 0 and {MAX_SCALE:.3g}"
+            )
         if math.isnan(norm):
             raise InputError(
                 f"tensor {name!r} of the update has a value that is not finite (NaN or infinity)"
@@ -355,22 +376,25 @@ def _check_entries(
                 raise InputError(
                     f"tensor {name!r} has dtype {entry.dtype}, which only the delta of a float may have"
                 )
-            spec = TensorSpec(entry.dtype, [count_blocks(math.prod(spec.shape))])
+            spec = TensorSpec(entry.dtype, [count_blocks(math.prod(spec.shape), entry.dtype)])
         if entry.shape != spec.shape:
             raise InputError(
                 f"tensor {name!r} of the update has shape {tuple(entry.shape)}, "
                 f"but the model's has shape {tuple(spec.shape)}"
             )
-        if entry.dtype not in (
-            spec.dtype,
-            "BF16" if spec.dtype == "F32" else WIDE_INTEGER_NAMES.get(spec.dtype),
-        ):
+        if not is_valid_delta(entry, spec):
             raise InputError(
                 f"tensor {name!r} of the update has dtype {entry.dtype}, "
                 f"but the model's has dtype {spec.dtype}"
             )
     if buffer_names:
         check_undeclared_buffers(schema, buffer_names)
+
+
+def is_valid_delta(delta: HeaderEntry | TensorSpec, spec: TensorSpec) -> bool:
+    """Return whether `delta` has the shape of `spec`, and a dtype that the protocol allows for it."""
+    other_dtype = "BF16" if spec.dtype == "F32" else WIDE_INTEGER_NAMES.get(spec.dtype)
+    return delta.shape == spec.shape and delta.dtype in (spec.dtype, other_dtype)
 
 
 def check_undeclared_buffers(schema: Mapping[str, TensorSpec], buffer_names: frozenset[str]) -> None:

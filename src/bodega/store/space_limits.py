@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 from bodega.protocol.blob_sizes import estimate_update_bytes, estimate_version_bytes
 from bodega.protocol.config import NodeConfig
+from bodega.protocol.encodings import get_upload_encoding
 from bodega.protocol.topology import Topology
 from bodega.store.settings import StoreSettings
 
@@ -17,7 +18,9 @@ class SpaceLimits:
     """The limits, in ascending order. They follow the topology, since all copies may go to one disk."""
 
     def __init__(self, config: NodeConfig, get_topology: Callable[[], Topology]) -> None:
-        self.update_byte_count = estimate_update_bytes(config.model_schema, config.manifest.upload_encoding)
+        self.update_byte_count = estimate_update_bytes(
+            config.model_schema, get_upload_encoding(config.manifest)
+        )
         self._version_byte_count = estimate_version_bytes(config.model_schema, config.manifest)
         self._min_free_bytes = config.get_settings("store", StoreSettings).min_free_bytes
         self._get_topology = get_topology

@@ -12,7 +12,13 @@ from bodega.protocol.blobs import BlobLocation
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.encodings import decode_rounded_slice
 from bodega.protocol.ledger_messages import ModelSlice, ModelVersion, PublishModelVersion, RoundedSlice
-from bodega.protocol.quantization import BLOCK_DTYPES, BLOCK_ELEMENTS, Deltas, QuantizedRange, count_blocks
+from bodega.protocol.quantization import (
+    BLOCK_DTYPES,
+    Deltas,
+    QuantizedRange,
+    count_blocks,
+    get_block_size,
+)
 from bodega.protocol.slices import ModelLayout, TensorRange
 from bodega.protocol.store_messages import BlobChunk, BlobKey
 from bodega.protocol.tensors import Header, HeaderEntry, Tensors, get_dtype, parse_header, read_header_length
@@ -132,21 +138,23 @@ class TensorReader:
 
     async def read_deltas(self, location: BlobLocation, ranges: Sequence[TensorRange]) -> Deltas:
         """Like `read_ranges` for an update. Of a quantized tensor it reads whole blocks."""
-        entries = (await self.read_header(location)).entries
+        _, entries, _, rotation_seed = await self.read_header(location)
         quantized_ranges = [part for part in ranges if entries[part.name].dtype in BLOCK_DTYPES]
         stored_ranges = {part.name: part for part in ranges} | {
-            name: TensorRange(name, start // BLOCK_ELEMENTS, count_blocks(stop))
+            name: TensorRange(
+                name, start // get_block_size(entries[name].dtype), count_blocks(stop, entries[name].dtype)
+            )
             for name, start, stop in quantized_ranges
         }
         tensors = await self.read_ranges(location, list(stored_ranges.values()))
         return tensors | {
-            name: QuantizedRange(tensors[name], start % BLOCK_ELEMENTS, stop - start)
+            name: QuantizedRange(tensors[name], start, stop - start, rotation_seed)
             for name, start, stop in quantized_ranges
         }
 
     async def read_ranges(self, location: BlobLocation, ranges: Sequence[TensorRange]) -> Tensors:
         """Return a flat, writable array for each range of a safetensors blob, in the blob's dtype."""
-        data_start, entries, _ = await self.read_header(location)
+        data_start, entries, *_ = await self.read_header(location)
         spans: list[ByteRange] = []
         buffer_offsets = {}
         byte_count = 0
@@ -175,10 +183,10 @@ class TensorReader:
         prefix: bytes | memoryview = chunk.data
         if (data_start := read_header_length(prefix, chunk.byte_count)) > len(prefix):
             prefix = await self._read_spans([ByteRange(location, 0, data_start)], data_start)
-        _, entries, buffer_names = parse_header(prefix, chunk.byte_count)
-        if entries != self._last_entries:  # Most updates can share one object.
-            self._last_entries = entries
-        header = self._headers[location.key] = Header(data_start, self._last_entries, buffer_names)
+        header = parse_header(prefix, chunk.byte_count)
+        if header.entries != self._last_entries:  # Most updates can share one object.
+            self._last_entries = header.entries
+        header = self._headers[location.key] = header._replace(entries=self._last_entries)
         if len(self._headers) > _MAX_CACHED_HEADERS:
             self._headers.popitem(last=False)
         return header

@@ -11,7 +11,6 @@ from collections.abc import Callable
 
 from bodega.protocol.backlog_reports import BacklogReport
 from bodega.protocol.errors import BodegaError, NoProgressError, OutcomeUnknownError
-from bodega.protocol.history import HistoryMark
 from bodega.protocol.ledger_messages import MAX_CLOCK_DRIFT, Lease, RenewSession
 from bodega.protocol.versions import RELEASE
 from bodega.transport.router import Router
@@ -111,7 +110,7 @@ async def renew_lease(
     renewal_fraction: float,
     prepare_renewal: Callable[[], bool],
     on_change: Callable[[], None],
-    observe_mark: Callable[[HistoryMark], None] = lambda _: None,
+    observe_reply: Callable[[Lease], None] = lambda _: None,
     describe_backlog: Callable[[], BacklogReport | None] = lambda: None,
 ) -> BodegaError:
     """Renew until the ledger refuses permanently, and return that refusal.
@@ -131,7 +130,7 @@ async def renew_lease(
         try:
             with contextlib.suppress(OutcomeUnknownError):
                 reply = await router.call_leader(request, lease_seconds, slack_seconds=slack_seconds)
-                observe_mark(reply.mark)
+                observe_reply(reply)
                 lease.adopt_progress_timeout(reply)
                 lease.confirm_renewal(send_time, send_time_ms, reply.ledger_time_ms)
                 on_change()

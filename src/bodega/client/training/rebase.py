@@ -11,35 +11,41 @@ import numpy as np
 import numpy.typing as npt
 
 from bodega.client.models.model_copy import Model
+from bodega.codec.deltas import decode_delta, encode_delta
 from bodega.protocol.buffers import BlobData
-from bodega.protocol.encodings import encode_delta, find_rounded_names
-from bodega.protocol.manifest import RunManifest
-from bodega.protocol.quantization import dequantize_blocks
-from bodega.protocol.tensors import FLOAT_DTYPE_NAMES, get_dtype, read_buffer_names, view_tensors, view_update
+from bodega.protocol.encodings import find_rounded_names
+from bodega.protocol.manifest import Encoding, RunManifest
+from bodega.protocol.tensors import (
+    FLOAT_DTYPE_NAMES,
+    get_dtype,
+    parse_header,
+    view_tensors,
+    view_update,
+)
 
 
 def rebase_update(update: BlobData, base: Model, newest: Model, manifest: RunManifest) -> BlobData:
     """Subtract `newest` minus `base` from the float deltas. Integers and buffers stay as they are.
 
-    The input is the encoded update, since the trainer may already be reusing its arrays.
+    The input is the encoded update, since the trainer may already be reusing its arrays. Rotated blocks
+    are therefore quantized a second time, with 4 bits, which adds a tenth of the squared error of 2 bits.
     """
-    data, salt = bytes(update), secrets.token_bytes()
-    tensors, buffer_names = view_tensors(data), read_buffer_names(data)
+    data, salt, seed = bytes(update), secrets.token_bytes(), secrets.token_bytes()
+    tensors, (_, _, buffer_names, old_seed) = view_tensors(data), parse_header(data, len(data))
+    encoding = Encoding.ROTATED4 if old_seed else manifest.upload_encoding
     base_tensors, newest_tensors = view_tensors(base.data), view_tensors(newest.data)
     rounded_names = find_rounded_names(base.schema, manifest)
-    random = np.random.default_rng(int.from_bytes(salt))
     for name, spec in base.schema.items():
         if spec.dtype not in FLOAT_DTYPE_NAMES or name in buffer_names:
             continue
         delta, old, new = tensors[name], base_tensors[name], newest_tensors[name]
         if name in rounded_names:  # Each download has other random low bits, which are no progress.
             old, new = old.astype(get_dtype("BF16")), new.astype(get_dtype("BF16"))
-        if delta.dtype.names:
-            delta = dequantize_blocks(delta, old.size).reshape(old.shape)
+        delta = decode_delta(name, delta, old.size, old_seed).reshape(old.shape)
         values: npt.NDArray[Any] = delta.astype(np.float64 if spec.dtype == "F64" else np.float32)
         # The mask leaves out the infinities that the initial model of an early release may have.
         values -= np.subtract(new, old, out=np.zeros_like(values), where=new != old, dtype=values.dtype)
         tensors[name] = encode_delta(
-            values.astype(get_dtype(spec.dtype)), spec, manifest.upload_encoding, random
+            name, values.astype(get_dtype(spec.dtype), copy=False), spec, encoding, seed
         )
-    return view_update(tensors, salt, buffer_names)
+    return view_update(tensors, salt, buffer_names, seed if old_seed else b"")

@@ -9,8 +9,14 @@ import numpy as np
 import numpy.typing as npt
 
 from bodega.client.models.model_copy import MAX_COPIED_BYTES, Model
+from bodega.codec.deltas import encode_delta, rotate_delta
 from bodega.protocol.buffers import BlobData
-from bodega.protocol.encodings import encode_delta, find_rounded_names
+from bodega.protocol.encodings import (
+    ROTATED_BIT_COUNTS,
+    find_rotated_bit_counts,
+    find_rounded_names,
+    get_upload_encoding,
+)
 from bodega.protocol.errors import InputError, check_argument_type
 from bodega.protocol.manifest import Aggregation, Encoding, RunManifest
 from bodega.protocol.model_metadata import (
@@ -27,6 +33,7 @@ from bodega.protocol.tensors import (
     check_undeclared_buffers,
     describe_tensors,
     get_dtype,
+    is_valid_delta,
     validate_update,
     view_file,
     view_tensors,
@@ -35,7 +42,7 @@ from bodega.protocol.tensors import (
 
 Delta: TypeAlias = Mapping[str, npt.NDArray[Any]]
 
-_SALT_BYTES = 16
+_SEED_BYTES = 16
 _COMPARED_VALUE_COUNT = 4096  # Per tensor.
 _MIN_SIMILAR_VALUE_COUNT = 16  # Fewer may resemble the weights by chance.
 
@@ -45,6 +52,22 @@ class WeightChange(NamedTuple):
     buffer_names: Collection[str] | None  # None for the usual names of running statistics.
     may_change: bool  # The trainer goes on, and may reuse the arrays, before the verdict.
     buffer_values: Delta | None = None  # Sent instead of base + delta. Other tensors in it are ignored.
+    rotation_seed: bytes = b""  # Of the tensors in `delta` that are already rotated blocks.
+    enabled_features: Collection[str] = ()  # The operator may have enabled some that the manifest lacks.
+
+
+def create_seed() -> bytes:
+    return secrets.token_bytes(_SEED_BYTES)
+
+
+def is_nonzero(delta: npt.NDArray[Any]) -> bool:
+    """`delta` has values or blocks."""
+    return bool((delta["scale"] if delta.dtype.names else delta).any())
+
+
+def list_exact_names(buffer_names: object) -> Collection[str]:
+    """Return the caller's buffers, which are not rotated. `encode_change` refuses an invalid argument."""
+    return set(buffer_names) if isinstance(buffer_names, Collection) else ()
 
 
 def check_not_weights(delta: Delta, model: Model, manifest: RunManifest) -> None:
@@ -86,9 +109,22 @@ def _contains_initial_model(delta: Delta, model: Model, manifest: RunManifest) -
 
 
 def encode_change(change: WeightChange, model: Model, manifest: RunManifest) -> BlobData:
-    """Raise InputError unless the delta matches `model`. A large update may share the delta's memory."""
-    delta, salt = change.delta, secrets.token_bytes(_SALT_BYTES)
-    update = view_update(delta, salt)
+    """Raise InputError unless the delta matches `model`. A large update may share the delta's memory.
+
+    Encoding is random, so it is done once, and every retry sends the same bytes.
+    """
+    encoding, salt = get_upload_encoding(manifest, change.enabled_features), create_seed()
+    delta, seed = change.delta, change.rotation_seed
+    if bit_counts := find_rotated_bit_counts(model.schema, manifest, encoding):
+        # Blocks are validated instead of their values, since a value that is not finite gives a NaN scale.
+        seed, exact_names = seed or create_seed(), list_exact_names(change.buffer_names)
+        delta = {
+            name: rotate_delta(name, delta[name], bit_counts[name], seed)
+            if name in bit_counts and name not in exact_names and is_valid_delta(spec, model.schema[name])
+            else delta[name]
+            for name, spec in describe_tensors(delta).items()
+        }
+    update = view_update(delta, salt, (), seed)
     validate_update(model.schema, update)
     names = _choose_buffer_names(change, model, manifest)
     if manifest.aggregation == Aggregation.MEAN:
@@ -98,11 +134,10 @@ def encode_change(change: WeightChange, model: Model, manifest: RunManifest) -> 
             **_widen_integers(delta, base, model),
             **_compute_buffer_values(change, base, model, names),
         }
-        update = view_update(delta, salt, names)
-    if manifest.upload_encoding != Encoding.EXACT:  # Once, so that every retry sends the same bytes.
-        random = np.random.default_rng(int.from_bytes(salt))
+        update = view_update(delta, salt, names, seed)
+    if encoding not in (Encoding.EXACT, *ROTATED_BIT_COUNTS):
         encoded = {
-            name: encode_delta(delta[name], spec, manifest.upload_encoding, random)
+            name: encode_delta(name, delta[name], spec, encoding, salt)
             for name, spec in model.schema.items()
             if name not in names
         }

@@ -1,15 +1,25 @@
 """Turns the arguments of `submit` into a weight change, unless it is unclear which records that covers."""
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 import numpy as np
 
 from bodega.client.models.model_copy import Model
+from bodega.client.training.rotated_delta import unwrap_rotated_deltas
 from bodega.client.training.step_counter import has_created_optimizer
 from bodega.client.training.task_state import TaskState
-from bodega.client.training.update_encoding import Delta, WeightChange, check_not_weights
+from bodega.client.training.update_encoding import (
+    Delta,
+    WeightChange,
+    check_not_weights,
+    create_seed,
+    is_nonzero,
+    list_exact_names,
+)
+from bodega.codec.deltas import rotate_delta
+from bodega.protocol.encodings import find_rotated_bit_counts, get_upload_encoding
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.model_metadata import list_buffer_names
@@ -27,6 +37,17 @@ class SubmitArguments(NamedTuple):
     allow_unchanged: bool
 
 
+def get_rotated_bit_counts(state: TaskState, buffer_names: Collection[str] | None = None) -> dict[str, int]:
+    """Return the bits per value of each tensor that the task uploads as rotated blocks."""
+    if state.model is None:
+        return {}
+    encoding = get_upload_encoding(state.manifest, state.session.required_features)
+    bit_counts = find_rotated_bit_counts(state.model.schema, state.manifest, encoding)
+    for name in list_exact_names(buffer_names):
+        bit_counts.pop(name, None)
+    return bit_counts
+
+
 def create_weight_change(state: TaskState, arguments: SubmitArguments, may_change: bool) -> WeightChange:
     """This runs on the trainer's thread. After InputError the task is as it was."""
     delta, weights, buffer_names, buffer_values, _ = arguments
@@ -34,22 +55,26 @@ def create_weight_change(state: TaskState, arguments: SubmitArguments, may_chang
         return WeightChange({}, None, may_change)
     for finish_loop in list(state.records.loop_finalizers):
         finish_loop()
+    bit_counts, seed = get_rotated_bit_counts(state, buffer_names), b""
     if weights is not None:
         if delta is not None or buffer_values is not None:
             raise InputError("submit(weights=...) takes neither delta nor buffer_values; it computes both")
         if state.model is None:
             raise InputError(f"task {state.update_id} did not call load_model, so its weights have no base")
-        delta, buffer_values = _subtract_base(weights, state.model), weights
+        seed = create_seed() if bit_counts else b""
+        delta, buffer_values = _subtract_base(weights, state.model, bit_counts, seed), weights
         _check_not_delta(state, state.model, weights)
     elif delta is None:
         if state.records.trained_count:
             raise InputError("expected a dict of NumPy arrays as delta or weights, got NoneType")
         delta = {}
+    elif isinstance(delta, Mapping) and state.model:
+        delta, seed = unwrap_rotated_deltas(delta, state.model.schema, bit_counts)
     _check_covered_records(state, arguments, delta)
     is_mean = state.manifest.aggregation == Aggregation.MEAN
-    if is_mean and weights is None and state.model and state.records.trained_count:
+    if is_mean and weights is None and not seed and state.model and state.records.trained_count:
         check_not_weights(delta, state.model, state.manifest)
-    return WeightChange(delta, buffer_names, may_change, buffer_values)
+    return WeightChange(delta, buffer_names, may_change, buffer_values, seed, state.session.required_features)
 
 
 def _check_not_delta(state: TaskState, model: Model, weights: Delta) -> None:
@@ -72,7 +97,8 @@ def _check_not_delta(state: TaskState, model: Model, weights: Delta) -> None:
         )
 
 
-def _subtract_base(weights: Delta, model: Model) -> Tensors:
+def _subtract_base(weights: Delta, model: Model, bit_counts: Mapping[str, int], seed: bytes) -> Tensors:
+    """Return the delta, with the tensors in `bit_counts` as rotated blocks."""
     if names := sorted(describe_tensors(weights).keys() ^ model.schema.keys())[:_MAX_LISTED_NAMES]:
         raise InputError(
             "the tensor names of weights differ from the model's: missing "
@@ -83,7 +109,10 @@ def _subtract_base(weights: Delta, model: Model) -> Tensors:
     for name, base in view_tensors(model.data).items():
         if (values := weights[name]).shape != base.shape:  # Broadcasting would hide it.
             raise InputError(f"tensor {name!r} of weights has shape {values.shape}, expected {base.shape}")
-        delta[name] = np.asarray(values > base if base.dtype == np.bool_ else values - base)
+        if name in bit_counts and np.can_cast(values.dtype, base.dtype):
+            delta[name] = rotate_delta(name, values, bit_counts[name], seed, base)
+        else:
+            delta[name] = np.asarray(values > base if base.dtype == np.bool_ else values - base)
     return delta
 
 
@@ -118,4 +147,4 @@ def _is_unchanged(state: TaskState, delta: Delta, buffer_names: Collection[str] 
         arrays = [
             array for name, array in delta.items() if name not in names and array.dtype.kind not in "biu"
         ]
-    return not any(map(np.any, arrays or delta.values()))
+    return not any(map(is_nonzero, arrays or delta.values()))

@@ -1,0 +1,101 @@
+"""Rotated uploads, from `submit` through the stores and the aggregator to the exported model."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from bodega.client.models.model_copy import fetch_model
+from bodega.client.training.rotated_delta import RotatedDelta
+from bodega.codec.deltas import rotate_delta
+from bodega.protocol.errors import InputError
+from bodega.protocol.features import ROTATED_UPLOADS
+from bodega.protocol.ledger_messages import EnableFeature
+from bodega.protocol.manifest import Aggregation
+from bodega.protocol.tensors import encode_tensors
+from bodega.simulation.deterministic import cluster
+from tests.client.simulated import LEASE_SECONDS, create_texts, simulate
+
+SHAPES = {"embedding": (20, 256), "adapter": (4, 100), "bias": (300,), "running_var": (5000,)}
+ROTATED_NAMES = ("embedding", "adapter")
+INITIAL = {name: np.ones(shape, np.float32) for name, shape in SHAPES.items()}
+DELTA = {name: np.random.default_rng(0).normal(0, 0.1, shape).astype("f") for name, shape in SHAPES.items()}
+DELTA["embedding"][::2] = 0
+TRAINED = {name: INITIAL[name] + DELTA[name] for name in SHAPES}
+
+
+@pytest.fixture
+def f32_model(monkeypatch):
+    monkeypatch.setattr(cluster, "encode_tensors", lambda _: encode_tensors(INITIAL))
+
+
+def create_rotated_delta(name, seed=b"seed"):
+    return {name: RotatedDelta(rotate_delta(name, DELTA[name], 2, seed), seed, SHAPES[name])}
+
+
+async def enable_feature(harness):
+    await harness.cluster.router.call_leader(EnableFeature(ROTATED_UPLOADS))
+
+
+async def compute_errors(harness, result):
+    """Return the relative error of each tensor's change in the exact model."""
+    model = (
+        await fetch_model(harness.cluster.router, None, result.update_number, is_exact=True)
+    ).create_arrays()
+    np.testing.assert_array_equal(model["embedding"][::2], 1)
+    return {
+        name: np.linalg.norm(model[name] - TRAINED[name]) / np.linalg.norm(DELTA[name]) for name in SHAPES
+    }
+
+
+@pytest.mark.usefixtures("f32_model")
+@pytest.mark.parametrize(
+    "arguments",
+    [{"delta": DELTA}, {"weights": TRAINED}, {"delta": DELTA | create_rotated_delta("embedding")}],
+)
+@simulate(aggregation=Aggregation.MEAN, node_count=1)
+async def test_open_session_rotates_only_weight_matrices_once_the_feature_is_enabled(harness, arguments):
+    async with harness.create_client(create_texts(10)) as client:
+        async for task in client.iter_tasks(10):
+            await task.load_model()
+            await harness.train_task(task)
+            await enable_feature(harness)
+            await asyncio.sleep(LEASE_SECONDS)  # Virtual time, in which a renewal reports the feature.
+            errors = await compute_errors(harness, await task.submit(**arguments))
+    assert all(0.3 < errors.pop(name) < 0.43 for name in ROTATED_NAMES)
+    assert max(errors.values()) < 1e-5
+
+
+@pytest.mark.usefixtures("f32_model")
+@simulate(aggregation=Aggregation.MEAN, node_count=1)
+async def test_invalid_submissions_are_refused_and_leave_the_task_open(harness):
+    adapter = DELTA["adapter"]
+    cases = [
+        ({"weights": INITIAL}, "leaves the initial weights unchanged"),
+        ({"weights": DELTA}, "look like a delta"),
+        ({"weights": TRAINED | {"adapter": adapter * np.nan}}, "'adapter' .* not finite"),
+        ({"delta": DELTA | {"adapter": adapter * np.inf}}, "'adapter' .* not finite"),
+        ({"delta": DELTA | {"adapter": adapter.T}}, "'adapter' .* has shape"),
+        ({"delta": DELTA | {"adapter": adapter.astype(float)}}, "'adapter' .* has dtype F64"),
+        ({"delta": DELTA | create_rotated_delta("running_var")}, "does not rotate it"),
+        (
+            {"delta": DELTA | create_rotated_delta("embedding") | create_rotated_delta("adapter", b"other")},
+            "seed",
+        ),
+    ]
+    await enable_feature(harness)
+    async with harness.create_client(create_texts(10)) as client:
+        async for task in client.iter_tasks(10):
+            await task.load_model()
+            await harness.train_task(task)
+            for arguments, message in cases:
+                with pytest.raises(InputError, match=message):
+                    await task.submit(**arguments)
+            result = await task.submit(weights=TRAINED)
+    assert result.update_number == 1
+
+
+@simulate(node_count=1)
+async def test_sum_run_refuses_the_feature(harness):
+    with pytest.raises(InputError, match="sum aggregation is exact"):
+        await enable_feature(harness)
