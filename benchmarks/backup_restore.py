@@ -27,6 +27,7 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import launch_cluster, stop_cluster
 from bodega.ledger.live_state import LiveState
+from bodega.protocol.features import SUPPORTED_FEATURES
 from bodega.protocol.ledger_messages import AcceptedUpdate, OpenSession
 from bodega.protocol.manifest import TagScheme
 from bodega.protocol.shard_messages import ClaimTags
@@ -82,7 +83,11 @@ def print_duration(label: str) -> Iterator[None]:
 async def measure_backups(cluster: ClusterDirectory, directory: Path) -> None:
     credentials = cluster.add_member("member", directory / "member.toml")
     router = MemberRouter(create_runtime(bind_to_run(credentials)), credentials.topology)
-    opening = OpenSession(credentials.manifest.tags.test_tag, certificate=credentials.tls.certificate)
+    opening = OpenSession(
+        credentials.manifest.tags.test_tag,
+        certificate=credentials.tls.certificate,
+        features=SUPPORTED_FEATURES,
+    )
     session_id = (await router.call_leader(opening)).session_id
 
     async def time_claim(shard: int) -> float:

@@ -31,6 +31,7 @@ from bodega.cluster import launcher
 from bodega.cluster.health.status import poll_cluster
 from bodega.cluster.model import fetch_model
 from bodega.node import layout, supervisor
+from bodega.protocol.features import SUPPORTED_FEATURES
 from bodega.protocol.ledger_messages import OpenSession
 from bodega.protocol.shard_messages import ClaimTags
 from bodega.protocol.topology import ProcessRole
@@ -91,7 +92,11 @@ class Soak:
         while self.is_running:
             router = Router(create_runtime(credentials.tls), credentials.topology)
             lease = await router.call_leader(
-                OpenSession(credentials.manifest.tags.test_tag, certificate=credentials.tls.certificate)
+                OpenSession(
+                    credentials.manifest.tags.test_tag,
+                    certificate=credentials.tls.certificate,
+                    features=SUPPORTED_FEATURES,
+                )
             )
             shard = self._random.randrange(shard_count)
             tags = compute_tags(stream.draw_record_ids(shard, 5000), shard_count)

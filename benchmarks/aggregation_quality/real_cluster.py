@@ -20,6 +20,7 @@ from bodega.client.models.model_export import download_final_model, download_new
 from bodega.cluster import launcher
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.protocol.config import Credentials
+from bodega.protocol.features import SUPPORTED_FEATURES
 from bodega.protocol.ledger_messages import GetLedgerSummary, OpenSession, RenewSession
 from bodega.protocol.manifest import TagScheme
 from bodega.protocol.tensors import encode_tensors, view_tensors
@@ -75,7 +76,11 @@ class Experiment:
 
     async def hold_idle_sessions(self, credentials):
         router = MemberRouter(create_runtime(credentials.tls), credentials.topology)
-        request = OpenSession(credentials.manifest.tags.test_tag, certificate=credentials.tls.certificate)
+        request = OpenSession(
+            credentials.manifest.tags.test_tag,
+            certificate=credentials.tls.certificate,
+            features=SUPPORTED_FEATURES,
+        )
         leases = await asyncio.gather(
             *(router.call_leader(request) for _ in range(self.arguments.idle_sessions))
         )

@@ -10,6 +10,7 @@ import sys
 
 from bodega.client.opening import load_credentials
 from bodega.protocol.errors import SessionExpiredError
+from bodega.protocol.features import SUPPORTED_FEATURES
 from bodega.protocol.ledger_messages import OpenSession, RenewSession
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import create_runtime
@@ -26,7 +27,11 @@ async def renew_sessions(credentials_path: str, session_count: int, duration_sec
         await asyncio.sleep(random.uniform(0, interval_seconds))
         while True:
             lease = await router.call_leader(
-                OpenSession(credentials.manifest.tags.test_tag, certificate=credentials.tls.certificate)
+                OpenSession(
+                    credentials.manifest.tags.test_tag,
+                    certificate=credentials.tls.certificate,
+                    features=SUPPORTED_FEATURES,
+                )
             )
             with contextlib.suppress(SessionExpiredError):
                 while True:
