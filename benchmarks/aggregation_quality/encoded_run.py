@@ -21,7 +21,9 @@ class EncodedRun(simulate.AsynchronousRun):
         self.names = [
             name
             for name, values in problem.initial_weights.items()
-            if values.dtype.kind == "f" and name not in problem.buffer_names and values.size >= min_element_count
+            if values.dtype.kind == "f"
+            and name not in problem.buffer_names
+            and values.size >= min_element_count
         ]
         self.replica, self.anchor_round_index = problem.initial_weights, 0
         self.published = 0, self.encode_download(problem.initial_weights)
