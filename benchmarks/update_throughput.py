@@ -22,6 +22,7 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import psutil
@@ -29,6 +30,7 @@ import uvloop
 from safetensors.numpy import load_file, save_file
 
 import bodega
+from bodega.client.model_cache import ModelCache
 from bodega.client.opening import load_credentials
 from bodega.client.session import Session
 from bodega.cluster.directory import ClusterDirectory
@@ -57,11 +59,14 @@ def create_delta(parameter_count):
 
 
 async def run_members(arguments, paths, training_paths, barrier):
-    """Return the duration of each submission after the members' first."""
+    """Return the duration of each submission after the members' first, and this process's CPU seconds."""
     delta, durations = create_delta(arguments.parameters), []
     ready, started = asyncio.Barrier(len(paths)), asyncio.Event()
+    start_cpu_seconds = 0.0
+    download_model = mock.AsyncMock()
 
     async def run_member(path):
+        nonlocal start_cpu_seconds
         source = bodega.Texts([f"{path} {index}" for index in range(2000)])
         end_time = model = None
         async with bodega.AsyncClient(path, source, state_directory=path.with_suffix("")) as client:
@@ -78,6 +83,10 @@ async def run_members(arguments, paths, training_paths, barrier):
                 if end_time is None:
                     if await ready.wait() == 0:
                         await asyncio.to_thread(lambda: (barrier.wait(), barrier.wait()))
+                        clients.enter_context(
+                            mock.patch.object(ModelCache, "_download_newest_model", download_model)
+                        )
+                        start_cpu_seconds = time.process_time()
                         started.set()
                     await started.wait()
                     end_time = time.monotonic() + arguments.seconds
@@ -94,10 +103,17 @@ async def run_members(arguments, paths, training_paths, barrier):
         await router.call_leader(ReportTask(session.session_id, "training", 1, 1))
 
     async with contextlib.AsyncExitStack() as clients:
+        # Otherwise each submission would download the newest version for the member's next task.
+        clients.enter_context(mock.patch.object(ModelCache, "_start_prefetch"))
         await asyncio.gather(*map(start_task, training_paths))
         await asyncio.gather(*map(run_member, paths))
+        cpu_seconds = time.process_time() - start_cpu_seconds
+        if download_model.called:
+            raise RuntimeError(
+                f"members started {download_model.call_count} downloads in the measured interval"
+            )
         await asyncio.to_thread(lambda: (barrier.wait(), barrier.wait()))
-    return durations
+    return durations, cpu_seconds
 
 
 def run_member_process(*arguments):
@@ -168,7 +184,8 @@ def measure_cluster(arguments, cluster_path, directory, processes):
         last_model = asyncio.run(wait_for_aggregation(cluster_path))
         seconds, cpu_seconds = time.monotonic() - start_time, read_cpu_seconds(processes) - start_cpu_seconds
         barrier.wait()
-        durations = [duration for load in loads for duration in load.result()]
+        durations = [duration for load in loads for duration in load.result()[0]]
+        member_cpu_seconds = sum(load.result()[1] for load in loads)
     check_model(arguments, cluster_path, directory)
     update_count = last_model.last_update_number - first_model.last_update_number
     million_count = update_count * arguments.parameters / 1e6
@@ -181,6 +198,7 @@ def measure_cluster(arguments, cluster_path, directory, processes):
         "cpu_ms_by_role": {
             role: round(1000 * total / million_count, 2) for role, total in cpu_seconds.items()
         },
+        "member_cpu_ms_per_million": round(1000 * member_cpu_seconds / million_count, 2),
         "million_parameters_per_second": round(million_count / seconds),
         "server_cpu_ms_per_million": round(1000 * cpu_seconds.total() / million_count, 2),
     }
