@@ -161,7 +161,7 @@ def measure_cluster(arguments, cluster_path, directory, processes):
     for path in paths:
         cluster.add_member(path.stem, path)
     paths, training_paths = paths[: arguments.members], paths[arguments.members :]
-    context, count = multiprocessing.get_context("spawn"), arguments.processes
+    context, count = multiprocessing.get_context("spawn"), arguments.processes or arguments.members
     peak_disk_bytes, peak_mebibytes = 0, collections.Counter()
     with context.Manager() as manager, concurrent.futures.ProcessPoolExecutor(count, context) as pool:
         barrier = manager.Barrier(count + 1, timeout=600)
@@ -209,7 +209,7 @@ def main():
     parser.add_argument("--parameters", type=int, default=12_000_000)
     parser.add_argument("--members", type=int, default=64, help="that submit without a pause")
     parser.add_argument("--training-members", type=int, default=936, help="that stay in their first task")
-    parser.add_argument("--processes", type=int, default=8)
+    parser.add_argument("--processes", type=int, help="default: one per member, so that none share a GIL")
     parser.add_argument("--seconds", type=float, default=20)
     parser.add_argument("--write-model", type=Path, metavar="FILE", help="only write the initial model")
     parser.add_argument("--cluster", type=Path, metavar="DIR", help="a running cluster without updates")

@@ -4,11 +4,12 @@ The safetensors library copies every tensor, or needs a whole file. So the heade
 here, and tensors and bytes are views of each other. An update may also have the dtypes of quantization.py.
 """
 
-import collections
+import array
 import functools
 import importlib
 import math
 import mmap
+import sys
 from collections.abc import Collection, Iterable, Mapping
 from typing import Annotated, Any, NamedTuple, TypeAlias
 
@@ -258,7 +259,15 @@ class UpdateValidator:
         self._data_start = 0  # Until the header is complete.
         self._offset = 0  # In the update, of the first byte of `_remainder`.
         self._remainder = b""  # The start of the header, or of one element.
-        self._unread_entries: collections.deque[tuple[str, HeaderEntry]] = collections.deque()
+        # The unread tensors, last first. A store has thousands of validators, so the strings are interned.
+        self._unread_names: list[str] = []
+        self._unread_dtypes: list[str] = []
+        self._unread_stop_offsets = array.array("Q")
+
+    @property
+    def retained_byte_count(self) -> int:
+        parts = self._unread_names, self._unread_dtypes, self._unread_stop_offsets, self._buffer_names
+        return len(self._remainder) + sum(map(sys.getsizeof, parts))
 
     @property
     def norms(self) -> tuple[float, ...]:
@@ -272,18 +281,17 @@ class UpdateValidator:
             return
         base = self._data_start - self._offset
         consumed_count = len(data)
-        while self._unread_entries:
-            name, entry = self._unread_entries[0]
-            start, stop = max(0, base + entry.data_offsets[0]), base + entry.data_offsets[1]
-            if start > len(data):
-                break
-            dtype = get_dtype(entry.dtype)
+        start = max(0, base)  # The tensors are contiguous.
+        while self._unread_names:
+            stop, dtype = base + self._unread_stop_offsets[-1], get_dtype(self._unread_dtypes[-1])
             count = (min(stop, len(data)) - start) // dtype.itemsize
-            self._add_values(name, np.frombuffer(data, dtype, count, start))
+            if dtype.kind != "b":
+                self._add_values(self._unread_names[-1], np.frombuffer(data, dtype, count, start))
             if stop > len(data):
                 consumed_count = start + count * dtype.itemsize
                 break
-            self._unread_entries.popleft()
+            del self._unread_names[-1], self._unread_dtypes[-1], self._unread_stop_offsets[-1]
+            start = stop
         self._remainder = bytes(data[consumed_count:])
         self._offset += consumed_count
 
@@ -302,7 +310,10 @@ class UpdateValidator:
                 f"the update marks {min(unknown_names)[:200]!r} as a buffer, but has no such tensor"
             )
         _check_entries(self._schema, entries, self._buffer_names)
-        self._unread_entries.extend(item for item in entries.items() if item[1].dtype != "BOOL")
+        self._unread_names = list(map(sys.intern, reversed(entries)))
+        self._unread_dtypes = [sys.intern(entry.dtype) for entry in reversed(entries.values())]
+        self._unread_stop_offsets.extend(entry.data_offsets[1] for entry in reversed(entries.values()))
+        self._buffer_names = frozenset(map(sys.intern, self._buffer_names))
         return True
 
     def _add_values(self, name: str, values: NDArray[Any]) -> None:

@@ -7,6 +7,7 @@ import logging
 import os
 from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
+from typing import NoReturn
 
 import msgspec
 
@@ -28,6 +29,7 @@ from bodega.store.chunk_cache import ChunkCache
 from bodega.store.partial_upload import BLOB_SUFFIX, PARTIAL_SUFFIX, PartialUpload, check_digest
 from bodega.store.read_timeout import ReadTimeout
 from bodega.store.settings import StoreSettings
+from bodega.store.upload_memory import UploadMemory
 
 logger = logging.getLogger(__name__)
 
@@ -82,6 +84,7 @@ class BlobStorage:
         # The newest chunks that wait for replication, by file stem and offset. Older ones are read again.
         self._unsent_chunks: dict[tuple[str, int], bytes | memoryview] = {}
         self._chunk_cache = ChunkCache(settings.chunk_cache_bytes, self._read_requested_chunk)
+        self._upload_memory = UploadMemory(settings.upload_memory_bytes)
         self._read_timeout = ReadTimeout()
         self.log = BlobLog(self._directory, disk, self.index, settings)
 
@@ -160,7 +163,6 @@ class BlobStorage:
         check_digest(info, hash_blob(data, info.digest))
         if validator := self._create_validator(info, checks_constants):
             validator.check_bytes(data)
-            self._check_header_size(info)
             info = msgspec.structs.replace(info, norms=validator.norms)
         self._reserve_space(info, min_free_bytes)
         if self._recent_byte_count < _MAX_RECENT_BYTES:
@@ -390,13 +392,13 @@ class BlobStorage:
             try:
                 if offset == upload.next_offset:
                     upload.check_chunk(data)
+                    self._upload_memory.charge_upload(upload)
                     # Stores that share a disk do not see each other's reservations.
                     if self._disk.get_free_bytes(self._directory) - len(data) < min_free_bytes:
                         raise OSError(
                             errno.ENOSPC, f"low on disk space; {min_free_bytes} bytes must stay free"
                         )
                     await loop.run_in_executor(None, upload.append_chunk, data)
-                    self._check_header_size(info)
                     if upload.is_replicated:
                         self._unsent_chunks[upload.path.stem, offset] = data
                         if len(self._unsent_chunks) > _MAX_UNSENT_CHUNKS:
@@ -420,6 +422,7 @@ class BlobStorage:
         upload_key = (upload.info.key, upload.info.byte_count)
         if self.partial_uploads.get(upload_key) is upload:
             del self.partial_uploads[upload_key]
+            self._upload_memory.release_upload(upload)
             self.index.member_byte_counts[upload.info.member_number] -= upload.info.byte_count
             self.free_byte_count += upload.info.byte_count - upload.next_offset
             upload.changed.notify_waiters()
@@ -438,13 +441,17 @@ class BlobStorage:
         schema = self._schema if names is None else restrict_buffers(self._schema, names)
         return UpdateValidator(schema, info.byte_count, checks_constants)
 
-    def _check_header_size(self, info: BlobInfo) -> None:
-        """Call it after the validator has seen the header, whose errors are more specific."""
-        if info.session_id is not None and info.byte_count > self._max_update_bytes:
-            raise InputError(
-                f"the update's header is too long: it has {info.byte_count} bytes in all, and the limit for "
-                f"this model is {self._max_update_bytes}"
-            )
+    def is_oversized(self, info: BlobInfo) -> bool:
+        return info.session_id is not None and info.byte_count > self._max_update_bytes
+
+    def refuse_oversized_update(self, info: BlobInfo, first_chunk: bytes | memoryview) -> NoReturn:
+        """Prefer the validator's error, which names the tensor that differs from the model's."""
+        if validator := self._create_validator(info):
+            validator.check_bytes(first_chunk)
+        raise InputError(
+            f"the update's header is too long, or its tensors are not the model's: it has {info.byte_count} "
+            f"bytes in all, and the limit for this model is {self._max_update_bytes}"
+        )
 
     def _reserve_space(self, info: BlobInfo, min_free_bytes: int) -> None:
         self.check_space(info, min_free_bytes)

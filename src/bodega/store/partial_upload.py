@@ -23,6 +23,7 @@ from bodega.store.blob_format import (
 PARTIAL_SUFFIX = ".partial"
 BLOB_SUFFIX = ".blob"
 
+_OVERHEAD_BYTES = 2**14  # An upper estimate for the hasher, the lock and the replication task.
 _SYNC_BYTES = 32 * 2**20  # Bounds the dirty pages of one upload on a file system without direct I/O.
 
 
@@ -49,6 +50,12 @@ class PartialUpload:
         self._checksums = bytearray()
         chunk_count = -(-info.byte_count // MAX_BLOB_CHUNK_BYTES)
         self._data_offset = len(encode_record_prefix(info, bytes(chunk_count * CHECKSUM_BYTES)))
+
+    @property
+    def retained_byte_count(self) -> int:
+        """The memory that it keeps between chunks. The checksums need at most the size of the prefix."""
+        validator_byte_count = self._validator.retained_byte_count if self._validator else 0
+        return _OVERHEAD_BYTES + self._data_offset + validator_byte_count
 
     def check_chunk(self, data: bytes | memoryview) -> None:
         """Call it on the event loop. In a thread, each of its many NumPy calls would hand over the GIL."""

@@ -1,13 +1,14 @@
 """Fetches the needed blobs that this store should hold but does not, from the other stores."""
 
 import asyncio
+import collections
 import contextlib
 import logging
 from collections.abc import Iterator
 
 from bodega.protocol.blob_sizes import compute_batch_size
 from bodega.protocol.blobs import BlobLocation, parse_blob_name
-from bodega.protocol.errors import BodegaError, NotFoundError
+from bodega.protocol.errors import BodegaError, NotFoundError, RetryableError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.store_messages import BlobKey
 from bodega.protocol.topology import Topology
@@ -16,13 +17,14 @@ from bodega.store.blob_storage import BlobStorage
 from bodega.store.collector import Collector
 from bodega.store.settings import StoreSettings
 from bodega.store.space_limits import SpaceLimits
-from bodega.transport.blobs import BlobReader, locate_blobs
+from bodega.transport.blobs import BlobReader, find_blobs
 from bodega.transport.service import ServiceContext
 
 logger = logging.getLogger(__name__)
 
 _WORKER_COUNT = 4
 _STALL_TIMEOUT_SECONDS = 30.0
+_CONFIRMATION_TIMEOUT_SECONDS = 2.0  # With the collection interval, it bounds the reaction to a silent store.
 _MAX_RETAINED_BLOBS_PER_PASS = 64  # So that a lost copy of an update does not wait for the whole history.
 _LOST_VERSION_RETRY_SECONDS = 30.0
 
@@ -127,24 +129,30 @@ class Repairer:
         """
         topology = self._router.topology
         min_time = asyncio.get_running_loop().time() - self._settings.confirmed_third_copy_delay_seconds
-        receipt_stores = {
-            location.key: set(location.receipt_stores)
-            for location in locations
-            if self._update_byte_count > MAX_BLOB_CHUNK_BYTES
-            and location.key in self._collector.pending_updates
-            and self._absence_times[location.key] > min_time
-            and is_third_copy(topology, self._name, location)
-        }
-        if not receipt_stores:
+        keys_by_store = collections.defaultdict[str, list[BlobKey]](list)
+        holders = collections.defaultdict[BlobKey, list[str]](list)
+        for location in locations:
+            if (
+                self._update_byte_count > MAX_BLOB_CHUNK_BYTES
+                and location.key in self._collector.pending_updates
+                and self._absence_times[location.key] > min_time
+                and is_third_copy(topology, self._name, location)
+            ):
+                for store in location.receipt_stores:
+                    keys_by_store[store].append(location.key)
+
+        async def confirm_copies(store: str) -> None:
+            with contextlib.suppress(RetryableError, TimeoutError):
+                async with asyncio.timeout(_CONFIRMATION_TIMEOUT_SECONDS):
+                    for key in await find_blobs(self._router, store, keys_by_store[store]):
+                        holders[key].append(store)
+
+        if not keys_by_store:
             return locations
-        stores = sorted(set().union(*receipt_stores.values()) & {*topology.active_stores})
-        stores_by_key, _ = await locate_blobs(self._router, stores, list(receipt_stores))
-        confirmed_keys = {
-            key
-            for key, holders in stores_by_key.items()
-            if topology.is_blob_quorum(holders & receipt_stores[key])
-        }
-        return [location for location in locations if location.key not in confirmed_keys]
+        await asyncio.gather(
+            *(confirm_copies(store) for store in topology.active_stores if store in keys_by_store)
+        )
+        return [location for location in locations if not topology.is_blob_quorum(holders[location.key])]
 
     def _iter_missing_retained_blobs(self) -> Iterator[BlobLocation]:
         """The newest come first. Those that would take the room for the next version wait."""

@@ -12,6 +12,7 @@ class StoreSettings(msgspec.Struct, frozen=True):
     chunk_cache_bytes: int = 512 * 2**20  # For chunks that were read in the last two collection intervals.
     segment_bytes: int = 16 * 2**20
     commit_interval_seconds: float = 0.03  # The longest delay between fsyncs of the log.
+    upload_memory_bytes: int = 256 * 2**20  # For unfinished uploads: 20 KiB each, and 25 bytes per tensor.
     partial_timeout_seconds: float = 300.0
     collection_interval_seconds: float = 1.0
     # A blob that was accepted with two copies gets a third if it is still needed after this long.

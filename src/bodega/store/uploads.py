@@ -131,6 +131,10 @@ class UploadReceiver:
 
         if (blob := storage.index.blobs.get(info.key)) and blob.info.byte_count != info.byte_count:
             raise InputError(f"blob {info.name} with this digest does not have byte_count={info.byte_count}")
+        if storage.is_oversized(info):  # Before admission, whose refusals the uploader would retry.
+            if not chunk.offset:
+                storage.refuse_oversized_update(info, chunk.data)
+            return get_next_offset()
         if (info.key, info.byte_count) not in storage.partial_uploads:
             self._admission.admit_blob(info)
         if not chunk.data:

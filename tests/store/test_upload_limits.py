@@ -1,0 +1,59 @@
+"""Limits on the size of an update, and on the memory of unfinished uploads."""
+
+import tracemalloc
+
+import numpy as np
+import pytest
+
+from bodega.protocol.errors import InputError, RequestRefusedError
+from bodega.protocol.identity import Peer, Role
+from bodega.protocol.tensors import UpdateValidator, encode_tensors, encode_update, read_schema
+from bodega.transport.uploads import upload_blob
+from tests.store.store_cluster import LARGE_ELEMENT_COUNT, create_chunk, run_scenario, send_chunks
+
+
+def test_oversized_update_is_refused_for_its_shape_although_the_store_lacks_space(tmp_path):
+    async def scenario(cluster):
+        data = encode_update({"weights": np.zeros(LARGE_ELEMENT_COUNT, np.int64)}, b"salt")
+        with pytest.raises(InputError, match=rf"'weights'.*\({LARGE_ELEMENT_COUNT},\)"):
+            await upload_blob(cluster.member, "update.1.a", data)
+        assert cluster.list_files("store-0") == []
+
+    run_scenario(tmp_path, scenario, store_count=1, min_free_bytes=2**60)
+
+
+def test_unfinished_uploads_are_limited_per_member_and_in_total(tmp_path):
+    async def scenario(cluster):
+        _, data = cluster.create_update()
+
+        async def start_upload(member_number, update_id):
+            cluster.ledger.owners[member_number] = member_number
+            router = cluster.create_router(Peer(Role.MEMBER, f"member-{member_number}", member_number))
+            await router.call_process("store-0", create_chunk(f"update.{member_number}.{update_id}", data))
+
+        await start_upload(1, "a")
+        with pytest.raises(RequestRefusedError, match="too many unfinished uploads"):
+            await start_upload(1, "b")
+        for member_number in (2, 3, 4):
+            await start_upload(member_number, "a")
+        with pytest.raises(RequestRefusedError, match="too many unfinished uploads"):
+            await start_upload(5, "a")
+        assert await send_chunks(cluster, "update.1.a", data)
+        await start_upload(5, "a")
+
+    run_scenario(tmp_path, scenario, LARGE_ELEMENT_COUNT, store_count=1, upload_memory_bytes=90_000)
+
+
+def test_validators_keep_few_bytes_per_tensor():
+    data = encode_tensors({f"layers.{index}.weight": np.zeros(4, np.float32) for index in range(1000)})
+    schema, header = read_schema(data), data[: -1000 * 16]
+    validators = [UpdateValidator(schema, len(data)) for _ in range(21)]
+    validators[0].check_bytes(header)
+    tracemalloc.start()
+    try:
+        for validator in validators[1:]:
+            validator.check_bytes(header)
+        byte_count = tracemalloc.get_traced_memory()[0] / 20
+    finally:
+        tracemalloc.stop()
+    assert 0.9 * byte_count <= validators[0].retained_byte_count <= 40 * len(schema)
