@@ -1,6 +1,12 @@
-"""Notices a change to the tensors that members do not exchange, after they have matched the run's hashes."""
+"""Notices a change to the tensors that members do not exchange, after they have matched the run's hashes.
+
+See journal/device-overhead.md.
+"""
+
+from typing import NamedTuple
 
 import torch
+import xxhash
 
 from bodega.integrations.model_tensors import NamedTensors, hash_tensors, is_buffer
 from bodega.integrations.sharding import get_local_tensor, is_sharded
@@ -10,12 +16,26 @@ from bodega.protocol.errors import InputError
 _MIN_TOLERANCE = 1e-4
 _TOLERANCE_IN_EPSILONS = 4
 _CHUNK_ROW_COUNT = 1024  # Bounds the memory of the conversion to F32.
+_MAX_SAMPLE_LENGTH = 2**18  # Values per row or column. A longer one is read with a stride.
+
+
+class _Signature(NamedTuple):
+    """A write through `.data`, as when PEFT merges an adapter, shows only in the sample."""
+
+    tensor_id: int
+    address: int
+    version: int
+    sample_hash: int
 
 
 class FrozenWeights:
-    """Has a hash of each buffer or quantized tensor, and one random projection per row of the others."""
+    """Has a hash of each buffer or quantized tensor, and one random projection per row of the others.
+
+    A tensor is compared with those, and so read in full, only if its signature has changed.
+    """
 
     def __init__(self, tensors: NamedTensors) -> None:
+        self._signatures = _compute_signatures(tensors)
         self._hashes = {
             name: hash_tensors({"": value}, get_local_tensor)
             for name, value in tensors.items()
@@ -26,8 +46,14 @@ class FrozenWeights:
         }
 
     def check_unchanged(self, tensors: NamedTensors) -> None:
+        signatures = _compute_signatures(
+            {name: tensors[name] for name in self._signatures if name in tensors}
+        )
         for name in [*self._hashes, *sorted(self._projections)]:
-            if name in tensors and self._is_unchanged(name, tensors[name]):
+            if name in tensors and (
+                signatures[name] == self._signatures[name] or self._is_unchanged(name, tensors[name])
+            ):
+                self._signatures[name] = signatures[name]
                 continue
             if name in tensors and is_buffer(tensors[name]):
                 raise InputError(
@@ -46,6 +72,33 @@ class FrozenWeights:
         return projection.shape == expected.shape and torch.allclose(
             projection, expected, rtol=0, atol=tolerance, equal_nan=True
         )
+
+
+def _compute_signatures(tensors: NamedTensors) -> dict[str, _Signature]:
+    """This reads each device once."""
+    samples: dict[torch.device, NamedTensors] = {}
+    for name, tensor in tensors.items():
+        samples.setdefault(tensor.device, {})[name] = _sample_bytes(get_local_tensor(tensor).detach())
+    signatures = {}
+    for group in samples.values():
+        host_samples = torch.cat(list(group.values())).cpu().split(list(map(len, group.values())))
+        for name, sample in zip(group, host_samples, strict=True):
+            tensor = tensors[name]
+            version = 0 if tensor.is_inference() else tensor._version
+            sample_hash = xxhash.xxh3_64_intdigest(sample.numpy().data)
+            signatures[name] = _Signature(
+                id(tensor), get_local_tensor(tensor).data_ptr(), version, sample_hash
+            )
+    return signatures
+
+
+def _sample_bytes(tensor: torch.Tensor) -> torch.Tensor:
+    """Return one row and one column, which a write to any whole column or row intersects."""
+    is_matrix = tensor.ndim > 1 and tensor.numel() > 0
+    parts = [tensor.select(axis, tensor.shape[axis] // 2) for axis in (0, 1)] if is_matrix else [tensor]
+    return torch.cat([part.reshape(-1)[:: 1 + part.numel() // _MAX_SAMPLE_LENGTH] for part in parts]).view(
+        torch.uint8
+    )
 
 
 def _is_exact(tensor: torch.Tensor) -> bool:

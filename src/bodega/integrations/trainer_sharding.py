@@ -62,7 +62,9 @@ def _check_distributed_features(trainer: Any) -> None:
         "FSDP on XLA": trainer.is_fsdp_xla_enabled,
         "DeepSpeed": trainer.is_deepspeed_enabled,
         "Accelerate's parallelism_config": trainer.accelerator.parallelism_config is not None,
-        "a model with a distributed_config": trainer.is_distributed_loading_by_transformers,
+        "a model with a distributed_config": getattr(
+            trainer, "is_distributed_loading_by_transformers", False
+        ),
     }
     for name, is_enabled in features.items():
         if is_enabled:
