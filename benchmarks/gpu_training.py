@@ -1,10 +1,12 @@
 """Compares `train_model` with the same loop without Bodega, and checks its record counts on the device.
 
-    python benchmarks/gpu_training.py counts full lora        # Needs the extra `huggingface`.
-    python benchmarks/gpu_training.py counts tiny --device cpu
+    python benchmarks/gpu_training.py counts codec full lora  # Needs the extra `huggingface`.
+    python benchmarks/gpu_training.py counts codec tiny --device cpu
 
 `full` is GPT-2 with 124 million parameters, and `lora` has 170 million on a frozen Llama of 1.1 billion.
 Their weights and tokens are random. The member is alone, so each task waits for its predecessor's update.
+The time between tasks is from a task's last step to the end of the next one's first step. The extra memory is
+the peak of the tasks minus that of the plain loop. `codec` times the update's encoding on device and host.
 """
 
 import argparse
@@ -13,20 +15,27 @@ import contextlib
 import functools
 import itertools
 import json
+import logging
 import tempfile
+import threading
 import time
 import warnings
 from pathlib import Path
+from unittest.mock import patch
 
 import numpy as np
 import peft
+import psutil
 import torch
 import transformers
+from torch.utils.checkpoint import checkpoint
 
 import bodega
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import launch_cluster, stop_cluster
 from bodega.cluster.model import fetch_model
+from bodega.codec.deltas import decode_delta
+from bodega.integrations import device_deltas
 from bodega.integrations.pytorch import save_initial_model, train_model
 
 SEQUENCE_LENGTH = 512
@@ -65,14 +74,15 @@ class CountingModel(torch.nn.Module):
         return -self.counts[indexes].sum()
 
 
-def check_counts(cluster, device, name, *, fused, dtype, compiles, worker_count):
+def check_counts(cluster, device, name, *, fused, dtype, compiles, checkpoints, worker_count):
     """Each record has three windows, which span two steps. With float16, two of the first steps overflow."""
     model, batch_numbers = CountingModel().to(device), itertools.count()
     model = torch.compile(model) if compiles else model
 
     def compute_loss(model, indexes):
         overflows = dtype == torch.float16 and next(batch_numbers) in (0, 7)
-        return model(indexes) * (torch.inf if overflows else 1.0)
+        loss = checkpoint(model, indexes, use_reentrant=False) if checkpoints else model(indexes)
+        return loss * (torch.inf if overflows else 1.0)
 
     initial_counts = asyncio.run(fetch_model(cluster))["counts"]
     with create_client(cluster, name, COUNTED_RECORD_COUNT) as client:
@@ -93,13 +103,59 @@ def check_counts(cluster, device, name, *, fused, dtype, compiles, worker_count)
 
 
 def check_all_counts(device):
-    cases = itertools.product([False, True], [torch.bfloat16, torch.float16], [False, True], [0, 2])
+    cases = itertools.product(
+        [False, True], [torch.bfloat16, torch.float16], [False, True], [False, True], [0, 2]
+    )
     with start_cluster(CountingModel(), aggregation="sum") as cluster:
         for number, values in enumerate(cases):
-            case = dict(zip(("fused", "dtype", "compiles", "worker_count"), values, strict=True))
+            case = dict(
+                zip(("fused", "dtype", "compiles", "checkpoints", "worker_count"), values, strict=True)
+            )
             if not check_counts(cluster, device, f"member-{number}", **case):
                 raise RuntimeError(f"the model's counts are wrong with {case}")
     print(json.dumps({"exact_case_count": number + 1}), flush=True)
+
+
+def compare_encoders(device):
+    """Both encode 124 million values on `device`. An error of 0.37 is that of 2 bits."""
+    base, figures = torch.randn(124_000_000 // 48), {}
+    trained = (base + 1e-3 * torch.randn_like(base)).to(device)
+    expected = (trained.cpu() - base).numpy()
+    for name in ["device", "host"] * 3:
+        encoder, start_time = device_deltas.DeltaEncoder(b"seed"), time.perf_counter()
+        with (
+            patch.object(device_deltas, "is_accelerator", return_value=name == "device"),
+            measure_peak_memory(device) as peaks,
+        ):
+            for _ in range(48):
+                blocks = encoder.encode_tensor("name", trained, base.numpy(), 2).blocks
+        figures.setdefault(f"{name}_encoder_seconds", []).append(round(time.perf_counter() - start_time, 3))
+        error = np.linalg.norm(decode_delta("name", blocks, len(base), b"seed") - expected)
+        figures[f"{name}_encoder_error"] = round(float(error / np.linalg.norm(expected)), 4)
+        figures[f"{name}_encoder_peak_device_mib"] = peaks["device"] >> 20
+    print(json.dumps(figures), flush=True)
+
+
+@contextlib.contextmanager
+def measure_peak_memory(device):
+    """Yield a dict that gets the peak bytes. The host's are sampled, and exclude mapped files."""
+
+    def sample_host_memory():
+        while not is_finished.wait(0.02):
+            memory = process.memory_info()
+            peaks["host"] = max(peaks["host"], memory.rss - memory.shared)
+
+    peaks, process, is_finished = {"host": 0, "device": 0}, psutil.Process(), threading.Event()
+    if device == "cuda":
+        torch.cuda.reset_peak_memory_stats()
+    (sampler := threading.Thread(target=sample_host_memory)).start()
+    try:
+        yield peaks
+    finally:
+        is_finished.set()
+        sampler.join()
+    if device == "cuda":
+        peaks["device"] = torch.cuda.max_memory_allocated()
 
 
 def create_model(name):
@@ -179,40 +235,51 @@ def run_task(model, task, batch_size, device, timer):
 
 
 def compare_loops(cluster, model, batch_size, arguments, caught_warnings):
-    """The two loops alternate. Then two tasks follow each other, which shows the time between tasks."""
+    """The two loops alternate. The last three tasks are consecutive, which shows the time between tasks."""
     device, step_count = arguments.device, WARMUP_STEP_COUNT + arguments.steps
     record_count, timers = step_count * batch_size, {"plain": [], "bodega": []}
-    with create_client(cluster, f"member-{batch_size}", 4 * record_count) as client:
+    memory_peaks = {"plain": [], "bodega": []}
+    with create_client(cluster, f"member-{batch_size}", 5 * record_count) as client:
         tasks = client.iter_tasks(record_count)
-        for name in [*["plain", "bodega"] * 3, "bodega"]:
+        for name in [*["plain", "bodega"] * 3, "bodega", "bodega"]:
             timers[name].append(timer := StepTimer(step_count, device, caught_warnings))
-            if name == "plain":
-                run_plain_loop(
-                    model, [{"index": index} for index in range(record_count)], batch_size, device, timer
-                )
-            else:
-                run_task(model, next(tasks), batch_size, device, timer)
+            with measure_peak_memory(device) as peaks:
+                if name == "plain":
+                    rows = [{"index": index} for index in range(record_count)]
+                    run_plain_loop(model, rows, batch_size, device, timer)
+                else:
+                    run_task(model, next(tasks), batch_size, device, timer)
+            memory_peaks[name].append(peaks)
     token_count = arguments.steps * batch_size * SEQUENCE_LENGTH
-    figures = {"seconds_between_tasks": round(timers["bodega"][3].times[0] - timers["bodega"][2].times[2], 1)}
+    task_pairs = itertools.pairwise(timers["bodega"][2:])
+    figures = {
+        "seconds_between_tasks": [
+            round(later.times[0] - earlier.times[2], 2) for earlier, later in task_pairs
+        ]
+    }
+    for kind, plain_peak in memory_peaks["plain"][0].items():  # Later plain loops include the client's model.
+        figures[f"extra_{kind}_mib"] = max(peaks[kind] - plain_peak for peaks in memory_peaks["bodega"]) >> 20
     for name, runs in timers.items():
         figures[f"{name}_tokens_per_second"] = [
             round(token_count / (run.times[2] - run.times[1])) for run in runs
         ]
         _, first_count, last_count = runs[-1].synchronization_counts
         figures[f"{name}_synchronizations_per_step"] = (last_count - first_count) / arguments.steps
-    return figures
+    plain_rate, rate = (np.median(figures[f"{name}_tokens_per_second"]) for name in timers)
+    return figures | {"percent_of_plain_speed": round(100 * rate / plain_rate, 1)}
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("parts", nargs="+", choices=["counts", "tiny", "full", "lora"])
+    parser.add_argument("parts", nargs="+", choices=["counts", "codec", "tiny", "full", "lora"])
     parser.add_argument("--device", choices=["cuda", "cpu"], default="cuda")
     parser.add_argument("--batch-sizes", nargs="+", type=int, default=[2, 32])
     parser.add_argument("--steps", type=int, default=40)
     arguments = parser.parse_args()
+    logging.basicConfig()  # Shows a fallback from the device's encoder to the host's.
     for part in arguments.parts:
-        if part == "counts":
-            check_all_counts(arguments.device)
+        if run_part := {"counts": check_all_counts, "codec": compare_encoders}.get(part):
+            run_part(arguments.device)
             continue
         with torch.device(arguments.device):
             model = create_model(part)

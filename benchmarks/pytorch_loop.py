@@ -38,6 +38,7 @@ TASK_RECORD_COUNT = 16
 UNTIMED_TASK_COUNT = 2
 IDLE_MEMBER_COUNT = 4
 TENSOR_COUNT = 48
+COLUMN_COUNT = 1000
 
 
 def train_member(model, gradient, options):
@@ -50,9 +51,10 @@ def train_member(model, gradient, options):
             load_weights(task, model)
             start_time = time.monotonic()
             optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
-            for _ in iter_steps(TaskDataset(task), optimizer, batch_size=TASK_RECORD_COUNT):
+            for batches in iter_steps(TaskDataset(task), optimizer, batch_size=TASK_RECORD_COUNT):
                 for parameter in model.parameters():
                     parameter.grad = gradient
+                batches.mark_trained()
                 optimizer.step()
             time.sleep(max(0.0, start_time + options.task_seconds - time.monotonic()))
             submit_time = time.monotonic()
@@ -70,7 +72,7 @@ def train_member(model, gradient, options):
 def measure_loop(options, cleanup):
     torch.manual_seed(0)
     torch.set_num_threads(options.threads)
-    gradient = torch.randn(options.parameters // TENSOR_COUNT)
+    gradient = torch.randn(options.parameters // TENSOR_COUNT // COLUMN_COUNT, COLUMN_COUNT)
     model = torch.nn.ParameterList(torch.zeros_like(gradient) for _ in range(TENSOR_COUNT))
     save_initial_model(model, "initial.safetensors")
     cluster = initialize_cluster("cluster", ClusterOptions(model_path=Path("initial.safetensors")))
@@ -91,7 +93,9 @@ def measure_loop(options, cleanup):
         os.environ.update(https_proxy=f"http://127.0.0.1:{listener.getsockname()[1]}", no_proxy="")
     seconds, statistics = train_member(model, gradient, options)
     final_tensors = asyncio.run(fetch_model(cluster)).values()
-    correlation = min(np.corrcoef(tensor, -gradient.numpy())[0, 1] for tensor in final_tensors)
+    correlation = min(
+        np.corrcoef(tensor.ravel(), -gradient.numpy().ravel())[0, 1] for tensor in final_tensors
+    )
     return {
         **{f"{phase}_seconds": round(total / options.tasks, 2) for phase, total in seconds.items()},
         "is_correct": bool(correlation > 0.98 and statistics.trained_record_count == statistics.record_count),

@@ -4,12 +4,15 @@ import contextlib
 import functools
 from collections.abc import Collection, Iterator, Mapping
 from concurrent.futures import Future
-from typing import Literal, TypeAlias, overload
+from typing import Any, Literal, TypeAlias, overload
 
 import torch
 
 from bodega.client.task import Task
 from bodega.client.training.task_state import SubmitResult
+from bodega.client.training.update_encoding import create_seed
+from bodega.client.training.weight_change import get_rotated_bit_counts
+from bodega.integrations.device_deltas import DeltaEncoder, replace_with_difference
 from bodega.integrations.distributed import AnyTask, Ranks, as_distributed_task
 from bodega.integrations.fingerprint import check_fingerprint, check_frozen_tensors
 from bodega.integrations.model_check import check_tensor_names
@@ -80,7 +83,7 @@ def _load_model(task: AnyTask, model: torch.nn.Module, starts_attempt: bool) -> 
     def fetch_weights(task: Task) -> tuple[_Layout, Mapping[str, str]]:
         arrays = task.load_model(as_reference=True)
         values.update({name: view_as_tensor(array) for name, array in arrays.items()})
-        return _describe_layout(values), task.model_metadata
+        return _describe_layout(arrays), task.model_metadata
 
     with torch.no_grad():
         layout, metadata = task.call_task(fetch_weights)
@@ -137,12 +140,16 @@ def submit_weights(
 
     def submit_delta(task: Task, read_tensor: TensorReader) -> SubmitResult | None:
         nonlocal future
-        delta, records = task.load_model(as_reference=True), get_records(task)
-        differences = {name: view_as_tensor(array) for name, array in delta.items()}
-        tensors = _match_tensors(model, _describe_layout(differences))
-        for name, difference in differences.items():
-            _replace_with_difference(difference, read_tensor(tensors[name]))
+        base, records = task.load_model(as_reference=True), get_records(task)
+        tensors = _match_tensors(model, _describe_layout(base))
         values = {name: convert_to_array(tensor) for name, tensor in tensors.items() if is_buffer(tensor)}
+        bit_counts, encoder = get_rotated_bit_counts(task._state, values), DeltaEncoder(create_seed())
+        delta: dict[str, Any] = dict(base)
+        for name, tensor in tensors.items():
+            if name in bit_counts and task.record_count:
+                delta[name] = encoder.encode_tensor(name, read_tensor(tensor), base[name], bit_counts[name])
+            else:
+                replace_with_difference(delta[name], read_tensor(tensor))
         if not task.record_count:
             _check_unchanged(task, delta, values)
         records.ignore_reloads()
@@ -167,12 +174,6 @@ def submit_weights(
 def _check_parallelism(ranks: Ranks, model: torch.nn.Module) -> None:
     check_rank_count(model, ranks.count)
     ranks.call_on_all(lambda: check_sharding(model, ranks.count))
-
-
-def _replace_with_difference(initial: torch.Tensor, trained: torch.Tensor) -> None:
-    """Subtract on the device of `trained`, which needs memory there for one tensor at a time."""
-    difference = initial.to(trained.device)
-    initial.copy_(torch.sub(trained, difference, out=difference))
 
 
 def _check_unchanged(task: Task, delta: Tensors, buffer_names: Collection[str]) -> None:
@@ -214,8 +215,8 @@ def _find_prefix(names: Collection[str], run_names: Collection[str]) -> str:
     )
 
 
-def _describe_layout(tensors: NamedTensors) -> _Layout:
-    return {name: (tuple(tensor.shape), tensor.dtype) for name, tensor in tensors.items()}
+def _describe_layout(arrays: Tensors) -> _Layout:
+    return {name: (array.shape, view_as_tensor(array).dtype) for name, array in arrays.items()}
 
 
 def _match_tensors(model: torch.nn.Module, layout: _Layout) -> NamedTensors:
