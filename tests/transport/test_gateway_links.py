@@ -10,7 +10,14 @@ import msgspec
 import pytest
 
 from bodega.protocol.blobs import BlobLocation
-from bodega.protocol.errors import OutcomeUnknownError, RetryableError, SessionExpiredError
+from bodega.protocol.bulk_messages import BulkTarget
+from bodega.protocol.errors import (
+    InputError,
+    OutcomeUnknownError,
+    RetryableError,
+    SessionExpiredError,
+    encode_error,
+)
 from bodega.protocol.health_messages import Defect, HealthReport, Ping
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import AcceptUpdate, ShardClaims
@@ -31,12 +38,15 @@ from tests.transport.slow_links import ReceiveThrottle
 
 CUT_OFF = HealthReport(defects=(Defect.NO_ROUTE,))
 MEGABIT_BYTES = 125_000
+CHUNK = BlobChunk(data=bytes(MAX_BLOB_CHUNK_BYTES), byte_count=2**30)
+with_and_without_tickets = pytest.mark.parametrize("issues_tickets", [False, True])
 
 
 class Deployment:
     """Also the member's network, and the gateways' forwarder, which answers every read with one chunk."""
 
     def __init__(self, network, loop, is_balanced):
+        self.issues_tickets = False
         self.connect_seconds = 0.0
         self.bytes_per_second = math.inf
         self.backend_indexes = itertools.cycle(range(3))  # The load balancer's choices.
@@ -67,6 +77,12 @@ class Deployment:
         ]
         for server in self.servers:
             server.forwarder = self
+            server.network.enable_relay(lambda _: store)
+
+        async def read_chunk(peer, request):
+            return CHUNK
+
+        self.store = RpcServer(Endpoint(network, loop, Peer(Role.NODE, "store")), {ReadChunk: read_chunk})
         self._endpoint = Endpoint(network, loop, Peer(Role.MEMBER, "member", 1))
         self.router = MemberRouter(Runtime(self, None, random.Random(1)), topology)
         self.links = self.router.gateways
@@ -81,14 +97,24 @@ class Deployment:
         if backend.name in self.hung_gateways:  # A proxy hides its later reset.
             await asyncio.sleep(HANDSHAKE_TIMEOUT_SECONDS)
             raise ConnectionAbortedError
+        if isinstance(process, BulkTarget):
+            backend = BulkTarget(**msgspec.structs.asdict(backend), ticket=process.ticket)
         await self._endpoint.connect(backend, lambda: channel)
         self.throttles[channel] = ReceiveThrottle(channel.transport, self.bytes_per_second)
 
     def forward_request(self, connection, kind, call_id, frame):
-        if is_read := kind == FrameKind.ADDRESSED_REQUEST:
-            chunk = BlobChunk(data=bytes(MAX_BLOB_CHUNK_BYTES), byte_count=2**30)
-            connection.finish_call(len(frame), encode_frame(FrameKind.RESPONSE, call_id, chunk))
-        return is_read
+        if kind != FrameKind.ADDRESSED_REQUEST:
+            return False
+        if b"ReadChunk" in bytes(frame):
+            reply = FrameKind.RESPONSE, call_id, CHUNK
+        elif b"Ping" in bytes(frame):
+            reply = FrameKind.RESPONSE, call_id, HealthReport()
+        elif self.issues_tickets:
+            reply = FrameKind.RESPONSE, call_id, self.store.network.issue_ticket("store", connection.peer)
+        else:
+            reply = FrameKind.ERROR, call_id, encode_error(InputError("unknown request"))
+        connection.finish_call(len(frame), encode_frame(*reply))
+        return True
 
     def count_connections(self, gateway_index):
         return sum(
@@ -110,7 +136,9 @@ class Deployment:
         index, byte_count = 0, self._count_received_bytes()
         while index < chunk_count:
             try:
-                await self.router.call_process("store", ReadChunk("blob", b"", index * MAX_BLOB_CHUNK_BYTES))
+                await self.router.call_process(
+                    "store", ReadChunk("blob", bytes(32), index * MAX_BLOB_CHUNK_BYTES)
+                )
                 index += 1
             except RetryableError:
                 await asyncio.sleep(0.01)
@@ -120,11 +148,13 @@ class Deployment:
         return sum(throttle.byte_count for throttle in self.throttles.values())
 
 
-def check_deployment(run_scenario, is_balanced=False):
+def check_deployment(run_scenario, is_balanced=False, issues_tickets=False):
     async def run_with_gateways():
         deployment = Deployment(VirtualNetwork(scheduler), loop, is_balanced)
         pairs = zip(deployment.servers, deployment.gateways, strict=True)
         tasks = [asyncio.create_task(server.run(gateway.address)) for server, gateway in pairs]
+        tasks.append(asyncio.create_task(deployment.store.run("store:1")))
+        deployment.issues_tickets = issues_tickets
         try:
             await asyncio.wait_for(run_scenario(deployment), 3600)
         finally:
@@ -139,7 +169,8 @@ def check_deployment(run_scenario, is_balanced=False):
 
 
 @pytest.mark.parametrize("backend_indexes", [[0, 0, 0, 0], [1, 0, 0], [0, 0, 1]])
-def test_member_behind_a_load_balancer_leaves_a_cut_off_gateway(backend_indexes):
+@with_and_without_tickets
+def test_member_behind_a_load_balancer_leaves_a_cut_off_gateway(backend_indexes, issues_tickets):
     async def run_scenario(deployment):
         # Of the main connection, the standby, the bulk connection and the later ones.
         deployment.backend_indexes = itertools.chain(backend_indexes, itertools.repeat(2))
@@ -150,7 +181,7 @@ def test_member_behind_a_load_balancer_leaves_a_cut_off_gateway(backend_indexes)
         await deployment.download_chunks(2)
         assert not any(channel.report.defects for channel in deployment.links.current.channels.values())
 
-    check_deployment(run_scenario, is_balanced=True)
+    check_deployment(run_scenario, is_balanced=True, issues_tickets=issues_tickets)
 
 
 @pytest.mark.parametrize(
@@ -267,7 +298,8 @@ def test_call_is_answered_soon_after_all_idle_connections_were_dropped(is_balanc
 
 
 @pytest.mark.parametrize(("drops_standbys", "max_seconds"), [(False, 2), (True, 17)])
-def test_slow_download_does_not_hide_a_dropped_main_connection(drops_standbys, max_seconds):
+@with_and_without_tickets
+def test_slow_download_does_not_hide_a_dropped_main_connection(drops_standbys, max_seconds, issues_tickets):
     async def run_scenario(deployment):
         deployment.bytes_per_second = MEGABIT_BYTES
         await deployment.open_standbys()
@@ -279,11 +311,12 @@ def test_slow_download_does_not_hide_a_dropped_main_connection(drops_standbys, m
             await asyncio.wait_for(deployment.router.call_gateway(Ping()), max_seconds)
         assert download.result() < 8.1
 
-    check_deployment(run_scenario)
+    check_deployment(run_scenario, issues_tickets=issues_tickets)
 
 
 @pytest.mark.parametrize("initial_connect_seconds", [0.0, 3.0])
-def test_download_finishes_although_connections_open_slowly(initial_connect_seconds):
+@with_and_without_tickets
+def test_download_finishes_although_connections_open_slowly(initial_connect_seconds, issues_tickets):
     async def run_scenario(deployment):
         deployment.bytes_per_second, deployment.connect_seconds = 10 * MEGABIT_BYTES, initial_connect_seconds
         await deployment.open_standbys()
@@ -291,11 +324,12 @@ def test_download_finishes_although_connections_open_slowly(initial_connect_seco
         await asyncio.wait_for(deployment.download_chunks(4), 8)
         assert deployment.dial_count <= 2
 
-    check_deployment(run_scenario)
+    check_deployment(run_scenario, issues_tickets=issues_tickets)
 
 
 @pytest.mark.parametrize(("start_seconds", "pause_seconds"), [(3, 2), (12, 2), (16, 6)])
-def test_pause_in_a_slow_transfer_repeats_no_chunk(start_seconds, pause_seconds):
+@with_and_without_tickets
+def test_pause_in_a_slow_transfer_repeats_no_chunk(start_seconds, pause_seconds, issues_tickets):
     async def run_scenario(deployment):
         deployment.bytes_per_second = MEGABIT_BYTES
         await deployment.open_standbys()
@@ -305,10 +339,11 @@ def test_pause_in_a_slow_transfer_repeats_no_chunk(start_seconds, pause_seconds)
         deployment.throttles[channel].resume_time = deployment.loop.time() + pause_seconds
         assert await download < 3.1
 
-    check_deployment(run_scenario)
+    check_deployment(run_scenario, issues_tickets=issues_tickets)
 
 
-def test_read_that_continues_on_the_previous_gateway_is_not_hedged():
+@with_and_without_tickets
+def test_read_that_continues_on_the_previous_gateway_is_not_hedged(issues_tickets):
     async def run_scenario(deployment):
         router, deployment.bytes_per_second = deployment.router, MEGABIT_BYTES / 3
         processes = router.topology.processes | {
@@ -317,7 +352,7 @@ def test_read_that_continues_on_the_previous_gateway_is_not_hedged():
         router.update_topology(msgspec.structs.replace(router.topology, version=2, processes=processes))
         await deployment.open_standbys()
         await deployment.download_chunks(1)  # Opens the bulk connection.
-        location, first_link = BlobLocation("blob", b"", ("store", "other")), deployment.links.current
+        location, first_link = BlobLocation("blob", bytes(32), ("store", "other")), deployment.links.current
         read = asyncio.create_task(BlobReader(router).read_prefix(location, MAX_BLOB_CHUNK_BYTES))
         await asyncio.sleep(3)
         deployment.drop_connections([first_link.channels[False]])
@@ -326,7 +361,7 @@ def test_read_that_continues_on_the_previous_gateway_is_not_hedged():
         await read
         assert deployment._count_received_bytes() < 2.1 * MAX_BLOB_CHUNK_BYTES
 
-    check_deployment(run_scenario)
+    check_deployment(run_scenario, issues_tickets=issues_tickets)
 
 
 @pytest.mark.parametrize("hang_seconds", [17, 30, 65])

@@ -6,6 +6,7 @@ from bodega.gateway.forwarding import Forwarder
 from bodega.gateway.leaders import LeaderTable
 from bodega.gateway.notices import Notices
 from bodega.gateway.routes import RouteReporter
+from bodega.protocol.bulk_messages import compute_ticket_prefix
 from bodega.protocol.enrollment_messages import CertifyMember, DescribeRun, EnrollMember, RunDescription
 from bodega.protocol.errors import BodegaError, UnreachableError
 from bodega.protocol.gateway_messages import WatchGroups, WatchRecords
@@ -17,7 +18,7 @@ from bodega.protocol.process_messages import (
     OfferTopology,
     PinClusterVersion,
 )
-from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, parse_shard_group
+from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole, parse_shard_group
 from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS, compute_batch_delay
 from bodega.runtime.tasks import cancel_tasks
 from bodega.transport.health import CHECK_INTERVAL_SECONDS
@@ -53,6 +54,7 @@ class GatewayService:
             context.router, self._leaders, context.scheduler, frozenset(t.__name__ for t in local_types)
         )
         self._leaders.on_change = self.forwarder.handle_leader_change
+        context.runtime.network.enable_relay(self._find_ticket_issuer)
 
     def get_handlers(self) -> Handlers:
         return {
@@ -67,6 +69,7 @@ class GatewayService:
             "lacks_ledger_leader": float(not self._leaders.has_recent_leader(LEDGER_GROUP)),
             "watcher_count": self._notices.watcher_count,
             **self.forwarder.get_metrics(),
+            **self._router.runtime.network.get_relay_metrics(),
         }
 
     async def run(self) -> None:
@@ -86,6 +89,13 @@ class GatewayService:
                     if name not in polls:
                         polls[name] = tasks.create_task(self._follow_registry(name))
                 await router.topology_changed.wait_until(lambda: router.topology is not topology)  # noqa: B023
+
+    def _find_ticket_issuer(self, ticket_id: bytes) -> ProcessInfo | None:
+        topology = self._router.topology
+        for store in topology.get_process_names(ProcessRole.STORE):
+            if ticket_id.startswith(compute_ticket_prefix(store)):
+                return topology.processes[store]
+        return None
 
     async def _follow_registry(self, name: str) -> None:
         try:

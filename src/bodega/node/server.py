@@ -14,6 +14,7 @@ from bodega.node.parameter_check import ParameterCheck
 from bodega.node.run_identity import check_stored_run
 from bodega.node.self_check import SelfCheck
 from bodega.node.start_refusals import ReportedRefusals, clear_refusal
+from bodega.protocol.bulk_messages import BulkTicket, IssueBulkTicket
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InputError
 from bodega.protocol.health_messages import FindLeaders, GetSyncSeconds
@@ -29,7 +30,7 @@ from bodega.protocol.process_messages import (
 )
 from bodega.protocol.run_parameters import GetRunParameters, ReportStartRefusal
 from bodega.protocol.topology import ControlState, ProcessRole, Topology
-from bodega.protocol.versions import LATEST_CLUSTER_VERSION, RELEASE
+from bodega.protocol.versions import CLUSTER_VERSION_5, LATEST_CLUSTER_VERSION, RELEASE, check_cluster_version
 from bodega.runtime.environment import Runtime
 from bodega.transport.router import Router
 from bodega.transport.server import Handlers, RpcServer
@@ -80,6 +81,7 @@ class ServerProcess:
         router = Router(runtime, control.topology, is_server=True)
         self.context = ServiceContext(process_name, config, runtime, router, node_directory, data_directory)
         self.context.control.state = control
+        router.bulk_channels.is_enabled = lambda: self.context.cluster_version >= CLUSTER_VERSION_5
         self._control_follower = ControlFollower(
             router, self._control_path, control, self._apply_control_state
         )
@@ -89,6 +91,8 @@ class ServerProcess:
         self.registry = cast("RegistryService", self.service) if info.role == ProcessRole.REGISTRY else None
         self._self_check = SelfCheck(self.context, lambda: self.rpc_server.connections)
         service_handlers = self.service.get_handlers()
+        if info.role == ProcessRole.STORE:
+            service_handlers = {**service_handlers, IssueBulkTicket: self._issue_bulk_ticket}
         if not self.registry:
             service_handlers = {key: check.guard_handler(value) for key, value in service_handlers.items()}
         handlers: Handlers = {
@@ -181,6 +185,10 @@ class ServerProcess:
         self.rpc_server.revoke_members(control.revoked_members)
         self.context.control.state = control
         self.context.control.changed.notify_waiters()
+
+    async def _issue_bulk_ticket(self, peer: Peer, request: IssueBulkTicket) -> BulkTicket:
+        check_cluster_version(self.context.cluster_version, CLUSTER_VERSION_5, "a bulk connection")
+        return self.context.runtime.network.issue_ticket(self.info.name, peer)
 
     async def _set_drained(self, peer: Peer, request: SetDrained) -> None:
         self.context.router.health.set_drained(request.is_drained)

@@ -3,7 +3,13 @@
 import bisect
 import itertools
 from collections.abc import Iterable, Iterator
-from typing import TypeAlias
+from typing import TYPE_CHECKING, Any, TypeAlias
+
+# A message's field that is decoded as a view of the received frame. A sender may also pass bytes.
+if TYPE_CHECKING:
+    Payload: TypeAlias = Any
+else:
+    Payload = memoryview
 
 
 class BufferList:

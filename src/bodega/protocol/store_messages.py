@@ -8,6 +8,7 @@ from typing import Annotated, TypeAlias
 
 import msgspec
 
+from bodega.protocol.buffers import Payload
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.request import MEMBERS, NODES, OPERATORS, Count, Digest, Request
 
@@ -21,7 +22,7 @@ _BlobKeys: TypeAlias = Annotated[list[BlobKey], msgspec.Meta(max_length=MAX_BATC
 
 class BlobChunk(msgspec.Struct):
     byte_count: int  # Of the whole blob.
-    data: bytes
+    data: Payload
 
 
 class ReadChunk(Request[BlobChunk]):

@@ -5,6 +5,7 @@ from typing import Annotated
 import msgspec
 
 from bodega.protocol.blobs import BlobReceipt
+from bodega.protocol.buffers import Payload
 from bodega.protocol.ledger_messages import AcceptUpdate, Verdict
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.request import MEMBERS, NODES, Count, Digest, Request
@@ -37,7 +38,7 @@ class UploadChunk(Request[UploadProgress]):
     digest: Digest
     byte_count: Count  # Of the whole blob.
     offset: Count
-    data: Annotated[bytes, msgspec.Meta(max_length=MAX_BLOB_CHUNK_BYTES)]
+    data: Annotated[Payload, msgspec.Meta(max_length=MAX_BLOB_CHUNK_BYTES)]
     # The store adds the receipts and asks the ledger. If that takes over 0.5 s, it returns the receipts.
     acceptance: AcceptUpdate | None = None
     # Stores that the uploader suspects. They and their zones are the last choice for the second copy.

@@ -2,9 +2,11 @@
 
 import collections
 import weakref
+from typing import TYPE_CHECKING
 
-import numpy as np
-import numpy.typing as npt
+if TYPE_CHECKING:
+    import numpy as np
+    import numpy.typing as npt
 
 ALIGNMENT_BYTES = 4096  # Sufficient for O_DIRECT.
 
@@ -36,7 +38,9 @@ class BufferPool:
         return exported_array.data
 
 
-def _allocate_aligned_array(byte_count: int) -> npt.NDArray[np.uint8]:
+def _allocate_aligned_array(byte_count: int) -> "npt.NDArray[np.uint8]":
+    import numpy as np  # Late, to keep the lease renewal process small.
+
     array = np.empty(byte_count + ALIGNMENT_BYTES, np.uint8)
     start = -array.ctypes.data % ALIGNMENT_BYTES
     return array[start : start + byte_count]

@@ -5,6 +5,7 @@ import struct
 from collections.abc import Callable
 from typing import Protocol
 
+from bodega.protocol.bulk_messages import BulkTicket
 from bodega.protocol.identity import Peer
 from bodega.protocol.topology import ProcessInfo
 
@@ -24,9 +25,18 @@ class Network(Protocol):
         """Raise OSError if `process` is unreachable, or AccessDeniedError if it fails authentication.
 
         `protocol_factory` is called once the peer's machine has accepted the connection.
+        A `BulkTarget` gets a bulk connection, and any other `process` a TLS connection.
         """
 
     async def listen(self, address: str, protocol_factory: ProtocolFactory) -> Listener: ...
+
+    def issue_ticket(self, store: str, peer: Peer) -> BulkTicket:
+        """Let `peer` open one bulk connection to the listener of this process, whose name is `store`."""
+
+    def enable_relay(self, find_issuer: Callable[[bytes], ProcessInfo | None]) -> None:
+        """Relay each incoming bulk connection to the store that `find_issuer` returns for its ticket id."""
+
+    def get_relay_metrics(self) -> dict[str, float]: ...
 
     def get_peer(self, transport: asyncio.BaseTransport) -> Peer: ...
 

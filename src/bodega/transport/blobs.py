@@ -224,7 +224,8 @@ class BlobReader:
                 if read.done():
                     return store, read.result()
                 # After a gateway change, the read continues on the previous gateway's channel.
-                channels = (channel for link in router.gateways.links for channel in link.channels.values())
+                channels = [channel for link in router.gateways.links for channel in link.channels.values()]
+                channels += router.bulk_channels.list_channels()
                 if all(channel.transfer_due_time < wait_start_time for channel in channels):
                     break
             replicas = [*receipt_stores, *router.topology.get_blob_stores(request.blob_name, receipt_stores)]

@@ -12,6 +12,7 @@ from typing import Any, Protocol
 import msgspec
 
 from bodega.protocol import limits
+from bodega.protocol.buffers import BufferList
 from bodega.protocol.errors import (
     BodegaError,
     ErrorBody,
@@ -26,14 +27,17 @@ from bodega.protocol.process_messages import RequestCredit
 from bodega.protocol.request import Request, ResponseT, get_response_type
 from bodega.protocol.topology import ProcessInfo
 from bodega.runtime.network import Network
+from bodega.transport.bulk.payloads import encode_around_payload
 from bodega.transport.call_times import encode_times
 from bodega.transport.framing import (
     CONNECTION_CALL_ID,
     PROTOCOL_VERSION,
     SLOW_TRANSFER_SECONDS,
+    Frame,
     FramedConnection,
     FrameKind,
     join_frame,
+    wrap_frame,
 )
 from bodega.transport.peer_authentication import PeerConnector
 
@@ -47,6 +51,10 @@ _encode_request = msgspec.msgpack.Encoder().encode
 _decode_error_body = msgspec.msgpack.Decoder(ErrorBody).decode
 _decode_report = msgspec.msgpack.Decoder(HealthReport).decode
 _decode_progress = msgspec.msgpack.Decoder(list[int] | None).decode
+
+
+def encode_request(request: Request[Any]) -> bytes | BufferList:
+    return (request.is_bulk and encode_around_payload(request)) or _encode_request(request)
 
 
 @functools.cache
@@ -125,8 +133,12 @@ class Channel(FramedConnection):
         network: Network | PeerConnector,
         process: ProcessInfo,
         on_change: Callable[["Channel"], None] = lambda _: None,
+        target: ProcessInfo | None = None,
     ) -> None:
-        """`on_change` is called after each new `report`, and once on closing, before the calls fail."""
+        """`on_change` is called after each new `report`, and once on closing, before the calls fail.
+
+        `target` replaces `process` as the argument of `network.connect`.
+        """
         super().__init__(limits.MAX_SERVER_FRAME_BYTES)
         self.loop = asyncio.get_running_loop()
         self.process = process
@@ -147,9 +159,9 @@ class Channel(FramedConnection):
         self._uncredited_byte_count = 0
         self._last_call_id = 0
         self._silence_start_time = -math.inf
-        self._unsent_frames: dict[int, bytes | bytearray] = {}  # By call id, until the connection is made.
+        self._unsent_frames: dict[int, Frame] = {}  # By call id, until the connection is made.
         self._unsent_notifications: list[Request[Any]] = []
-        self._connect_task = self.loop.create_task(self._connect(network))
+        self._connect_task = self.loop.create_task(self._connect(network, target or process))
 
     @property
     def has_calls(self) -> bool:
@@ -174,7 +186,7 @@ class Channel(FramedConnection):
             call,
             FrameKind.REQUEST,
             b"",
-            _encode_request(request),
+            encode_request(request),
             slack_seconds=slack_seconds,
             timeout_seconds=timeout_seconds,
         )
@@ -186,7 +198,7 @@ class Channel(FramedConnection):
         call: PendingCall,
         kind: FrameKind,
         prefix: bytes,
-        body: bytes | memoryview,
+        body: bytes | memoryview | BufferList,
         *,
         slack_seconds: float = 0.0,
         timeout_seconds: float = limits.CALL_TIMEOUT_SECONDS,
@@ -194,7 +206,11 @@ class Channel(FramedConnection):
         """Return the id for `forget_call`."""
         call_id = self._add_call(call)
         prefix = encode_times(slack_seconds, timeout_seconds) + prefix
-        frame = join_frame(kind, call_id, prefix, body)
+        frame: Frame
+        if isinstance(body, BufferList):
+            frame = wrap_frame(kind, call_id, prefix, body)
+        else:
+            frame = join_frame(kind, call_id, prefix, body)
         if isinstance(call, FutureCall) and call.request_type.is_bulk:
             max_byte_count = (
                 _MAX_UNCREDITED_BYTES_WITH_SLACK if slack_seconds > 0 else limits.MAX_UNCREDITED_BYTES
@@ -305,7 +321,7 @@ class Channel(FramedConnection):
         self._calls[call_id] = call
         return call_id
 
-    def _send_request(self, call_id: int, frame: bytes | bytearray) -> None:
+    def _send_request(self, call_id: int, frame: Frame) -> None:
         if self.transport is None:
             self._unsent_frames[call_id] = frame
         else:
@@ -318,13 +334,13 @@ class Channel(FramedConnection):
             if (call := self._calls.get(call_id)) is not None:
                 call.progress_time = self.receive_time
 
-    async def _connect(self, network: Network | PeerConnector) -> None:
+    async def _connect(self, network: Network | PeerConnector, target: ProcessInfo) -> None:
         def start_handshake() -> Channel:
             self.accept_time = self.loop.time()
             return self
 
         try:
-            await network.connect(self.process, start_handshake)
+            await network.connect(target, start_handshake)
         except BodegaError as error:
             self.close(error)
         except OSError as error:

@@ -12,10 +12,11 @@ import math
 import ssl
 import struct
 import time
-from typing import cast
+from typing import Any, TypeAlias, cast
 
 import msgspec
 
+from bodega.protocol.buffers import BufferList
 from bodega.protocol.errors import (
     BodegaError,
     FormatVersionError,
@@ -34,6 +35,8 @@ SLOW_TRANSFER_SECONDS = 0.25
 MIN_PROGRESS_INTERVAL_SECONDS = 0.5
 _MAX_PROGRESS_INTERVAL_SECONDS = 2.5  # Half of a call's timeout.
 _MAX_JOINED_FRAME_BYTES = 2**15  # On average.
+
+Frame: TypeAlias = bytes | bytearray | BufferList
 
 _PREFIX_LENGTH = struct.Struct("<H")
 _encode_into = msgspec.msgpack.Encoder().encode_into
@@ -81,6 +84,12 @@ def join_frame(kind: int, call_id: int, prefix: bytes, body: bytes | memoryview)
     return b"".join((HEADER.pack(len(prefix) + len(body), PROTOCOL_VERSION, kind, call_id), prefix, body))
 
 
+def wrap_frame(kind: int, call_id: int, prefix: bytes, body: BufferList) -> BufferList:
+    """Like `join_frame`, without a copy."""
+    header = HEADER.pack(len(prefix) + len(body), PROTOCOL_VERSION, kind, call_id)
+    return BufferList([header + prefix, *body.iter_parts()])
+
+
 def encode_prefix(value: object) -> bytes:
     data = msgspec.msgpack.encode(value)
     return _PREFIX_LENGTH.pack(len(data)) + data
@@ -101,10 +110,11 @@ class FramedConnection(asyncio.Protocol):
         self.max_frame_bytes = max_frame_bytes
         self.receive_time = -math.inf  # Lets owners tell a silent connection from a live one.
         self.transport: asyncio.Transport | None = None
+        self.is_bulk_connection = False
         self.incomplete_byte_count = 0  # The full size of the frame that is arriving.
-        self._chunks: list[bytes] = []
+        self._chunks: list[bytes | memoryview] = []
         self._missing_byte_count = 0
-        self._queued_frames: list[bytes | bytearray] = []
+        self._queued_frames: list[Any] = []
         self._is_flush_scheduled = self._is_encrypted = False
         self._slow_transfer_time = math.inf  # From when the incomplete frame counts as slow.
         self._expiry_time: float | None = None  # Of the peer's certificate, as a Unix time.
@@ -119,6 +129,7 @@ class FramedConnection(asyncio.Protocol):
         self.loop = asyncio.get_running_loop()
         self.transport = cast(asyncio.Transport, transport)
         self._is_encrypted = transport.get_extra_info("ssl_object") is not None
+        self.is_bulk_connection = transport.get_extra_info("bulk_peer") is not None
         if certificate := transport.get_extra_info("peercert"):
             self._expiry_time = ssl.cert_time_to_seconds(certificate["notAfter"])
 
@@ -129,7 +140,23 @@ class FramedConnection(asyncio.Protocol):
     def discard_incomplete_frame(self) -> None:
         self._chunks, self.incomplete_byte_count = [], 0
 
-    def data_received(self, data: bytes) -> None:
+    def record_incomplete_frame(self, byte_count: int) -> None:
+        """A bulk connection assembles each frame itself. It reports the size after each read, or 0."""
+        if self._chunks:
+            self.fail_connection(InputError("a record of the bulk connection ended inside a frame"))
+            return
+        self.receive_time = now = self.loop.time()
+        if not self.incomplete_byte_count:
+            self._slow_transfer_time = now + SLOW_TRANSFER_SECONDS
+        self._check_slow_transfer(now)
+        self.incomplete_byte_count = byte_count
+
+    def _check_slow_transfer(self, now: float) -> None:
+        if now >= self._slow_transfer_time:
+            self._slow_transfer_time = now + SLOW_TRANSFER_SECONDS
+            self.handle_slow_transfer()
+
+    def data_received(self, data: bytes | memoryview) -> None:
         if self._expiry_time is not None and time.time() > self._expiry_time:
             date = time.strftime("%Y-%m-%d", time.gmtime(self._expiry_time))
             # Retryable: this clock may be wrong, and the next handshake may bring a renewed certificate.
@@ -137,9 +164,7 @@ class FramedConnection(asyncio.Protocol):
             return
         self.receive_time = now = self.loop.time()
         if self._chunks:
-            if now >= self._slow_transfer_time:
-                self._slow_transfer_time = now + SLOW_TRANSFER_SECONDS
-                self.handle_slow_transfer()
+            self._check_slow_transfer(now)
             self._chunks.append(data)
             self._missing_byte_count -= len(data)
             if self._missing_byte_count > 0:
@@ -174,13 +199,15 @@ class FramedConnection(asyncio.Protocol):
     def send_frame(self, kind: FrameKind, call_id: int, body: object) -> None:
         self.write_frame(encode_frame(kind, call_id, body))
 
-    def write_frame(self, frame: bytes | bytearray) -> None:
+    def write_frame(self, frame: Frame) -> None:
         """The frames of one event loop iteration share a system call, most of a small frame's cost."""
         if self.transport is None:
             return
         if not self._is_flush_scheduled:
             self._is_flush_scheduled = True
             self.loop.call_soon(self.flush_frames)
+        if type(frame) is BufferList and not self.is_bulk_connection:
+            frame = bytes(frame)
         self._queued_frames.append(frame)
 
     def flush_frames(self) -> None:

@@ -9,19 +9,23 @@ import contextlib
 import math
 from typing import Any
 
+import msgspec
+
 from bodega.protocol.errors import (
     BodegaError,
     OutcomeUnknownError,
     RetryableError,
     UnreachableError,
 )
+from bodega.protocol.health_messages import Ping
 from bodega.protocol.ledger_messages import LedgerRequest
-from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES, MAX_UNCREDITED_BYTES
+from bodega.protocol.limits import CALL_TIMEOUT_SECONDS, MAX_BLOB_CHUNK_BYTES, MAX_UNCREDITED_BYTES
 from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.request import GroupRequest, Request, ResponseT
 from bodega.protocol.shard_messages import ShardRequest
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 from bodega.runtime.environment import Runtime
+from bodega.transport.bulk.channels import BulkChannel
 from bodega.transport.channel import Channel, FutureCall
 from bodega.transport.framing import (
     MIN_PROGRESS_INTERVAL_SECONDS,
@@ -34,6 +38,7 @@ from bodega.transport.retry_budget import RetryBudget
 from bodega.transport.router import Attempt, Router
 
 _DIRECT_ROLES = (ProcessRole.KEY_SERVICE, ProcessRole.AGGREGATOR)
+_BULK_SILENCE_SECONDS = 0.5
 
 
 def _is_large(request: Request[Any]) -> bool:
@@ -130,22 +135,22 @@ class MemberRouter(Router):
         self.last_error, self._has_received_response = None, True
         return responses[0]
 
-    def start_call(
-        self,
-        process_name: str,
-        request: Request[ResponseT],
-        timeout_seconds: float,
-        *,
-        slack_seconds: float = 0.0,
+    def start_tls_call(
+        self, process_name: str, request: Request[ResponseT], timeout_seconds: float, slack_seconds: float
     ) -> asyncio.Future[ResponseT]:
         process = self.topology.processes.get(process_name)
         if process is None or self._is_closed:
             return self._refuse_call(process_name)
         if process.role in _DIRECT_ROLES:
-            return super().start_call(process_name, request, timeout_seconds, slack_seconds=slack_seconds)
+            return super().start_tls_call(process_name, request, timeout_seconds, slack_seconds)
         channel = self.gateways.get_channel(self.gateways.current, is_bulk=True, is_large=_is_large(request))
         prefix = encode_prefix(process_name)
-        return self._start_attempt(channel, process, request, prefix, slack_seconds, timeout_seconds)
+        return self.start_attempt(channel, process, request, prefix, slack_seconds, timeout_seconds)
+
+    def get_first_hop(self, store: ProcessInfo) -> ProcessInfo:
+        """Return the gateway in use, under its name in the health table."""
+        link = self.gateways.current
+        return msgspec.structs.replace(link.process, name=link.name)
 
     async def close(self) -> None:
         self._is_closed = True
@@ -168,14 +173,16 @@ class MemberRouter(Router):
         if request.is_bulk and slack_seconds > 0:  # A registration: this member is joining.
             self.gateways.postpone_standbys()
         channel = self.gateways.get_channel(link, request.is_bulk, _is_large(request))
-        return self._start_attempt(channel, link.process, request, b"", slack_seconds)
+        return self.start_attempt(channel, link.process, request, b"", slack_seconds)
 
     def _handle_lost_connection(self, process_name: str) -> None:
         self.health.record_failure(process_name)  # Pings from thousands of members would be a load.
 
     def _record_store_outcome(self, store: str, channel: Channel, error: BaseException | None) -> None:
         """A failure of the gateway says nothing about the store, where an upload should then resume."""
-        is_gateway_fit = not channel.is_closed and channel in self.gateways.current.channels.values()
+        is_gateway_fit = not channel.is_closed and (
+            isinstance(channel, BulkChannel) or channel in self.gateways.current.channels.values()
+        )
         if is_gateway_fit and not isinstance(error, UnreachableError):
             super()._record_store_outcome(store, channel, error)
 
@@ -183,9 +190,36 @@ class MemberRouter(Router):
         return max((a.channel.slow_transfer_time for a in self._attempts.values()), default=-math.inf)
 
     def _check_peer(self, call: FutureCall, attempt: Attempt, now: float) -> None:
-        if attempt.due_time < now or attempt.channel.transport is None:
+        if isinstance(attempt.channel, BulkChannel):
+            self._check_bulk_channel(attempt.channel, attempt.due_time, now)
+        elif attempt.due_time < now or attempt.channel.transport is None:
             interval_seconds = compute_progress_interval(
                 call.progress_time - attempt.start_time, attempt.slack_seconds
             )
             report_time = call.progress_time + interval_seconds - MIN_PROGRESS_INTERVAL_SECONDS
             self.gateways.check_silence(attempt.channel, max(attempt.due_time, report_time), now)
+
+    def _check_bulk_channel(self, channel: BulkChannel, due_time: float, now: float) -> None:
+        """Ping the store of a silent connection through the gateway, which does not see the relayed calls.
+
+        That starts the failure detection of both: this member's of the gateway, and its of the store.
+        """
+
+        def close_if_unanswered(probe: asyncio.Future[Any]) -> None:
+            if not probe.cancelled() and (error := probe.exception()) and channel.receive_time < now:
+                channel.close(OutcomeUnknownError(str(error)))
+
+        is_replaced = channel.hop.name != self.gateways.current.name
+        activity_time = max(due_time, channel.receive_time, channel.transfer_due_time)
+        silent_seconds = now - self.health.local_delay_seconds - activity_time
+        is_silent = silent_seconds >= _BULK_SILENCE_SECONDS
+        if is_replaced and (is_silent or self.health.is_reported(channel.hop.name)):
+            channel.close(OutcomeUnknownError(f"{channel.hop.name} does not respond or reports a defect"))
+        elif (
+            is_silent
+            and now - channel.probe_time >= _BULK_SILENCE_SECONDS
+            and (channel.probe is None or channel.probe.done())
+        ):
+            channel.probe_time = now
+            channel.probe = self.start_tls_call(channel.process.name, Ping(), CALL_TIMEOUT_SECONDS, 0.0)
+            channel.probe.add_done_callback(close_if_unanswered)

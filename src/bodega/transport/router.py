@@ -10,8 +10,6 @@ import math
 from collections.abc import Coroutine
 from typing import Any
 
-import msgspec
-
 from bodega.protocol import limits
 from bodega.protocol.errors import (
     BodegaError,
@@ -30,7 +28,8 @@ from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS
 from bodega.runtime.environment import Runtime
 from bodega.runtime.tasks import cancel_futures, cancel_tasks
 from bodega.runtime.waiting import ChangeSignal
-from bodega.transport.channel import Channel, FutureCall
+from bodega.transport.bulk.channels import TRANSFER_TYPES, BulkChannel, BulkChannels
+from bodega.transport.channel import Channel, FutureCall, encode_request
 from bodega.transport.framing import FrameKind
 from bodega.transport.health import CHECK_INTERVAL_SECONDS, HealthTable
 from bodega.transport.peer_authentication import PeerConnector
@@ -43,8 +42,6 @@ CALL_TIMEOUT_SECONDS = limits.CALL_TIMEOUT_SECONDS
 HEDGE_DELAY_SECONDS = 1.0  # No election ends sooner.
 _TOPOLOGY_REFRESH_SECONDS = 2.0  # Longer than an election.
 _TOPOLOGY_SOURCE_COUNT = 3
-
-_encode_request = msgspec.msgpack.Encoder().encode
 
 
 @dataclasses.dataclass(slots=True)
@@ -71,6 +68,7 @@ class Router:
         self.last_error: RetryableError | None = None  # Why a group call is retrying; None after a success.
         self._is_closed = False
         self._channels: dict[tuple[str, bool], Channel] = {}  # By process name and `is_bulk`.
+        self.bulk_channels = BulkChannels(self)
         self._monitor = PeerMonitor(self.health, self._find_channel, self._list_open_channels)
         self._attempts: dict[FutureCall, Attempt] = {}
         self._check_timer: asyncio.TimerHandle | None = None
@@ -264,7 +262,7 @@ class Router:
         return self._monitor.list_silent_peers(min_seconds)
 
     def list_channels(self) -> list[Channel]:
-        return list(self._channels.values())
+        return [*self._channels.values(), *self.bulk_channels.list_channels()]
 
     def has_queued_call(self, request_type: type[Request[Any]], min_seconds: float) -> bool:
         """Return whether a server has confirmed such a call over `min_seconds` after its start."""
@@ -290,7 +288,8 @@ class Router:
         return self.get_channel(process_name) if is_available else None
 
     def _list_open_channels(self, process_name: str) -> list[Channel]:
-        channels = (self._channels.get((process_name, is_bulk)) for is_bulk in (False, True))
+        channels = [self._channels.get((process_name, is_bulk)) for is_bulk in (False, True)]
+        channels += [c for c in self.bulk_channels.list_channels() if c.process.name == process_name]
         return [channel for channel in channels if channel is not None and not channel.is_closed]
 
     def _handle_change(self, channel: Channel) -> None:
@@ -324,11 +323,24 @@ class Router:
         slack_seconds: float = 0.0,
     ) -> asyncio.Future[ResponseT]:
         """Send at once, as `call_process` does. Cancel the future to give up."""
+        process = self.topology.processes.get(process_name)
+        if type(request) in TRANSFER_TYPES and process is not None and not self._is_closed:
+            return self.bulk_channels.start_call(process, request, timeout_seconds, slack_seconds)
+        return self.start_tls_call(process_name, request, timeout_seconds, slack_seconds)
+
+    def start_tls_call(
+        self, process_name: str, request: Request[ResponseT], timeout_seconds: float, slack_seconds: float
+    ) -> asyncio.Future[ResponseT]:
+        """Like `start_call`, but never on a bulk connection."""
         if (channel := self._find_channel(process_name)) is None:
             return self._refuse_call(process_name)
-        return self._start_attempt(channel, channel.process, request, b"", slack_seconds, timeout_seconds)
+        return self.start_attempt(channel, channel.process, request, b"", slack_seconds, timeout_seconds)
 
-    def _start_attempt(
+    def get_first_hop(self, store: ProcessInfo) -> ProcessInfo:
+        """Return the process at which a bulk connection to `store` is opened."""
+        return store
+
+    def start_attempt(
         self,
         channel: Channel,
         addressee: ProcessInfo,
@@ -339,7 +351,7 @@ class Router:
     ) -> asyncio.Future[Any]:
         report_outcome = self.runtime.observe_call(request) if self.runtime.observe_call else None
         call, wait_seconds = FutureCall(channel.loop, request), getattr(request, "wait_seconds", 0.0)
-        body = _encode_request(request)
+        body = encode_request(request)
         call_id = channel.start_encoded_call(
             call,
             FrameKind.ADDRESSED_REQUEST if prefix else FrameKind.REQUEST,
@@ -408,7 +420,10 @@ class Router:
                 error = OutcomeUnknownError(
                     f"{attempt.channel.process.name} did not answer within {attempt.timeout_seconds:g} s"
                 )
-                if attempt.channel.record_silence(progress_time) >= MAX_SILENCE_SECONDS:
+                # A new bulk connection costs the peer no TLS handshake, so a silent one is not kept.
+                is_bulk = isinstance(attempt.channel, BulkChannel)
+                max_seconds = attempt.timeout_seconds if is_bulk else MAX_SILENCE_SECONDS
+                if attempt.channel.record_silence(progress_time) >= max_seconds:
                     attempt.channel.close(error)
                 call.fail(error)
             elif not call.future.done():

@@ -11,6 +11,7 @@ from typing import Any, Protocol, TypeAlias
 import msgspec
 
 from bodega.protocol import limits
+from bodega.protocol.buffers import wrap_buffer
 from bodega.protocol.errors import (
     AccessDeniedError,
     BodegaError,
@@ -30,6 +31,7 @@ from bodega.protocol.revocations import is_member_revoked
 from bodega.protocol.versions import CLUSTER_VERSION_4, read_peer_version
 from bodega.runtime.network import Network
 from bodega.runtime.tasks import cancel_tasks
+from bodega.transport.bulk.payloads import encode_around_payload
 from bodega.transport.call_times import (
     ENCODED_TIMES,
     CallTimes,
@@ -41,10 +43,12 @@ from bodega.transport.credits import CallQueue, CreditPool, QueuedCall
 from bodega.transport.framing import (
     CONNECTION_CALL_ID,
     HEADER,
+    Frame,
     FramedConnection,
     FrameKind,
     encode_frame,
     split_prefix,
+    wrap_frame,
 )
 
 logger = logging.getLogger(__name__)
@@ -57,6 +61,7 @@ _MAX_CONNECTIONS_PER_MEMBER = 1024
 _MAX_REQUEST_BYTES_PER_MEMBER = 64 * 2**20  # Of requests that are being handled.
 _CALL_OVERHEAD_BYTES = 2048  # Counted with each of those requests, which bounds the number of small ones.
 _MAX_UNREAD_BYTES_PER_MEMBER = 64 * 2**20  # Of replies in the write buffers of its connections.
+_MAX_UNREAD_BYTES = 512 * 2**20  # Of all members. Those with unread replies get equal shares.
 _MAX_INCOMPLETE_BYTES_PER_MEMBER = 256 * 2**20  # Of the frames that are still arriving.
 _HANDLER_OVERHEAD_BYTES = 4096  # Counted with each running handler of a forwarded request.
 _NODE_CREDIT_BYTES = 64 * 2**20
@@ -126,6 +131,7 @@ class RpcServer:
         self.requires_alpn = False
         self.required_run_qualifier = ""
         self.member_usage: dict[int, _MemberUsage] = {}  # By member number, negated for its token.
+        self.members_with_unread_replies: set[int] = set()
         # Of running handlers, by member. A gateway stops counting a call when it is cancelled.
         self.forwarded_byte_counts: collections.Counter[int] = collections.Counter()
         self.revoked_members: frozenset[int] = frozenset()
@@ -196,12 +202,13 @@ class ServerConnection(FramedConnection):
         super().connection_made(transport)
         self.peer = self._server.network.get_peer(transport)
         self._server.connections[self] = None
+        self._open_time = self.loop.time()
         if self.peer.role == Role.NODE:
             self.credits = self._server.node_credits
         if self.peer.role in (Role.MEMBER, Role.APPLICANT):
             key = self.peer.member_number * (1 if self.peer.role == Role.MEMBER else -1)
             self._usage = self._server.member_usage.setdefault(key, self._usage)
-            if self._server.requires_alpn and self.peer.role == Role.MEMBER:
+            if self._server.requires_alpn and self.peer.role == Role.MEMBER and not self.is_bulk_connection:
                 self._lacks_alpn = transport.get_extra_info("ssl_object").selected_alpn_protocol() is None
         else:
             self.max_frame_bytes = limits.MAX_SERVER_FRAME_BYTES
@@ -209,12 +216,14 @@ class ServerConnection(FramedConnection):
         if self._usage.connection_count > _MAX_CONNECTIONS_PER_MEMBER and not self._evict_standby():
             message = f"member has over {_MAX_CONNECTIONS_PER_MEMBER} connections to this process"
             self.fail_connection(RequestRefusedError(message, retry_after_seconds=1.0))
-        if (qualifier := self._server.required_run_qualifier) and self.peer.role in SERVER_ROLES:
+        # The peer of a bulk connection has passed these checks on the connection that brought its ticket.
+        is_tls_server = self.peer.role in SERVER_ROLES and not self.is_bulk_connection
+        if (qualifier := self._server.required_run_qualifier) and is_tls_server:
             subject = transport.get_extra_info("peercert")["subject"]
             if (("dnQualifier", qualifier),) not in subject:
                 self.fail_connection(AccessDeniedError(f"{self.peer.name} has a certificate of another run"))
         # A key service of any release may only read the control state, and must keep receiving revocations.
-        if self.peer.role in SERVER_ROLES and self.peer.role != Role.KEY_SERVICE:
+        if is_tls_server and self.peer.role != Role.KEY_SERVICE:
             self._check_peer_version(transport)
         self.close_if_revoked()
         self.send_report()
@@ -236,15 +245,23 @@ class ServerConnection(FramedConnection):
             self.send_frame(FrameKind.HEALTH, CONNECTION_CALL_ID, report)
         self._sent_report = report
 
-    def data_received(self, data: bytes) -> None:
+    def data_received(self, data: bytes | memoryview) -> None:
         if self.transport is None:
             return
-        usage, previous_byte_count = self._usage, self.incomplete_byte_count
+        previous_byte_count = self.incomplete_byte_count
         try:
             super().data_received(data)
         finally:
-            usage.incomplete_byte_count += self.incomplete_byte_count - previous_byte_count
-        if usage.incomplete_byte_count > _MAX_INCOMPLETE_BYTES_PER_MEMBER:
+            self._count_incomplete_bytes(previous_byte_count)
+
+    def record_incomplete_frame(self, byte_count: int) -> None:
+        previous_byte_count = self.incomplete_byte_count
+        super().record_incomplete_frame(byte_count)
+        self._count_incomplete_bytes(previous_byte_count)
+
+    def _count_incomplete_bytes(self, previous_byte_count: int) -> None:
+        self._usage.incomplete_byte_count += self.incomplete_byte_count - previous_byte_count
+        if self._usage.incomplete_byte_count > _MAX_INCOMPLETE_BYTES_PER_MEMBER:
             self.discard_incomplete_frame()
             message = f"member has over {_MAX_INCOMPLETE_BYTES_PER_MEMBER} bytes of incomplete frames"
             self.fail_connection(OutcomeUnknownError(message, retry_after_seconds=1.0))
@@ -255,23 +272,32 @@ class ServerConnection(FramedConnection):
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
-        self._usage.paused_transports.pop(self, None)
+        self._forget_unread_replies()
         if self in self._server.connections:
             del self._server.connections[self]
             self._usage.connection_count -= 1
             self.credits.cancel_connection(self)
 
     def pause_writing(self) -> None:
-        """A peer that does not read its responses gets no more requests read."""
+        """A peer that does not read its responses gets no more requests read.
+
+        A bulk connection bounds its queue itself, so that a slow download does not stop an upload.
+        """
         if self.transport is not None:
-            self.transport.pause_reading()
+            if not self.is_bulk_connection:
+                self.transport.pause_reading()
             if self.peer.role == Role.MEMBER:
                 self._usage.paused_transports[self] = self.transport
+                self._server.members_with_unread_replies.add(self.peer.member_number)
 
     def resume_writing(self) -> None:
-        self._usage.paused_transports.pop(self, None)
-        if self.transport is not None:
+        self._forget_unread_replies()
+        if self.transport is not None and not self.is_bulk_connection:
             self.transport.resume_reading()
+
+    def _forget_unread_replies(self) -> None:
+        if self._usage.paused_transports.pop(self, None) and not self._usage.paused_transports:
+            self._server.members_with_unread_replies.discard(self.peer.member_number)
 
     def close_if_revoked(self) -> None:
         if self._server.is_revoked(self.peer):
@@ -281,6 +307,12 @@ class ServerConnection(FramedConnection):
         self._was_idle = not (self._has_sent_frame or self.call_count)
         if self._was_idle and not self._may_idle:
             self.fail_connection(OutcomeUnknownError(f"idle for over {limits.IDLE_TIMEOUT_SECONDS} s"))
+        elif (
+            self.is_bulk_connection
+            and self.loop.time() > self._open_time + limits.MAX_BULK_CONNECTION_SECONDS
+        ):
+            message = f"a bulk connection lasts at most {limits.MAX_BULK_CONNECTION_SECONDS:g} s"
+            self.fail_connection(OutcomeUnknownError(message))
         self._has_sent_frame = False
 
     def _evict_standby(self) -> bool:
@@ -310,28 +342,29 @@ class ServerConnection(FramedConnection):
         except BodegaError as error:
             self.finish_call(len(body), encode_frame(FrameKind.ERROR, call_id, encode_error(error)))
 
-    def finish_call(self, byte_count: int, reply_frame: bytes | bytearray | None) -> None:
+    def finish_call(self, byte_count: int, reply_frame: Frame | None) -> None:
         """Call once for each request, with the size of its body."""
         self.call_count -= 1
         self._usage.request_byte_count -= byte_count + _CALL_OVERHEAD_BYTES
         if reply_frame is None:
             return
         # The requests that were read before the pause may each have a reply of a megabyte.
-        if (
-            self in self._usage.paused_transports
-            and len(reply_frame) > _CALL_OVERHEAD_BYTES
-            and self._usage.count_unread_bytes() > _MAX_UNREAD_BYTES_PER_MEMBER
-        ):
-            message = f"member has over {_MAX_UNREAD_BYTES_PER_MEMBER} bytes of unread replies"
-            error = encode_error(OutcomeUnknownError(message, retry_after_seconds=1.0))
-            reply_frame = encode_frame(FrameKind.ERROR, HEADER.unpack_from(reply_frame)[-1], error)
+        if self in self._usage.paused_transports and len(reply_frame) > _CALL_OVERHEAD_BYTES:
+            share_bytes = _MAX_UNREAD_BYTES // len(self._server.members_with_unread_replies)
+            max_byte_count = min(_MAX_UNREAD_BYTES_PER_MEMBER, share_bytes)
+            if self._usage.count_unread_bytes() > max_byte_count:
+                message = f"member has over {max_byte_count} bytes of unread replies"
+                error = encode_error(OutcomeUnknownError(message, retry_after_seconds=1.0))
+                call_id = HEADER.unpack(wrap_buffer(reply_frame).read_range(0, HEADER.size))[-1]
+                reply_frame = encode_frame(FrameKind.ERROR, call_id, error)
         self.write_frame(reply_frame)
 
     def _start_request(self, kind: int, call_id: int, body: memoryview) -> None:
         server, peer, encoded_request = self._server, self.peer, body
         try:
             if peer.role in (Role.MEMBER, Role.APPLICANT):
-                if not server.accepts_members:  # A member with an older topology then asks for the new one.
+                # A member with an older topology then asks for the new one.
+                if not (server.accepts_members or self.is_bulk_connection):
                     raise RequestRefusedError("this process serves members only through a gateway")
                 self._check_capacity()
             if self._lacks_alpn:
@@ -350,7 +383,7 @@ class ServerConnection(FramedConnection):
         if peer.role not in request.roles:
             raise AccessDeniedError(f"role {peer.role} may not send {type(request).__name__}")
         self._check_node(request)
-        if peer.role == Role.MEMBER and type(request) is Ping:
+        if peer.role == Role.MEMBER and type(request) is Ping and not self.is_bulk_connection:
             self._may_idle = True  # A standby connection. TCP keepalive ends it if the member has vanished.
         if kind == FrameKind.NOTIFICATION and type(request) in server.notification_handlers:
             server.notification_handlers[type(request)](peer, request)
@@ -431,7 +464,7 @@ class ServerConnection(FramedConnection):
         times: CallTimes,
         call: QueuedCall | None,
     ) -> None:
-        frame = None
+        frame: Frame | None = None
         current_call_times.set(times)
         if request.is_bulk:
             current_progress_reporter.set(
@@ -446,7 +479,10 @@ class ServerConnection(FramedConnection):
                 message = f"member has over {_MAX_REQUEST_BYTES_PER_MEMBER} bytes of running requests"
                 raise RequestRefusedError(message, retry_after_seconds=1.0)
             response = await self._server.handlers[type(request)](peer, request)
-            frame = encode_frame(FrameKind.RESPONSE, call_id, response)
+            if self.is_bulk_connection and (body := encode_around_payload(response)):
+                frame = wrap_frame(FrameKind.RESPONSE, call_id, b"", body)
+            else:
+                frame = encode_frame(FrameKind.RESPONSE, call_id, response)
         except BodegaError as error:
             frame = encode_frame(FrameKind.ERROR, call_id, encode_error(error))
         except Exception as error:

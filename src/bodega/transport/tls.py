@@ -1,18 +1,22 @@
-"""The production network: TCP with mutually authenticated TLS 1.3."""
+"""The production network: TCP with mutually authenticated TLS 1.3, and bulk connections."""
 
 import asyncio
 import contextlib
 import functools
 import random
+import secrets
 import socket
 import ssl
 import sys
 import tempfile
 from asyncio.trsock import TransportSocket
+from collections.abc import Callable
+from typing import TYPE_CHECKING
 
 import aiohappyeyeballs
 import msgspec
 
+from bodega.protocol.bulk_messages import BULK_MAGIC, BulkTarget, BulkTicket
 from bodega.protocol.config import Credentials, NodeConfig
 from bodega.protocol.errors import AccessDeniedError, InputError, TagKeyMismatchError
 from bodega.protocol.identity import SERVER_ROLES, SHARED_SERVER_NAMES, Peer, Role, TlsIdentity
@@ -23,13 +27,14 @@ from bodega.runtime.disk import Disk
 from bodega.runtime.environment import Runtime
 from bodega.runtime.network import Listener, ProtocolFactory
 from bodega.runtime.temporary_files import explain_temporary_file_errors
+from bodega.transport.bulk.tickets import TicketTable
+from bodega.transport.listener import SocketListener
 from bodega.transport.proxy import connect_through_proxy, find_proxy_url
 from bodega.transport.resolver import Resolver, resolve_listen_host
 
-_LISTEN_BACKLOG = 4096
-# libuv accepts one connection per descriptor and iteration. On a gateway at peak load that was a few per
-# second, and handshakes timed out after 45 s. This many lengthen an iteration by at most about 0.1 s.
-_ACCEPTS_PER_ITERATION = 32
+if TYPE_CHECKING:
+    from bodega.transport.bulk.endpoint import BulkEndpoint
+
 # Between servers. Without it, TCP's backoff keeps a connection silent for about as long again as a
 # partition lasted. It also ends a connection whose peer is slow to read, so members do not use it.
 _UNACKNOWLEDGED_TIMEOUT_MS = 5000
@@ -84,6 +89,9 @@ class TlsNetwork:
         self._role = role
         self.resolver = Resolver()
         self._dialed_addresses: set[str] = set()
+        self._tickets = TicketTable(secrets.token_bytes)
+        self._find_issuer: Callable[[bytes], ProcessInfo | None] = lambda _: None
+        self._bulk_endpoint: BulkEndpoint | None = None
         self._client_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self._server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         self._server_context.num_tickets = 0
@@ -120,6 +128,10 @@ class TlsNetwork:
         self._dialed_addresses.add(process.address)
         # An unreachable host fails the short first step. A busy one gets longer for the handshake.
         tcp_socket = await self._open_socket(*split_address(process.address))
+        if isinstance(process, BulkTarget):
+            _enable_keepalive(tcp_socket)
+            await self._get_bulk_endpoint().open_connection(tcp_socket, process, protocol_factory)
+            return
         # A peer that is reset after it has acknowledged the ClientHello sends nothing until it gets a probe.
         _enable_keepalive(tcp_socket, _HANDSHAKE_KEEPALIVE_SECONDS, _HANDSHAKE_KEEPALIVE_SECONDS)
         server_name = _get_server_name(process, self._identity.node_name_suffix)
@@ -153,25 +165,39 @@ class TlsNetwork:
             )
 
     async def listen(self, address: str, protocol_factory: ProtocolFactory) -> Listener:
-        create_server = functools.partial(
-            asyncio.get_running_loop().create_server,
-            protocol_factory,
-            ssl=self._server_context,
-            backlog=_LISTEN_BACKLOG,
-            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
-        )
+        async def start_connection(tcp_socket: socket.socket, first_byte: bytes) -> None:
+            if first_byte == BULK_MAGIC[:1]:  # TLS starts with the byte 22.
+                await bulk_endpoint.accept_connection(tcp_socket, protocol_factory)
+            else:
+                await asyncio.get_running_loop().connect_accepted_socket(
+                    protocol_factory, tcp_socket, ssl=self._server_context
+                )
+
+        bulk_endpoint, listener = self._get_bulk_endpoint(), SocketListener(start_connection)
         try:
-            with contextlib.ExitStack() as servers:
+            with contextlib.ExitStack() as cleanup:
+                cleanup.callback(bulk_endpoint.close_relay)
+                cleanup.callback(listener.close)
                 host, port = split_address(address)
-                server = await create_server(await resolve_listen_host(host), port)
-                servers.callback(server.close)
-                for listening_socket in server.sockets:  # Accepted sockets inherit the options.
+                await listener.bind_address(await resolve_listen_host(host), port)
+                for listening_socket in listener.sockets:  # Accepted sockets inherit the options.
                     _enable_keepalive(listening_socket)
-                for listening_socket in (_ACCEPTS_PER_ITERATION - 1) * list(server.sockets):
-                    servers.callback((await create_server(sock=listening_socket.dup())).close)
-                return servers.pop_all()
+                return cleanup.pop_all()
         except OSError as error:
             raise InputError(f"cannot listen on {address}: {error.strerror}") from error
+
+    def issue_ticket(self, store: str, peer: Peer) -> BulkTicket:
+        return self._tickets.issue_ticket(store, peer)
+
+    def enable_relay(self, find_issuer: Callable[[bytes], ProcessInfo | None]) -> None:
+        self._find_issuer = find_issuer
+
+    def get_relay_metrics(self) -> dict[str, float]:
+        relay = self._get_bulk_endpoint().relay
+        return {
+            "relayed_bytes_total": relay.byte_count if relay else 0,
+            "relayed_connection_count": relay.connection_count if relay else 0,
+        }
 
     def get_certificate(self) -> str:
         return self._identity.certificate
@@ -183,12 +209,28 @@ class TlsNetwork:
         check_peer_certificate(self._identity.ca_certificate, certificate, peer)
 
     def get_peer(self, transport: asyncio.BaseTransport) -> Peer:
+        if isinstance(peer := transport.get_extra_info("bulk_peer"), Peer):
+            return peer
         certificate = transport.get_extra_info("ssl_object").getpeercert()
         # The first of each attribute counts: a member's issuer is constrained only in how subjects begin.
         subject = dict(name[0] for name in reversed(certificate["subject"]))
         return Peer(
             Role(subject["organizationalUnitName"]), subject["givenName"], int(subject["serialNumber"])
         )
+
+    def _get_bulk_endpoint(self) -> "BulkEndpoint":
+        # The import is late to keep NumPy and the ciphers out of the lease renewal process.
+        from bodega.transport.bulk.endpoint import BulkEndpoint
+
+        self._bulk_endpoint = self._bulk_endpoint or BulkEndpoint(self._tickets, self._connect_to_issuer)
+        return self._bulk_endpoint
+
+    async def _connect_to_issuer(self, ticket_id: bytes) -> socket.socket:
+        if (store := self._find_issuer(ticket_id)) is None:
+            raise ConnectionError("the ticket of a bulk connection is unknown, used or expired")
+        tcp_socket = await self._open_socket(*split_address(store.address))
+        _enable_keepalive(tcp_socket)
+        return tcp_socket
 
     async def _open_socket(self, host: str, port: int) -> socket.socket:
         if self._role == Role.MEMBER and (proxy_url := find_proxy_url(host, port)):

@@ -7,11 +7,13 @@ import errno
 from collections.abc import Callable, Iterable
 from typing import Any, cast
 
+from bodega.protocol.bulk_messages import BulkTarget, BulkTicket
 from bodega.protocol.errors import AccessDeniedError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.topology import ProcessInfo
 from bodega.runtime.network import TCP_INFO, Listener, ProtocolFactory
 from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler
+from bodega.transport.bulk.tickets import TicketTable
 from bodega.transport.framing import HEADER, FrameKind
 
 _LINK_POLL_SECONDS = 0.2
@@ -71,19 +73,62 @@ class Endpoint:
         self.peer = peer
         self.transports: dict[_Transport, None] = {}
         self._address: str | None = None
+        self._tickets = TicketTable(network.scheduler.random.randbytes)
+        self._find_issuer: Callable[[bytes], ProcessInfo | None] = lambda _: None
 
     async def connect(self, process: ProcessInfo, protocol_factory: ProtocolFactory) -> None:
+        server, server_factory = await self._find_listener(process)
+        if not isinstance(process, BulkTarget):
+            self._join_protocols(protocol_factory(), server, server_factory())
+            return
+        ticket_id, store, store_factory = process.ticket.ticket_id, server, server_factory
+        if (issuer := server._find_issuer(ticket_id)) is not None:
+            store, store_factory = await server._find_listener(issuer)
+        if server.loop.is_dead or (ticket := store._tickets.redeem_ticket(ticket_id)) is None:
+            raise ConnectionResetError(errno.ECONNRESET, "Connection reset by peer")
+        self.network.counters["bulk connection"] += 1
+        server_protocol = store_factory()
+        if store is not server:
+            member_side, store_side = _RelaySide(), _RelaySide()
+            member_side.other_side, store_side.other_side = store_side, member_side
+            server._join_protocols(store_side, store, server_protocol, ticket.peer)
+            server_protocol = member_side
+        self._join_protocols(protocol_factory(), server, server_protocol, ticket.peer)
+
+    async def _find_listener(self, process: ProcessInfo) -> tuple["Endpoint", ProtocolFactory]:
         network = self.network
         await asyncio.sleep(2 * network.draw_latency())
         while self.loop.is_dead or (self.peer.name, process.node) in network.blocked_links:
             await asyncio.sleep(_LINK_POLL_SECONDS)
         if process.address not in network.listeners:
             raise ConnectionRefusedError(errno.ECONNREFUSED, "Connection refused")
-        server, server_factory = network.listeners[process.address]
-        near, far = _Transport(self, protocol_factory()), _Transport(server, server_factory())
+        return network.listeners[process.address]
+
+    def _join_protocols(
+        self,
+        protocol: asyncio.Protocol,
+        server: "Endpoint",
+        server_protocol: asyncio.Protocol,
+        ticket_holder: Peer | None = None,
+    ) -> None:
+        near, far = _Transport(self, protocol), _Transport(server, server_protocol)
         near.remote, far.remote = far, near
-        server.loop.call_soon(far.protocol.connection_made, far)
-        near.protocol.connection_made(near)
+        if ticket_holder is not None:
+            near.bulk_peer, far.bulk_peer = server.peer, ticket_holder
+        if isinstance(server_protocol, _RelaySide):
+            server_protocol.connection_made(far)
+        else:
+            server.loop.call_soon(server_protocol.connection_made, far)
+        protocol.connection_made(near)
+
+    def issue_ticket(self, store: str, peer: Peer) -> BulkTicket:
+        return self._tickets.issue_ticket(store, peer)
+
+    def enable_relay(self, find_issuer: Callable[[bytes], ProcessInfo | None]) -> None:
+        self._find_issuer = find_issuer
+
+    def get_relay_metrics(self) -> dict[str, float]:
+        return {}
 
     async def listen(self, address: str, protocol_factory: ProtocolFactory) -> Listener:
         if not self.loop.is_dead:
@@ -105,13 +150,30 @@ class Endpoint:
             raise AccessDeniedError(f"{certificate=} is not that of {peer}")
 
     def get_peer(self, transport: asyncio.BaseTransport) -> Peer:
-        return cast(_Transport, transport).remote.endpoint.peer
+        virtual_transport = cast(_Transport, transport)
+        return virtual_transport.bulk_peer or virtual_transport.remote.endpoint.peer
 
     def disconnect_all(self, is_silent: bool) -> None:
         """After a power loss the peers are told nothing until they send."""
         self.close()
         for transport in list(self.transports):
             transport.shut_down(notifies_remote=not is_silent)
+
+
+class _RelaySide(asyncio.Protocol):
+    """One of the two connections between which a gateway relays a bulk connection."""
+
+    other_side: "_RelaySide"
+    transport: asyncio.Transport
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+
+    def data_received(self, data: bytes) -> None:
+        self.other_side.transport.write(data)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.other_side.transport.close()
 
 
 class _Transport(asyncio.Transport):
@@ -121,6 +183,7 @@ class _Transport(asyncio.Transport):
         super().__init__()
         self.endpoint = endpoint
         self.protocol = protocol
+        self.bulk_peer: Peer | None = None
         self._network = endpoint.network
         self._last_arrival_time = 0.0
         self._resent_count = self._sent_count = 0
@@ -130,7 +193,7 @@ class _Transport(asyncio.Transport):
         return self not in self.endpoint.transports
 
     def get_extra_info(self, name: str, default: Any = None) -> Any:
-        return self if name == "socket" else default
+        return {"socket": self, "bulk_peer": self.bulk_peer}.get(name, default)
 
     def getsockopt(self, level: int, option: int, byte_count: int) -> bytes:
         """Answer a request for TCP_INFO, with one segment per frame. It counts no bytes."""

@@ -1,0 +1,41 @@
+"""Tickets for bulk connections, which carry blobs to and from a store without TLS (docs/protocol.md)."""
+
+import hashlib
+from typing import Annotated
+
+import msgspec
+
+from bodega.protocol.request import MEMBERS, NODES, OPERATORS, Request
+from bodega.protocol.topology import ProcessInfo
+
+BULK_MAGIC = b"BDGBULK1"  # A bulk connection starts with this and the ticket's id.
+TICKET_ID_BYTES = 32
+TICKET_KEY_BYTES = 32
+TICKET_PREFIX_BYTES = 16
+
+
+class BulkTicket(msgspec.Struct, frozen=True):
+    """Opens one connection to the store that issued it, as the peer that asked for it."""
+
+    ticket_id: Annotated[bytes, msgspec.Meta(min_length=TICKET_ID_BYTES, max_length=TICKET_ID_BYTES)]
+    key: Annotated[bytes, msgspec.Meta(min_length=TICKET_KEY_BYTES, max_length=TICKET_KEY_BYTES)]
+
+    def __repr__(self) -> str:
+        return "BulkTicket(...)"
+
+
+class IssueBulkTicket(Request[BulkTicket]):
+    """Every call returns a new ticket. It needs cluster version 5, at which all gateways can relay."""
+
+    roles = MEMBERS | NODES | OPERATORS
+
+
+class BulkTarget(ProcessInfo, frozen=True, kw_only=True):
+    """Where a ticket is presented: at its store, or at a gateway, which relays the connection."""
+
+    ticket: BulkTicket
+
+
+def compute_ticket_prefix(store: str) -> bytes:
+    """Return the start of the id of every ticket of `store`, by which a gateway routes a connection."""
+    return hashlib.sha256(store.encode()).digest()[:TICKET_PREFIX_BYTES]

@@ -1,0 +1,1 @@
+"""Bulk connections: how large blobs cross the network. See journal/bulk-connections.md."""

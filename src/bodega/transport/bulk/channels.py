@@ -1,0 +1,188 @@
+"""A router's bulk connections: which calls use one, when one is opened, and what happens without one.
+
+A bulk connection carries the same requests as a TLS connection. So if the cluster's version or a middlebox
+does not allow one, the calls use TLS, and the transfer logic above does not notice.
+"""
+
+import asyncio
+import contextlib
+import dataclasses
+import functools
+import logging
+import math
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+
+from bodega.protocol.bulk_messages import BulkTarget, IssueBulkTicket
+from bodega.protocol.errors import BodegaError, OutcomeUnknownError, RequestRefusedError, RetryableError
+from bodega.protocol.limits import HANDSHAKE_TIMEOUT_SECONDS, MAX_BULK_CONNECTION_SECONDS
+from bodega.protocol.request import Request
+from bodega.protocol.store_messages import BlobChunk, ReadBlobs, ReadChunk
+from bodega.protocol.topology import ProcessInfo
+from bodega.protocol.upload_messages import ReplicateChunks, UploadChunk
+from bodega.transport.bulk.payloads import MIN_PAYLOAD_BYTES
+from bodega.transport.channel import Channel
+
+if TYPE_CHECKING:
+    from bodega.runtime.network import Network
+    from bodega.transport.router import Router
+
+logger = logging.getLogger(__name__)
+
+TRANSFER_TYPES = frozenset({ReadChunk, ReadBlobs, UploadChunk, ReplicateChunks})
+
+_MAX_CONNECT_WAIT_SECONDS = 2.0  # Then calls use TLS until the connection is open.
+_MIN_BACKOFF_SECONDS, _MAX_BACKOFF_SECONDS = 2.0, 600.0
+
+
+class BulkChannel(Channel):
+    def __init__(self, network: "Network", store: ProcessInfo, hop: ProcessInfo, target: BulkTarget) -> None:
+        self.hop = hop  # The store itself, or the gateway that relays.
+        self.handshake_ended = asyncio.Event()
+        self.probe: asyncio.Future[Any] | None = None  # A member's last ping of the store, over TLS.
+        self.probe_time = -math.inf
+        super().__init__(network, store, lambda _: self.handshake_ended.set(), target)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self.handshake_ended.set()
+
+
+@dataclasses.dataclass(slots=True)
+class _StoreState:
+    channel: BulkChannel | None = None
+    is_opening: bool = False
+    # The calls that wait for the connection, with what starts each. None while calls do not wait. They
+    # wait because a chunk on the new connection could overtake an earlier one on the TLS connection.
+    waiting_calls: dict[asyncio.Future[Any], Callable[[], asyncio.Future[Any]]] | None = None
+    retry_time: float = -math.inf
+    backoff_seconds: float = _MIN_BACKOFF_SECONDS
+
+
+class BulkChannels:
+    def __init__(self, router: "Router") -> None:
+        self.is_enabled: Callable[[], bool] = lambda: True
+        self._router = router
+        self._states: dict[str, _StoreState] = {}
+        self._channels: list[BulkChannel] = []  # Includes replaced ones, until their calls have ended.
+        self._has_large_replies = False  # A read's size is known only from its reply.
+
+    def list_channels(self) -> list[BulkChannel]:
+        return [channel for channel in self._channels if not channel.is_closed]
+
+    def start_call(
+        self, store: ProcessInfo, request: Request[Any], timeout_seconds: float, slack_seconds: float
+    ) -> asyncio.Future[Any]:
+        """Send a request of one of TRANSFER_TYPES."""
+        if not (self._is_large(request) and self.is_enabled()):
+            call = self._router.start_tls_call(store.name, request, timeout_seconds, slack_seconds)
+            if isinstance(request, ReadChunk | ReadBlobs):
+                call.add_done_callback(self._record_reply_size)
+            return call
+        loop = asyncio.get_running_loop()
+        state = self._states.get(store.name) or self._states.setdefault(store.name, _StoreState())
+        if not (self._find_channel(store) or state.is_opening) and loop.time() >= state.retry_time:
+            state.channel, state.is_opening, state.waiting_calls = None, True, {}
+            opening = self._router.start_background_task(self._open_channel(store, state, timeout_seconds))
+            opening.add_done_callback(lambda _: self._finish_opening(state))
+        send_request = functools.partial(self._send_request, store, request, timeout_seconds, slack_seconds)
+        if state.waiting_calls is None:
+            return send_request()
+        state.waiting_calls[result := loop.create_future()] = send_request
+        return result
+
+    def _is_large(self, request: Request[Any]) -> bool:
+        """All chunks of an upload get the same answer, so that they stay in order."""
+        if isinstance(request, UploadChunk):
+            return request.byte_count >= MIN_PAYLOAD_BYTES
+        if isinstance(request, ReplicateChunks):
+            return sum(chunk.byte_count for _, chunk in request.chunks) >= MIN_PAYLOAD_BYTES
+        is_short = isinstance(request, ReadChunk) and request.max_byte_count < MIN_PAYLOAD_BYTES
+        return self._has_large_replies and not is_short
+
+    def _record_reply_size(self, call: asyncio.Future[Any]) -> None:
+        if not call.cancelled() and call.exception() is None:
+            reply = call.result()
+            blobs = [reply.data] if isinstance(reply, BlobChunk) else filter(None, reply)
+            self._has_large_replies |= sum(map(len, blobs)) >= MIN_PAYLOAD_BYTES
+
+    def _find_channel(self, store: ProcessInfo) -> BulkChannel | None:
+        channel = self._states[store.name].channel
+        if channel is None or channel.transport is None or channel.hop != self._router.get_first_hop(store):
+            return None
+        is_old = channel.loop.time() - channel.open_time > MAX_BULK_CONNECTION_SECONDS / 2
+        return None if is_old and not channel.has_calls else channel
+
+    def _send_request(
+        self, store: ProcessInfo, request: Request[Any], timeout_seconds: float, slack_seconds: float
+    ) -> asyncio.Future[Any]:
+        if (channel := self._find_channel(store)) is None:
+            return self._router.start_tls_call(store.name, request, timeout_seconds, slack_seconds)
+        return self._router.start_attempt(channel, store, request, b"", slack_seconds, timeout_seconds)
+
+    async def _open_channel(self, store: ProcessInfo, state: _StoreState, timeout_seconds: float) -> None:
+        router = self._router
+        try:
+            ticket = await router.start_tls_call(store.name, IssueBulkTicket(), timeout_seconds, 0.0)
+        except RetryableError as error:  # The calls would have failed on the TLS connection too.
+            refusal = RequestRefusedError(str(error), retry_after_seconds=error.retry_after_seconds)
+            self._release_calls(state, refusal)
+            return
+        except BodegaError as error:
+            self._postpone_opening(store, state, str(error))
+            return
+        self._close_replaced_channels()
+        hop = router.get_first_hop(store)
+        target = BulkTarget(**msgspec.structs.asdict(hop), ticket=ticket)
+        state.channel = channel = BulkChannel(router.runtime.network, store, hop, target)
+        self._channels.append(channel)
+        wait_timer = channel.loop.call_later(_MAX_CONNECT_WAIT_SECONDS, self._release_calls, state)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
+                await channel.handshake_ended.wait()
+        wait_timer.cancel()
+        if channel.transport is None:
+            channel.close(OutcomeUnknownError("the handshake did not finish"))
+            self._postpone_opening(store, state, f"the handshake at {hop.address} did not finish")
+        else:
+            state.backoff_seconds = _MIN_BACKOFF_SECONDS
+
+    def _postpone_opening(self, store: ProcessInfo, state: _StoreState, reason: str) -> None:
+        logger.debug("using TLS instead of a bulk connection to %s: %s", store.name, reason)
+        state.retry_time = asyncio.get_running_loop().time() + state.backoff_seconds
+        state.backoff_seconds = min(2 * state.backoff_seconds, _MAX_BACKOFF_SECONDS)
+
+    def _finish_opening(self, state: _StoreState) -> None:
+        state.is_opening = False
+        self._release_calls(state)
+
+    def _release_calls(self, state: _StoreState, error: BodegaError | None = None) -> None:
+        calls, state.waiting_calls = state.waiting_calls or {}, None
+        for result, send_request in calls.items():
+            if result.done():
+                continue
+            if error is None:
+                _chain_futures(send_request(), result)
+            else:
+                result.set_exception(error)
+
+    def _close_replaced_channels(self) -> None:
+        for channel in self.list_channels():
+            if not (channel.has_calls or channel is self._states[channel.process.name].channel):
+                channel.close(OutcomeUnknownError("the bulk connection was replaced"))
+        self._channels = self.list_channels()
+
+
+def _chain_futures(call: asyncio.Future[Any], result: asyncio.Future[Any]) -> None:
+    def copy_outcome(_: object) -> None:
+        if result.done() or call.cancelled():
+            result.cancel()
+        elif (error := call.exception()) is not None:
+            result.set_exception(error)
+        else:
+            result.set_result(call.result())
+
+    call.add_done_callback(copy_outcome)
+    result.add_done_callback(lambda _: call.cancel())

@@ -1,0 +1,183 @@
+"""One end of a bulk connection: moves the records of records.py over a non-blocking socket.
+
+Ciphertext exists only in a scratch buffer that stays in the CPU's cache. So apart from the kernel's copy,
+the cipher is the only pass over a blob's bytes.
+"""
+
+import asyncio
+import collections
+import socket
+import threading
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+from bodega.protocol.buffers import BlobData
+from bodega.protocol.identity import Peer
+from bodega.runtime.buffer_pool import BufferPool
+from bodega.transport.bulk.records import RECORD_OVERHEAD_BYTES, RecordDecoder, RecordEncoder
+from bodega.transport.framing import HEADER, FramedConnection
+
+_SCRATCH_BYTES = 2**18 + 2**10  # Four pieces hold a chunk with its frame.
+_PIECES_PER_ITERATION = 4  # Per connection and direction. Then the event loop serves the other connections.
+_HIGH_WATER_BYTES = 2**16
+_MAX_QUEUED_FRAMES = 1024  # Four times the calls that a connection may have, so its peer is not reading.
+
+
+class ThreadBuffers(threading.local):
+    """Shared by the bulk connections of one event loop."""
+
+    def __init__(self) -> None:
+        self.pool = BufferPool()
+        self.send_scratch = memoryview(bytearray(_SCRATCH_BYTES))
+        self.receive_scratch = memoryview(bytearray(_SCRATCH_BYTES))
+
+
+class BulkTransport(asyncio.Transport):
+    """Each end first sends an empty record, which proves that it has the key.
+
+    `write` takes exactly one frame, whose buffers must not change until it is sent.
+    """
+
+    def __init__(
+        self,
+        tcp_socket: socket.socket,
+        protocol: FramedConnection,
+        ticket_key: bytes,
+        peer: Peer,
+        buffers: ThreadBuffers,
+        *,
+        is_store: bool,
+    ) -> None:
+        super().__init__({"socket": tcp_socket, "bulk_peer": peer})
+        self._loop = asyncio.get_running_loop()
+        self._socket = tcp_socket
+        self._protocol: FramedConnection | None = protocol  # None once the connection is closed.
+        self._send_scratch, self._receive_scratch = buffers.send_scratch, buffers.receive_scratch
+        self._encoder = RecordEncoder(ticket_key, is_store)
+        self._decoder = RecordDecoder(ticket_key, not is_store, buffers.pool)
+        self._frames: collections.deque[BlobData] = collections.deque()
+        self._pieces: Iterator[memoryview] = iter(())  # Of the record that is being sent.
+        self._unsent_piece = memoryview(b"")
+        self._unsent_byte_count = 0
+        self._is_waiting_to_send = self._is_protocol_paused = self._is_authenticated = False
+        self._handshake_ended = asyncio.Event()
+
+    async def perform_handshake(self) -> None:
+        """Call the protocol's `connection_made`, or close the socket and raise ConnectionError."""
+        try:
+            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            self._loop.add_reader(self._socket.fileno(), self._receive_pieces)
+            self.write(b"")
+            await self._handshake_ended.wait()
+            if not self._is_authenticated:
+                raise ConnectionError("the bulk connection ended before the peer had authenticated")
+        except BaseException:
+            self.abort()
+            raise
+
+    def is_closing(self) -> bool:
+        return self._protocol is None
+
+    def get_write_buffer_size(self) -> int:
+        return self._unsent_byte_count
+
+    def write(self, data: Any) -> None:
+        self.writelines([data])
+
+    def writelines(self, list_of_data: Iterable[Any]) -> None:
+        if self._protocol is None:
+            return
+        if len(self._frames) > _MAX_QUEUED_FRAMES:
+            self.abort()
+            return
+        for frame in list_of_data:
+            self._frames.append(frame)
+            self._unsent_byte_count += len(frame) + RECORD_OVERHEAD_BYTES
+        if self._is_waiting_to_send:
+            self._update_flow_control()
+        else:
+            self._send_pieces()
+
+    def abort(self) -> None:
+        """Frames that the socket has not taken are dropped, so a revoked member gets no further chunk."""
+        protocol, self._protocol = self._protocol, None
+        if protocol is None:
+            return
+        self._loop.remove_reader(self._socket.fileno())
+        self._loop.remove_writer(self._socket.fileno())
+        self._socket.close()
+        self._frames.clear()
+        self._pieces = iter(())
+        self._handshake_ended.set()
+        if self._is_authenticated:
+            self._loop.call_soon(protocol.connection_lost, None)
+
+    close = abort
+
+    def _send_pieces(self) -> None:
+        for _ in range(_PIECES_PER_ITERATION):
+            if not (piece := self._unsent_piece or next(self._pieces, memoryview(b""))):
+                if not self._frames:
+                    break
+                self._pieces = self._encoder.iter_pieces(self._frames.popleft(), self._send_scratch)
+                piece = next(self._pieces)
+            try:
+                byte_count = self._socket.send(piece)
+            except BlockingIOError:
+                byte_count = 0
+            except OSError:
+                self.abort()
+                return
+            self._unsent_byte_count -= byte_count
+            rest = piece[byte_count:]
+            # Another connection overwrites the scratch buffer next.
+            self._unsent_piece = rest if rest and self._unsent_piece else memoryview(bytes(rest))
+            if rest:
+                break
+        if not self._unsent_byte_count:
+            self._pieces = iter(())  # The generator retains its frame.
+        self._update_flow_control()
+
+    def _update_flow_control(self) -> None:
+        if self._is_waiting_to_send != bool(self._unsent_byte_count):
+            self._is_waiting_to_send = not self._is_waiting_to_send
+            if self._is_waiting_to_send:
+                self._loop.add_writer(self._socket.fileno(), self._send_pieces)
+            else:
+                self._loop.remove_writer(self._socket.fileno())
+        if self._protocol and self._is_protocol_paused != (self._unsent_byte_count > _HIGH_WATER_BYTES):
+            self._is_protocol_paused = not self._is_protocol_paused
+            if self._is_protocol_paused:
+                self._protocol.pause_writing()
+            else:
+                self._protocol.resume_writing()
+
+    def _receive_pieces(self) -> None:
+        scratch = self._receive_scratch
+        try:
+            for _ in range(_PIECES_PER_ITERATION):
+                if not (byte_count := self._socket.recv_into(scratch)):
+                    raise ConnectionError("the peer closed the bulk connection")
+                self._decode_frames(scratch[:byte_count])
+                if byte_count < len(scratch) or self._protocol is None:
+                    return
+        except BlockingIOError:
+            pass
+        except OSError:
+            self.abort()
+        except BaseException:
+            self.abort()
+            raise
+
+    def _decode_frames(self, data: memoryview) -> None:
+        while data and (protocol := self._protocol) is not None:
+            max_frame_bytes = protocol.max_frame_bytes + HEADER.size if self._is_authenticated else 0
+            frame, data = self._decoder.decode_frame(data, max_frame_bytes)
+            if self._is_authenticated:
+                protocol.record_incomplete_frame(self._decoder.incomplete_byte_count)
+                if frame is not None:
+                    protocol.data_received(frame)
+            elif frame is not None:
+                self._is_authenticated = True
+                self._handshake_ended.set()
+                protocol.connection_made(self)

@@ -1,0 +1,116 @@
+"""The encryption of a bulk connection, without I/O. Each frame is one AES-256-GCM record.
+
+A record is a header, the ciphertext and the 16-byte tag. The header is the associated data: the frame's
+length (uint32), and the offset in it that the receiver aligns to a page (uint16). Each record has its own
+key, derived from the ticket's key, the direction and the record's index. So the nonce is constant, and a
+record that is dropped, repeated, reordered or reflected fails authentication.
+"""
+
+import hashlib
+import hmac
+import itertools
+import struct
+from collections.abc import Iterator
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers import AEADDecryptionContext, Cipher, algorithms, modes
+
+from bodega.protocol.buffers import BlobData, BufferList
+from bodega.runtime.buffer_pool import ALIGNMENT_BYTES, BufferPool
+from bodega.transport.bulk.payloads import MIN_PAYLOAD_BYTES
+
+RECORD_HEADER = struct.Struct("<IH")
+TAG_BYTES = 16
+RECORD_OVERHEAD_BYTES = RECORD_HEADER.size + TAG_BYTES
+
+_KEY_CONTEXT = struct.Struct("<?Q")  # Whether the store sends the record, and the record's index.
+
+
+def _iter_ciphers(ticket_key: bytes, is_from_store: bool) -> Iterator[Cipher[modes.GCM]]:
+    mode, create_algorithm = modes.GCM(bytes(12)), algorithms.AES
+    keyed_mac = hmac.new(ticket_key, digestmod=hashlib.sha256)  # `hmac.digest` would release the GIL.
+    for record_index in itertools.count():
+        mac = keyed_mac.copy()
+        mac.update(_KEY_CONTEXT.pack(is_from_store, record_index))
+        yield Cipher(create_algorithm(mac.digest()), mode)
+
+
+class RecordEncoder:
+    def __init__(self, ticket_key: bytes, is_from_store: bool) -> None:
+        self._ciphers = _iter_ciphers(ticket_key, is_from_store)
+
+    def iter_pieces(self, frame: BlobData, scratch: memoryview) -> Iterator[memoryview]:
+        """Yield the record of `frame` as views of `scratch`. Each is encrypted only when it is requested."""
+        parts = list(frame.iter_parts()) if isinstance(frame, BufferList) else [memoryview(frame)]
+        part_lengths = list(map(len, parts))
+        payload_offset = sum(part_lengths[: part_lengths.index(max(part_lengths))])
+        header = RECORD_HEADER.pack(len(frame), payload_offset % ALIGNMENT_BYTES)
+        encryptor = next(self._ciphers).encryptor()
+        encryptor.authenticate_additional_data(header)
+        scratch[: len(header)] = header
+        length, capacity = len(header), len(scratch) - TAG_BYTES
+        for part in parts:
+            while part:
+                if length == capacity:
+                    yield scratch[:length]
+                    length = 0
+                byte_count = encryptor.update_into(part[: capacity - length], scratch[length:])
+                length, part = length + byte_count, part[byte_count:]
+        encryptor.finalize()
+        scratch[length : length + TAG_BYTES] = encryptor.tag
+        yield scratch[: length + TAG_BYTES]
+
+
+class RecordDecoder:
+    """Decrypts bytes into their frame's buffer as they arrive, and returns only authenticated frames."""
+
+    def __init__(self, ticket_key: bytes, is_from_store: bool, pool: BufferPool) -> None:
+        self._ciphers = _iter_ciphers(ticket_key, is_from_store)
+        self._pool = pool
+        self._decryptor: AEADDecryptionContext | None = None  # None until the header is complete.
+        self._field = b""  # The received part of the header or the tag.
+        self._frame = self._unfilled_part = memoryview(b"")
+
+    @property
+    def incomplete_byte_count(self) -> int:
+        """The full size of the frame that is arriving."""
+        return len(self._frame)
+
+    def decode_frame(self, data: memoryview, max_frame_bytes: int) -> tuple[memoryview | None, memoryview]:
+        """Return the frame that `data` completes, if any, and the rest of `data`. Raise ConnectionError."""
+        if self._decryptor is None:
+            header, data = self._read_field(data, RECORD_HEADER.size)
+            if header is None:
+                return None, data
+            self._frame = self._unfilled_part = self._allocate_frame(header, max_frame_bytes)
+            self._decryptor = next(self._ciphers).decryptor()
+            self._decryptor.authenticate_additional_data(header)
+        if self._unfilled_part and data:
+            byte_count = self._decryptor.update_into(data[: len(self._unfilled_part)], self._unfilled_part)
+            data, self._unfilled_part = data[byte_count:], self._unfilled_part[byte_count:]
+        tag, data = self._read_field(data, TAG_BYTES)
+        if tag is None:
+            return None, data
+        try:
+            self._decryptor.finalize_with_tag(tag)
+        except InvalidTag:
+            raise ConnectionError("a record of the bulk connection failed authentication") from None
+        frame, self._decryptor = self._frame.toreadonly(), None
+        self._frame = self._unfilled_part = memoryview(b"")
+        return frame, data
+
+    def _read_field(self, data: memoryview, byte_count: int) -> tuple[bytes | None, memoryview]:
+        missing_count = byte_count - len(self._field)
+        field = self._field + data[:missing_count]
+        is_complete = len(field) == byte_count
+        self._field = b"" if is_complete else field
+        return field if is_complete else None, data[missing_count:]
+
+    def _allocate_frame(self, header: bytes, max_frame_bytes: int) -> memoryview:
+        frame_length, payload_offset = RECORD_HEADER.unpack(header)
+        if frame_length > max_frame_bytes:
+            raise ConnectionError(f"a record has {frame_length=}, which exceeds {max_frame_bytes=}")
+        if frame_length < MIN_PAYLOAD_BYTES:
+            return memoryview(bytearray(frame_length))
+        padding_bytes = -payload_offset % ALIGNMENT_BYTES
+        return self._pool.allocate_buffer(padding_bytes + frame_length)[padding_bytes:]

@@ -1,0 +1,83 @@
+"""Accepts TCP connections as plain sockets, so that one port can serve TLS and bulk connections."""
+
+import asyncio
+import contextlib
+import logging
+import socket
+from collections.abc import Awaitable, Callable
+
+from bodega.protocol.limits import HANDSHAKE_TIMEOUT_SECONDS
+
+logger = logging.getLogger(__name__)
+
+_LISTEN_BACKLOG = 4096
+# With one per iteration, a gateway at peak load accepts a few connections per second, and handshakes time
+# out. This many TLS handshakes lengthen an iteration by at most about 0.1 s.
+_ACCEPTS_PER_ITERATION = 32
+_ACCEPT_RETRY_SECONDS = 1.0
+
+
+class SocketListener:
+    def __init__(self, start_connection: Callable[[socket.socket, bytes], Awaitable[None]]) -> None:
+        """`start_connection` takes over a socket and gets its first byte, which is still unread."""
+        self.sockets: list[socket.socket] = []
+        self._start_connection = start_connection
+        self._loop = asyncio.get_running_loop()
+        self._handshakes: dict[asyncio.Task[None], None] = {}
+
+    async def bind_address(self, host: str, port: int) -> None:
+        infos = await self._loop.getaddrinfo(
+            host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE
+        )
+        for family, address in dict.fromkeys((info[0], info[4]) for info in infos):
+            listening_socket = socket.create_server(address, family=family, backlog=_LISTEN_BACKLOG)
+            self.sockets.append(listening_socket)
+            listening_socket.setblocking(False)
+            listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            self._start_accepting(listening_socket)
+
+    def close(self) -> None:
+        while self.sockets:
+            self._loop.remove_reader(self.sockets[-1].fileno())
+            self.sockets.pop().close()
+        for handshake in self._handshakes:
+            handshake.cancel()
+
+    def _start_accepting(self, listening_socket: socket.socket) -> None:
+        if listening_socket in self.sockets:
+            self._loop.add_reader(listening_socket.fileno(), self._accept_connections, listening_socket)
+
+    def _accept_connections(self, listening_socket: socket.socket) -> None:
+        for _ in range(_ACCEPTS_PER_ITERATION):
+            try:
+                tcp_socket, _ = listening_socket.accept()
+            except (BlockingIOError, ConnectionAbortedError):
+                return
+            except OSError as error:  # Without free descriptors, the socket stays readable.
+                logger.warning("cannot accept a connection: %s", error)
+                self._loop.remove_reader(listening_socket.fileno())
+                self._loop.call_later(_ACCEPT_RETRY_SECONDS, self._start_accepting, listening_socket)
+                return
+            tcp_socket.setblocking(False)
+            handshake = self._loop.create_task(self._perform_handshake(tcp_socket))
+            self._handshakes[handshake] = None
+            handshake.add_done_callback(self._handshakes.pop)
+
+    async def _perform_handshake(self, tcp_socket: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
+                with contextlib.ExitStack() as cleanup:
+                    first_byte = await self._peek_byte(cleanup.enter_context(tcp_socket))
+                    cleanup.pop_all()
+                await self._start_connection(tcp_socket, first_byte)
+
+    async def _peek_byte(self, tcp_socket: socket.socket) -> bytes:
+        while True:
+            with contextlib.suppress(BlockingIOError):
+                return tcp_socket.recv(1, socket.MSG_PEEK)
+            readable = asyncio.Event()
+            self._loop.add_reader(tcp_socket.fileno(), readable.set)
+            try:
+                await readable.wait()
+            finally:
+                self._loop.remove_reader(tcp_socket.fileno())
