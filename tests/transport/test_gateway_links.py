@@ -97,7 +97,7 @@ class Deployment:
         if backend.name in self.hung_gateways:  # A proxy hides its later reset.
             await asyncio.sleep(HANDSHAKE_TIMEOUT_SECONDS)
             raise ConnectionAbortedError
-        if isinstance(process, BulkTarget):
+        if isinstance(process, BulkTarget) and process.member_address:
             backend = BulkTarget(**msgspec.structs.asdict(backend), ticket=process.ticket)
         await self._endpoint.connect(backend, lambda: channel)
         self.throttles[channel] = ReceiveThrottle(channel.transport, self.bytes_per_second)

@@ -11,6 +11,7 @@ from typing import Any
 
 import msgspec
 
+from bodega.protocol.bulk_messages import IssueBulkTicket
 from bodega.protocol.errors import (
     BodegaError,
     OutcomeUnknownError,
@@ -143,7 +144,8 @@ class MemberRouter(Router):
             return self._refuse_call(process_name)
         if process.role in _DIRECT_ROLES:
             return super().start_tls_call(process_name, request, timeout_seconds, slack_seconds)
-        channel = self.gateways.get_channel(self.gateways.current, is_bulk=True, is_large=_is_large(request))
+        is_bulk = not isinstance(request, IssueBulkTicket | Ping)
+        channel = self.gateways.get_channel(self.gateways.current, is_bulk, _is_large(request))
         prefix = encode_prefix(process_name)
         return self.start_attempt(channel, process, request, prefix, slack_seconds, timeout_seconds)
 

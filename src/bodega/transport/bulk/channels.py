@@ -33,7 +33,7 @@ logger = logging.getLogger(__name__)
 
 TRANSFER_TYPES = frozenset({ReadChunk, ReadBlobs, UploadChunk, ReplicateChunks})
 
-_MAX_CONNECT_WAIT_SECONDS = 2.0  # Then calls use TLS until the connection is open.
+_MAX_CONNECT_WAIT_SECONDS = 5.0  # Then calls use TLS until the connection is open.
 _MIN_BACKOFF_SECONDS, _MAX_BACKOFF_SECONDS = 2.0, 600.0
 
 
