@@ -110,7 +110,8 @@ class Deployment:
         elif b"Ping" in bytes(frame):
             reply = FrameKind.RESPONSE, call_id, HealthReport()
         elif self.issues_tickets:
-            reply = FrameKind.RESPONSE, call_id, self.store.network.issue_ticket("store", connection.peer)
+            ticket = self.store.network.issue_ticket("store", connection.peer, connection.expiry_unix_time)
+            reply = FrameKind.RESPONSE, call_id, ticket
         else:
             reply = FrameKind.ERROR, call_id, encode_error(InputError("unknown request"))
         connection.finish_call(len(frame), encode_frame(*reply))

@@ -20,6 +20,7 @@ import msgspec
 from bodega.gateway.batching import RequestBatcher
 from bodega.gateway.chunk_cache import ChunkCache
 from bodega.gateway.leaders import LeaderTable
+from bodega.protocol.bulk_messages import IssueBulkTicket
 from bodega.protocol.errors import (
     AccessDeniedError,
     BodegaError,
@@ -196,6 +197,8 @@ class Forwarder:
             message = f"the gateway holds {self._held_byte_count} bytes of requests"
             raise RequestRefusedError(message, retry_after_seconds=_OVERLOAD_RETRY_SECONDS)
 
+        if envelope.type == "IssueBulkTicket":
+            body = memoryview(msgspec.msgpack.encode(IssueBulkTicket(connection.expiry_unix_time)))
         if addressee is not None:
             destination = self._get_destination(addressee, is_group=False)
         else:

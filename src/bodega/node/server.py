@@ -188,7 +188,7 @@ class ServerProcess:
 
     async def _issue_bulk_ticket(self, peer: Peer, request: IssueBulkTicket) -> BulkTicket:
         check_cluster_version(self.context.cluster_version, CLUSTER_VERSION_5, "a bulk connection")
-        return self.context.runtime.network.issue_ticket(self.info.name, peer)
+        return self.context.runtime.network.issue_ticket(self.info.name, peer, request.expiry_unix_time)
 
     async def _set_drained(self, peer: Peer, request: SetDrained) -> None:
         self.context.router.health.set_drained(request.is_drained)

@@ -3,11 +3,11 @@
 import bisect
 import itertools
 from collections.abc import Iterable, Iterator
-from typing import TYPE_CHECKING, Any, TypeAlias
+from typing import TYPE_CHECKING, TypeAlias
 
 # A message's field that is decoded as a view of the received frame. A sender may also pass bytes.
 if TYPE_CHECKING:
-    Payload: TypeAlias = Any
+    Payload: TypeAlias = bytes | memoryview
 else:
     Payload = memoryview
 

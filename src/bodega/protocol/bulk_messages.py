@@ -12,6 +12,7 @@ BULK_MAGIC = b"BDGBULK1"  # A bulk connection starts with this and the ticket's 
 TICKET_ID_BYTES = 32
 TICKET_KEY_BYTES = 32
 TICKET_PREFIX_BYTES = 16
+MAX_UNIX_TIME = 2**53 - 1
 
 
 class BulkTicket(msgspec.Struct, frozen=True):
@@ -28,6 +29,8 @@ class IssueBulkTicket(Request[BulkTicket]):
     """Every call returns a new ticket. It needs cluster version 5, at which all gateways can relay."""
 
     roles = MEMBERS | NODES | OPERATORS
+    # When the connection ends. Each server on the way lowers it to the expiry of its caller's certificate.
+    expiry_unix_time: Annotated[int, msgspec.Meta(ge=1, le=MAX_UNIX_TIME)] = MAX_UNIX_TIME
 
 
 class BulkTarget(ProcessInfo, frozen=True, kw_only=True):

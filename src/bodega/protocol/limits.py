@@ -9,7 +9,6 @@ CREDIT_SECONDS = 5.0  # An unused credit expires after this long.
 MAX_UNCREDITED_BYTES = 2**16  # Of the unanswered bulk requests that a connection sends without credit.
 HANDSHAKE_TIMEOUT_SECONDS = 45.0
 IDLE_TIMEOUT_SECONDS = 120.0
-MAX_BULK_CONNECTION_SECONDS = 3600.0  # Then its peer must show a valid certificate for a new ticket.
 DOWNLOAD_TIMEOUT_SECONDS = 30.0  # A superseded model version is kept for this long after a read of it.
 
 MAX_SHARD_COUNT = 4096

@@ -30,7 +30,7 @@ class Network(Protocol):
 
     async def listen(self, address: str, protocol_factory: ProtocolFactory) -> Listener: ...
 
-    def issue_ticket(self, store: str, peer: Peer) -> BulkTicket:
+    def issue_ticket(self, store: str, peer: Peer, expiry_unix_time: int) -> BulkTicket:
         """Let `peer` open one bulk connection to the listener of this process, whose name is `store`."""
 
     def enable_relay(self, find_issuer: Callable[[bytes], ProcessInfo | None]) -> None:

@@ -235,7 +235,9 @@ class Repairer:
                     return
                 offset += MAX_BLOB_CHUNK_BYTES
 
-    async def _write_chunk(self, location: BlobLocation, byte_count: int, offset: int, data: bytes) -> int:
+    async def _write_chunk(
+        self, location: BlobLocation, byte_count: int, offset: int, data: bytes | memoryview
+    ) -> int:
         key = location.key
         if not self._is_missing(key):
             return 0

@@ -178,7 +178,7 @@ class Replicator:
 
         async def read_chunk(offset: int) -> UploadChunk:
             data = await self._storage.read_written_chunk(info, offset) if offset < info.byte_count else b""
-            return UploadChunk(info.name, info.digest, info.byte_count, offset, bytes(data))
+            return UploadChunk(info.name, info.digest, info.byte_count, offset, data)
 
         async def start_chunk(offset: int) -> asyncio.Future[UploadProgress]:
             stop_offset = min(offset + MAX_BLOB_CHUNK_BYTES, info.byte_count)

@@ -141,7 +141,7 @@ class StoreService:
             self._member_read_counts[peer.member_number] -= 1
         if data is None:
             raise NotFoundError(f"{self._name} has lost its copy of {request.blob_name}")
-        return BlobChunk(byte_count, bytes(data[start : start + request.max_byte_count]))
+        return BlobChunk(byte_count, data[start : start + request.max_byte_count])
 
     async def _read_blobs(self, _peer: Peer, request: ReadBlobs) -> list[bytes | None]:
         self._check_loaded()

@@ -17,6 +17,7 @@ from typing import Any, TypeAlias, cast
 import msgspec
 
 from bodega.protocol.buffers import BufferList
+from bodega.protocol.bulk_messages import MAX_UNIX_TIME
 from bodega.protocol.errors import (
     BodegaError,
     FormatVersionError,
@@ -117,7 +118,7 @@ class FramedConnection(asyncio.Protocol):
         self._queued_frames: list[Any] = []
         self._is_flush_scheduled = self._is_encrypted = False
         self._slow_transfer_time = math.inf  # From when the incomplete frame counts as slow.
-        self._expiry_time: float | None = None  # Of the peer's certificate, as a Unix time.
+        self.expiry_unix_time = MAX_UNIX_TIME  # Of the peer's certificate.
 
     def handle_slow_transfer(self) -> None:
         """Called once per SLOW_TRANSFER_SECONDS while bytes of one frame keep arriving."""
@@ -130,8 +131,9 @@ class FramedConnection(asyncio.Protocol):
         self.transport = cast(asyncio.Transport, transport)
         self._is_encrypted = transport.get_extra_info("ssl_object") is not None
         self.is_bulk_connection = transport.get_extra_info("bulk_peer") is not None
+        self.expiry_unix_time = transport.get_extra_info("expiry_unix_time") or MAX_UNIX_TIME
         if certificate := transport.get_extra_info("peercert"):
-            self._expiry_time = ssl.cert_time_to_seconds(certificate["notAfter"])
+            self.expiry_unix_time = ssl.cert_time_to_seconds(certificate["notAfter"])
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.transport = None
@@ -157,8 +159,8 @@ class FramedConnection(asyncio.Protocol):
             self.handle_slow_transfer()
 
     def data_received(self, data: bytes | memoryview) -> None:
-        if self._expiry_time is not None and time.time() > self._expiry_time:
-            date = time.strftime("%Y-%m-%d", time.gmtime(self._expiry_time))
+        if self.expiry_unix_time < MAX_UNIX_TIME and time.time() > self.expiry_unix_time:
+            date = time.strftime("%Y-%m-%d", time.gmtime(self.expiry_unix_time))
             # Retryable: this clock may be wrong, and the next handshake may bring a renewed certificate.
             self.fail_connection(OutcomeUnknownError(f"the connection's certificate expired on {date}"))
             return

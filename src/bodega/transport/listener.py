@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import socket
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 
 from bodega.protocol.limits import HANDSHAKE_TIMEOUT_SECONDS
 
@@ -15,6 +15,15 @@ _LISTEN_BACKLOG = 4096
 # out. This many TLS handshakes lengthen an iteration by at most about 0.1 s.
 _ACCEPTS_PER_ITERATION = 32
 _ACCEPT_RETRY_SECONDS = 1.0
+
+
+@contextlib.contextmanager
+def close_on_error(tcp_socket: socket.socket) -> Iterator[socket.socket]:
+    try:
+        yield tcp_socket
+    except BaseException:
+        tcp_socket.close()
+        raise
 
 
 class SocketListener:
@@ -66,9 +75,8 @@ class SocketListener:
     async def _perform_handshake(self, tcp_socket: socket.socket) -> None:
         with contextlib.suppress(OSError):
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
-                with contextlib.ExitStack() as cleanup:
-                    first_byte = await self._peek_byte(cleanup.enter_context(tcp_socket))
-                    cleanup.pop_all()
+                with close_on_error(tcp_socket):
+                    first_byte = await self._peek_byte(tcp_socket)
                 await self._start_connection(tcp_socket, first_byte)
 
     async def _peek_byte(self, tcp_socket: socket.socket) -> bytes:

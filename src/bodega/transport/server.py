@@ -12,6 +12,7 @@ import msgspec
 
 from bodega.protocol import limits
 from bodega.protocol.buffers import wrap_buffer
+from bodega.protocol.bulk_messages import IssueBulkTicket
 from bodega.protocol.errors import (
     AccessDeniedError,
     BodegaError,
@@ -202,7 +203,6 @@ class ServerConnection(FramedConnection):
         super().connection_made(transport)
         self.peer = self._server.network.get_peer(transport)
         self._server.connections[self] = None
-        self._open_time = self.loop.time()
         if self.peer.role == Role.NODE:
             self.credits = self._server.node_credits
         if self.peer.role in (Role.MEMBER, Role.APPLICANT):
@@ -307,12 +307,6 @@ class ServerConnection(FramedConnection):
         self._was_idle = not (self._has_sent_frame or self.call_count)
         if self._was_idle and not self._may_idle:
             self.fail_connection(OutcomeUnknownError(f"idle for over {limits.IDLE_TIMEOUT_SECONDS} s"))
-        elif (
-            self.is_bulk_connection
-            and self.loop.time() > self._open_time + limits.MAX_BULK_CONNECTION_SECONDS
-        ):
-            message = f"a bulk connection lasts at most {limits.MAX_BULK_CONNECTION_SECONDS:g} s"
-            self.fail_connection(OutcomeUnknownError(message))
         self._has_sent_frame = False
 
     def _evict_standby(self) -> bool:
@@ -383,6 +377,8 @@ class ServerConnection(FramedConnection):
         if peer.role not in request.roles:
             raise AccessDeniedError(f"role {peer.role} may not send {type(request).__name__}")
         self._check_node(request)
+        if isinstance(request, IssueBulkTicket):
+            request.expiry_unix_time = min(request.expiry_unix_time, self.expiry_unix_time)
         if peer.role == Role.MEMBER and type(request) is Ping and not self.is_bulk_connection:
             self._may_idle = True  # A standby connection. TCP keepalive ends it if the member has vanished.
         if kind == FrameKind.NOTIFICATION and type(request) in server.notification_handlers:

@@ -186,8 +186,8 @@ class TlsNetwork:
         except OSError as error:
             raise InputError(f"cannot listen on {address}: {error.strerror}") from error
 
-    def issue_ticket(self, store: str, peer: Peer) -> BulkTicket:
-        return self._tickets.issue_ticket(store, peer)
+    def issue_ticket(self, store: str, peer: Peer, expiry_unix_time: int) -> BulkTicket:
+        return self._tickets.issue_ticket(store, peer, expiry_unix_time)
 
     def enable_relay(self, find_issuer: Callable[[bytes], ProcessInfo | None]) -> None:
         self._find_issuer = find_issuer

@@ -121,8 +121,8 @@ class Endpoint:
             server.loop.call_soon(server_protocol.connection_made, far)
         protocol.connection_made(near)
 
-    def issue_ticket(self, store: str, peer: Peer) -> BulkTicket:
-        return self._tickets.issue_ticket(store, peer)
+    def issue_ticket(self, store: str, peer: Peer, expiry_unix_time: int) -> BulkTicket:
+        return self._tickets.issue_ticket(store, peer, expiry_unix_time)
 
     def enable_relay(self, find_issuer: Callable[[bytes], ProcessInfo | None]) -> None:
         self._find_issuer = find_issuer

@@ -17,7 +17,7 @@ import msgspec
 
 from bodega.protocol.bulk_messages import BulkTarget, IssueBulkTicket
 from bodega.protocol.errors import BodegaError, OutcomeUnknownError, RequestRefusedError, RetryableError
-from bodega.protocol.limits import HANDSHAKE_TIMEOUT_SECONDS, MAX_BULK_CONNECTION_SECONDS
+from bodega.protocol.limits import HANDSHAKE_TIMEOUT_SECONDS
 from bodega.protocol.request import Request
 from bodega.protocol.store_messages import BlobChunk, ReadBlobs, ReadChunk
 from bodega.protocol.topology import ProcessInfo
@@ -112,8 +112,7 @@ class BulkChannels:
         channel = self._states[store.name].channel
         if channel is None or channel.transport is None or channel.hop != self._router.get_first_hop(store):
             return None
-        is_old = channel.loop.time() - channel.open_time > MAX_BULK_CONNECTION_SECONDS / 2
-        return None if is_old and not channel.has_calls else channel
+        return channel
 
     def _send_request(
         self, store: ProcessInfo, request: Request[Any], timeout_seconds: float, slack_seconds: float

@@ -12,7 +12,6 @@ from collections.abc import Iterable, Iterator
 from typing import Any
 
 from bodega.protocol.buffers import BlobData
-from bodega.protocol.identity import Peer
 from bodega.runtime.buffer_pool import BufferPool
 from bodega.transport.bulk.records import RECORD_OVERHEAD_BYTES, RecordDecoder, RecordEncoder
 from bodega.transport.framing import HEADER, FramedConnection
@@ -42,19 +41,19 @@ class BulkTransport(asyncio.Transport):
         self,
         tcp_socket: socket.socket,
         protocol: FramedConnection,
-        ticket_key: bytes,
-        peer: Peer,
+        connection_key: bytes,
+        extra_info: dict[str, object],
         buffers: ThreadBuffers,
         *,
         is_store: bool,
     ) -> None:
-        super().__init__({"socket": tcp_socket, "bulk_peer": peer})
+        super().__init__({"socket": tcp_socket, **extra_info})
         self._loop = asyncio.get_running_loop()
         self._socket = tcp_socket
         self._protocol: FramedConnection | None = protocol  # None once the connection is closed.
         self._send_scratch, self._receive_scratch = buffers.send_scratch, buffers.receive_scratch
-        self._encoder = RecordEncoder(ticket_key, is_store)
-        self._decoder = RecordDecoder(ticket_key, not is_store, buffers.pool)
+        self._encoder = RecordEncoder(connection_key, is_store)
+        self._decoder = RecordDecoder(connection_key, not is_store, buffers.pool)
         self._frames: collections.deque[BlobData] = collections.deque()
         self._pieces: Iterator[memoryview] = iter(())  # Of the record that is being sent.
         self._unsent_piece = memoryview(b"")

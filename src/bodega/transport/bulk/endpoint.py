@@ -6,14 +6,16 @@ import socket
 from collections.abc import Awaitable, Callable
 from typing import cast
 
-from bodega.protocol.bulk_messages import BULK_MAGIC, TICKET_ID_BYTES, BulkTarget
+from bodega.protocol.bulk_messages import BULK_MAGIC, TICKET_ID_BYTES, BulkTarget, BulkTicket
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.limits import IDLE_TIMEOUT_SECONDS
 from bodega.runtime.network import ProtocolFactory
 from bodega.transport.bulk.connection import BulkTransport, ThreadBuffers
+from bodega.transport.bulk.records import KEY_SHARE_BYTES, KeyExchange
 from bodega.transport.bulk.relay import Relay
 from bodega.transport.bulk.tickets import TicketTable
 from bodega.transport.framing import FramedConnection
+from bodega.transport.listener import close_on_error
 
 
 class BulkEndpoint:
@@ -29,32 +31,43 @@ class BulkEndpoint:
     async def open_connection(
         self, tcp_socket: socket.socket, target: BulkTarget, protocol_factory: ProtocolFactory
     ) -> None:
-        with contextlib.ExitStack() as cleanup:
-            cleanup.enter_context(tcp_socket).sendall(BULK_MAGIC + target.ticket.ticket_id)
-            cleanup.pop_all()
-        protocol, peer = cast(FramedConnection, protocol_factory()), Peer(Role.NODE, target.node)
-        await BulkTransport(
-            tcp_socket, protocol, target.ticket.key, peer, self._buffers, is_store=False
-        ).perform_handshake()
+        protocol, exchange = cast(FramedConnection, protocol_factory()), KeyExchange(is_store=False)
+        with close_on_error(tcp_socket):
+            tcp_socket.sendall(BULK_MAGIC + target.ticket.ticket_id + exchange.key_share)
+            store_share = await _receive_bytes(tcp_socket, KEY_SHARE_BYTES)
+            key = exchange.derive_connection_key(target.ticket, store_share)
+        extra_info: dict[str, object] = {"bulk_peer": Peer(Role.NODE, target.node)}
+        transport = BulkTransport(tcp_socket, protocol, key, extra_info, self._buffers, is_store=False)
+        await transport.perform_handshake()
 
     async def accept_connection(self, tcp_socket: socket.socket, protocol_factory: ProtocolFactory) -> None:
-        with contextlib.ExitStack() as cleanup:
-            ticket_id = await _read_ticket_id(cleanup.enter_context(tcp_socket))
-            if (ticket := self._tickets.redeem_ticket(ticket_id)) is None:
-                store_socket = cleanup.enter_context(await self._connect_to_issuer(ticket_id))
-                store_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                store_socket.sendall(BULK_MAGIC + ticket_id)
-                # While a member does not read, the relay cannot see that the store has closed.
-                timeout_ms = round(1000 * IDLE_TIMEOUT_SECONDS)
-                tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)
-                self.relay = self.relay or Relay()
-                self.relay.add_connection(tcp_socket, store_socket)
-            cleanup.pop_all()
-        if ticket is not None:
-            protocol = cast(FramedConnection, protocol_factory())
-            await BulkTransport(
-                tcp_socket, protocol, ticket.key, ticket.peer, self._buffers, is_store=True
-            ).perform_handshake()
+        with close_on_error(tcp_socket):
+            if await _receive_bytes(tcp_socket, len(BULK_MAGIC)) != BULK_MAGIC:
+                raise ConnectionError(f"the connection does not start with {BULK_MAGIC!r}")
+            ticket_id = await _receive_bytes(tcp_socket, TICKET_ID_BYTES)
+            if (issued := self._tickets.redeem_ticket(ticket_id)) is None:
+                await self._relay_connection(tcp_socket, ticket_id)
+                return
+            caller_share, exchange = (
+                await _receive_bytes(tcp_socket, KEY_SHARE_BYTES),
+                KeyExchange(is_store=True),
+            )
+            key = exchange.derive_connection_key(BulkTicket(ticket_id, issued.key), caller_share)
+            tcp_socket.sendall(exchange.key_share)
+        protocol = cast(FramedConnection, protocol_factory())
+        extra_info = {"bulk_peer": issued.peer, "expiry_unix_time": issued.expiry_unix_time}
+        transport = BulkTransport(tcp_socket, protocol, key, extra_info, self._buffers, is_store=True)
+        await transport.perform_handshake()
+
+    async def _relay_connection(self, tcp_socket: socket.socket, ticket_id: bytes) -> None:
+        with close_on_error(await self._connect_to_issuer(ticket_id)) as store_socket:
+            store_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            store_socket.sendall(BULK_MAGIC + ticket_id)
+            # While a member does not read, the relay cannot see that the store has closed.
+            timeout_ms = round(1000 * IDLE_TIMEOUT_SECONDS)
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)
+            self.relay = self.relay or Relay()
+            self.relay.add_connection(tcp_socket, store_socket)
 
     def close_relay(self) -> None:
         relay, self.relay = self.relay, None
@@ -62,10 +75,10 @@ class BulkEndpoint:
             relay.close()
 
 
-async def _read_ticket_id(tcp_socket: socket.socket) -> bytes:
-    preamble = b""
-    while missing_count := len(BULK_MAGIC) + TICKET_ID_BYTES - len(preamble):
-        preamble += (data := await asyncio.get_running_loop().sock_recv(tcp_socket, missing_count))
-        if not data or not BULK_MAGIC.startswith(preamble[: len(BULK_MAGIC)]):
-            raise ConnectionError(f"the connection does not start with {BULK_MAGIC!r} and a ticket id")
-    return preamble[len(BULK_MAGIC) :]
+async def _receive_bytes(tcp_socket: socket.socket, byte_count: int) -> bytes:
+    data = b""
+    while len(data) < byte_count:
+        if not (piece := await asyncio.get_running_loop().sock_recv(tcp_socket, byte_count - len(data))):
+            raise ConnectionError("the peer closed the bulk connection during the handshake")
+        data += piece
+    return data

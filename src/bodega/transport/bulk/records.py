@@ -2,7 +2,7 @@
 
 A record is a header, the ciphertext and the 16-byte tag. The header is the associated data: the frame's
 length (uint32), and the offset in it that the receiver aligns to a page (uint16). Each record has its own
-key, derived from the ticket's key, the direction and the record's index. So the nonce is constant, and a
+key, derived from the connection's key, the direction and the record's index. So the nonce is constant, and a
 record that is dropped, repeated, reordered or reflected fails authentication.
 """
 
@@ -13,22 +13,45 @@ import struct
 from collections.abc import Iterator
 
 from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers import AEADDecryptionContext, Cipher, algorithms, modes
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 from bodega.protocol.buffers import BlobData, BufferList
+from bodega.protocol.bulk_messages import BULK_MAGIC, BulkTicket
 from bodega.runtime.buffer_pool import ALIGNMENT_BYTES, BufferPool
 from bodega.transport.bulk.payloads import MIN_PAYLOAD_BYTES
 
 RECORD_HEADER = struct.Struct("<IH")
 TAG_BYTES = 16
+KEY_SHARE_BYTES = 32
 RECORD_OVERHEAD_BYTES = RECORD_HEADER.size + TAG_BYTES
 
 _KEY_CONTEXT = struct.Struct("<?Q")  # Whether the store sends the record, and the record's index.
 
 
-def _iter_ciphers(ticket_key: bytes, is_from_store: bool) -> Iterator[Cipher[modes.GCM]]:
-    mode, create_algorithm = modes.GCM(bytes(12)), algorithms.AES
-    keyed_mac = hmac.new(ticket_key, digestmod=hashlib.sha256)  # `hmac.digest` would release the GIL.
+class KeyExchange:
+    """Ephemeral X25519 for forward secrecy, authenticated by the ticket's key as a pre-shared key."""
+
+    def __init__(self, is_store: bool) -> None:
+        self._is_store = is_store
+        self._private_key = X25519PrivateKey.generate()
+        self.key_share = self._private_key.public_key().public_bytes_raw()
+
+    def derive_connection_key(self, ticket: BulkTicket, peer_share: bytes) -> bytes:
+        try:
+            shared_secret = self._private_key.exchange(X25519PublicKey.from_public_bytes(peer_share))
+        except ValueError:
+            raise ConnectionError("the peer's X25519 key share has small order") from None
+        shares = peer_share + self.key_share if self._is_store else self.key_share + peer_share
+        transcript = BULK_MAGIC + ticket.ticket_id + shares
+        return HKDF(SHA256(), SHA256.digest_size, salt=ticket.key, info=transcript).derive(shared_secret)
+
+
+def _iter_ciphers(connection_key: bytes, is_from_store: bool) -> Iterator[Cipher[modes.GCM]]:
+    mode, create_algorithm = modes.GCM(bytes(12)), algorithms.AES  # These lookups are slow.
+    keyed_mac = hmac.new(connection_key, digestmod=hashlib.sha256)  # `hmac.digest` would release the GIL.
     for record_index in itertools.count():
         mac = keyed_mac.copy()
         mac.update(_KEY_CONTEXT.pack(is_from_store, record_index))
@@ -36,8 +59,8 @@ def _iter_ciphers(ticket_key: bytes, is_from_store: bool) -> Iterator[Cipher[mod
 
 
 class RecordEncoder:
-    def __init__(self, ticket_key: bytes, is_from_store: bool) -> None:
-        self._ciphers = _iter_ciphers(ticket_key, is_from_store)
+    def __init__(self, connection_key: bytes, is_from_store: bool) -> None:
+        self._ciphers = _iter_ciphers(connection_key, is_from_store)
 
     def iter_pieces(self, frame: BlobData, scratch: memoryview) -> Iterator[memoryview]:
         """Yield the record of `frame` as views of `scratch`. Each is encrypted only when it is requested."""
@@ -64,8 +87,8 @@ class RecordEncoder:
 class RecordDecoder:
     """Decrypts bytes into their frame's buffer as they arrive, and returns only authenticated frames."""
 
-    def __init__(self, ticket_key: bytes, is_from_store: bool, pool: BufferPool) -> None:
-        self._ciphers = _iter_ciphers(ticket_key, is_from_store)
+    def __init__(self, connection_key: bytes, is_from_store: bool, pool: BufferPool) -> None:
+        self._ciphers = _iter_ciphers(connection_key, is_from_store)
         self._pool = pool
         self._decryptor: AEADDecryptionContext | None = None  # None until the header is complete.
         self._field = b""  # The received part of the header or the tag.

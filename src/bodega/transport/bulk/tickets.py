@@ -22,7 +22,8 @@ MAX_TICKETS_PER_PEER = 1024
 class IssuedTicket(NamedTuple):
     peer: Peer
     key: bytes
-    expiry_timer: asyncio.TimerHandle
+    expiry_unix_time: int  # Of the connection that it opens.
+    removal_timer: asyncio.TimerHandle
 
 
 class TicketTable:
@@ -33,7 +34,7 @@ class TicketTable:
         self._tickets: dict[bytes, IssuedTicket] = {}
         self._ticket_counts: collections.Counter[Peer] = collections.Counter()
 
-    def issue_ticket(self, store: str, peer: Peer) -> BulkTicket:
+    def issue_ticket(self, store: str, peer: Peer, expiry_unix_time: int) -> BulkTicket:
         if self._ticket_counts[peer] >= MAX_TICKETS_PER_PEER:
             message = f"{peer.name} has {MAX_TICKETS_PER_PEER} unused tickets of {store}"
             raise RequestRefusedError(message, retry_after_seconds=1.0)
@@ -41,13 +42,13 @@ class TicketTable:
         ticket = BulkTicket(compute_ticket_prefix(store) + suffix, self._generate_secret(TICKET_KEY_BYTES))
         loop = asyncio.get_running_loop()
         timer = loop.call_later(HANDSHAKE_TIMEOUT_SECONDS, self.redeem_ticket, ticket.ticket_id)
-        self._tickets[ticket.ticket_id] = IssuedTicket(peer, ticket.key, timer)
+        self._tickets[ticket.ticket_id] = IssuedTicket(peer, ticket.key, expiry_unix_time, timer)
         self._ticket_counts[peer] += 1
         return ticket
 
     def redeem_ticket(self, ticket_id: bytes) -> IssuedTicket | None:
         """Return None for a ticket that is unknown, used or expired."""
         if (ticket := self._tickets.pop(ticket_id, None)) is not None:
-            ticket.expiry_timer.cancel()
+            ticket.removal_timer.cancel()
             self._ticket_counts[ticket.peer] -= 1
         return ticket
