@@ -1,7 +1,6 @@
 """Opens, accepts and relays the bulk connections of one process."""
 
 import asyncio
-import contextlib
 import socket
 from collections.abc import Awaitable, Callable
 from typing import cast
