@@ -6,4 +6,4 @@
 
 **Fix.** Only a poll for an accepted update wakes them.
 
-**Test.** `tests/ledger/test_model_polls.py`. **Cost.** None known.
+The [version schedule](version-cadence.md) has since replaced the scan with one number, so its test is gone too. **Cost.** None known.

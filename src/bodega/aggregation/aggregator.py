@@ -6,19 +6,20 @@ published version before it and from the updates that follow that version's `las
 counts only if PublishModelVersion accepts it. So a crash or a second active aggregator cannot skip or
 repeat an update. A publication carries the mark at which its inputs were read, so a restored ledger
 refuses one that was computed from the lost history.
+
+The ledger decides when a version is due; see ledger/version_schedule.py.
 """
 
 import asyncio
-import collections
 import contextlib
 import logging
-import math
 
 from bodega.aggregation.settings import AggregatorSettings
 from bodega.aggregation.slice_scheduler import SliceScheduler
 from bodega.aggregation.slice_worker import SliceWorker
 from bodega.protocol.aggregator_messages import CheckActivity, FoldedSlice, FoldSlice
 from bodega.protocol.blob_sizes import estimate_update_bytes, estimate_version_bytes
+from bodega.protocol.encodings import get_upload_encoding
 from bodega.protocol.errors import (
     BodegaError,
     ConflictError,
@@ -37,7 +38,7 @@ from bodega.protocol.ledger_messages import (
     ModelVersion,
 )
 from bodega.protocol.limits import MAX_WAIT_SECONDS
-from bodega.protocol.slices import MIN_SLICE_BYTES
+from bodega.protocol.manifest import Aggregation
 from bodega.protocol.topology import ProcessRole
 from bodega.transport.accepted_updates import LIST_PAGE_UPDATES, call_ledger, list_updates
 from bodega.transport.blobs import RECEIPT_TIMEOUT_SECONDS
@@ -50,15 +51,10 @@ logger = logging.getLogger(__name__)
 _RETRY_SECONDS = 0.5
 _POLL_SECONDS = 2.0
 _MIN_BYTES_PER_SECOND = 10e6  # A slice that takes longer than this implies counts as stuck.
-# A version holds at most this many bytes of updates, but may always hold the minimum count.
-_MAX_VERSION_BYTES = 8 * 2**30
-_MIN_VERSION_CAPACITY = 16
-# Unless somebody waits for a version, writing it costs at most about this fraction of the time or bytes.
-_PUBLICATION_COST_FRACTION = 0.25
-# Each version wakes every server, so the interval between versions grows with a steady flow of updates.
-_UPDATES_PER_INTERVAL = 16
-_MAX_INTERVAL_FACTOR = 8.0
-_ROUND_FRACTION_PER_VERSION = 0.1  # In a `mean` run. Members would otherwise start from stale versions.
+# Only a publication frees the stores' space, so a large backlog is divided among several versions. A version
+# holds at most this many bytes of updates, but may always hold the minimum count.
+_MAX_VERSION_BYTES = 32 * 2**30
+_MIN_VERSION_CAPACITY = 32
 
 
 class Aggregator:
@@ -70,8 +66,10 @@ class Aggregator:
         self._settings = settings = config.get_settings("aggregator", AggregatorSettings)
         self._worker = SliceWorker(context)
         self._scheduler = SliceScheduler(self._name, self._router, self._worker, settings.takeover_seconds)
-        self._model_byte_count = estimate_update_bytes(config.model_schema)
-        self._update_byte_count = estimate_update_bytes(config.model_schema, config.manifest.upload_encoding)
+        self._aggregation = config.manifest.aggregation
+        self._update_byte_count = estimate_update_bytes(
+            config.model_schema, get_upload_encoding(config.manifest)
+        )
         self._version_byte_count = estimate_version_bytes(config.model_schema, config.manifest)
         self._version_capacity = min(
             settings.max_version_update_count,
@@ -82,8 +80,6 @@ class Aggregator:
         self._progress_deadline = 0.0  # While active: when the current step should have ended.
         self._is_link_slow = False  # To the ledger. A standby then competes although each step is in time.
         self._is_blocked = False
-        # Of the last two versions. The shorter counts, since waiting out a failure is no cost of a version.
-        self._write_seconds: collections.deque[float] = collections.deque(maxlen=2)
         self._published_version_count = 0
         self._folded_update_count = 0
 
@@ -149,7 +145,7 @@ class Aggregator:
 
     async def _wait_as_standby(self, version: ModelVersion | None) -> bool:
         """Return whether the version after `version` is due and no other aggregator is working on it."""
-        if version and not await list_updates(self._router, version.last_update_number, 1, _POLL_SECONDS):
+        if not _is_version_due(await self._wait_for_due_version()):
             return False
         await asyncio.sleep(self._settings.takeover_seconds * self._random.uniform(1, 1.25))
         self._is_active = (
@@ -162,12 +158,15 @@ class Aggregator:
         loop = asyncio.get_running_loop()
         while self._is_active:
             self._expect_progress(_POLL_SECONDS)
-            state = await call_ledger(self._router, GetAggregationState(_POLL_SECONDS))
+            state = await self._wait_for_due_version()
             if state.model != self._newest_version:
                 self._become_standby()
                 return
             if state.model is None:
                 await self._publish_version(state, [])
+                continue
+            if not _is_version_due(state):
+                self._is_blocked = False
                 continue
             update_count = min(state.accepted_count - state.aggregated_count, self._version_capacity)
             # These updates exist, so each page takes one round trip.
@@ -176,12 +175,14 @@ class Aggregator:
             updates = await list_updates(self._router, state.aggregated_count, update_count, _POLL_SECONDS)
             self._is_link_slow = loop.time() > read_deadline
             if not updates:
-                self._is_blocked = False
                 continue
             start_time = loop.time()
             await self._publish_version(state, updates)
-            if self._is_active:
-                await self._wait_for_more_updates(updates, start_time)
+            if self._is_active and (self._aggregation == Aggregation.SUM or state.is_version_due is None):
+                await self._limit_version_rate(updates[-1].update_number, loop.time() - start_time)
+
+    async def _wait_for_due_version(self) -> AggregationState:
+        return await call_ledger(self._router, GetAggregationState(_POLL_SECONDS, waits_until_due=True))
 
     async def _publish_version(self, state: AggregationState, updates: list[AcceptedUpdate]) -> None:
         base = state.model
@@ -205,28 +206,14 @@ class Aggregator:
         self._published_version_count += 1
         self._folded_update_count += len(updates)
 
-    async def _wait_for_more_updates(self, last_updates: list[AcceptedUpdate], start_time: float) -> None:
-        """Let updates gather after a publication, until there are enough or somebody waits for one."""
-        now = asyncio.get_running_loop().time()
-        version_bytes, update_bytes = self._version_byte_count, self._update_byte_count
-        self._write_seconds.append(
-            (now - start_time) * version_bytes / (version_bytes + len(last_updates) * update_bytes)
-        )
-        write_seconds = min(self._write_seconds)
-        interval_factor = min(max(1.0, len(last_updates) / _UPDATES_PER_INTERVAL), _MAX_INTERVAL_FACTOR)
-        wait_seconds = max(
-            start_time + interval_factor * self._settings.min_publication_interval_seconds - now,
-            min(write_seconds / _PUBLICATION_COST_FRACTION - write_seconds, MAX_WAIT_SECONDS),
-        )
-        update_bytes = self._model_byte_count  # A smaller encoding must not make versions staler.
-        if weight := last_updates[-1].weight:
-            update_count = max(
-                _ROUND_FRACTION_PER_VERSION / weight.nominal_share,
-                (version_bytes - MIN_SLICE_BYTES) / _PUBLICATION_COST_FRACTION / update_bytes,
-            )
-        else:
-            update_count = max(version_bytes, MIN_SLICE_BYTES) / _PUBLICATION_COST_FRACTION / update_bytes
-        last_number = last_updates[-1].update_number + min(math.ceil(update_count), self._version_capacity)
+    async def _limit_version_rate(self, aggregated_count: int, publication_seconds: float) -> None:
+        """Pause unless somebody waits for a version.
+
+        The weights of a `sum` run do not depend on staleness, and a ledger of release 0.4.0 has no schedule.
+        """
+        interval_seconds = self._settings.min_publication_interval_seconds
+        wait_seconds = max(interval_seconds - publication_seconds, publication_seconds)
+        last_number = aggregated_count + self._version_capacity
         self._expect_progress(wait_seconds)
         request = ListUpdates(last_number - 1, 1, min(wait_seconds, MAX_WAIT_SECONDS), ends_on_demand=True)
         try:
@@ -242,3 +229,8 @@ class Aggregator:
     def _become_standby(self) -> None:
         logger.info("another aggregator has published, or the ledger was restored; standing by")
         self._is_active = self._is_blocked = False
+
+
+def _is_version_due(state: AggregationState) -> bool:
+    has_backlog = state.accepted_count > state.aggregated_count
+    return state.model is None or (has_backlog and state.is_version_due is not False)

@@ -19,6 +19,7 @@ from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
 from bodega.ledger.submissions import Submissions
 from bodega.ledger.version_gate import VersionGate
+from bodega.ledger.version_schedule import VersionSchedule
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.backlog_reports import SessionBacklog
 from bodega.protocol.backup_messages import ChangeBackupRecord
@@ -78,6 +79,7 @@ class LedgerLeader:
         state: LedgerState,
         database: LedgerDatabase,
         leadership: Leadership,
+        schedule: VersionSchedule,
     ) -> None:
         self._ungated_leadership = leadership  # Only for the entry that raises the cluster version.
         leadership = VersionGate(leadership, state.live)
@@ -93,6 +95,7 @@ class LedgerLeader:
         self._submissions = Submissions(context, state, leadership, self._features)
         self._downloads = ModelDownloads()
         self._backlog = AggregationBacklog(state.live, database)
+        self._schedule = schedule
         self._settings = settings
         self._state = state
         self._live = state.live
@@ -150,6 +153,8 @@ class LedgerLeader:
 
     def notify_applied(self, command: commands.Command) -> None:
         if isinstance(command, commands.AcceptCommand):
+            if self._live.update_count in self._awaited_update_numbers:
+                self._schedule.request_version(self._live.update_count)
             self._update_signal.notify_waiters()
         elif isinstance(command, commands.PublishCommand):
             self._backlog.record_progress()
@@ -259,7 +264,7 @@ class LedgerLeader:
             self._update_signal,
             lambda: (
                 self._live.update_count >= first_number
-                or (request.ends_on_demand and self._is_model_awaited())
+                or (request.ends_on_demand and self._schedule.is_requested)
             ),
             request.wait_seconds,
         )
@@ -297,8 +302,8 @@ class LedgerLeader:
 
         if request.wait_seconds and not is_published():
             self._awaited_update_numbers[min_number] += 1
-            if min_number <= live.update_count:  # Otherwise that update's acceptance notifies them.
-                self._update_signal.notify_waiters()
+            if min_number <= live.update_count:  # Otherwise that update's acceptance requests the version.
+                self._request_version(min_number)
             try:
                 await self._wait_until(self._model_signal, is_published, request.wait_seconds)
             finally:
@@ -312,11 +317,13 @@ class LedgerLeader:
         self, peer: Peer, request: messages.GetAggregationState
     ) -> messages.AggregationState:
         live = self._live
-        await self._wait_until(
-            self._update_signal,
-            lambda: live.model is None or live.model.last_update_number < live.update_count,
-            request.wait_seconds,
-        )
+
+        def has_work() -> bool:
+            if live.model and request.waits_until_due:
+                return self._schedule.is_due
+            return live.model is None or live.model.last_update_number < live.update_count
+
+        await self._wait_until(self._update_signal, has_work, request.wait_seconds)
         await self._leadership.confirm_leadership()
         return messages.AggregationState(
             live.model,
@@ -324,6 +331,7 @@ class LedgerLeader:
             live.get_mark(),
             self._backlog.compute_idle_seconds(),
             () if peer.role == Role.NODE else live.lost_update_numbers,
+            self._schedule.is_due,
         )
 
     async def report_aggregation_progress(
@@ -354,6 +362,8 @@ class LedgerLeader:
         self._check_topology_version(request.topology_version)
         await self._check_marks([request.mark])
         self._submissions.is_store_low_on_space[request.store] = request.is_low_on_space
+        if request.has_refused_update:
+            self._request_version(self._live.update_count)
         challenge = self._submissions.incarnations.record_report(
             request.store, request.incarnation, request.challenge
         )
@@ -492,11 +502,9 @@ class LedgerLeader:
             if version >= first_version
         ]
 
-    def _is_model_awaited(self) -> bool:
-        published_count = self._live.model.last_update_number if self._live.model else 0
-        return any(
-            published_count < number <= self._live.update_count for number in self._awaited_update_numbers
-        )
+    def _request_version(self, update_number: int) -> None:
+        self._schedule.request_version(update_number)
+        self._update_signal.notify_waiters()
 
     async def _request_lease(
         self, request: commands.Opening | commands.Renewal, release: str

@@ -7,7 +7,6 @@ from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
 from typing import Any, Self
 
-from bodega.ledger.aggregation_lag import AggregationLag
 from bodega.ledger.commands import (
     CloseCommand,
     ClusterVersionCommand,
@@ -25,6 +24,7 @@ from bodega.ledger.leader_comparison import LeaderComparison
 from bodega.ledger.live_state import Feed, LiveState
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
+from bodega.ledger.version_schedule import VersionSchedule
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.backup_messages import ChangeBackupRecord, ReadLedgerCut
 from bodega.protocol.config import NodeConfig
@@ -99,7 +99,7 @@ class LedgerService:
         self._leader: LedgerLeader | None = None
         self._comparison: LeaderComparison | None = None
         self._cuts: LedgerCuts | None = None  # While it leads.
-        self._aggregation_lag = AggregationLag()
+        self._schedule = VersionSchedule(self._state.live, context.config.manifest.aggregation)
         self._has_new_checkpoint = asyncio.Event()
         self._is_scrub_due = asyncio.Event()
 
@@ -135,10 +135,7 @@ class LedgerService:
     def apply_command(self, index: int, command: bytes) -> object:
         decoded_command = decode_command(command)
         result = self._state.apply_command(index, decoded_command)
-        live = self._state.live
-        self._aggregation_lag.record_counts(
-            live.update_count, live.model.last_update_number if live.model else 0
-        )
+        self._schedule.record_state()
         if self._leader is not None:
             self._leader.notify_applied(decoded_command)
         if self._comparison is not None:
@@ -211,7 +208,9 @@ class LedgerService:
                 break
             except RetryableError:
                 await asyncio.sleep(self._settings.tick_seconds)
-        self._leader = LedgerLeader(self._context, self._settings, self._state, self._database, leadership)
+        self._leader = LedgerLeader(
+            self._context, self._settings, self._state, self._database, leadership, self._schedule
+        )
         self._cuts = LedgerCuts(self._state, leadership)
         self._context.groups_changed.notify_waiters()
         try:
@@ -245,8 +244,8 @@ class LedgerService:
             "accepted_records_total": live.record_count,
             "aggregated_updates_total": last_number - sum(n <= last_number for n in live.lost_update_numbers),
             "skipped_updates_total": len(live.lost_update_numbers),
-            "aggregation_lag_seconds": self._aggregation_lag.compute_seconds(),
             "restore_point_timestamp_seconds": live.backup_record.point_unix_time,
+            "aggregation_lag_seconds": self._schedule.compute_lag_seconds(),
             "timed_out_sessions_total": live.timed_out_session_count,
             "retained_event_count": sum(len(feed.events) for feed in live.feeds),
         }

@@ -333,6 +333,7 @@ class AggregationState(msgspec.Struct):
     mark: HistoryMark = START_MARK
     idle_seconds: float = 0.0  # Since the last publication, report of progress or election.
     skipped_update_numbers: tuple[int, ...] = ()  # See DiscardUpdate. Empty for a node.
+    is_version_due: bool | None = None  # See ledger/version_schedule.py. None from release 0.4.0.
 
     @property
     def aggregated_count(self) -> int:
@@ -344,6 +345,7 @@ class GetAggregationState(LedgerRequest[AggregationState]):
 
     roles = MEMBERS | NODES | OPERATORS
     wait_seconds: WaitSeconds = 0.0
+    waits_until_due: bool = False  # Go on waiting until the next version is due.
 
 
 class ReportAggregationProgress(LedgerRequest[None]):
@@ -411,6 +413,7 @@ class GetBlobRetention(LedgerRequest[BlobRetention]):
     challenge: bytes = b""
     is_low_on_space: bool = False  # Then the number of retained versions does not grow.
     topology_version: Count = 0  # The store's. A ledger with a lower one may be from an old disk.
+    has_refused_update: bool = False  # Since its last request. A version is then due, which frees updates.
 
 
 class GetSessionOwner(LedgerRequest[int]):

@@ -19,8 +19,8 @@ _CONTACT_RETRY_SECONDS = 0.05
 _BACKLOG_RETRY_SECONDS = 0.5
 _MIN_QUOTA_BYTES = 8 * 2**30
 _QUOTA_UPDATE_COUNT = 4
-_MIN_BACKLOG_BYTES = 16 * 2**30
-_BACKLOG_UPDATE_COUNT = 32
+_MIN_BACKLOG_BYTES = 64 * 2**30  # Two of the largest versions: one gathers while the other is folded.
+_BACKLOG_UPDATE_COUNT = 64
 # An aggregator that offers one slice for this long, without a longer gap, has found no store with room.
 _SLICE_TIMEOUT_SECONDS = 10.0
 _MAX_SLICE_GAP_SECONDS = 5.0
@@ -87,13 +87,15 @@ class Admission:
             raise RequestRefusedError(f"{self._name} takes no new blobs")
         self._check_ledger_contact()
         if info.key not in self._storage.index.blobs:
-            if info.session_id is not None:
-                self._check_quotas(info)
             try:
+                if info.session_id is not None:
+                    self._check_quotas(info)
                 self._storage.check_space(info, self.get_min_free_bytes(info))
             except RequestRefusedError:
                 if info.session_id is None:
                     self._record_slice_refusal(info.key)
+                else:
+                    self._collector.has_refused_update = True
                 raise
 
     def _record_slice_refusal(self, key: BlobKey) -> None:

@@ -52,6 +52,7 @@ class Collector:
     ) -> None:
         """Without room for an update, unretained old models are deleted even if they are in use."""
         self.download_names: set[str] = set()  # Of large models, from this store since the last pass.
+        self.has_refused_update = False  # Since the last pass, for a limit that a version would relieve.
         self.pass_count = 0
         self.deleted_blob_count = 0
         self.pass_finished = ChangeSignal()
@@ -148,6 +149,7 @@ class Collector:
         idle_ids = () if self.pass_count % _PASSES_PER_OWNER_CHECK else self.session_owners
         session_ids = list(dict.fromkeys([*self._index.session_blobs, *uploading_ids, *idle_ids]))
         download_names, self.download_names = sorted(self.download_names), set()
+        has_refused_update, self.has_refused_update = self.has_refused_update, False
         self._contact_deadline = asyncio.get_running_loop().time() + _CONTACT_TIMEOUT_SECONDS
         incarnation = self.incarnation
         retention = await call_ledger(
@@ -163,6 +165,7 @@ class Collector:
                 self._challenge,
                 self._storage.free_byte_count < self._limits.retention_bytes,
                 topology_version=self._router.topology.version,
+                has_refused_update=has_refused_update,
             ),
             may_relay=self.may_relay,
         )

@@ -8,7 +8,7 @@ class StoreSettings(msgspec.Struct, frozen=True):
     min_free_bytes: int = 2**30  # What updates leave free beside the next version; see space_limits.py.
     # New updates are refused while this much is accepted but not yet aggregated.
     max_pending_update_count: int = 200_000
-    max_pending_bytes: int = 0  # 0 for 16 GiB, or 32 updates if that is more.
+    max_pending_bytes: int = 0  # 0 for 64 GiB, or 64 updates if that is more.
     chunk_cache_bytes: int = 512 * 2**20  # For chunks that were read in the last two collection intervals.
     segment_bytes: int = 16 * 2**20
     commit_interval_seconds: float = 0.03  # The longest delay between fsyncs of the log.
