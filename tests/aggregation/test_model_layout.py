@@ -7,7 +7,7 @@ import safetensors.numpy
 from bodega.protocol import slices
 from bodega.protocol.limits import MAX_MODEL_BYTES
 from bodega.protocol.manifest import TensorSpec
-from bodega.protocol.slices import MAX_SLICE_COUNT, ModelLayout
+from bodega.protocol.slices import ModelLayout
 from bodega.protocol.tensors import describe_tensors, encode_update, get_dtype
 from bodega.transport.tensors import TensorReader
 from bodega.transport.uploads import upload_blob
@@ -37,8 +37,9 @@ def test_slices_concatenate_to_the_model(monkeypatch, seed):
     assert all(0 < len(blob) <= 16 for blob in blobs[1:])
 
 
-def test_largest_model_has_a_bounded_number_of_slices():
-    assert len(ModelLayout({"weights": TensorSpec("BF16", [MAX_MODEL_BYTES // 2])}).slices) == MAX_SLICE_COUNT
+def test_large_models_have_bounded_slices():
+    for byte_count, slice_count in [(2**31 + 2, 129), (2**34, 256), (MAX_MODEL_BYTES, 1024)]:
+        assert len(ModelLayout({"weights": TensorSpec("BF16", [byte_count // 2])}).slices) == slice_count
 
 
 def test_ranges_of_an_update_in_another_order_and_dtype_are_read_across_chunks(tmp_path, monkeypatch):

@@ -234,7 +234,7 @@ def write_node_directory(
     # A directory from a backup lacks the file. An aggregator needs it only to publish version 0.
     if ProcessRole.AGGREGATOR in machine.roles and (cluster.path / INITIAL_MODEL_FILE_NAME).exists():
         model_data = map_file(cluster.path / INITIAL_MODEL_FILE_NAME)
-        Disk().replace_file(directory / INITIAL_MODEL_FILE_NAME, model_data)
+        write_model_file(directory / INITIAL_MODEL_FILE_NAME, BufferList([model_data]))
     tls = issue_identity(config.authority, describe_node_peer(config.plan.topology, machine.name))
     write_config_file(layout.get_config_path(directory), plan_node_config(config.plan, machine, tls, tag_key))
     if has_gateway(config.plan.topology, machine.name):

@@ -2,14 +2,19 @@
 
 import bisect
 import itertools
+import mmap
 from collections.abc import Iterable, Iterator
 from typing import TYPE_CHECKING, TypeAlias
+
+import numpy as np
 
 # A message's field that is decoded as a view of the received frame. A sender may also pass bytes.
 if TYPE_CHECKING:
     Payload: TypeAlias = bytes | memoryview
 else:
     Payload = memoryview
+
+_MAX_MAPPED_BYTES = 64 * 2**20
 
 
 class BufferList:
@@ -37,7 +42,27 @@ class BufferList:
         return pieces[0] if len(pieces) == 1 else memoryview(b"".join(pieces))
 
     def iter_parts(self) -> Iterator[memoryview]:
-        return iter(self._parts)
+        """Yield all bytes in order, and unmap the pages of read-only files behind them.
+
+        A pass over a mapped model of any size therefore keeps a bounded part of it resident.
+        """
+        yielded_parts, yielded_byte_count = [], 0
+        for part in self._parts:
+            for start in range(0, len(part), _MAX_MAPPED_BYTES):
+                yield (piece := part[start : start + _MAX_MAPPED_BYTES])
+                yielded_parts.append(piece)
+                yielded_byte_count += len(piece)
+                if yielded_byte_count >= _MAX_MAPPED_BYTES:
+                    for mapping in set(filter(None, map(_find_read_only_mapping, yielded_parts))):
+                        mapping.madvise(mmap.MADV_DONTNEED)
+                    yielded_parts, yielded_byte_count = [], 0
+
+
+def _find_read_only_mapping(owner: object) -> mmap.mmap | None:
+    """MADV_DONTNEED would discard the contents of a private, writable mapping."""
+    while isinstance(owner, memoryview | np.ndarray):
+        owner = owner.obj if isinstance(owner, memoryview) else owner.base
+    return owner if isinstance(owner, mmap.mmap) and memoryview(owner).readonly else None
 
 
 BlobData: TypeAlias = bytes | bytearray | memoryview | BufferList

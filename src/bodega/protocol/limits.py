@@ -21,7 +21,7 @@ FILTER_PAGE_COUNT = 64
 MAX_BLINDED_ELEMENTS = 16_384
 
 MAX_UPDATE_RECORDS = 500_000
-MAX_MODEL_BYTES = 16 * 2**30  # Of its tensors, and so of those of an update.
+MAX_MODEL_BYTES = 64 * 2**30  # Of its tensors, and so of those of an update.
 MAX_BLOB_CHUNK_BYTES = 2**20
 UPDATE_ID_PATTERN = r"\A[A-Za-z0-9_-]{1,64}\Z"
 

@@ -20,9 +20,10 @@ from bodega.protocol.tensors import (
     view_bytes,
 )
 
-# These two are part of the stored format: a slice of one version is computed from that of the previous one.
+# These are part of the stored format: a slice of one version is computed from that of the previous one.
 MIN_SLICE_BYTES = 8 * 2**20
-MAX_SLICE_COUNT = 256  # Bounds a version's entry in the ledger.
+MAX_SLICE_BYTES = 64 * 2**20  # Bounds an aggregator's memory.
+_PREFERRED_SLICE_COUNT = 256  # Keeps a version's entry in the ledger small.
 
 
 class TensorRange(NamedTuple):
@@ -40,9 +41,9 @@ class ModelLayout:
         self._header = encode_header(schema)
         # A power of two, which every element size divides. Wide types come first, so no element is split.
         slice_bytes = MIN_SLICE_BYTES
-        while slice_bytes * MAX_SLICE_COUNT < count_tensor_bytes(schema):
+        while slice_bytes < min(MAX_SLICE_BYTES, count_tensor_bytes(schema) / _PREFERRED_SLICE_COUNT):
             slice_bytes *= 2
-        free_byte_count = slice_bytes
+        self.slice_byte_count = free_byte_count = slice_bytes
         for name in sort_tensor_names(schema):
             element_count, item_size = math.prod(schema[name].shape), get_dtype(schema[name].dtype).itemsize
             start = 0

@@ -52,7 +52,7 @@ _MIN_F32_SQUARE_SUM = 1e-25
 _Size: TypeAlias = Annotated[int, msgspec.Meta(ge=0, lt=2**40)]
 
 
-class HeaderEntry(msgspec.Struct):
+class HeaderEntry(msgspec.Struct, gc=False):
     dtype: str
     shape: Annotated[list[_Size], msgspec.Meta(max_length=32)]
     data_offsets: tuple[_Size, _Size]  # From the end of the header.
@@ -110,6 +110,12 @@ def view_bytes(tensor: NDArray[Any]) -> memoryview:
     return np.ascontiguousarray(tensor).reshape(-1).view(np.uint8).data
 
 
+@functools.lru_cache
+def _find_dtype_name(dtype: np.dtype[Any]) -> str | None:
+    """Cached, because NumPy computes `dtype.name` in Python."""
+    return _SAFETENSORS_DTYPE_NAMES.get(dtype.name) or _BLOCK_DTYPE_NAMES.get(dtype)
+
+
 def describe_tensors(tensors: Mapping[str, NDArray[Any]]) -> dict[str, TensorSpec]:
     if not isinstance(tensors, Mapping):
         raise InputError(f"expected a dict of tensor names to NumPy arrays, got {type(tensors).__name__}")
@@ -119,10 +125,7 @@ def describe_tensors(tensors: Mapping[str, NDArray[Any]]) -> dict[str, TensorSpe
             raise InputError(f"{name!r} is not a valid tensor name")
         if not isinstance(tensor, np.ndarray | np.generic):
             raise InputError(f"tensor {name!r} has type {type(tensor).__name__}, expected numpy.ndarray")
-        if (
-            dtype_name := _SAFETENSORS_DTYPE_NAMES.get(tensor.dtype.name)
-            or _BLOCK_DTYPE_NAMES.get(tensor.dtype)
-        ) is None:
+        if (dtype_name := _find_dtype_name(tensor.dtype)) is None:
             raise InputError(
                 f"tensor {name!r} has dtype {tensor.dtype}, expected one of {', '.join(DTYPE_NAMES.values())}"
             )
@@ -362,8 +365,10 @@ def validate_update(schema: Mapping[str, TensorSpec], data: BlobData) -> tuple[f
     """Return `norm` and `buffer_norm` of a whole update, or raise InputError."""
     buffers = wrap_buffer(data)
     validator = UpdateValidator(schema, len(buffers))
-    for offset in range(0, max(1, len(buffers)), _BLOCK_BYTES):
-        validator.check_bytes(buffers.read_range(offset, _BLOCK_BYTES))
+    validator.check_bytes(b"")  # Refuses empty `data`, which has no parts.
+    for part in buffers.iter_parts():
+        for offset in range(0, len(part), _BLOCK_BYTES):
+            validator.check_bytes(part[offset : offset + _BLOCK_BYTES])
     return validator.norm, validator.buffer_norm
 
 
