@@ -19,6 +19,7 @@ import psutil
 
 from bodega.bench import model
 from bodega.bench.testbed import start_testbed
+from bodega.cluster import launcher
 from bodega.protocol.ledger_messages import CountAcceptedUpdates
 
 FAULT_SECONDS = 8.0
@@ -50,12 +51,9 @@ async def inject_fault(testbed, store, fault):
         return
     if fault == "wipe":
         await asyncio.to_thread(shutil.rmtree, directory / "blobs")
-    supervisor = process.parent()
-    old_children = set(supervisor.children())
     process.kill()
-    [successor] = await wait_until(lambda: set(supervisor.children()) - old_children)
-    testbed.pids[store] = successor.pid
     await asyncio.sleep(FAULT_SECONDS)
+    testbed.pids.update(await launcher.launch_cluster(testbed.cluster))
 
 
 async def inject_faults(testbed):
