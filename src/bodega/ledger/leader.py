@@ -14,6 +14,7 @@ from bodega.ledger.clock import LedgerClock
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.downloads import ModelDownloads
 from bodega.ledger.feed import LOST_HISTORY_MESSAGE, FeedServer
+from bodega.ledger.report_batch import ReportBatch
 from bodega.ledger.required_features import RequiredFeatures
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
@@ -93,6 +94,7 @@ class LedgerLeader:
         self._client_releases = ClientReports[str](state.live)
         self._client_backlogs = ClientReports[SessionBacklog](state.live)
         self._submissions = Submissions(context, state, leadership, self._features)
+        self._report_batch = ReportBatch(settings.tick_seconds)
         self._downloads = ModelDownloads()
         self._backlog = AggregationBacklog(state.live, database)
         self._schedule = schedule
@@ -128,6 +130,7 @@ class LedgerLeader:
             while True:
                 await asyncio.sleep(self._clock.last_tick_time + self._settings.tick_seconds - loop.time())
                 await self._commit_configured_revocations()
+                await self._report_batch.release_reports()
                 elapsed_ms += self._clock.take_elapsed_ms(loop.time(), self._gateway_contact.poll_time)
                 self._dequeue_lease_requests()
                 if not self._live.sessions and not self._lease_requests:
@@ -232,6 +235,7 @@ class LedgerLeader:
 
     async def report_task(self, peer: Peer, request: messages.ReportTask) -> None:
         record_count = min(request.record_count, MAX_UPDATE_RECORDS)
+        await self._report_batch.hold_report(len(self._live.weighting.tasks))
         await self._commit_command(
             commands.TaskCommand(
                 request.session_id,
@@ -253,6 +257,7 @@ class LedgerLeader:
         return await self._accept_update(request.member_number, request.acceptance)
 
     async def _accept_update(self, member_number: int, request: messages.AcceptUpdate) -> Any:
+        await self._report_batch.release_reports()
         await self._check_marks(request.marks)  # Receipts from a lost history are still validly signed.
         self._check_topology_version(self._router.topology.version)
         return _raise_if_error(await self._submissions.accept_update(member_number, request))
