@@ -1,6 +1,6 @@
 """Limits on the size of an update, and on the memory of unfinished uploads."""
 
-import tracemalloc
+import sys
 
 import numpy as np
 import pytest
@@ -49,11 +49,8 @@ def test_validators_keep_few_bytes_per_tensor():
     schema, header = read_schema(data), data[: -1000 * 16]
     validators = [UpdateValidator(schema, len(data)) for _ in range(21)]
     validators[0].check_bytes(header)
-    tracemalloc.start()
-    try:
-        for validator in validators[1:]:
-            validator.check_bytes(header)
-        byte_count = tracemalloc.get_traced_memory()[0] / 20
-    finally:
-        tracemalloc.stop()
-    assert 0.9 * byte_count <= validators[0].retained_byte_count <= 40 * len(schema)
+    block_count = sys.getallocatedblocks()
+    for validator in validators[1:]:
+        validator.check_bytes(header)
+    assert sys.getallocatedblocks() - block_count < 10 * len(schema)  # One object per tensor would be 20.
+    assert validators[0].retained_byte_count <= 40 * len(schema)

@@ -15,28 +15,15 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-import numpy as np
-
 from bodega.runtime import volatile_memory
-from bodega.runtime.buffer_pool import BufferPool
 
 DIRECT_BLOCK_BYTES = 4096  # The alignment of the address, offset and size of a direct write.
-
-_aligned_buffers = BufferPool()
 
 
 def enable_direct_io(descriptor: int) -> None:
     """It only saves CPU time and page cache, so a file system may refuse it, as older tmpfs does."""
     with contextlib.suppress(OSError):
         fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
-
-
-def read_at(descriptor: int, byte_count: int, offset: int, uses_page_cache: bool) -> memoryview:
-    """Return fewer bytes at the end of the file. An unaligned `offset` always uses the page cache."""
-    if not uses_page_cache and not offset % DIRECT_BLOCK_BYTES:
-        enable_direct_io(descriptor)
-    buffer = _aligned_buffers.allocate_buffer(byte_count + -byte_count % DIRECT_BLOCK_BYTES)
-    return buffer[: min(byte_count, os.preadv(descriptor, [buffer], offset))].toreadonly()
 
 
 def link_or_copy_file(source: Path, target: Path) -> None:
@@ -69,22 +56,6 @@ class Disk:
             written_count = os.pwrite(descriptor, remaining, offset)
             remaining = remaining[written_count:]
             offset += written_count
-
-    def write_uncached(self, descriptor: int, data: bytes | memoryview, offset: int) -> None:
-        """Write at an aligned `offset` of a newly opened descriptor, which is in direct mode afterwards.
-
-        Only an incomplete last block goes through the page cache. The data still needs `sync_file`.
-        """
-        aligned_count = len(data) - len(data) % DIRECT_BLOCK_BYTES
-        blocks, tail = memoryview(data)[:aligned_count], memoryview(data)[aligned_count:]
-        if tail:
-            self.write_at(descriptor, tail, offset + aligned_count)
-        if blocks:
-            if np.frombuffer(blocks, np.uint8).ctypes.data % DIRECT_BLOCK_BYTES:
-                unaligned_blocks, blocks = blocks, _aligned_buffers.allocate_buffer(aligned_count)
-                blocks[:] = unaligned_blocks
-            enable_direct_io(descriptor)
-            self.write_at(descriptor, blocks, offset)
 
     def sync_file(self, descriptor: int) -> None:
         os.fdatasync(descriptor)

@@ -18,7 +18,8 @@ import xxhash
 
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.store_messages import BlobKey
-from bodega.runtime.disk import DIRECT_BLOCK_BYTES, read_at
+from bodega.runtime.disk import DIRECT_BLOCK_BYTES
+from bodega.store.direct_io import read_at
 
 STORE_FORMAT_VERSION = 2  # Version 1 has no run id, and two norms per record.
 FORMAT_FILE_NAME = "format"

@@ -19,6 +19,7 @@ from bodega.store.blob_format import (
     compute_checksum,
     encode_record_prefix,
 )
+from bodega.store.direct_io import write_uncached
 
 PARTIAL_SUFFIX = ".partial"
 BLOB_SUFFIX = ".blob"
@@ -67,7 +68,7 @@ class PartialUpload:
         """Call it after `check_chunk`."""
         descriptor = os.open(self.path, os.O_WRONLY | (0 if self.next_offset else os.O_CREAT), 0o600)
         try:
-            self._disk.write_uncached(descriptor, data, self._data_offset + self.next_offset)
+            write_uncached(self._disk, descriptor, data, self._data_offset + self.next_offset)
             if self.next_offset >= self._synced_offset + _SYNC_BYTES:
                 self._disk.sync_file(descriptor)
                 self._synced_offset = self.next_offset
