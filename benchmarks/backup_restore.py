@@ -1,7 +1,8 @@
 """Times a restore and a backup of many tags, and the latency of claims during the backup.
 
-    python benchmarks/backup_restore.py [TAG_COUNT]
+    python benchmarks/backup_restore.py [TAG_COUNT [SCAN_RATE...]]
 
+It runs one backup per SCAN_RATE, by default three at the default of `--scan-rate` and one without a limit.
 The tags come from a synthetic restore point. It needs about 110 bytes of temporary disk space per tag.
 """
 
@@ -21,6 +22,7 @@ from msgspec.structs import replace
 from bodega.cluster.access.tag_keys import find_tag_key
 from bodega.cluster.backup.authority import create_authority_file
 from bodega.cluster.backup.creation import create_backup
+from bodega.cluster.backup.download import DEFAULT_SCAN_RATE
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore import RestoreOptions, restore_cluster
 from bodega.cluster.directory import ClusterDirectory
@@ -28,7 +30,7 @@ from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import launch_cluster, stop_cluster
 from bodega.ledger.live_state import LiveState
 from bodega.protocol.features import SUPPORTED_FEATURES
-from bodega.protocol.ledger_messages import AcceptedUpdate, OpenSession
+from bodega.protocol.ledger_messages import AcceptedUpdate, CloseSession, OpenSession
 from bodega.protocol.manifest import TagScheme
 from bodega.protocol.shard_messages import ClaimTags
 from bodega.protocol.tags import TagArray
@@ -38,9 +40,11 @@ from bodega.transport.tls import bind_to_run, create_runtime
 
 SHARD_BITS = 2
 RECORDS_PER_UPDATE = 4000
+UPDATES_PER_OBJECT = 88  # 8 MiB, as in a real backup.
 CLAIM_TAG_COUNT = 1000
 CLAIM_INTERVAL_SECONDS = 0.01
-BASELINE_SECONDS = 5.0
+BASELINE_SECONDS = 10.0
+UNLIMITED_SCAN_RATE = 10**12
 RANDOM = np.random.default_rng(0)
 
 
@@ -55,11 +59,13 @@ def add_synthetic_updates(repository: BackupRepository, update_count: int) -> No
     point = repository.read_point(1)
     numbers = range(1, update_count + 1)
     for shard, items in enumerate(point.history.done_tags):
-        with repository.open_writer() as writer:
-            for number in numbers[shard :: 2**SHARD_BITS]:
-                rows = np.insert(generate_tags(shard, RECORDS_PER_UPDATE), 2, number, axis=1)
-                writer.append_bytes(rows.tobytes())
-            items.append(writer.commit_object())
+        shard_numbers = numbers[shard :: 2**SHARD_BITS]
+        for start in range(0, len(shard_numbers), UPDATES_PER_OBJECT):
+            parts = (
+                np.insert(generate_tags(shard, RECORDS_PER_UPDATE), 2, number, axis=1).tobytes()
+                for number in shard_numbers[start : start + UPDATES_PER_OBJECT]
+            )
+            items.append(repository.write_parts(parts))
     updates = [AcceptedUpdate(n, 0, str(n), 1, 0, RECORDS_PER_UPDATE, bytes(32)) for n in numbers]
     model = replace(point.model, version=1, last_update_number=update_count)
     point.history.updates.append(repository.write_value(updates))
@@ -88,29 +94,31 @@ async def measure_backups(cluster: ClusterDirectory, directory: Path) -> None:
         certificate=credentials.tls.certificate,
         features=SUPPORTED_FEATURES,
     )
-    session_id = (await router.call_leader(opening)).session_id
 
-    async def time_claim(shard: int) -> float:
+    async def time_claim(session_id: int, shard: int) -> float:
         request = ClaimTags(shard, session_id, generate_tags(shard, CLAIM_TAG_COUNT).tobytes())
         start_time = time.monotonic()
         await router.call_leader(request)
         return 1000 * (time.monotonic() - start_time)
 
     async def time_claims_during(label: str, *command: str | Path) -> None:
+        session_id = (await router.call_leader(opening)).session_id
         claims: list[asyncio.Task[float]] = []
         with print_duration(label):
             process = await asyncio.create_subprocess_exec(*command)
             while process.returncode is None:
-                claims.append(asyncio.create_task(time_claim(len(claims) % 2**SHARD_BITS)))
+                claims.append(asyncio.create_task(time_claim(session_id, len(claims) % 2**SHARD_BITS)))
                 await asyncio.sleep(CLAIM_INTERVAL_SECONDS)
         assert process.returncode == 0
         print("  claims' p50 and p99 in ms:", np.percentile(await asyncio.gather(*claims), [50, 99]).round(1))
+        await router.call_leader(CloseSession(session_id))  # Every step starts without open claims.
+        await asyncio.sleep(1 + len(claims) / 2000)
 
     output_path = directory / "timed-backup"
     command = sys.executable, "-m", "bodega", "backup", cluster.path, "--output", output_path
-    for _ in range(3):
+    for scan_rate in sys.argv[2:] or [*3 * [DEFAULT_SCAN_RATE], UNLIMITED_SCAN_RATE]:
         await time_claims_during("no backup", "sleep", str(BASELINE_SECONDS))
-        await time_claims_during("full backup", *command)
+        await time_claims_during(f"full backup, {scan_rate=}", *command, f"--scan-rate={scan_rate}")
         await time_claims_during("backup without new updates", *command)
         shutil.rmtree(output_path)
     await router.close()

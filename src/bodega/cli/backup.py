@@ -7,6 +7,7 @@ import click
 from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import json_option, print_json, print_progress
 from bodega.cluster.backup.creation import create_backup
+from bodega.cluster.backup.download import DEFAULT_SCAN_RATE
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import RestorePoint
 from bodega.cluster.backup.schedule import repeat_backup
@@ -42,6 +43,13 @@ backup_argument = click.argument(
     help="Check only the sizes of the earlier updates and tags, instead of reading 24 bytes per record. "
     "For a large backup in a bucket; run `bodega backups verify` regularly.",
 )
+@click.option(
+    "--scan-rate",
+    type=click.IntRange(min=10_000),
+    default=DEFAULT_SCAN_RATE,
+    show_default=True,
+    help="Tags per second and server. A higher rate ends sooner, and delays claims more.",
+)
 @json_option
 def back_up_cluster(
     cluster: ClusterDirectory,
@@ -49,6 +57,7 @@ def back_up_cluster(
     keep_count: int | None,
     interval_seconds: int | None,
     trust_earlier_files: bool,
+    scan_rate: int,
     as_json: bool,
 ) -> None:
     """Add a restore point of the running cluster to a backup, copying only what is new.
@@ -58,7 +67,7 @@ def back_up_cluster(
     repository = BackupRepository(output)
 
     async def run_backup() -> None:
-        point = await create_backup(cluster, repository, keep_count, not trust_earlier_files)
+        point = await create_backup(cluster, repository, keep_count, not trust_earlier_files, scan_rate)
         if as_json:
             print_json(_describe_point(point))
         else:

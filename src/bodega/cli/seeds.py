@@ -9,6 +9,7 @@ import click
 
 from bodega.cli.options import json_option, print_json, print_progress
 from bodega.shard.warmup import compile_kernels
+from bodega.simulation.deterministic.restores import run_restore_seed
 from bodega.simulation.deterministic.runner import run_seed
 
 _PROGRESS_INTERVAL = 500
@@ -19,17 +20,26 @@ _PROGRESS_INTERVAL = 500
 @click.option("--count", "seed_count", type=click.IntRange(min=1), default=100, show_default=True)
 @click.option("--jobs", "job_count", type=click.IntRange(min=1), help="Default: one per core.")
 @click.option("--log", "prints_log", is_flag=True, help="Run in this process, and print every log line.")
+@click.option(
+    "--restore", "has_restore", is_flag=True, help="Back up during the faults, then run a restore too."
+)
 @json_option
 def run_seeds(
-    first_seed: int, seed_count: int, job_count: int | None, prints_log: bool, as_json: bool
+    first_seed: int,
+    seed_count: int,
+    job_count: int | None,
+    prints_log: bool,
+    has_restore: bool,
+    as_json: bool,
 ) -> None:
     """Run the servers and clients in the deterministic simulator under random faults, once per seed."""
     compile_kernels()
+    run_one = run_restore_seed if has_restore else run_seed
     seeds = range(first_seed, first_seed + seed_count)
     failures: dict[int, list[str]] = {}
     seed_counts: collections.Counter[str] = collections.Counter()
     with concurrent.futures.ProcessPoolExecutor(job_count or len(os.sched_getaffinity(0))) as pool:
-        results = (run_seed(seed, sys.stderr) for seed in seeds) if prints_log else pool.map(run_seed, seeds)
+        results = (run_one(seed, sys.stderr) for seed in seeds) if prints_log else pool.map(run_one, seeds)
         for finished_count, result in enumerate(results, start=1):
             seed_counts.update(result.counters.keys())
             if result.failures:

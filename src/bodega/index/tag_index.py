@@ -35,7 +35,7 @@ __all__ = ["SHARED_VALUE", "IndexKind", "IndexManifest", "IndexSettings", "TagIn
 
 _LOOKUP_SLICE_TAG_COUNT = 4096
 _HASH_SLICE_TAG_COUNT = 2**15
-_MAX_PAGE_ENTRY_COUNT = 2**15  # 768 KiB, which the event loop encrypts and sends in about a millisecond.
+MAX_PAGE_ENTRY_COUNT = 2**15  # 768 KiB, which the event loop encrypts and sends in about a millisecond.
 
 
 class TagIndex:
@@ -224,7 +224,7 @@ class TagIndex:
         directory, start_time = self._directory, asyncio.get_running_loop().time()
         reader = RunReader([run for run in self._store.run_set.runs if run.value_bound >= values.start])
         chunks = list(self._memtable.chunks)
-        step_entry_count = min(directory.settings.step_entry_count, _MAX_PAGE_ENTRY_COUNT)
+        step_entry_count = min(directory.settings.step_entry_count, MAX_PAGE_ENTRY_COUNT)
         width = max(1, step_entry_count * PREFIX_COUNT // (reader.entry_count + self._memtable.tag_count + 1))
         prefixes = range(first_prefix, min(first_prefix + width, PREFIX_COUNT))
 

@@ -4,7 +4,7 @@ import logging
 
 from bodega.cluster.access.roster_exchange import pull_roster
 from bodega.cluster.backup.cut import STALL_TIMEOUT_SECONDS, Cut, fetch_cut
-from bodega.cluster.backup.download import HistoryDownload, download_model_blobs
+from bodega.cluster.backup.download import DEFAULT_SCAN_RATE, HistoryDownload, download_model_blobs
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import RestorePoint
 from bodega.cluster.backup.successors import add_backup_location
@@ -25,6 +25,7 @@ async def create_backup(
     repository: BackupRepository,
     keep_count: int | None = None,
     reads_history: bool = True,
+    scan_rate: float = DEFAULT_SCAN_RATE,
 ) -> RestorePoint:
     """Check the cluster, and call `add_restore_point`."""
     cluster.check_started()
@@ -32,7 +33,7 @@ async def create_backup(
     async with cluster.connect_as_operator() as router:
         if problem := await compare_cluster_file(cluster, router, await poll_cluster(router)):
             raise InputError(f"{problem.description} {problem.action}")
-        return await add_restore_point(cluster, router, repository, keep_count, reads_history)
+        return await add_restore_point(cluster, router, repository, keep_count, reads_history, scan_rate)
 
 
 async def add_restore_point(
@@ -41,6 +42,7 @@ async def add_restore_point(
     repository: BackupRepository,
     keep_count: int | None = None,
     reads_history: bool = True,
+    scan_rate: float = DEFAULT_SCAN_RATE,
 ) -> RestorePoint:
     """Afterwards keep only the newest `keep_count` restore points, or all.
 
@@ -53,7 +55,7 @@ async def add_restore_point(
     stored_blobs = previous.model_blobs if previous else []
     model_blobs = await download_model_blobs(router, repository, cut.model, stored_blobs)
     is_incremental = await run_blocking(_can_extend, repository, previous, config, cut, reads_history)
-    download = HistoryDownload(router, repository, cut, previous if is_incremental else None)
+    download = HistoryDownload(router, repository, cut, previous if is_incremental else None, scan_rate)
     history = await download.download_objects()
     await pull_roster(cluster, router, STALL_TIMEOUT_SECONDS)
     roster, run_ids = cluster.read_roster(), frozenset[str]()

@@ -10,15 +10,18 @@ import numpy as np
 from bodega.cluster.backup.cut import STALL_TIMEOUT_SECONDS, Cut
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import BackupObject, HistoryObjects, RestorePoint
+from bodega.index.tag_index import MAX_PAGE_ENTRY_COUNT
 from bodega.protocol.backup_messages import DONE_ENTRY_WORD_COUNT, ReadDoneTags
 from bodega.protocol.blobs import BlobLocation
 from bodega.protocol.errors import CorruptionError, HistoryLostError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import ListModelVersions, ListUpdates, ModelVersion
+from bodega.protocol.topology import ProcessRole
 from bodega.runtime.tasks import run_blocking, unwrap_exception_group
 from bodega.transport.accepted_updates import LIST_PAGE_UPDATES
 from bodega.transport.blobs import BlobReader
 from bodega.transport.router import Router
 
+DEFAULT_SCAN_RATE = 500_000  # Tags per second and server. journal/backups.md has its effect on claims.
 _MAX_CONCURRENT_SHARD_COUNT = 4
 _TAG_OBJECT_BYTES = 8 * 2**20  # Also bounds the dirty pages that a Raft log on the same disk may wait for.
 
@@ -73,7 +76,12 @@ class HistoryDownload:
     """Copies what `cut` has beyond `base`, which is an intact restore point of the same history, or None."""
 
     def __init__(
-        self, router: Router, repository: BackupRepository, cut: Cut, base: RestorePoint | None
+        self,
+        router: Router,
+        repository: BackupRepository,
+        cut: Cut,
+        base: RestorePoint | None,
+        scan_rate: float = DEFAULT_SCAN_RATE,
     ) -> None:
         self._router = router
         self._repository = repository
@@ -86,6 +94,10 @@ class HistoryDownload:
         self._missing_counts = np.zeros(cut.state.update_count - self._base_update_number, np.int32)
         self._lost_tag_count = 0
         self._shard_slots = asyncio.Semaphore(_MAX_CONCURRENT_SHARD_COUNT)
+        topology = router.topology
+        nodes = {topology.processes[name].node for name in topology.get_process_names(ProcessRole.REGISTRY)}
+        self._page_interval_seconds = MAX_PAGE_ENTRY_COUNT / (scan_rate * min(len(nodes), len(self._shards)))
+        self._next_page_time = 0.0
 
     async def download_objects(self) -> HistoryObjects:
         base = self._base_history
@@ -130,6 +142,7 @@ class HistoryDownload:
         items, parts, byte_count = [], [], 0
         async with self._shard_slots:
             while prefix is not None:
+                await self._wait_for_page_time()
                 request = ReadDoneTags(
                     shard, state.position, self._base_update_number, state.update_count, prefix
                 )
@@ -143,6 +156,13 @@ class HistoryDownload:
                     parts, byte_count = [], 0
         self._lost_tag_count += page.lost_tag_count
         return items
+
+    async def _wait_for_page_time(self) -> None:
+        """Space the pages of all shards evenly, so that no claim waits behind several of them."""
+        now = asyncio.get_running_loop().time()
+        start_time = max(now, self._next_page_time)
+        self._next_page_time = start_time + self._page_interval_seconds
+        await asyncio.sleep(start_time - now)
 
     def _check_tag_counts(self) -> None:
         """Each update must have one tag per record, except for the loss that the shards have recorded."""

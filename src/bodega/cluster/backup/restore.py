@@ -79,7 +79,7 @@ def restore_cluster(
     tag_key = _read_tag_key(options, point.manifest.tags)
     repository.check_point(point)
     state = repository.read_value(point.ledger_state, LiveState)
-    config = _plan_cluster(point, newest, state, options, authority_file, tag_key)
+    config = plan_restored_cluster(point, newest, state, options, authority_file, tag_key)
     old_roster = asyncio.run(fetch_old_roster(newest, authority_file.authority))
     restored_run_ids = set(repository.read_restored_runs())
     roster = _merge_rosters(newest, old_roster, restored_run_ids, options)
@@ -184,7 +184,7 @@ def _read_tag_key(options: RestoreOptions, tags: TagManifest) -> bytes:
     return b""
 
 
-def _plan_cluster(
+def plan_restored_cluster(
     point: RestorePoint,
     newest: RestorePoint,
     state: LiveState,

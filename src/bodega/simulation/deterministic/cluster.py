@@ -12,6 +12,7 @@ from typing import Any
 import msgspec
 
 from bodega.client.fake_trainer import create_fake_model
+from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.model import download_newest_model
 from bodega.cluster.planning.machines import assign_consecutive_ports, create_local_machines
@@ -47,11 +48,12 @@ from bodega.simulation.history.calls import Call
 from bodega.simulation.history.checker import check_history, check_training
 from bodega.simulation.history.mean_model import check_weights
 from bodega.simulation.history.report import CheckReport
+from bodega.simulation.history.restores import RestoredPrefix
 from bodega.transport.router import Router
 
 SETTLE_TIMEOUT_SECONDS = 180.0
 _POLL_SECONDS = 0.1
-_RECEIPT_KEY = b"simulation"
+RECEIPT_KEY = b"simulation"
 _FAKE_TRAINER_SEED = b"simulation"
 
 # Sizes so small that a run of a few hundred records checkpoints, merges, compacts and sends snapshots.
@@ -71,6 +73,9 @@ SMALL_SETTINGS: dict[str, dict[str, Any]] = {
 }
 
 
+ClusterFactory = Callable[[Path, ClusterOptions], ClusterDirectory]
+
+
 class ClusterShape(msgspec.Struct, frozen=True):
     node_count: int = 3
     shard_count: int = 2
@@ -87,13 +92,20 @@ class ClusterShape(msgspec.Struct, frozen=True):
 class SimulatedCluster:
     """Its coroutines run on `loop`, which belongs to the operator and suffers no faults."""
 
-    def __init__(self, seed: int, shape: ClusterShape, directory: Path) -> None:
+    def __init__(
+        self,
+        seed: int,
+        shape: ClusterShape,
+        directory: Path,
+        create_cluster: ClusterFactory = initialize_cluster,
+    ) -> None:
         self.random = random.Random(seed)
         self.shape = shape
         self.scheduler = Scheduler(self.random)
         self.network = VirtualNetwork(self.scheduler)
         self.loop = ProcessLoop(self.scheduler, OPERATOR.name)
         self.recording = Recording()
+        self.restored_prefix: RestoredPrefix | None = None
         self.outages: list[tuple[float, float]] = []  # Excluded from takeover time.
         self.counters: collections.Counter[str] = self.network.counters
         self.clients: list[SimulatedClient] = []
@@ -123,14 +135,14 @@ class SimulatedCluster:
             settings=shape.settings,
             cluster_version=shape.cluster_version,
         )
-        cluster = initialize_cluster(directory / "cluster", options)
+        cluster = self.operator_directory = create_cluster(directory / "cluster", options)
         self.credentials = msgspec.structs.replace(
             cluster.read_operator_credentials(), fake_trainer_seed=_FAKE_TRAINER_SEED
         )
         for process in self.credentials.topology.processes.values():
             node_directory = cluster.get_node_directory(process.node)
             config = read_process_config(node_directory, process.name)
-            config = msgspec.structs.replace(config, receipt_key=_RECEIPT_KEY)  # It seeds the index's hashes.
+            config = msgspec.structs.replace(config, receipt_key=RECEIPT_KEY)  # It seeds the index's hashes.
             parameters = select_parameters(compute_run_parameters(config), process.role)
             write_record(Disk(), get_data_directory(node_directory, process.name), parameters)
             shutil.copytree(node_directory, directory / process.name)
@@ -215,7 +227,9 @@ class SimulatedCluster:
         listing = Call(OPERATOR.name, request := ListUpdates(0, max_count=2**20), self.scheduler.now)
         updates = await self.router.call_leader(request, SETTLE_TIMEOUT_SECONDS)
         listing.set_outcome(self.scheduler.now, updates)
-        report = check_history([*self.recording.history, listing], self.outages)
+        report = check_history(
+            [*self.recording.history, listing], self.outages, restored=self.restored_prefix
+        )
         await self.router.call_leader(
             GetModelVersion(len(updates), wait_seconds=30.0), SETTLE_TIMEOUT_SECONDS
         )

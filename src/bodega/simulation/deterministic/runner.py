@@ -13,8 +13,9 @@ from typing import TextIO
 
 import msgspec
 
+from bodega.cluster.initialize import initialize_cluster
 from bodega.protocol.errors import CorruptionError, InvariantError
-from bodega.simulation.deterministic.cluster import ClusterShape, SimulatedCluster
+from bodega.simulation.deterministic.cluster import ClusterFactory, ClusterShape, SimulatedCluster
 from bodega.simulation.deterministic.faults import choose_shape, run_random_scenario
 from bodega.simulation.deterministic.scheduler import ProcessLoop
 from bodega.simulation.history.report import CheckReport
@@ -40,6 +41,7 @@ def run_scenario(
     seed: int,
     shape: ClusterShape,
     log_stream: TextIO | None = None,
+    create_cluster: ClusterFactory = initialize_cluster,
 ) -> RunResult:
     """`scenario` starts the servers and clients. Its faults are cleared when it returns."""
     report = CheckReport()
@@ -56,7 +58,7 @@ def run_scenario(
 
     parent_directory = _MEMORY_DIRECTORY if os.access(_MEMORY_DIRECTORY, os.W_OK) else None
     with tempfile.TemporaryDirectory(prefix="bodega-", dir=parent_directory) as directory:
-        cluster = SimulatedCluster(seed, shape, Path(directory))
+        cluster = SimulatedCluster(seed, shape, Path(directory), create_cluster)
         scheduler = cluster.scheduler
         with _capture_logs(cluster, log_stream):
             try:

@@ -17,12 +17,16 @@ from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from bodega.simulation.history.calls import Call
 from bodega.simulation.history.mean_model import is_mean_of_deltas
 from bodega.simulation.history.report import CheckReport, Promise
+from bodega.simulation.history.restores import RestoredPrefix, check_restored_updates
 from bodega.simulation.history.sessions import check_resubmissions, check_sessions, check_verdicts
 from bodega.simulation.history.tags import TagChecker
 
 
 def check_history(
-    history: list[Call], outages: Sequence[tuple[float, float]] = (), max_clock_skew_seconds: float = 0.0
+    history: list[Call],
+    outages: Sequence[tuple[float, float]] = (),
+    max_clock_skew_seconds: float = 0.0,
+    restored: RestoredPrefix | None = None,
 ) -> CheckReport:
     """Check P1, P2, P4, P5 and P6.
 
@@ -32,11 +36,14 @@ def check_history(
     """
     history = sorted(history, key=lambda call: call.start)
     report = CheckReport()
+    if restored:
+        history = check_restored_updates(history, restored, report)
     check_resubmissions(history, report)  # It compares only times of one client.
     if max_clock_skew_seconds:
         history = [call.widen_interval(max_clock_skew_seconds / 2) for call in history]
     sessions = check_sessions(history, report)
-    tag_checker = TagChecker(history, sessions, check_verdicts(history, sessions, report), report)
+    updates = check_verdicts(history, sessions, report)
+    tag_checker = TagChecker(history, sessions, updates, report, restored.tags if restored else b"")
     tag_checker.check_safety()
     tag_checker.check_takeovers(outages)
     return report

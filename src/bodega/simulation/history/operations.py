@@ -36,8 +36,13 @@ class Operations:
         return ", ".join(f"{name}={column[row]}" for name, column in vars(self).items())
 
 
-def flatten_operations(history: list[Call], find_registrant: Callable[[Call], int]) -> tuple[Operations, int]:
-    """Return the operations and the number of distinct tags. `find_registrant` returns a session id."""
+def flatten_operations(
+    history: list[Call], find_registrant: Callable[[Call], int], other_tags: bytes
+) -> tuple[Operations, int, Column]:
+    """Return the operations, the count of distinct tags, and the numbers of `other_tags` among them.
+
+    `find_registrant` returns a session id.
+    """
     tag_chunks, state_chunks, won_offset_chunks = [], [], []
     call_rows: list[tuple[int, int, float, float]] = []
     for call in history:
@@ -69,13 +74,14 @@ def flatten_operations(history: list[Call], find_registrant: Callable[[Call], in
         call_rows, dtype=[("session", "i8"), ("shard", "i4"), ("start", "f8"), ("end", "f8")]
     )
     lengths = np.array([len(chunk) for chunk in state_chunks], dtype=np.int64)
-    words = decode_tags(b"".join(tag_chunks))
+    words = decode_tags(b"".join([*tag_chunks, other_tags]))
     tag, tag_count = number_groups(words[:, 0], words[:, 1])
     call_columns = {
         name: np.repeat(call_table[name], lengths) for name in ("session", "shard", "start", "end")
     }
-    operations = Operations(tag=tag, state=state, offset=offset, **call_columns)
-    return operations.select_rows(state != TagState.UNREAD), tag_count  # That answer states nothing.
+    operations = Operations(tag=tag[: len(state)], state=state, offset=offset, **call_columns)
+    operations = operations.select_rows(state != TagState.UNREAD)  # That answer states nothing.
+    return operations, tag_count, tag[len(state) :]
 
 
 def number_groups(*keys: Column) -> tuple[Column, int]:

@@ -36,11 +36,17 @@ class TagChecker:
         sessions: dict[int, SessionBounds],
         updates: list[UpdateOutcome],
         report: CheckReport,
+        restored_tags: bytes = b"",
     ) -> None:
         self._sessions = sessions
         self._report = report
-        self._operations, self._tag_count = flatten_operations(history, _index_registrants(sessions))
-        report.tag_operation_count = len(self._operations.tag)
+        operations, self._tag_count, restored_numbers = flatten_operations(
+            history, _index_registrants(sessions), restored_tags
+        )
+        report.tag_operation_count = len(operations.tag)
+        self._operations = (
+            self._check_restored_tags(operations, restored_numbers) if restored_tags else operations
+        )
         self._holds = self._collect_holds()
         self._accept_start, self._saved_end = self._match_updates(history, updates)
         # A session holds a tag at least from `holds.end` to `hold_until`.
@@ -95,6 +101,13 @@ class TagChecker:
         self._report.takeover_max_seconds = float(delay.max(initial=0))
         description = f"a live client waited over {TAKEOVER_LIMIT_SECONDS:g} s after the holder's expiry"
         self._add_result(Promise.P4, delay > TAKEOVER_LIMIT_SECONDS, lost.select_rows(lost_rows), description)
+
+    def _check_restored_tags(self, operations: Operations, restored_numbers: Column) -> Operations:
+        """Those tags are done from the start. Return the operations on the others."""
+        is_restored = np.isin(operations.tag, restored_numbers)
+        answers = operations.select_rows(is_restored & (operations.state != MAYBE_WON))
+        self._add_result(Promise.P2, answers.state != TagState.DONE, answers, "a restored tag was not done")
+        return operations.select_rows(~is_restored)
 
     def _find_earliest_wins(self, claims: Operations) -> Column:
         """A claim with an unknown outcome won, if at all, after its session last found the tag contested."""
