@@ -55,7 +55,7 @@ def generate_tags(shard: int, tag_count: int) -> TagArray:
 
 
 def add_synthetic_updates(repository: BackupRepository, update_count: int) -> None:
-    """Add the updates and a model version with the initial weights to restore point 1."""
+    """Add restore point 2, with the updates and a model version that has the initial weights."""
     point = repository.read_point(1)
     numbers = range(1, update_count + 1)
     for shard, items in enumerate(point.history.done_tags):
@@ -74,7 +74,11 @@ def add_synthetic_updates(repository: BackupRepository, update_count: int) -> No
     state.update_count, state.record_count = update_count, update_count * RECORDS_PER_UPDATE
     repository.write_point(
         replace(
-            point, model=model, record_count=state.record_count, ledger_state=repository.write_value(state)
+            point,
+            number=2,
+            model=model,
+            record_count=state.record_count,
+            ledger_state=repository.write_value(state),
         )
     )
 
@@ -146,7 +150,7 @@ def main() -> None:
         asyncio.run(create_backup(cluster, repository := BackupRepository(directory / "backup")))
         add_synthetic_updates(repository, tag_count // RECORDS_PER_UPDATE)
         with print_duration("verification"):
-            assert repository.verify_points() == {1: []}
+            assert repository.verify_points() == {1: [], 2: []}
         with print_duration("restore"):
             restored = restore_cluster(repository, directory / "restored", options).cluster
         stop_cluster(cluster)

@@ -61,3 +61,42 @@ did not help: the p99 rose by 31%, 92% and 109%, and a backup took 26 to 35 s. T
 
 A model testing the restore undid a run twice, and a member that was revoked in between came back: the backup directory knew nothing of the first restored run. Each restore now leaves an
 empty file with its run id there. A later restore must account for every such run, by a backup of it, by `--previous-run`, or by the operator's confirmation.
+
+## Buckets
+
+| Library | Finding |
+|---|---|
+| `pyarrow.fs` | Already a dependency. Its interface has no conditional write, so two backups would need a lock file with a timeout. Not built. |
+| fsspec | One more package per provider, each with its provider's SDK. Not built. |
+| **obstore** | One wheel of 16 MB for three providers, with a write that fails if the file exists. |
+
+Reads, listings and deletions use it for directories too. Writes to a directory do not: its local store has no option to sync, and a power loss could leave a damaged newest restore point.
+
+A bucket has no `flock`, so the lock had to go. It protected one thing: pruning could delete an object that a running backup had just written. Now an object's name starts with the number of its restore point,
+pruning skips numbers that no restore point has reached, and each number is created once. A backup that is overtaken twice finds its number free again, so it also lists its objects after the write.
+The cost is that pruning can fail a concurrent restore of the pruned point.
+
+A digest is known only after the last byte, and a bucket has no rename. So an object is collected first, and tags are cut into objects of 8 MiB.
+
+I tried to raise obstore's timeout of 30 s in the code. `client_options` discards the environment's options, and the same key in `config` panics. The operator sets `AWS_TIMEOUT`.
+
+## Quota counts stay out of a backup
+
+The quota limits the registry's operator too, who makes and restores the backups. Counts from that operator's file would be of its choosing, and even honest ones are too low by what was tagged since.
+They stay with the key nodes, and `key import-usage` moves them. A truncated `node.toml` of an old key node used to fail the whole restore at its last step; now the new key nodes wait for that import.
+
+## A revocation in the replaced directory
+
+It printed "Revoked" while the member trained on in the restored run. A marker that `--previous-run` writes would miss the usual case, in which the old ledger answers and no directory is named.
+So the restore tells that ledger, and a directory lists the backups that it has used, which record each restore. The command still revokes in the old run before it fails: that run may be the one in use.
+A restore from another copy of the backup, while the old cluster is stopped, leaves no trace that the old directory could find.
+
+## The heuristics that stay
+
+I looked for code that `restore` makes unnecessary. `topology_restore.py`, the history marks and the check for forks also act when some servers return with old disks, which nobody announces with a command.
+And `backup` needs cluster version 5, so a copy of the disks is the only backup of a run that has not been finalized. None was deleted.
+
+## In the simulator
+
+A seed with `--restore` is two runs. The checker takes the cut's updates from the first run's ledger and their tags from what its clients trained, never from the backup. In the second history those tags must be
+done in every answer, and any other done tag needs an update of that history. A test flips one bit of each restored tag and changes each restored update, and the checker reports both.

@@ -43,6 +43,10 @@ Four more provisions have tests, but no measurement. Several ranks share one ver
 The first batch's loss at the final weights would remove the noise between batches. That needs a second call of the caller's loss function, which may count its calls or update statistics, so it was not built.
 Such a program can exist, so this part of K43 stays a known bug.
 
+A second review looked for a program without that call, and found none. Two loss functions can agree in value and gradient at the initial weights and differ at the final ones, so a task of one step gives the library
+identical inputs in both cases. Holding a batch back avoids repeating one, but its records are then given to the loss again in a later task, and a task of one record has none to spare. Replaying only the model's forward pass works
+where the output has the loss, as in Transformers; it is the most promising next step. Nothing moved to the threat model.
+
 ## Rejected: a lower early limit for a pretrained model
 
 Honest distilgpt2 updates reached 0.012 times its norm, so I expected room below 4. But even certain knowledge that a checkpoint is trained gives no limit (one run each):

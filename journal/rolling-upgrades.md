@@ -30,6 +30,10 @@ So there are three measures, each for a case that the others miss:
 3. A machine that returns from an image has neither. Servers offer a second ALPN protocol, and at version 5 refuse a server that selects only the old one. That costs no round trip,
    and 0.4.0 ignores the offer. Nothing makes such a process exit; it is cut off, and `status` names it.
 
+The third measure at first covered key services too. Such a process serves members directly, so it went on tagging, and no longer heard of revocations (K269). Its role may only read the control state, so it is
+now exempt. The ledger also accepts the digest that 0.4.0 computes, or that process would poll and sync without a pause. `tests/upgrade/test_old_key_node.py` runs the real release.
+0.4.0 revokes only by member number, so it still misses a certificate that neither the ledger nor the revoking directory has ever seen, as it did before the upgrade.
+
 ## Required features
 
 - A new error code would reach a 0.4.0 client as the generic error, and the protocol's description does not tell other clients what to do with one. `invalid_input` is final for all of them.

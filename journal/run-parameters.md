@@ -89,3 +89,11 @@ These are detectable in principle, and need an edit of all of a machine's files 
 - The replica is elected, or checkpoints, between the first effect of the edit and the next comparison.
 - All servers are edited at once, and the only trace is in a shard's log that is compacted or on no host of the ledger.
 - All servers are edited at once in `initial_model_norm`, `model_metadata`, `work_unit` or the buffer marks, and no event changes. The new value then applies to later updates, as it did under 0.4.0.
+
+A review tried to move these to the fault model, and could not: correct programs exist. Each costs an upgrade without any edit something, and none is built.
+
+| Program | Cost |
+|---|---|
+| No upgraded registry starts until the operator has compared its file with `cluster.toml`. It closes all three. | One more step per server, from the operator's machine. |
+| An upgraded replica leads only to hand over, until a majority has its values. | The ledger stalls while the remaining 0.4.0 voter has a defect. |
+| The ledger's hosts ask the shards' hosts for their last batch before the replay. | The start waits for machines that it does not need now. |

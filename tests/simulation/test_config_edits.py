@@ -285,6 +285,24 @@ def test_a_lease_that_was_edited_while_idle_is_refused_at_the_first_session(leas
     check_scenario(edit_one_node, cluster_version=4)
 
 
+@pytest.mark.xfail(strict=True, reason="K268: the replica leads before its first comparison")
+def test_an_edited_replica_that_is_elected_grants_no_wrong_lease():
+    async def elect_edited_replica(cluster):
+        upgraded = prepare_upgrade(cluster, cluster.find_leader(LEDGER_GROUP))
+        for server in get_replicas(cluster, LEDGER_GROUP):
+            if server is not upgraded:
+                server.server.registry.host.is_group_degraded = lambda group: True
+        await restart_servers(cluster, [upgraded], edit_lease(8.0), 15)
+        start_load(cluster, seconds=2)
+        await asyncio.sleep(1)
+        leases.update(getattr(call.response, "lease_seconds", 4.0) for call in cluster.recording.history)
+        await restart_servers(cluster, [upgraded])
+
+    leases = set()
+    check_scenario(elect_edited_replica, cluster_version=4)
+    assert leases == {4.0}
+
+
 def test_an_edited_progress_timeout_is_refused_before_it_expires_a_session():
     async def edit_one_node(cluster):
         upgraded = prepare_upgrade(cluster, cluster.find_leader(LEDGER_GROUP))

@@ -12,7 +12,7 @@ from bodega.runtime.disk import Disk
 from bodega.runtime.temporary_files import open_output_file
 
 _URL_PREFIXES = ("s3://", "gs://", "az://")
-_UPLOAD_PART_BYTES = 16 * 2**20  # A smaller file takes one request.
+_PART_BYTES = 16 * 2**20  # A smaller file is read or written in one piece.
 
 
 class BackupStorage:
@@ -43,7 +43,9 @@ class BackupStorage:
 
     def iter_chunks(self, name: str, min_chunk_bytes: int = 2**20) -> Iterator[bytes]:
         with self._open_store() as store:
-            yield from map(bytes, store.get(name).stream(min_chunk_bytes))
+            result = store.get(name)
+            is_small = result.meta["size"] <= _PART_BYTES  # Streaming a local file is several times slower.
+            yield from map(bytes, [result.bytes()] if is_small else result.stream(min_chunk_bytes))
 
     def read_file(self, name: str) -> bytes:
         return b"".join(self.iter_chunks(name))
@@ -53,7 +55,7 @@ class BackupStorage:
         if self._directory is None:
             with self._open_store() as store:
                 mode = "overwrite" if may_replace else "create"
-                store.put(name, content, mode=mode, chunk_size=_UPLOAD_PART_BYTES, max_concurrency=4)
+                store.put(name, content, mode=mode, chunk_size=_PART_BYTES, max_concurrency=4)
             return
         # obstore's LocalStore never calls fsync.
         with (
