@@ -48,7 +48,7 @@ backup_argument = click.argument(
     type=click.IntRange(min=10_000),
     default=DEFAULT_SCAN_RATE,
     show_default=True,
-    help="Tags per second and server. A higher rate ends sooner, and delays claims more.",
+    help="Tags per second and server. A higher rate ends sooner, and takes more of the servers' CPU.",
 )
 @json_option
 def back_up_cluster(

@@ -26,6 +26,7 @@ from bodega.index.run_store import RunStore, open_runs
 from bodega.index.scratch_buffer import ScratchBuffer
 from bodega.index.transfer import PartitionedRows, export_rows
 from bodega.protocol.errors import CorruptionError, InvariantError, NotLeaderError, check_format_version
+from bodega.protocol.limits import MAX_PAGE_ENTRY_COUNT
 from bodega.protocol.tags import TagArray
 from bodega.runtime.disk import Disk, link_or_copy_file
 from bodega.runtime.scheduler import Scheduler
@@ -35,7 +36,6 @@ __all__ = ["SHARED_VALUE", "IndexKind", "IndexManifest", "IndexSettings", "TagIn
 
 _LOOKUP_SLICE_TAG_COUNT = 4096
 _HASH_SLICE_TAG_COUNT = 2**15
-MAX_PAGE_ENTRY_COUNT = 2**15  # 768 KiB, which the event loop encrypts and sends in about a millisecond.
 
 
 class TagIndex:

@@ -27,3 +27,6 @@ UPDATE_ID_PATTERN = r"\A[A-Za-z0-9_-]{1,64}\Z"
 
 MAX_MEMBER_COUNT = 65_534  # The registrants index stores a member in 16 bits.
 MAX_MEMBER_NAME_LENGTH = 256
+
+# Of a DoneTagPage: 768 KiB, which the event loop encrypts and sends in about a millisecond.
+MAX_PAGE_ENTRY_COUNT = 2**15
