@@ -48,6 +48,22 @@ on a busy machine (load average 47), and the files were in the page cache. A bil
 The target was to raise the p99 by at most half. Two of three full backups missed it, with 80% and 64%. Reading one shard at a time instead of four
 did not help: the p99 rose by 31%, 92% and 109%, and a backup took 26 to 35 s. That run had a load average of 90, and its restore took 12.4 s.
 
+### Pacing
+
+The leaders paced pages like a merge, but that pause ends as soon as their scheduler admits a step. The command now spaces its pages evenly. These runs had 8 to 20 million tags, everything on 3 cores, and a load average near 20.
+The p99 without a backup was itself between 17 and 42 ms, so one figure says little.
+
+| Tags per second and server | Rise of the claims' p99, each run |
+|---|---|
+| No limit | 32%; with 40 million tags and the earlier code 129%, 147%, 149% |
+| 1,500,000 | 100% |
+| 500,000 | 74%, 24%, 78%, -2% |
+| 500,000, in pages a quarter as large | 53%; to a RAM disk 94%; under `nice` 66% |
+| **200,000** | 23%, 15%, 49% |
+
+I suspected the page size and the syncs on the shared disk, and the fourth row supports neither. So the default is only a low rate. It is a thirtieth of the disk's speed or less, which matters for the first backup and for the first after a leader's restart.
+Two regressions of my own showed here: streaming local files through obstore took 1.7 s to verify 20 million tags, against 0.18 s for 14 million with whole reads; and one imported constant loaded Numba into the command.
+
 ## Wrong guesses
 
 - A restored `mean` run first differed from the original in 55% of its weights. The cause was the members' random int4 rounding. With exact uploads the two are equal bit for bit.

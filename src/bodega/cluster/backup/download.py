@@ -21,7 +21,7 @@ from bodega.transport.accepted_updates import LIST_PAGE_UPDATES
 from bodega.transport.blobs import BlobReader
 from bodega.transport.router import Router
 
-DEFAULT_SCAN_RATE = 500_000  # Tags per second and server. journal/backups.md has its effect on claims.
+DEFAULT_SCAN_RATE = 200_000  # Tags per second and server. journal/backups.md has its effect on claims.
 _MAX_CONCURRENT_SHARD_COUNT = 4
 _TAG_OBJECT_BYTES = 8 * 2**20  # Also bounds the dirty pages that a Raft log on the same disk may wait for.
 
