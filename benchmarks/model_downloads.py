@@ -1,10 +1,11 @@
-"""Claim and renewal latency while many members download one model version, on a real local cluster.
+"""Claim latency and CPU time while many members download one model version, on a real local cluster.
 
 python benchmarks/model_downloads.py --members 4000
 """
 
 import argparse
 import asyncio
+import collections
 import concurrent.futures
 import json
 import multiprocessing
@@ -23,12 +24,14 @@ from bodega.cluster import launcher
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import GetModelVersion, RenewSession
-from bodega.protocol.manifest import TagScheme
+from bodega.protocol.manifest import Encoding, TagScheme
+from bodega.protocol.process_messages import GetProcessStatus
 from bodega.protocol.tags import decode_tags
 from bodega.protocol.tensors import view_file
 from bodega.transport.blobs import BlobReader, ByteRange
 from bodega.transport.certificates import issue_identity
 from bodega.transport.member_router import MemberRouter
+from bodega.transport.router import Router
 from bodega.transport.tls import create_runtime
 
 PHASE_SECONDS = 15
@@ -39,8 +42,8 @@ def create_router(config, number):
     return MemberRouter(create_runtime(identity, Role.MEMBER), config.plan.topology)
 
 
-async def download_models(config, numbers, start_time):
-    """Return the bytes that each member received. They are discarded, to spare this process."""
+async def download_models(config, numbers, start_time, uses_tls):
+    """Return the bytes that each member received and discarded, and this process's CPU seconds."""
     byte_counts = dict.fromkeys(numbers, 0)
 
     async def download_repeatedly(number, router, version):
@@ -52,14 +55,16 @@ async def download_models(config, numbers, start_time):
 
     routers = {number: create_router(config, number) for number in numbers}
     for router in routers.values():
+        router.bulk_channels.is_enabled = lambda: not uses_tls
         version = await router.call_leader(GetModelVersion())
     if time.monotonic() > start_time:
         raise RuntimeError("the members connected too slowly; use more --processes")
     await asyncio.sleep(start_time - time.monotonic())
+    start_cpu_seconds = time.process_time()
     tasks = [asyncio.create_task(download_repeatedly(*item, version)) for item in routers.items()]
     for task in (await asyncio.wait(tasks, timeout=PHASE_SECONDS))[0]:
         task.result()
-    return list(byte_counts.values())
+    return list(byte_counts.values()), time.process_time() - start_cpu_seconds
 
 
 def run_download_process(*arguments):
@@ -87,6 +92,15 @@ async def measure_latencies(router, session):
     return {"claim_p50_p99_max_ms": claim_ms, "renewal_p50_p99_max_ms": renewal_ms}
 
 
+async def read_cpu_seconds(config):
+    identity = issue_identity(config.authority, Peer(Role.OPERATOR, "operator"))
+    router, cpu_seconds = Router(create_runtime(identity), config.plan.topology), collections.Counter()
+    for name, process in router.topology.processes.items():
+        cpu_seconds[process.role] += (await router.call_process(name, GetProcessStatus())).cpu_seconds
+    await router.close()
+    return cpu_seconds
+
+
 async def measure_cluster(arguments, cluster):
     await launcher.wait_until_serving(cluster)
     config = cluster.read_config()
@@ -101,12 +115,21 @@ async def measure_cluster(arguments, cluster):
             len(groups), multiprocessing.get_context("spawn")
         ) as pool:
             downloads = [
-                loop.run_in_executor(pool, run_download_process, config, group.tolist(), start_time)
+                loop.run_in_executor(
+                    pool, run_download_process, config, group.tolist(), start_time, arguments.tls
+                )
                 for group in groups
             ]
+            await asyncio.sleep(start_time - time.monotonic() - 0.2)
+            start_cpu_seconds = await read_cpu_seconds(config)
             await asyncio.sleep(start_time - time.monotonic())
             result["downloading"] = await measure_latencies(router, session)
-            byte_counts = np.concatenate(await asyncio.gather(*downloads))
+            cpu_seconds = await read_cpu_seconds(config) - start_cpu_seconds
+            group_byte_counts, member_cpu_seconds = zip(*await asyncio.gather(*downloads), strict=True)
+    byte_counts, cpu_seconds["member"] = np.concatenate(group_byte_counts), sum(member_cpu_seconds)
+    result["cpu_ms_per_megabyte"] = {
+        role: round(1e9 * cpu_seconds[role] / byte_counts.sum(), 3) for role in ("store", "gateway", "member")
+    }
     await router.close()
     result["megabytes_per_second"] = round(byte_counts.sum() / PHASE_SECONDS / 1e6)
     result["million_parameters_per_second"] = result["megabytes_per_second"] // 2
@@ -118,11 +141,17 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--members", type=int, default=4000)
     parser.add_argument("--processes", type=int, default=8)
+    parser.add_argument("--tls", action="store_true", help="download as a 0.4.0 member does")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         weights = np.random.default_rng(0).random(40_000_000, np.float32)
         write_model_file(model_path := Path(directory, "model.safetensors"), view_file({"weights": weights}))
-        options = ClusterOptions(shard_count=1, tag_scheme=TagScheme.SHARED_KEY, model_path=model_path)
+        options = ClusterOptions(
+            shard_count=1,
+            tag_scheme=TagScheme.SHARED_KEY,
+            model_path=model_path,
+            download_encoding=Encoding.BF16,
+        )
         cluster = initialize_cluster(Path(directory, "cluster"), options)
         try:
             launcher.start_cluster(cluster)

@@ -2,10 +2,12 @@
 
 import asyncio
 
+from bodega.gateway.cache_origin import CacheOrigin
 from bodega.gateway.forwarding import Forwarder
 from bodega.gateway.leaders import LeaderTable
 from bodega.gateway.notices import Notices
 from bodega.gateway.routes import RouteReporter
+from bodega.gateway.settings import GatewaySettings
 from bodega.protocol.bulk_messages import compute_ticket_prefix
 from bodega.protocol.enrollment_messages import CertifyMember, DescribeRun, EnrollMember, RunDescription
 from bodega.protocol.errors import BodegaError, UnreachableError
@@ -55,6 +57,9 @@ class GatewayService:
         )
         self._leaders.on_change = self.forwarder.handle_leader_change
         context.runtime.network.enable_relay(self._find_ticket_issuer)
+        self._cache_origin = CacheOrigin(context.router)
+        if context.config.get_settings("gateway", GatewaySettings).serves_http_caches:
+            context.runtime.network.enable_http(self._cache_origin.create_protocol)
 
     def get_handlers(self) -> Handlers:
         return {
@@ -68,6 +73,7 @@ class GatewayService:
             "reachable_group_count": self._leaders.reachable_group_count,
             "lacks_ledger_leader": float(not self._leaders.has_recent_leader(LEDGER_GROUP)),
             "watcher_count": self._notices.watcher_count,
+            "cache_objects_total": self._cache_origin.object_count,
             **self.forwarder.get_metrics(),
             **self._router.runtime.network.get_relay_metrics(),
         }

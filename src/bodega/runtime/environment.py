@@ -21,3 +21,4 @@ class Runtime:
     random: random.Random  # Not for secrets.
     observe_call: CallObserver | None = None
     get_unix_time: Callable[[], float] = time.time  # For reports and to align batches; never for safety.
+    model_cache_url: str = ""  # Of an HTTP cache from which a member downloads model versions.

@@ -36,6 +36,9 @@ class Network(Protocol):
     def enable_relay(self, find_issuer: Callable[[bytes], ProcessInfo | None]) -> None:
         """Relay each incoming bulk connection to the store that `find_issuer` returns for its ticket id."""
 
+    def enable_http(self, protocol_factory: ProtocolFactory) -> None:
+        """Serve the incoming connections that start with an HTTP GET request, without authentication."""
+
     def get_relay_metrics(self) -> dict[str, float]: ...
 
     def get_peer(self, transport: asyncio.BaseTransport) -> Peer: ...

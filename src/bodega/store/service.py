@@ -2,9 +2,11 @@
 
 import asyncio
 import collections
+import hmac
 
 from bodega.protocol.blob_sizes import estimate_update_bytes
 from bodega.protocol.blobs import BlobKind, parse_blob_name
+from bodega.protocol.cache_messages import CacheKeys, GetCacheKeys, ReadCacheObject
 from bodega.protocol.errors import (
     AccessDeniedError,
     InputError,
@@ -23,6 +25,7 @@ from bodega.protocol.store_messages import (
 )
 from bodega.protocol.upload_messages import ReplicateChunks, UploadChunk
 from bodega.store.admission import Admission
+from bodega.store.blob_format import StoredBlob
 from bodega.store.blob_storage import BlobStorage
 from bodega.store.collector import Collector
 from bodega.store.repair import Repairer
@@ -32,6 +35,7 @@ from bodega.store.space_limits import SpaceLimits
 from bodega.store.space_recovery import SpaceRecovery
 from bodega.store.suspect_files import SuspectFileResolver
 from bodega.store.uploads import UploadReceiver
+from bodega.transport.cache_objects import derive_cache_keys, encrypt_chunk
 from bodega.transport.server import Handlers
 from bodega.transport.service import ServiceContext
 
@@ -42,6 +46,7 @@ _MAX_READS_PER_MEMBER = 64
 class StoreService:
     def __init__(self, context: ServiceContext) -> None:
         self._name = context.process_name
+        self._receipt_key = context.config.receipt_key
         settings = context.config.get_settings("store", StoreSettings)
         schema = create_update_schema(context.config.model_schema, context.config.manifest)
         limits = SpaceLimits(context.config, lambda: context.router.topology)
@@ -68,6 +73,8 @@ class StoreService:
             UploadChunk: self._receiver.upload_chunk,
             ReplicateChunks: self._receiver.replicate_chunks,
             ReadChunk: self._read_chunk,
+            GetCacheKeys: self._get_cache_keys,
+            ReadCacheObject: self._read_cache_object,
             ReadBlobs: self._read_blobs,
             FindBlobs: self._find_blobs,
             CheckBlob: self._check_blob,
@@ -114,7 +121,8 @@ class StoreService:
             tasks.create_task(self._space_recovery.run())
             tasks.create_task(self._storage.run_scrub())
 
-    async def _read_chunk(self, peer: Peer, request: ReadChunk) -> BlobChunk:
+    def _admit_read(self, peer: Peer, request: ReadChunk) -> StoredBlob:
+        """Check that `peer` may read now, and keep the blob's version for its download."""
         self._check_loaded()
         name = parse_blob_name(request.blob_name, request.digest)
         if name.kind in (BlobKind.UPDATE, BlobKind.STATE) and peer.role == Role.MEMBER:
@@ -132,6 +140,10 @@ class StoreService:
             )
         if peer.role != Role.NODE and name.session_id is None and byte_count > MAX_BLOB_CHUNK_BYTES:
             self._collector.download_names.add(name.download_name)
+        return blob
+
+    async def _read_chunk(self, peer: Peer, request: ReadChunk) -> BlobChunk:
+        blob = self._admit_read(peer, request)
         start = request.offset % MAX_BLOB_CHUNK_BYTES
         self._member_read_counts[peer.member_number] += 1
         try:
@@ -141,7 +153,18 @@ class StoreService:
             self._member_read_counts[peer.member_number] -= 1
         if data is None:
             raise NotFoundError(f"{self._name} has lost its copy of {request.blob_name}")
-        return BlobChunk(byte_count, data[start : start + request.max_byte_count])
+        return BlobChunk(blob.info.byte_count, data[start : start + request.max_byte_count])
+
+    async def _get_cache_keys(self, peer: Peer, request: GetCacheKeys) -> CacheKeys:
+        self._admit_read(peer, ReadChunk(request.blob_name, request.digest, 0))
+        return derive_cache_keys(self._receipt_key, request.blob_name)
+
+    async def _read_cache_object(self, peer: Peer, request: ReadCacheObject) -> bytes:
+        keys = derive_cache_keys(self._receipt_key, request.blob_name)
+        if not hmac.compare_digest(keys.token, request.token):
+            raise AccessDeniedError(f"the token is not that of {request.blob_name}")
+        read = ReadChunk(request.blob_name, request.digest, request.chunk_index * MAX_BLOB_CHUNK_BYTES)
+        return encrypt_chunk(keys, request.chunk_index, await self._read_chunk(peer, read))
 
     async def _read_blobs(self, _peer: Peer, request: ReadBlobs) -> list[bytes | None]:
         self._check_loaded()

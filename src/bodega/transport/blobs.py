@@ -45,10 +45,18 @@ async def compute_digest(data: BlobData) -> bytes:
 
 
 def rank_by_distance(router: Router, stores: Iterable[str], node: str = "") -> list[str]:
-    """Put first the stores on `node` or beside a member's gateway, which saves crossing the network."""
+    """Put first the stores on `node` or on that of a member's gateway, then those in the same zone."""
     node = router.gateways.current.process.node if isinstance(router, MemberRouter) else node
     processes = router.topology.processes
-    return sorted(stores, key=lambda store: store not in processes or processes[store].node != node)
+    zone = (
+        next((process.zone for process in processes.values() if process.node == node), None) if node else None
+    )
+
+    def compute_distance(store: str) -> tuple[bool, bool]:
+        process = processes.get(store)
+        return (True, True) if process is None else (process.node != node, process.zone != zone)
+
+    return sorted(stores, key=compute_distance)
 
 
 async def download_blob(
@@ -215,6 +223,8 @@ class BlobReader:
         router, loop = self._router, asyncio.get_running_loop()
         if not isinstance(router, MemberRouter):
             return store, await router.call_process(store, request)
+        if (cache := router.get_cache_reader()) and (cached_chunk := await cache.read_chunk(store, request)):
+            return store, cached_chunk
         start_time = loop.time()
         calls = [read := router.start_call(store, request, CALL_TIMEOUT_SECONDS)]
         try:

@@ -7,7 +7,7 @@ a timeout in which its gateway has not mentioned it and no long frame has moved 
 import asyncio
 import contextlib
 import math
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import msgspec
 
@@ -38,6 +38,9 @@ from bodega.transport.retry import retry_call
 from bodega.transport.retry_budget import RetryBudget
 from bodega.transport.router import Attempt, Router
 
+if TYPE_CHECKING:
+    from bodega.transport.cache_reader import CacheReader
+
 _DIRECT_ROLES = (ProcessRole.KEY_SERVICE, ProcessRole.AGGREGATOR)
 _BULK_SILENCE_SECONDS = 0.5
 
@@ -56,6 +59,14 @@ class MemberRouter(Router):
         )
         self._retry_budget = RetryBudget()
         self._has_received_response = False
+        self._cache_reader: CacheReader | None = None
+
+    def get_cache_reader(self) -> "CacheReader | None":
+        if self._cache_reader is None and self.runtime.model_cache_url and not self._is_closed:
+            from bodega.transport.cache_reader import CacheReader  # Late, because aiohttp is slow to import.
+
+            self._cache_reader = CacheReader(self, self.runtime.model_cache_url)
+        return self._cache_reader
 
     def update_topology(self, topology: Topology) -> None:
         if topology.version > self.topology.version:
@@ -158,6 +169,8 @@ class MemberRouter(Router):
         self._is_closed = True
         self.gateways.close(OutcomeUnknownError("the router was closed"))
         await super().close()
+        if self._cache_reader is not None:
+            await self._cache_reader.close()
 
     async def _call_until_answered(
         self, request: GroupRequest[ResponseT], hedge_delay: float, slack_seconds: float

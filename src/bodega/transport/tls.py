@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import os
 import random
 import secrets
 import socket
@@ -55,7 +56,11 @@ def bind_to_run(config: Credentials | NodeConfig) -> TlsIdentity:
 
 
 def create_runtime(identity: TlsIdentity, role: Role = Role.MEMBER) -> Runtime:
-    return create_network_runtime(TlsNetwork(identity, role))
+    runtime = create_network_runtime(TlsNetwork(identity, role))
+    runtime.model_cache_url = os.environ.get("BODEGA_MODEL_CACHE_URL", "")
+    if runtime.model_cache_url and not runtime.model_cache_url.startswith(("http://", "https://")):
+        raise InputError("BODEGA_MODEL_CACHE_URL must start with http:// or https://")
+    return runtime
 
 
 def create_network_runtime(network: "TlsNetwork") -> Runtime:
@@ -91,6 +96,7 @@ class TlsNetwork:
         self._dialed_addresses: set[str] = set()
         self._tickets = TicketTable(secrets.token_bytes)
         self._find_issuer: Callable[[bytes], ProcessInfo | None] = lambda _: None
+        self._http_protocol_factory: ProtocolFactory | None = None
         self._bulk_endpoint: BulkEndpoint | None = None
         self._client_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self._server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
@@ -168,11 +174,12 @@ class TlsNetwork:
         async def start_connection(tcp_socket: socket.socket, first_byte: bytes) -> None:
             if first_byte == BULK_MAGIC[:1]:  # TLS starts with the byte 22.
                 await bulk_endpoint.accept_connection(tcp_socket, protocol_factory)
+            elif first_byte == b"G" and self._http_protocol_factory is not None:
+                await loop.connect_accepted_socket(self._http_protocol_factory, tcp_socket)
             else:
-                await asyncio.get_running_loop().connect_accepted_socket(
-                    protocol_factory, tcp_socket, ssl=self._server_context
-                )
+                await loop.connect_accepted_socket(protocol_factory, tcp_socket, ssl=self._server_context)
 
+        loop = asyncio.get_running_loop()
         bulk_endpoint, listener = self._get_bulk_endpoint(), SocketListener(start_connection)
         try:
             with contextlib.ExitStack() as cleanup:
@@ -191,6 +198,9 @@ class TlsNetwork:
 
     def enable_relay(self, find_issuer: Callable[[bytes], ProcessInfo | None]) -> None:
         self._find_issuer = find_issuer
+
+    def enable_http(self, protocol_factory: ProtocolFactory) -> None:
+        self._http_protocol_factory = protocol_factory
 
     def get_relay_metrics(self) -> dict[str, float]:
         relay = self._get_bulk_endpoint().relay

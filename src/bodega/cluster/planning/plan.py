@@ -107,6 +107,7 @@ def plan_gateway_config(plan: ClusterPlan, machine: Machine, tls: TlsIdentity) -
         plan.topology,
         tls,
         listen_host=machine.listen_host,
+        settings={section: values for section, values in plan.settings.items() if section == "gateway"},
         is_gateway=True,
         requires_run_id=plan.requires_run_id,
     )

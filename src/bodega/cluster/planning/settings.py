@@ -8,6 +8,7 @@ from bodega.protocol.errors import InputError
 # Imported by name, because some of these modules load Numba.
 SETTINGS_TYPES = {
     "aggregator": "bodega.aggregation.settings:AggregatorSettings",
+    "gateway": "bodega.gateway.settings:GatewaySettings",
     "healing": "bodega.node.topology_controller:TopologyControllerSettings",
     "index": "bodega.index.manifest:IndexSettings",
     "key_service": "bodega.tagging.key_service:KeyServiceSettings",

@@ -127,6 +127,9 @@ class Endpoint:
     def enable_relay(self, find_issuer: Callable[[bytes], ProcessInfo | None]) -> None:
         self._find_issuer = find_issuer
 
+    def enable_http(self, protocol_factory: ProtocolFactory) -> None:
+        """No simulated process opens an HTTP connection."""
+
     def get_relay_metrics(self) -> dict[str, float]:
         return {}
 

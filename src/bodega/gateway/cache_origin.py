@@ -1,0 +1,76 @@
+"""The origin server of HTTP caches: passes each miss to a store, which checks its token and encrypts."""
+
+import asyncio
+import re
+
+from aiohttp import web
+
+from bodega.protocol.cache_messages import CACHE_PATH_PREFIX, STORE_HEADER, ReadCacheObject
+from bodega.protocol.errors import BodegaError, InputError, NotFoundError
+from bodega.protocol.limits import HANDSHAKE_TIMEOUT_SECONDS
+from bodega.protocol.topology import ProcessRole
+from bodega.transport.router import Router
+
+_MAX_RESPONSE_COUNT = 256  # In progress. Each holds about one chunk.
+_RESPONSE_TIMEOUT_SECONDS = 60.0
+_CACHEABLE_HEADERS = {"Cache-Control": "public, max-age=31536000, immutable"}
+_UNCACHEABLE_HEADERS = {"Cache-Control": "no-store"}
+
+_match_path = re.compile(
+    CACHE_PATH_PREFIX + r"/([a-z]{1,16}\.[0-9]{1,15}\.((?:[0-9a-f]{2}){32,33}))/([0-9a-f]{64})/([0-9]{1,9})"
+).fullmatch
+
+
+class CacheOrigin:
+    def __init__(self, router: Router) -> None:
+        self.object_count = 0
+        self._router = router
+        self._response_slots = asyncio.Semaphore(_MAX_RESPONSE_COUNT)
+        self._first_request_timers: dict[web.RequestHandler, asyncio.TimerHandle] = {}
+        self._server = web.Server(
+            self._answer_request, access_log=None, keepalive_timeout=HANDSHAKE_TIMEOUT_SECONDS
+        )
+
+    def create_protocol(self) -> asyncio.Protocol:
+        def close_silent_connection() -> None:
+            del self._first_request_timers[handler]
+            handler.force_close()
+
+        handler, loop = self._server(), asyncio.get_running_loop()
+        self._first_request_timers[handler] = loop.call_later(
+            HANDSHAKE_TIMEOUT_SECONDS, close_silent_connection
+        )
+        return handler
+
+    async def _answer_request(self, request: web.BaseRequest) -> web.Response:
+        if timer := self._first_request_timers.pop(request.protocol, None):
+            timer.cancel()
+        match, store = _match_path(request.path), request.headers.get(STORE_HEADER, "")
+        if request.method != "GET" or match is None:
+            return _create_error(404, f"expected GET {CACHE_PATH_PREFIX}/BLOB_NAME/TOKEN/CHUNK_INDEX")
+        if store not in self._router.topology.get_process_names(ProcessRole.STORE):
+            return _create_error(400, f"the header {STORE_HEADER} names no store; the cache must forward it")
+        if self._response_slots.locked():
+            return _create_error(503, f"the gateway has {_MAX_RESPONSE_COUNT} responses in progress")
+        async with self._response_slots:
+            read = ReadCacheObject(match[1], bytes.fromhex(match[2]), bytes.fromhex(match[3]), int(match[4]))
+            try:
+                body = await self._router.call_process(store, read)
+            except BodegaError as error:
+                return _create_error(
+                    404 if isinstance(error, InputError | NotFoundError) else 503, error.code
+                )
+            self.object_count += 1
+            response = web.Response(body=body, headers=_CACHEABLE_HEADERS)
+            try:
+                async with asyncio.timeout(_RESPONSE_TIMEOUT_SECONDS):
+                    await response.prepare(request)
+                    await response.write_eof()
+            except OSError:
+                if request.transport is not None:
+                    request.transport.abort()
+            return response
+
+
+def _create_error(status: int, message: str) -> web.Response:
+    return web.Response(status=status, text=message, headers=_UNCACHEABLE_HEADERS)

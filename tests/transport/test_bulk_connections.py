@@ -1,0 +1,187 @@
+"""Bulk connections over real sockets: a minimal store, and a gateway that only relays."""
+
+import asyncio
+import contextlib
+import random
+import socket
+import time
+
+import msgspec
+import pytest
+
+from bodega.protocol.bulk_messages import MAX_UNIX_TIME, BulkTarget, BulkTicket, IssueBulkTicket
+from bodega.protocol.errors import BodegaError, OutcomeUnknownError, RequestRefusedError
+from bodega.protocol.identity import Peer, Role
+from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
+from bodega.protocol.store_messages import BlobChunk, ReadChunk
+from bodega.protocol.topology import ProcessRole, Topology
+from bodega.protocol.upload_messages import UploadChunk, UploadProgress
+from bodega.transport import server
+from bodega.transport.bulk import relay
+from bodega.transport.bulk.channels import BulkChannel
+from bodega.transport.bulk.tickets import MAX_TICKETS_PER_PEER
+from bodega.transport.router import Router
+from tests.transport.loopback import MEMBER, create_peer_runtime, describe_process, serve_handlers
+from tests.waiting import wait_until
+
+DATA = random.Random(0).randbytes(MAX_BLOB_CHUNK_BYTES)
+READ = ReadChunk("blob", bytes(32), 0)
+UPLOAD = UploadChunk("blob", bytes(32), len(DATA), 0, DATA)
+
+
+class Deployment:
+    async def start_servers(self, cleanup):
+        async def read_chunk(peer, request):
+            self.read_count += 1
+            return BlobChunk(len(DATA), DATA)
+
+        async def upload_chunk(peer, request):
+            return UploadProgress(len(DATA) if request.data == DATA else 0, replica=peer.name)
+
+        async def issue_ticket(peer, request):
+            return self.store_server.network.issue_ticket("store", peer, request.expiry_unix_time)
+
+        self.cleanup, self.read_count = cleanup, 0
+        self.store = describe_process("store", ProcessRole.STORE)
+        self.gateway = describe_process("gateway", ProcessRole.GATEWAY)
+        handlers = {ReadChunk: read_chunk, UploadChunk: upload_chunk, IssueBulkTicket: issue_ticket}
+        self.store_server = await cleanup.enter_async_context(serve_handlers(self.store, handlers))
+        gateway_server = await cleanup.enter_async_context(serve_handlers(self.gateway, {}, Role.GATEWAY))
+        gateway_server.network.enable_relay(lambda _: self.store)
+        self.get_relay_metrics = gateway_server.network.get_relay_metrics
+        self.router = Router(create_peer_runtime(MEMBER), Topology(1, {"store": self.store}, {}))
+        self.router.get_first_hop = lambda _: self.gateway
+        cleanup.push_async_callback(self.router.close)
+
+    def issue_ticket(self, peer=MEMBER):
+        return self.store_server.network.issue_ticket("store", peer, MAX_UNIX_TIME)
+
+    def open_channel(self, ticket):
+        target = BulkTarget(**msgspec.structs.asdict(self.gateway), ticket=ticket)
+        channel = BulkChannel(self.router.runtime.network, self.store, self.gateway, target)
+        self.cleanup.callback(channel.close, OutcomeUnknownError("the test has ended"))
+        return channel
+
+
+def check_deployment(run_scenario):
+    async def run_with_servers():
+        async with contextlib.AsyncExitStack() as cleanup, asyncio.timeout(60):
+            await (deployment := Deployment()).start_servers(cleanup)
+            await run_scenario(deployment)
+
+    asyncio.run(run_with_servers())
+
+
+def test_large_chunks_are_relayed_in_both_directions_as_the_tickets_holder():
+    async def run_scenario(deployment):
+        router = deployment.router
+        await router.call_process("store", READ)
+        assert not router.bulk_channels.list_channels()
+        replies = await asyncio.gather(*(router.call_process("store", item) for item in [READ, UPLOAD] * 8))
+        assert replies == [BlobChunk(len(DATA), DATA), UploadProgress(len(DATA), replica=MEMBER.name)] * 8
+        assert deployment.get_relay_metrics()["relayed_bytes_total"] // len(DATA) == 16
+        await router.close()
+        await wait_until(lambda: not deployment.get_relay_metrics()["relayed_connection_count"])
+        await wait_until(lambda: not deployment.store_server.connections)
+
+    check_deployment(run_scenario)
+
+
+def test_calls_use_tls_if_a_middlebox_ends_bulk_connections():
+    async def run_scenario(deployment):
+        deployment.gateway = describe_process("middlebox")
+        async with serve_handlers(deployment.gateway, {}):
+            for _ in range(3):
+                assert (await deployment.router.call_process("store", UPLOAD)).next_offset == len(DATA)
+        assert not deployment.router.bulk_channels.list_channels()
+
+    check_deployment(run_scenario)
+
+
+def test_used_and_unknown_tickets_and_wrong_keys_open_no_connection():
+    async def run_scenario(deployment):
+        await deployment.open_channel(used_ticket := deployment.issue_ticket()).start_call(READ)
+        wrong_key_ticket = BulkTicket(deployment.issue_ticket().ticket_id, bytes(32))
+        for ticket in (used_ticket, BulkTicket(bytes(32), used_ticket.key), wrong_key_ticket):
+            with pytest.raises(RequestRefusedError, match="cannot reach store"):
+                await deployment.open_channel(ticket).start_call(READ)
+        assert deployment.read_count == len(deployment.store_server.connections) == 1
+
+    check_deployment(run_scenario)
+
+
+def test_unused_tickets_are_bounded_per_peer():
+    async def run_scenario(deployment):
+        tickets = [deployment.issue_ticket() for _ in range(MAX_TICKETS_PER_PEER)]
+        with pytest.raises(RequestRefusedError, match="unused tickets"):
+            deployment.issue_ticket()
+        deployment.issue_ticket(Peer(Role.MEMBER, "other", 2))
+        await deployment.open_channel(tickets[0]).start_call(READ)
+        deployment.issue_ticket()
+
+    check_deployment(run_scenario)
+
+
+def test_revocation_ends_a_connection_and_voids_an_unused_ticket():
+    async def run_scenario(deployment):
+        channel, unused_ticket = deployment.open_channel(deployment.issue_ticket()), deployment.issue_ticket()
+        await channel.start_call(READ)
+        deployment.store_server.revoke_members([MEMBER.member_number])
+        await wait_until(lambda: channel.is_closed)
+        with pytest.raises(BodegaError):
+            await deployment.open_channel(unused_ticket).start_call(READ)
+        assert deployment.read_count == 1
+
+    check_deployment(run_scenario)
+
+
+def test_connection_ends_when_the_certificate_behind_its_ticket_expires(monkeypatch):
+    async def run_scenario(deployment):
+        await deployment.router.call_process("store", UPLOAD)
+        (channel,) = deployment.router.bulk_channels.list_channels()
+        monkeypatch.setattr(time, "time", lambda: 2**33)
+        with pytest.raises(OutcomeUnknownError, match="certificate expired"):
+            await channel.start_call(READ)
+
+    check_deployment(run_scenario)
+
+
+def test_members_that_do_not_read_share_a_bounded_memory(monkeypatch):
+    async def run_scenario(deployment):
+        for number in range(2, 6):
+            channel = deployment.open_channel(deployment.issue_ticket(Peer(Role.MEMBER, "stalled", number)))
+            await channel.handshake_ended.wait()
+            channel.loop.remove_reader(channel.transport.get_extra_info("socket"))
+            for _ in range(60):
+                deployment.cleanup.callback(channel.start_call(READ).cancel)
+        await wait_until(lambda: deployment.read_count == 240)
+        assert (await deployment.open_channel(deployment.issue_ticket()).start_call(READ)).data == DATA
+        connections = deployment.store_server.connections
+        assert sum(connection.transport.get_write_buffer_size() for connection in connections) < 32 * 2**20
+
+    monkeypatch.setattr(server, "_MAX_UNREAD_BYTES", 8 * 2**20)
+    check_deployment(run_scenario)
+
+
+def test_relay_keeps_streams_apart_when_destinations_take_less_than_estimated(monkeypatch):
+    async def transfer_stream(shared_relay, data):
+        loop, received_data = asyncio.get_running_loop(), bytearray()
+        (sender, source), (destination, receiver) = socket.socketpair(), socket.socketpair()
+        destination.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
+        for end in (sender, source, destination, receiver):
+            end.setblocking(False)
+        shared_relay.add_connection(source, destination)
+        with sender, receiver:
+            sending = asyncio.create_task(loop.sock_sendall(sender, data))
+            sending.add_done_callback(lambda _: sender.shutdown(socket.SHUT_WR))
+            while piece := await loop.sock_recv(receiver, 3000):
+                received_data += piece
+        return received_data
+
+    async def run_scenario():
+        streams = [DATA[index:] for index in range(3)]
+        with contextlib.closing(relay.Relay()) as shared_relay:
+            assert await asyncio.gather(*(transfer_stream(shared_relay, data) for data in streams)) == streams
+
+    monkeypatch.setattr(relay, "_estimate_send_capacity", lambda _: len(DATA))
+    asyncio.run(run_scenario())
