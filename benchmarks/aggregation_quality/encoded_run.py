@@ -1,83 +1,81 @@
-"""A simulated run whose uploads and downloads pass through the production codecs."""
+"""A simulated run whose uploads and downloads pass through the production codecs.
+
+An upload is a value of `--upload-encoding`. With the suffix `-shared`, all updates of a round have one seed.
+A download is `exact`, `bf16`, `plain-bf16` (without random low bits) or `differences`. `differences-S-V` has
+S bits for the step between two anchors, and V bits for a version.
+"""
 
 import zlib
 
-import ml_dtypes
 import numpy as np
 import simulate
 
-from bodega.codec.rotation import decode_blocks, encode_blocks
-from bodega.protocol.encodings import MIN_ENCODED_ELEMENTS, decode_rounded_slice, encode_rounded_slice
-from bodega.protocol.quantization import dequantize_blocks, quantize_values
+from bodega.codec import differences
+from bodega.codec.deltas import decode_delta, encode_delta
+from bodega.protocol.encodings import decode_rounded_slice, encode_rounded_slice, round_to_bf16
+from bodega.protocol.manifest import Encoding
+from bodega.protocol.tensors import describe_tensors
 
 VERSIONS_PER_ROUND = 16
 
 
 class EncodedRun(simulate.AsynchronousRun):
-    def __init__(self, problem, rows, arguments, variant, min_element_count):
+    def __init__(self, problem, rows, arguments, variant):
         super().__init__(problem, rows, arguments)
-        self.upload_encoding, self.download_encoding = variant.split("/")
-        self.codec_random = np.random.default_rng(arguments.seed)
-        self.names = [
-            name
-            for name, values in problem.initial_weights.items()
-            if values.dtype.kind == "f"
-            and name not in problem.buffer_names
-            and values.size >= min_element_count
-        ]
-        self.replica, self.anchor_round_index = problem.initial_weights, 0
+        upload, self.download_encoding = variant.split("/")
+        self.upload_encoding, self.shares_seed = Encoding(upload.removesuffix("-shared")), "-shared" in upload
+        self.schema = describe_tensors(
+            {name: value.numpy() for name, value in problem.module.state_dict().items()}
+        )
+        names = differences.find_encoded_names(self.schema, {})
+        self.downloaded_names = [name for name in self.schema if name in names]
+        self.anchor = differences.create_anchor(0, problem.initial_weights, names)
+        self.round_count = self.anchor_round_count = 0
         self.published = 0, self.encode_download(problem.initial_weights)
 
     def download_version(self, member):
         return self.published
 
     def upload_delta(self, delta):
-        return delta | {name: self.round_values(delta[name], self.upload_encoding) for name in self.names}
+        seed = f"{self.arguments.seed} {self.round_count if self.shares_seed else len(self.updates)}".encode()
+        for name in delta.keys() - self.problem.buffer_names:
+            data = encode_delta(name, delta[name], self.schema[name], self.upload_encoding, seed)
+            delta[name] = decode_delta(name, data, delta[name].size, seed).astype(
+                delta[name].dtype, copy=False
+            )
+        return delta
 
     def finish_task(self, *arguments):
-        weights = super().finish_task(*arguments)
-        update_count = len(self.updates) - 1
-        if weights and update_count % max(1, round(self.arguments.members / VERSIONS_PER_ROUND)) == 0:
-            self.published = update_count, self.encode_download(weights)
+        if weights := super().finish_task(*arguments):
+            update_count = len(self.updates) - 1
+            self.round_count += self.updates[-1].weight.ends_round
+            if update_count % max(1, round(self.arguments.members / VERSIONS_PER_ROUND)) == 0:
+                self.published = update_count, self.encode_download(weights)
         return weights
 
     def encode_download(self, weights):
-        if not self.download_encoding.startswith("anchor"):
-            return weights | {name: self.download_values(weights[name]) for name in self.names}
-        anchor_bits, version_bits = self.download_encoding.removeprefix("anchor").split("-")
-        if self.updates[-1] and self.updates[-1].weight.round_index > self.anchor_round_index:
-            self.anchor_round_index = self.updates[-1].weight.round_index
-            self.replica = self.add_difference(weights, int(anchor_bits))
-        return self.add_difference(weights, int(version_bits[0]), version_bits.endswith("u"))
+        tensors = {name: weights[name] for name in self.downloaded_names}
+        if not self.download_encoding.startswith("differences"):
+            return weights | {name: self.round_values(values) for name, values in tensors.items()}
+        default_bits = differences.STEP_BIT_COUNT, differences.VERSION_BIT_COUNT
+        step_bits, version_bits = map(int, self.download_encoding.split("-")[1:] or default_bits)
+        if self.anchor_round_count < self.round_count:
+            self.anchor_round_count = self.round_count
+            step = differences.encode_step(self.anchor, tensors, tensors, len(self.updates), step_bits)
+            differences.apply_step(self.anchor, step)
+        difference = differences.encode_version(self.anchor, tensors, tensors, bit_count=version_bits)
+        values = np.frombuffer(
+            b"".join(map(bytes, differences.decode_version(self.anchor, difference))), "<f4"
+        )
+        offsets = np.cumsum([tensor.size for tensor in tensors.values()])
+        return weights | dict(zip(tensors, np.split(values, offsets), strict=False))
 
-    def add_difference(self, weights, bit_count, is_unbiased=False):
-        seed, result = self.codec_random.bytes(16), dict(weights)
-        for name in self.names:
-            base = self.replica[name]
-            blocks = encode_blocks(weights[name], bit_count, seed, is_unbiased=is_unbiased, base=base)
-            result[name] = decode_blocks(blocks, seed, np.empty_like(base), base=base)
-        return result
-
-    def download_values(self, values):
-        """`bf16` is the production download, and `plain-bf16` leaves the low bits zero."""
-        if self.download_encoding != "bf16":
-            return self.round_values(values, self.download_encoding.removeprefix("plain-"))
+    def round_values(self, values):
+        if self.download_encoding == "exact":
+            return values
+        if self.download_encoding == "plain-bf16":
+            return round_to_bf16(values).astype(values.dtype)
         data = memoryview(bytes(encode_rounded_slice(b"", {"values": values}, ["values"])))
         # As in the client, all tasks that start from one version get the same low bits.
-        random = np.random.default_rng(zlib.crc32(values.ravel()[:MIN_ENCODED_ELEMENTS]))
+        random = np.random.default_rng(zlib.crc32(values[:4096]))
         return np.frombuffer(b"".join(decode_rounded_slice(data, random)), np.float32)
-
-    def round_values(self, values, encoding):
-        if encoding == "exact":
-            return values
-        if encoding == "bf16":
-            return values.astype(ml_dtypes.bfloat16).astype(values.dtype)
-        if encoding.startswith("rot"):
-            number = self.anchor_round_index if encoding.endswith("shared") else len(self.updates)
-            if encoding.endswith("shared") and self.updates[-1]:
-                number = self.updates[-1].weight.round_index
-            seed = f"{self.arguments.seed} {number}".encode()
-            blocks = encode_blocks(values, int(encoding[3]), seed, is_unbiased=True)
-            return decode_blocks(blocks, seed, np.empty_like(values))
-        blocks = quantize_values(values, {"int8": "Q8", "int4": "Q4"}[encoding], self.codec_random)
-        return dequantize_blocks(blocks, values.size)

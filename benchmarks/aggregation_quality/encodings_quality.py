@@ -1,8 +1,8 @@
 """Held-out loss with each encoding of uploads and downloads, beside that of exact ones.
 
-It drives the production quantizer, weighting and folding. All variants of a seed share its schedule and its
-records. The distilgpt2 problems read Debian's dict-gcide, like `text`, and train with BF16 autocast, except
-`distilgpt2-f32`.
+It drives the production codecs (see encoded_run.py), weighting and folding. All variants of a seed share its
+schedule and records. The distilgpt2 problems read Debian's dict-gcide, like `text`, and train with BF16
+autocast, except `distilgpt2-f32`.
 """
 
 import argparse
@@ -18,8 +18,6 @@ import problems
 import simulate
 import torch
 from encoded_run import EncodedRun
-
-from bodega.protocol.encodings import MIN_ENCODED_ELEMENTS
 
 MODEL_NAME = "distilbert/distilgpt2"
 LANGUAGE_PROBLEMS = ("distilgpt2", "distilgpt2-f32", "distilgpt2-lora")
@@ -75,9 +73,7 @@ def measure_loss(case, variant, seed, data_directory):
     create_problem = create_language_problem if name in LANGUAGE_PROBLEMS else problems.create_problem
     problem = create_problem(name, data_directory, int(record_count))
     rows = problem.rows[np.random.default_rng(seed).permutation(len(problem.rows))]
-    # The small problems would otherwise stay exact.
-    min_element_count = MIN_ENCODED_ELEMENTS if name in LANGUAGE_PROBLEMS else 0
-    run = EncodedRun(problem, rows, arguments, variant, min_element_count)
+    run = EncodedRun(problem, rows, arguments, variant)
     for weights in run.iter_versions():  # noqa: B007
         pass
     return problem.compute_loss(weights), run.updates[-1].weight.round_index
@@ -90,7 +86,7 @@ def main():
     parser.add_argument(
         "--variants",
         nargs="+",
-        default=["exact/exact", "bf16/bf16", "int8/bf16", "int4/bf16"],
+        default=["exact/exact", "rotated2/differences"],
         metavar="UPLOAD/DOWNLOAD",
     )
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
