@@ -14,13 +14,15 @@ It holds F32 master weights of the F16 and BF16 tensors, the rounding remainders
 round's sum, momentum and buffer means. A tensor that is absent is zero.
 """
 
+import functools
 from collections.abc import Collection, Iterator, Sequence
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
-from bodega.aggregation import outer_step
+from bodega.aggregation import outer_step, step_kernels
+from bodega.aggregation.block_kernel import add_quantized_range
 from bodega.codec.rotation import decode_blocks
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.manifest import Aggregation
@@ -65,10 +67,13 @@ def list_weights(updates: Sequence[AcceptedUpdate], aggregation: Aggregation) ->
 class UpdateAccumulator:
     """Computes one version. Arrays are flat, and the methods block in proportion to their size."""
 
-    def __init__(self, model: Tensors, state: Tensors) -> None:
-        """`state` is empty for the initial model. Neither argument is modified."""
+    def __init__(self, model: Tensors, state: Tensors, may_overwrite: bool = False) -> None:
+        """`state` is empty for the initial model.
+
+        With `may_overwrite`, the result reuses the arguments' writable arrays. Otherwise neither is modified.
+        """
         self._floats = {
-            name: _FloatTensor(name, values, state)
+            name: _FloatTensor(name, values, state, may_overwrite)
             for name, values in model.items()
             if values.dtype.kind not in "biu"
         }
@@ -135,17 +140,16 @@ class UpdateAccumulator:
 class _FloatTensor:
     """Each method makes one pass over memory, and allocates no temporary array larger than a block."""
 
-    def __init__(self, name: str, values: Array, state: Tensors) -> None:
+    def __init__(self, name: str, values: Array, state: Tensors, may_overwrite: bool) -> None:
         self._name = name
         self._dtype = values.dtype
-        self._limit = float(np.nextafter(self._dtype.type(np.inf), self._dtype.type(0)))
-        self._previous = state.get(name, values)
-        self._weights: Array = self._previous.astype(np.float64 if values.itemsize == 8 else np.float32)
+        self._limit = _get_max_value(self._dtype)
+        weights, master_dtype = state.get(name, values), np.float64 if values.itemsize == 8 else np.float32
+        self._weights: Array = weights.astype(master_dtype, copy=not (may_overwrite and weights.flags.carray))
         self._total: Array | None = None  # Of the deltas that are not in `_weights` yet.
-        self._round_sum, self._momentum = (
-            state[prefix + name].copy() if prefix + name in state else None
-            for prefix in (_ROUND_SUM_PREFIX, _MOMENTUM_PREFIX)
-        )
+        # These two are only read. The momentum lasts a round, and a view would keep the whole state alive.
+        self._round_sum, momentum = state.get(_ROUND_SUM_PREFIX + name), state.get(_MOMENTUM_PREFIX + name)
+        self._momentum = momentum if momentum is None or momentum.flags.owndata else momentum.copy()
         parts = [state[prefix + name] for prefix in _BUFFER_PREFIXES if prefix + name in state]
         self._buffer_round = _BufferRound(*parts) if parts else None
         self._add_lookahead(state, sign=-1)
@@ -176,18 +180,10 @@ class _FloatTensor:
         if self._total is None and self._round_sum is None and self._momentum is None:
             return
         total = np.zeros_like(self._weights) if self._total is None else self._total
-        for block in _iter_blocks(total):
-            weights, step = self._weights[block], total[block]
-            weights += (1 + beta) * step
-            if self._momentum is not None:
-                weights += beta * share * self._momentum[block]
-            if self._round_sum is not None:
-                step += self._round_sum[block]
-            if ends_round and beta:
-                if self._momentum is not None:
-                    step += self._momentum[block]
-                step *= beta
-            self._saturate(step)
+        round_sum, momentum = self._view_input(self._round_sum), self._view_input(self._momentum)
+        step_kernels.apply_outer_step(
+            self._weights, total, round_sum, momentum, beta, share, ends_round, self._limit
+        )
         self._total = None
         if ends_round:
             self._round_sum, self._momentum = None, total if beta else None
@@ -202,28 +198,22 @@ class _FloatTensor:
         for prefix, array in zip(_BUFFER_PREFIXES, self._buffer_round or (), strict=False):
             state[prefix + self._name] = array
         self._add_lookahead(state, sign=1)
-        for block in _iter_blocks(self._weights):
-            weights = self._weights[block]
-            if self._total is not None:
-                weights += self._total[block]
-            if self._saturate(weights):  # That must not make an infinity of the previous version finite.
-                previous = self._previous[block].astype(weights.dtype)
-                np.copyto(weights, previous, where=~np.isfinite(previous))
+        if self._total is not None:
+            step_kernels.add_to_weights(self._weights, self._view_input(self._total), 1.0, self._limit)
         if self._weights.dtype != self._dtype:
             state[self._name] = self._weights
         return self._weights.astype(self._dtype, copy=False)
 
     def _add_lookahead(self, state: Tensors, sign: int) -> None:
         if _LOOKAHEAD_NAME in state and self._round_sum is not None:
-            with np.errstate(over="ignore", under="ignore", invalid="ignore"):
-                _add_product(self._weights, self._round_sum, sign * float(state[_LOOKAHEAD_NAME][0]))
+            factor = sign * float(state[_LOOKAHEAD_NAME][0])
+            step_kernels.add_to_weights(self._weights, self._view_input(self._round_sum), factor, self._limit)
 
-    def _saturate(self, values: Array) -> bool:
-        """Return whether a value changed. A NaN, from opposite overflows, becomes the lower limit."""
-        if -self._limit <= values.min() and values.max() <= self._limit:
-            return False
-        np.fmin(np.fmax(values, -self._limit, out=values), self._limit, out=values)
-        return True
+    def _view_input(self, array: Array | None) -> Array:
+        """Return a read-only view, which is empty for None, so that a kernel has one signature per dtype."""
+        view = self._weights[:0] if array is None else array.view()
+        view.setflags(write=False)
+        return view
 
 
 class _IntegerTensor:
@@ -255,6 +245,11 @@ class _IntegerTensor:
         return self._values
 
 
+@functools.cache
+def _get_max_value(dtype: np.dtype[Any]) -> float:
+    return float(np.nextafter(dtype.type(np.inf), dtype.type(0)))
+
+
 def _iter_blocks(values: Array) -> Iterator[slice]:
     return (slice(start, start + _BLOCK_ELEMENTS) for start in range(0, values.size, _BLOCK_ELEMENTS))
 
@@ -265,14 +260,13 @@ def _interpolate(start: Array, end: Array, fraction: float) -> Array:
     for block in _iter_blocks(start):
         first, second = start[block].astype(np.float64), end[block].astype(np.float64)
         mixed = (1 - fraction) * first + fraction * second
-        result[block] = mixed.clip(np.minimum(first, second), np.maximum(first, second))
+        mixed = mixed.clip(np.minimum(first, second), np.maximum(first, second))
+        result[block] = np.where(np.isfinite(first), mixed, first)
     return result
 
 
 def _add_blocks(total: Array, name: str, values: QuantizedRange, factor: float) -> None:
     if not is_rotated(values.blocks.dtype):
-        from bodega.aggregation.block_kernel import add_quantized_range  # Exact runs need no Numba.
-
         add_quantized_range(total, values, factor)
         return
     blocks, seed, start = values.blocks, values.rotation_seed, compute_tensor_start(name) + values.start

@@ -19,10 +19,11 @@ from bodega.protocol.rotated_blocks import (
     ROTATED_BLOCK_ELEMENTS,
     SCALE_BYTES,
 )
-from bodega.runtime.kernel_compiler import define_intrinsic
+from bodega.runtime.kernel_compiler import define_intrinsic, emit_prefetch
 
 _LANE_COUNT = 16
 _VECTOR_COUNT = ROTATED_BLOCK_ELEMENTS // _LANE_COUNT
+_PREFETCH_BLOCKS = 4
 _STRIDES = (1, 2, 4, 8)  # Of the butterflies, between lanes and between vectors.
 _FLOAT, _INT32, _INT64 = ir.FloatType(), ir.IntType(32), ir.IntType(64)
 _FLOATS, _INTEGERS = ir.VectorType(_FLOAT, _LANE_COUNT), ir.VectorType(_INT32, _LANE_COUNT)
@@ -240,6 +241,21 @@ def get_pointer(typing_context: Any, array: Any, index: Any) -> Any:
         return builder.gep(context.make_array(array)(context, builder, arguments[0]).data, [arguments[1]])
 
     return types.CPointer(array.dtype)(array, types.int64), generate
+
+
+@define_intrinsic
+def prefetch_ahead(typing_context: Any, values: Any) -> Any:
+    """Start loading the block that is _PREFETCH_BLOCKS after the pointer `values`. This never faults.
+
+    A block takes more instructions than the processor looks ahead, so each would otherwise wait for memory.
+    """
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        pointer = builder.gep(arguments[0], [_INT32(_PREFETCH_BLOCKS * ROTATED_BLOCK_ELEMENTS)])
+        for address in _list_pointers(builder, pointer, _FLOATS):
+            emit_prefetch(builder, address)
+
+    return types.void(values), generate
 
 
 @define_intrinsic

@@ -3,7 +3,13 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from bodega.codec.block_intrinsics import allocate_block, decode_block, encode_block, get_pointer
+from bodega.codec.block_intrinsics import (
+    allocate_block,
+    decode_block,
+    encode_block,
+    get_pointer,
+    prefetch_ahead,
+)
 from bodega.protocol.rotated_blocks import (
     PLANE_BYTES,
     ROTATED_BLOCK_ELEMENTS,
@@ -28,6 +34,8 @@ def encode_range(
     byte_offset = 0
     for offset in range(0, len(values), ROTATED_BLOCK_ELEMENTS):
         minuend, subtrahend = get_pointer(values, offset), get_pointer(base, offset) if len(base) else zeros
+        prefetch_ahead(minuend)
+        prefetch_ahead(subtrahend)
         if offset + ROTATED_BLOCK_ELEMENTS > len(values):
             for index in range(len(values) - offset):
                 partial_block[index] = minuend[index] - subtrahend[index]
@@ -53,6 +61,7 @@ def decode_range(
     byte_offset = 0
     for offset in range(-(start % ROTATED_BLOCK_ELEMENTS), len(output), ROTATED_BLOCK_ELEMENTS):
         target, addend = get_pointer(output, offset), get_pointer(base, offset) if len(base) else zeros
+        prefetch_ahead(addend)
         is_partial = offset < 0 or offset + ROTATED_BLOCK_ELEMENTS > len(output)
         if is_partial:
             target, addend = partial_block, zeros

@@ -6,15 +6,14 @@ import numpy as np
 import numpy.typing as npt
 from llvmlite import ir
 from numba import types
-from numba.core import cgutils
 
 from bodega.runtime.kernel_compiler import compile_inner_kernel as compile_inner_kernel
 from bodega.runtime.kernel_compiler import compile_kernel as compile_kernel
 from bodega.runtime.kernel_compiler import define_intrinsic as define_intrinsic
+from bodega.runtime.kernel_compiler import emit_prefetch
 
 WordArray = npt.NDArray[np.uint64]
 
-_INT32 = ir.IntType(32)
 _INT64 = ir.IntType(64)
 _BYTE_POINTER = ir.IntType(8).as_pointer()
 
@@ -29,12 +28,6 @@ def view_read_only(array: WordArray) -> WordArray:
     return view
 
 
-def _emit_prefetch(builder: Any, pointer: Any) -> None:
-    function_type = ir.FunctionType(ir.VoidType(), [_BYTE_POINTER, _INT32, _INT32, _INT32])
-    function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
-    builder.call(function, [pointer, _INT32(0), _INT32(3), _INT32(1)])  # Read, all cache levels, data.
-
-
 @define_intrinsic
 def prefetch(typing_context: Any, array: Any, index: Any) -> Any:
     """`prefetch(array, index)` starts loading `array[index]` (a row, if 2-D) into the CPU cache."""
@@ -42,7 +35,7 @@ def prefetch(typing_context: Any, array: Any, index: Any) -> Any:
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
         structure = context.make_array(array)(context, builder, arguments[0])
         offset = builder.mul(arguments[1], builder.extract_value(structure.strides, 0))
-        _emit_prefetch(builder, builder.gep(builder.bitcast(structure.data, _BYTE_POINTER), [offset]))
+        emit_prefetch(builder, builder.gep(builder.bitcast(structure.data, _BYTE_POINTER), [offset]))
 
     return types.void(array, types.int64), generate
 
@@ -52,7 +45,7 @@ def prefetch_address(typing_context: Any, address: Any) -> Any:
     """`prefetch_address(address)` starts loading one cache line. It never faults."""
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-        _emit_prefetch(builder, builder.inttoptr(arguments[0], _BYTE_POINTER))
+        emit_prefetch(builder, builder.inttoptr(arguments[0], _BYTE_POINTER))
 
     return types.void(types.int64), generate
 

@@ -4,6 +4,8 @@ from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
 import numba
+from llvmlite import ir
+from numba.core import cgutils
 from numba.extending import intrinsic
 
 from bodega.runtime.kernel_cache import KernelCache
@@ -29,3 +31,12 @@ def compile_inner_kernel(function: FunctionT) -> FunctionT:
 def define_intrinsic(definition: Callable[..., Any]) -> Callable[..., Any]:
     """Register a function that emits LLVM code. Only kernels can call the result."""
     return cast(Callable[..., Any], intrinsic(definition))
+
+
+def emit_prefetch(builder: Any, pointer: Any) -> None:
+    """Emit the instruction that starts loading the cache line at `pointer`."""
+    int32, byte_pointer = ir.IntType(32), ir.IntType(8).as_pointer()
+    function_type = ir.FunctionType(ir.VoidType(), [byte_pointer, int32, int32, int32])
+    function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
+    # The constants mean: for reading, into all cache levels, as data.
+    builder.call(function, [builder.bitcast(pointer, byte_pointer), int32(0), int32(3), int32(1)])
