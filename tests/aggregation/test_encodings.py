@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from bodega.codec.deltas import decode_delta, encode_delta
+from bodega.codec.deltas import decode_delta, encode_delta, rotate_delta
 from bodega.protocol import slices
 from bodega.protocol.encodings import (
     choose_encodings,
@@ -81,6 +81,20 @@ def test_invalid_rotated_blocks_are_refused():
             validate_update(schema, view_update({"a": blocks}, b"", (), b"seed"))
 
 
+@pytest.mark.parametrize("encoding", [Encoding.EXACT, Encoding.ROTATED2])
+def test_adjacent_tensors_have_the_right_norms_and_error(encoding):
+    schema = dict.fromkeys("abcde", TensorSpec("F32", [2, 128]))
+    delta = {
+        name: encode_delta(name, np.ones((2, 128), "f"), schema[name], encoding, b"s") for name in "abde"
+    }
+    expected_norm = np.linalg.norm([decode_delta(name, data, 256, b"s") for name, data in delta.items()])
+    delta["c"] = np.ones((2, 128), "f")
+    assert validate_update(schema, view_update(delta, b"", ["c"], b"s")) == pytest.approx((expected_norm, 16))
+    delta["e"] = encode_delta("e", delta["c"] * np.nan, schema["e"], encoding, b"s")
+    with pytest.raises(InputError, match=r"tensor 'e' .* not finite"):
+        validate_update(schema, view_update(delta, b"", ["c"], b"s"))
+
+
 def test_only_large_mean_runs_are_encoded_by_default():
     small, large = ({"a": TensorSpec("F32", [count])} for count in (2**18, 2**18 + 1))
     assert choose_encodings(large, Aggregation.MEAN, None, None) == ("rotated2", "bf16")
@@ -91,6 +105,28 @@ def test_only_large_mean_runs_are_encoded_by_default():
         choose_encodings(large, Aggregation.SUM, "int8", None)
     with pytest.raises(InputError, match="expected exact or bf16"):
         choose_encodings(large, Aggregation.MEAN, None, "int8")
+
+
+async def restart_store(cluster, aggregation, cluster_version):
+    replace = msgspec.structs.replace
+    manifest = replace(
+        cluster.config.manifest, aggregation=aggregation, initial_cluster_version=cluster_version
+    )
+    cluster.config = replace(cluster.config, manifest=manifest)
+    await cluster.restart_store("store-0")
+
+
+@pytest.mark.parametrize(("aggregation", "cluster_version"), [(Aggregation.MEAN, 4), (Aggregation.SUM, 5)])
+def test_rotated_blocks_need_a_finalized_mean_run(tmp_path, aggregation, cluster_version):
+    async def scenario(cluster):
+        await restart_store(cluster, aggregation, cluster_version)
+        update = view_update(
+            {"weights": rotate_delta("weights", cluster.initial_weights, 2, b"s")}, b"", (), b"s"
+        )
+        with pytest.raises(InputError, match="need a mean run and cluster version 5"):
+            await upload_blob(cluster.member, "update.1.a", bytes(update))
+
+    run_scenario(tmp_path, scenario, 5000, store_count=1, dtype=np.float32)
 
 
 @pytest.mark.parametrize(
@@ -110,7 +146,7 @@ def test_model_is_the_sum_of_the_decoded_updates(tmp_path, monkeypatch, encoding
 
     async def scenario(cluster):
         manifest = msgspec.structs.replace(cluster.config.manifest, download_encoding=Encoding.BF16)
-        cluster.config = msgspec.structs.replace(cluster.config, manifest=manifest)
+        await restart_store(cluster, Aggregation.MEAN, cluster_version=5)
         expected = cluster.initial_weights.astype(float)
         for update_id in "abc":
             delta = 1000 * cluster.random.standard_normal(element_count, np.float32)
@@ -121,6 +157,7 @@ def test_model_is_the_sum_of_the_decoded_updates(tmp_path, monkeypatch, encoding
             assert len(data) < 2.1 * element_count
             blob = await upload_blob(cluster.member, f"update.1.{update_id}", data)
             cluster.ledger.accept_update(update_id, blob.digest)
+        cluster.config = msgspec.structs.replace(cluster.config, manifest=manifest)  # The aggregator sums.
         cluster.start_aggregator()
         weights = await cluster.fetch_final_weights()
         np.testing.assert_allclose(weights, expected, rtol=1e-7)

@@ -1,3 +1,5 @@
+import copy
+
 import ml_dtypes
 import numpy as np
 import pytest
@@ -38,6 +40,21 @@ def test_float_sum_and_mean(dtype, size):
     values = np.ones(size, dtype)
     assert (fold_deltas(values, [8, -4]) == 5).all()
     assert (fold_deltas(values, [8, -4], create_rounds([0.75, 0.25])) == 6).all()
+
+
+@float_dtypes
+def test_arguments_change_only_with_may_overwrite_and_the_result_is_the_same(dtype):
+    version = {"t": np.ones(3, dtype), "buffer": np.ones(3, dtype)}, {}
+    for index, weight in enumerate(create_rounds([0.25] * 4, 3)):
+        weight.lookahead_factor = 0.5 * (index < 3)
+        original, results = copy.deepcopy(version), []
+        for may_overwrite in (False, True):
+            np.testing.assert_equal(version, original)
+            accumulator = UpdateAccumulator(*version, may_overwrite)
+            accumulator.add_update(dict.fromkeys(version[0], np.full(3, index, dtype)), weight, ["buffer"])
+            results.append(accumulator.compute_version())
+        np.testing.assert_equal(*results)
+        version = results[1]
 
 
 @pytest.mark.parametrize("dtype", [np.float32, ml_dtypes.bfloat16, np.int64])

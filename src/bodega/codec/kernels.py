@@ -27,7 +27,7 @@ def encode_range(
     bit_count: int,
     sign_bits: NDArray[np.uint8],
     start: int,
-    step: np.float32,
+    step: float,
     is_unbiased: bool,
 ) -> None:
     zeros, partial_block = allocate_block(), allocate_block()
@@ -55,7 +55,7 @@ def decode_range(
     bit_count: int,
     sign_bits: NDArray[np.uint8],
     start: int,
-    factor: np.float32,
+    factor: float,
 ) -> None:
     zeros, partial_block = allocate_block(), allocate_block()
     byte_offset = 0

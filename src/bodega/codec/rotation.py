@@ -4,6 +4,9 @@ The functions are deterministic, release the GIL, and allocate no temporary arra
 arguments are contiguous. `start` is the index, in the whole sequence, of the first value of a call.
 """
 
+import functools
+import importlib
+from types import ModuleType
 from typing import Any
 
 import numpy as np
@@ -38,8 +41,6 @@ def encode_blocks(
     needs. Otherwise the scale minimizes the squared error. A block with a difference that is not finite gets
     the scale NaN. `start` must be a multiple of ROTATED_BLOCK_ELEMENTS.
     """
-    from bodega.codec.kernels import encode_range
-
     if start % ROTATED_BLOCK_ELEMENTS:
         raise InvariantError(f"{start=} is not a multiple of {ROTATED_BLOCK_ELEMENTS}")
     values = values.reshape(-1)
@@ -48,14 +49,14 @@ def encode_blocks(
     is_converted = not values.dtype == base.dtype == np.float32
     piece_size = _CONVERTED_PIECE_ELEMENTS if is_converted else max(1, values.size)
     for offset in range(0, values.size, piece_size):
-        encode_range(
+        _load_kernels().encode_range(
             _view_input(values[offset : offset + piece_size], np.float32),
             _view_input(base[offset : offset + piece_size], np.float32),
             blocks[offset // ROTATED_BLOCK_ELEMENTS :].view(np.uint8),
             bit_count,
             derive_sign_bits(seed),
             start + offset,
-            np.float32(QUANTIZER_STEPS[bit_count]),
+            QUANTIZER_STEPS[bit_count],
             is_unbiased,
         )
     return blocks
@@ -75,8 +76,6 @@ def decode_blocks(
     `blocks[0]` is the block that contains value `start`, which need not be aligned. Each scale is first
     multiplied by `factor`.
     """
-    from bodega.codec.kernels import decode_range
-
     bit_count = get_bit_count(blocks)
     block_count = count_rotated_blocks(start % ROTATED_BLOCK_ELEMENTS + output.size)
     if (
@@ -89,16 +88,21 @@ def decode_blocks(
         )
     if output.dtype != np.float32 or not output.flags.carray:
         raise InvariantError(f"output of {output.dtype} is not a writable, contiguous array of float32")
-    decode_range(
-        _view_input(np.ascontiguousarray(blocks).view(np.uint8), np.uint8),
+    _load_kernels().decode_range(
+        _view_input(blocks.ravel().view(np.uint8), np.uint8),
         _view_input(_flatten_base(base, output.size), np.float32),
         output.reshape(-1),
         bit_count,
         derive_sign_bits(seed),
         start,
-        np.float32(factor),
+        float(factor),
     )
     return output
+
+
+@functools.cache
+def _load_kernels() -> ModuleType:
+    return importlib.import_module("bodega.codec.kernels")
 
 
 def _flatten_base(base: NDArray[Any] | None, element_count: int) -> NDArray[Any]:

@@ -65,6 +65,14 @@ class Header(NamedTuple):
     rotation_seed: bytes = b""  # Of an update's rotated blocks.
 
 
+class UpdateRules(NamedTuple):
+    checks_constants: bool  # An integer tensor that is known to be constant needs a delta of 0.
+    allows_rotation: bool
+
+
+ACCEPTED_UPDATE_RULES = UpdateRules(checks_constants=False, allows_rotation=True)
+
+
 class _Metadata(msgspec.Struct):
     buffers: str = ""  # A JSON list of tensor names; safetensors allows only strings here.
     rotation_seed: Annotated[str, msgspec.Meta(pattern="^([0-9a-f]{2}){1,32}$")] = ""
@@ -249,16 +257,14 @@ class UpdateValidator:
     """Takes an update of `byte_count` bytes in pieces, and keeps only its header in memory."""
 
     def __init__(
-        self, schema: Mapping[str, TensorSpec], byte_count: int, checks_constants: bool = False
+        self, schema: Mapping[str, TensorSpec], byte_count: int, rules: UpdateRules = ACCEPTED_UPDATE_RULES
     ) -> None:
-        """With `checks_constants`, an integer tensor that is known to be constant needs a delta of 0."""
         # L2 norms of the values so far: of the floats' deltas, the buffers and the integers' deltas.
         self.norm = self.buffer_norm = self.integer_norm = 0.0
-        self.is_rotated = False  # The header has a tensor of rotated blocks.
         self._buffer_names: frozenset[str] = frozenset()
         self._schema = schema
         self._byte_count = byte_count
-        self._checks_constants = checks_constants
+        self._rules = rules
         self._data_start = 0  # Until the header is complete.
         self._offset = 0  # In the update, of the first byte of `_remainder`.
         self._remainder = b""  # The start of the header, or of one element.
@@ -285,7 +291,21 @@ class UpdateValidator:
         base = self._data_start - self._offset
         consumed_count = len(data)
         start = max(0, base)  # The tensors are contiguous.
+        may_combine = True
         while self._unread_names:
+            if may_combine and (tensor_count := self._count_similar_tensors(len(data) - base)) > 1:
+                stop = base + self._unread_stop_offsets[-tensor_count]
+                try:
+                    self._add_values(
+                        self._unread_names[-1],
+                        np.frombuffer(data[start:stop], get_dtype(self._unread_dtypes[-1])),
+                    )
+                except InputError:
+                    may_combine = False  # Check them one by one, so that the error names the right tensor.
+                else:
+                    self._remove_tensors(tensor_count)
+                    start = stop
+                continue
             stop, dtype = base + self._unread_stop_offsets[-1], get_dtype(self._unread_dtypes[-1])
             count = (min(stop, len(data)) - start) // dtype.itemsize
             if dtype.kind != "b":
@@ -293,21 +313,38 @@ class UpdateValidator:
             if stop > len(data):
                 consumed_count = start + count * dtype.itemsize
                 break
-            del self._unread_names[-1], self._unread_dtypes[-1], self._unread_stop_offsets[-1]
+            self._remove_tensors(1)
             start = stop
         self._remainder = bytes(data[consumed_count:])
         self._offset += consumed_count
+
+    def _count_similar_tensors(self, max_stop_offset: int) -> int:
+        """Return how many of the next tensors are complete float deltas of one dtype, which need one norm."""
+        dtype_name, count = self._unread_dtypes[-1], 0
+        if dtype_name in FLOAT_DTYPE_NAMES or dtype_name in BLOCK_DTYPES:
+            for index in reversed(range(len(self._unread_names))):
+                if (
+                    self._unread_dtypes[index] != dtype_name
+                    or self._unread_stop_offsets[index] > max_stop_offset
+                    or self._unread_names[index] in self._buffer_names
+                ):
+                    break
+                count += 1
+        return count
+
+    def _remove_tensors(self, count: int) -> None:
+        del self._unread_names[-count:], self._unread_dtypes[-count:], self._unread_stop_offsets[-count:]
 
     def _check_header(self, data: memoryview) -> bool:
         """Return whether `data` contains all of it."""
         if len(data) < min(8, self._byte_count) or len(data) < read_header_length(data, self._byte_count):
             return False
         self._data_start, entries, self._buffer_names, rotation_seed = parse_header(data, self._byte_count)
-        self.is_rotated = any(
-            is_rotated(get_dtype(name)) for name in {entry.dtype for entry in entries.values()}
-        )
-        if self.is_rotated and not rotation_seed:
-            raise InputError("the update has rotated blocks, but its metadata has no rotation_seed")
+        if any(is_rotated(get_dtype(name)) for name in {entry.dtype for entry in entries.values()}):
+            if not self._rules.allows_rotation:
+                raise InputError("the update has rotated blocks, which need a mean run and cluster version 5")
+            if not rotation_seed:
+                raise InputError("the update has rotated blocks, but its metadata has no rotation_seed")
         if unknown_names := self._buffer_names - entries.keys():
             raise InputError(
                 f"the update marks {min(unknown_names)[:200]!r} as a buffer, but has no such tensor"
@@ -321,7 +358,7 @@ class UpdateValidator:
 
     def _add_values(self, name: str, values: NDArray[Any]) -> None:
         if values.dtype.kind in "iu":
-            if self._checks_constants and name.endswith(CONSTANT_INTEGER_SUFFIX) and values.any():
+            if self._rules.checks_constants and name.endswith(CONSTANT_INTEGER_SUFFIX) and values.any():
                 raise InputError(
                     f"the update changes tensor {name!r}, which is a constant; its delta must be 0. Check "
                     "that the trainer neither overwrites it nor submits its value as a delta"

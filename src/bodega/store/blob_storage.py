@@ -18,7 +18,7 @@ from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.model_metadata import restrict_buffers
 from bodega.protocol.store_messages import MAX_BATCH_BYTES, BlobKey
-from bodega.protocol.tensors import UpdateValidator
+from bodega.protocol.tensors import ACCEPTED_UPDATE_RULES, UpdateRules, UpdateValidator
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import Disk
 from bodega.store import blob_format
@@ -111,12 +111,12 @@ class BlobStorage:
         offset: int,
         data: bytes | memoryview,
         min_free_bytes: int,
-        checks_constants: bool = False,
+        rules: UpdateRules = ACCEPTED_UPDATE_RULES,
     ) -> Awaitable[int]:
         """Return the next offset to write. It is `info.byte_count` once the blob is validated and durable.
 
         A single-chunk blob is validated before this returns, and `read_written_chunk` has it from then on.
-        `checks_constants` is that of UpdateValidator. A repair omits it, since its update is accepted.
+        A repair omits `rules`, since its update is accepted.
         """
 
         async def finish_write(write: Awaitable[int | None]) -> int:
@@ -134,9 +134,9 @@ class BlobStorage:
             return info.byte_count if next_offset is None else next_offset
 
         if info.byte_count <= MAX_BLOB_CHUNK_BYTES:
-            return finish_write(self._append_to_log(info, bytes(data), min_free_bytes, checks_constants))
+            return finish_write(self._append_to_log(info, bytes(data), min_free_bytes, rules))
         if not offset and not self.has_started(info):
-            self._start_upload(info, min_free_bytes, checks_constants)
+            self._start_upload(info, min_free_bytes, rules)
         return finish_write(
             self._append_to_file(info, offset, data, min(min_free_bytes, self._get_reserved_bytes()))
         )
@@ -158,10 +158,10 @@ class BlobStorage:
         )
 
     def _append_to_log(
-        self, info: BlobInfo, data: bytes, min_free_bytes: int, checks_constants: bool
+        self, info: BlobInfo, data: bytes, min_free_bytes: int, rules: UpdateRules
     ) -> asyncio.Future[None]:
         check_digest(info, hash_blob(data, info.digest))
-        if validator := self._create_validator(info, checks_constants):
+        if validator := self._create_validator(info, rules):
             validator.check_bytes(data)
             info = msgspec.structs.replace(info, norms=validator.norms)
         self._reserve_space(info, min_free_bytes)
@@ -371,10 +371,10 @@ class BlobStorage:
                 )
             )
 
-    def _start_upload(self, info: BlobInfo, min_free_bytes: int, checks_constants: bool) -> None:
+    def _start_upload(self, info: BlobInfo, min_free_bytes: int, rules: UpdateRules) -> None:
         self._reserve_space(info, min_free_bytes)
         path = self._directory / self.index.allocate_file_name(PARTIAL_SUFFIX)
-        upload = PartialUpload(info, path, self._disk, self._create_validator(info, checks_constants))
+        upload = PartialUpload(info, path, self._disk, self._create_validator(info, rules))
         self.partial_uploads[info.key, info.byte_count] = upload
         self.index.member_byte_counts[info.member_number] += info.byte_count
 
@@ -433,13 +433,15 @@ class BlobStorage:
             self._forget_upload(upload)
             await asyncio.to_thread(_delete_file, upload.path)
 
-    def _create_validator(self, info: BlobInfo, checks_constants: bool = False) -> UpdateValidator | None:
+    def _create_validator(
+        self, info: BlobInfo, rules: UpdateRules = ACCEPTED_UPDATE_RULES
+    ) -> UpdateValidator | None:
         """Only aggregators write models, and the store does not look inside them."""
         if info.session_id is None:
             return None
         names = self.optional_buffer_names
         schema = self._schema if names is None else restrict_buffers(self._schema, names)
-        return UpdateValidator(schema, info.byte_count, checks_constants)
+        return UpdateValidator(schema, info.byte_count, rules)
 
     def is_oversized(self, info: BlobInfo) -> bool:
         return info.session_id is not None and info.byte_count > self._max_update_bytes

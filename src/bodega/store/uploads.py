@@ -18,6 +18,7 @@ from bodega.protocol.ledger_messages import AcceptMemberUpdate
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.receipts import sign_blob
+from bodega.protocol.tensors import UpdateRules
 from bodega.protocol.upload_messages import ReplicateChunks, UploadChunk, UploadProgress
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.store.admission import Admission
@@ -140,12 +141,14 @@ class UploadReceiver:
         if not chunk.data:
             return get_next_offset()
         min_free_bytes = self._admission.get_min_free_bytes(info)
-        # Before cluster version 5, a store of release 0.4.0 could wait for a replica that its peers refuse.
-        checks_constants = (
+        # Before cluster version 5, a store of release 0.4.0 could wait for a replica that its peers refuse,
+        # and an aggregator of that release could not fold rotated blocks.
+        is_upgraded_mean = (
             self._context.config.manifest.aggregation == Aggregation.MEAN
             and self._context.cluster_version >= CLUSTER_VERSION_5
         )
-        write = storage.write_chunk(info, chunk.offset, chunk.data, min_free_bytes, checks_constants)
+        rules = UpdateRules(checks_constants=is_upgraded_mean, allows_rotation=is_upgraded_mean)
+        write = storage.write_chunk(info, chunk.offset, chunk.data, min_free_bytes, rules)
         return self._wait_for_write(write)
 
     async def _wait_for_write(self, write: Awaitable[int]) -> int:
