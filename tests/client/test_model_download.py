@@ -44,7 +44,10 @@ def test_large_model_and_buffers_of_a_mean_run(start_new_cluster, tmp_path):
     }
     safetensors.numpy.save_file(initial, tmp_path / "initial.safetensors")
     cluster = start_new_cluster(
-        node_count=1, tag_scheme=TagScheme.SHARED_KEY, model_path=tmp_path / "initial.safetensors"
+        node_count=1,
+        tag_scheme=TagScheme.SHARED_KEY,
+        model_path=tmp_path / "initial.safetensors",
+        upload_encoding="int4",  # It encodes a constant delta exactly.
     )
     credentials = cluster.add_member("member", tmp_path / "member.toml")
     with bodega.Client(credentials, bodega.Texts(["a", "b"]), tmp_path / "state") as client:

@@ -1,0 +1,60 @@
+// Encodes a tensor's change as the rotated blocks of docs/protocol.md.
+
+import { createHash } from "node:crypto";
+
+const BLOCK_SIZE = 256;
+const PLANE_BYTES = 32;
+const SIGN_PERIOD = 1021;
+const QUANTIZER_STEPS = { 1: 1.596, 2: 0.9957, 3: 0.586, 4: 0.3352 };
+
+function computeCrc32(text) {
+  let crc = ~0;
+  for (const byte of Buffer.from(text)) {
+    crc ^= byte;
+    for (let bit = 0; bit < 8; bit++) crc = (crc >>> 1) ^ (crc & 1 ? 0xedb88320 : 0);
+  }
+  return ~crc >>> 0;
+}
+
+/** Multiply `values` in place by the signs in `plane`, and then by the Hadamard matrix. */
+function rotateValues(values, plane) {
+  for (let index = 0; index < BLOCK_SIZE; index++) {
+    if ((plane[index >> 3] >> (index & 7)) & 1) values[index] *= -1;
+  }
+  for (let stride = 1; stride < BLOCK_SIZE; stride *= 2) {
+    for (let index = 0; index < BLOCK_SIZE; index++) {
+      if (index & stride) continue;
+      const other = values[index + stride];
+      values[index + stride] = values[index] - other;
+      values[index] += other;
+    }
+  }
+}
+
+/** Return one Buffer per block of `delta`, which is the flattened change of tensor `name`. */
+export function encodeBlocks(name, delta, bitCount, seed) {
+  const signs = createHash("shake128", { outputLength: (1 + SIGN_PERIOD) * PLANE_BYTES }).update(seed).digest();
+  const firstBlockNumber = computeCrc32(name);
+  return Array.from({ length: Math.ceil(delta.length / BLOCK_SIZE) }, (_, blockIndex) => {
+    const block = Buffer.alloc(4 + bitCount * PLANE_BYTES);
+    const values = new Float64Array(BLOCK_SIZE);
+    values.set(delta.subarray(blockIndex * BLOCK_SIZE, (blockIndex + 1) * BLOCK_SIZE));
+    const norm = Math.hypot(...values);
+    if (norm === 0) return block;
+    rotateValues(values, signs.subarray((1 + ((firstBlockNumber + blockIndex) % SIGN_PERIOD)) * PLANE_BYTES));
+    rotateValues(values, signs);
+    const step = QUANTIZER_STEPS[bitCount] * norm * Math.sqrt(BLOCK_SIZE); // The rotation multiplies norms by 256.
+    const codeCount = 2 ** bitCount;
+    let product = 0;
+    for (const [index, value] of values.entries()) {
+      const code = Math.min(Math.max(Math.floor(value / step) + codeCount / 2, 0), codeCount - 1);
+      product += (2 * code + 1 - codeCount) * value;
+      for (let plane = 0; plane < bitCount; plane++) {
+        block[4 + plane * PLANE_BYTES + (index >> 3)] |= ((code >> plane) & 1) << (index & 7);
+      }
+    }
+    const scale = norm ** 2 / product;
+    block.writeFloatLE(scale < 2 ** -126 ? 0 : scale);
+    return block;
+  });
+}
