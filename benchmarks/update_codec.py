@@ -56,7 +56,9 @@ def measure_costs(weights, model, manifest):
     for start in range(0, len(deltas), tensor_count := max(1, SLICE_ELEMENTS // size)):
         part = dict(deltas[start : start + tensor_count])
         values = {name: weights[name].ravel() for name in part}
-        state = {f"bodega.{kind}.{name}": values[name] / 100 for name in part for kind in ("round_sum", "momentum")}
+        state = {
+            f"bodega.{kind}.{name}": values[name] / 100 for name in part for kind in ("round_sum", "momentum")
+        }
         accumulator = run_step("version", UpdateAccumulator, values, state)
         for _ in range(FOLD_COUNT):
             run_step("fold", accumulator.add_update, part, WEIGHT)
@@ -72,8 +74,12 @@ def main():
     parser.add_argument("--shape", type=int, nargs="+", default=[64, 4096])
     arguments = parser.parse_args()
     random = np.random.default_rng(0)
-    base = {str(index): random.standard_normal(arguments.shape, np.float32) for index in range(arguments.tensors)}
-    weights = {name: values + random.standard_normal(values.shape, np.float32) / 100 for name, values in base.items()}
+    base = {
+        str(index): random.standard_normal(arguments.shape, np.float32) for index in range(arguments.tensors)
+    }
+    weights = {
+        name: values + random.standard_normal(values.shape, np.float32) / 100 for name, values in base.items()
+    }
     model = Model(ModelVersion(0, bytes(32), 0), memoryview(encode_tensors(base)))
     manifest = RunManifest("", 1, None, Aggregation.MEAN, initial_cluster_version=LATEST_CLUSTER_VERSION)
     for repetition in range(4):
