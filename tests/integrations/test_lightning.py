@@ -209,6 +209,16 @@ def test_model_of_the_run_may_be_a_submodule(counting_run, client):
     assert counting_run.fetch_counts() == ONCE_EACH
 
 
+def test_gradient_that_the_module_keeps_is_not_applied_again(counting_run, client):
+    fit_task(
+        next(client.iter_tasks()),
+        create_module(optimizer_zero_grad=lambda *_: None),
+        create_trainer(),
+        get_id,
+    )
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
 def test_compiled_module_is_trained_in_every_task(counting_run, client):
     module, trainer = torch.compile(CountingModule(), backend="eager"), create_trainer()
     for task in client.iter_tasks(30):

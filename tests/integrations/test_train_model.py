@@ -11,6 +11,7 @@ require_modules("torch")
 
 import torch
 from torch.overrides import TorchFunctionMode
+from torch.utils.checkpoint import checkpoint
 
 import bodega
 from bodega.integrations.pytorch import DeclaredBatch, submit_weights, train_model
@@ -147,6 +148,43 @@ def test_loss_that_is_never_finite_trains_nothing_after_the_scale_underflows(cou
         )
     assert scaler.get_scale() == 0
     assert client.get_statistics().trained_record_count == 0
+
+
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16])
+def test_counts_are_exact_with_compilation_checkpointing_and_a_fused_optimizer(counting_run, client, dtype):
+    def compute_checkpointed_loss(model, ids):
+        overflows = dtype == torch.float16 and next(call_numbers) in (0, 7)
+        return checkpoint(compute_loss, model, ids, use_reentrant=False) * (torch.inf if overflows else 1)
+
+    model, call_numbers = torch.compile(CountingModel(), backend="aot_eager"), itertools.count()
+    for task in client.iter_tasks(30):
+        train_counters(
+            task,
+            model,
+            compute_loss=compute_checkpointed_loss,
+            create_optimizer=functools.partial(torch.optim.SGD, lr=1, fused=True),
+            split_row=lambda row: [row] * 5,
+            batch_size=4,
+            autocast_dtype=dtype,
+            num_workers=1,
+        )
+    assert counting_run.fetch_counts() == [5] * RECORD_COUNT
+
+
+def test_overflow_in_an_interrupted_step_does_not_repeat_the_next_attempts_step(counting_run, client):
+    class FailingScaler(torch.GradScaler):
+        def step(self, optimizer):
+            self.__class__ = torch.GradScaler
+            self.unscale_(optimizer)
+            raise torch.OutOfMemoryError
+
+    task, model, scaler = next(client.iter_tasks()), CountingModel(), FailingScaler("cpu")
+    with pytest.raises(torch.OutOfMemoryError):
+        train_counters(
+            task, model, compute_loss=lambda *inputs: compute_loss(*inputs) * torch.inf, scaler=scaler
+        )
+    assert train_counters(task, model, scaler=scaler).record_count == RECORD_COUNT
+    assert counting_run.fetch_counts() == ONCE_EACH
 
 
 class ReadCounter(TorchFunctionMode):

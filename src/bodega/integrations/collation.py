@@ -86,8 +86,10 @@ class PaddingCollator:
             for name in _list_field_names(items)
         }
         if "input_ids" in batch and "attention_mask" not in batch:
-            masks = [torch.ones(np.shape(item["input_ids"]), dtype=torch.int64) for item in items]
-            batch["attention_mask"] = self._pad_values(masks, 0)
+            batch["attention_mask"] = mask = torch.ones(np.shape(batch["input_ids"]), dtype=torch.int64)
+            for row_number, item in enumerate(items if mask.ndim > 1 else ()):
+                if (length := len(item["input_ids"])) < mask.shape[1]:
+                    mask[row_number, length:] = 0
         return batch
 
     def _pad_values(self, values: list[Any], pad_value: int) -> Any:
@@ -97,6 +99,8 @@ class PaddingCollator:
         is_number_list = isinstance(first, list) and all(isinstance(value, int | float) for value in first)
         if is_number_list or getattr(first, "ndim", 0) > 0:
             sequences = [torch.as_tensor(value) for value in values]
+            if len({(sequence.shape, sequence.dtype) for sequence in sequences}) == 1:
+                return torch.stack(sequences)
             longest = max(sequences, key=len)
             dtypes = (sequence.dtype for sequence in sequences if len(sequence))
             dtype = functools.reduce(torch.promote_types, dtypes, longest.dtype)

@@ -231,7 +231,13 @@ class _TaskOptimization(_AutomaticOptimization):
         return result
 
     def _make_zero_grad_fn(self, batch_idx: int, optimizer: Any) -> Callable[[], None] | None:
-        return super()._make_zero_grad_fn(0, optimizer) if self.batch is self.step[0] else None
+        run_hooks: Any = super()._make_zero_grad_fn(0, optimizer)
+
+        def clear_gradients() -> None:
+            run_hooks()
+            optimizer.zero_grad()  # A gradient that `optimizer_zero_grad` has kept would be applied twice.
+
+        return clear_gradients if self.batch is self.step[0] else None
 
     def _make_backward_fn(self, optimizer: Any) -> Callable[[torch.Tensor], None]:
         strategy, precision, module = self.trainer.strategy, self.trainer.precision_plugin, self._module

@@ -31,6 +31,13 @@ def get_local_tensor(tensor: Any) -> torch.Tensor:
     return tensor.detach().to_local() if is_sharded(tensor) else tensor
 
 
+def get_compute_device(model: torch.nn.Module) -> torch.device:
+    """FSDP2 may keep its shards on the host, and compute on its mesh's current device."""
+    parameter: Any = next(model.parameters())
+    is_offloaded = is_sharded(parameter) and parameter.is_cpu
+    return torch.device(parameter.device_mesh.device_type) if is_offloaded else parameter.device
+
+
 def reshard_model(model: torch.nn.Module) -> None:
     """After a forward pass without a backward pass, `model.parameters()` yields temporary whole copies."""
     for module in _list_fsdp_modules(model):

@@ -15,7 +15,7 @@ from bodega.integrations.optimizer_step import (
     zero_new_gradients,
 )
 from bodega.integrations.running_statistics import RunningStatistics
-from bodega.integrations.sharding import get_local_tensor, is_model_sharded, reshard_model
+from bodega.integrations.sharding import get_compute_device, get_local_tensor, is_model_sharded, reshard_model
 from bodega.integrations.step_loader import StepLoader
 from bodega.integrations.step_losses import StepLosses
 from bodega.protocol.errors import InputError
@@ -118,7 +118,7 @@ class StepRecorder:
 
     @property
     def _device(self) -> torch.device:
-        return next(self._model.parameters()).device
+        return get_compute_device(self._model)
 
     def _start_step(self) -> None:
         if not self._parameters:  # The framework may replace them until its first batch.

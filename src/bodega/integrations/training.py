@@ -23,7 +23,7 @@ from bodega.integrations.optimizer_step import (
     zero_new_gradients,
 )
 from bodega.integrations.running_statistics import RunningStatistics
-from bodega.integrations.sharding import check_sharding, is_model_sharded, reshard_model
+from bodega.integrations.sharding import check_sharding, get_compute_device, is_model_sharded, reshard_model
 from bodega.integrations.step_loader import Plan, StepLoader
 from bodega.integrations.step_losses import StepLosses
 from bodega.integrations.task_dataset import RowSplitter, TaskDataset
@@ -165,7 +165,7 @@ class _Trainer:
         self._model: Any = model
         self._options = options
         self._rank_count = ranks.count
-        self._device = next(model.parameters()).device
+        self._device = get_compute_device(model)
         if scaler is None and options.autocast_dtype == torch.float16:
             scaler = _default_scalers.setdefault(model, torch.GradScaler(self._device.type))
         discard_scaler_step(scaler)
@@ -219,7 +219,7 @@ class _Trainer:
         self._optimizer.zero_grad()
         if self._scaler is not None:
             self._statistics.save_snapshot()
-        losses = [self._run_backward_pass(batch, is_last=batch is step[-1]) for batch in step]
+        losses = [self._run_backward_pass(batch, step) for batch in step]
         if not self._has_gradient():
             raise InputError(
                 "the result of compute_loss depends on no parameter of the optimizer, so records would be "
@@ -239,11 +239,11 @@ class _Trainer:
             tensor.grad is not None for group in self._optimizer.param_groups for tensor in group["params"]
         )
 
-    def _run_backward_pass(self, batch: CollatedBatch, is_last: bool) -> torch.Tensor:
+    def _run_backward_pass(self, batch: CollatedBatch, step: list[CollatedBatch]) -> torch.Tensor:
         """Add the batch's gradient, and return its term of the step's loss."""
-        dtype, had_gradient = self._options.autocast_dtype, self._has_gradient()
+        dtype, had_gradient = self._options.autocast_dtype, batch is not step[0] and self._has_gradient()
         with contextlib.ExitStack() as contexts:
-            if self._defers_reduction and not is_last:
+            if self._defers_reduction and batch is not step[-1]:
                 contexts.enter_context(self._model.no_sync())
             if batch.is_filler:
                 contexts.enter_context(zero_new_gradients(self._parameters))

@@ -124,9 +124,7 @@ class StepCounter:
     def _check_versions(self, parameters: list[Any]) -> None:
         if self._is_write_allowed:
             return
-        if self._are_all_written(
-            [parameter for parameter in parameters if id(parameter) in self.watched_ids]
-        ):
+        if self._are_all_written(parameter for parameter in parameters if id(parameter) in self.watched_ids):
             self._is_watched_model_overwritten = True
         if self._are_all_written(parameters):
             counted_ids = {
@@ -135,9 +133,11 @@ class StepCounter:
             if counted_ids.issuperset(map(id, parameters)):  # Otherwise they are another task's.
                 self._overwritten_step_count = self.step_count
 
-    def _are_all_written(self, parameters: list[Any]) -> bool:
+    def _are_all_written(self, parameters: Iterable[Any]) -> bool:
+        """Return False if there is none. It runs in every step, and then reads only the first parameter."""
         versions = ((self._versions.get(id(parameter)), parameter._version) for parameter in parameters)
-        return bool(parameters) and all(previous not in (None, current) for previous, current in versions)
+        flags = (previous not in (None, current) for previous, current in versions)
+        return next(flags, False) and all(flags)
 
 
 class _AppliedGradients:
