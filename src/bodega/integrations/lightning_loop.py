@@ -63,7 +63,8 @@ def run_fit(
             patch.object(strategy, "setup_optimizers", lambda _: epoch_loop.start_task(submodule))
         )
         patches.enter_context(patch.object(strategy, "teardown", tear_down_on_device))
-        if callable(signal.getsignal(signal.SIGTERM)):  # Lightning's handler would abandon the attempt.
+        # Lightning's handler would abandon the attempt.
+        if signal.getsignal(signal.SIGTERM) != signal.SIG_DFL:
             patches.enter_context(
                 patch.object(trainer._signal_connector, "register_signal_handlers", lambda: None)
             )
