@@ -97,13 +97,13 @@ def test_adjacent_tensors_have_the_right_norms_and_error(encoding):
 
 def test_only_large_mean_runs_are_encoded_by_default():
     small, large = ({"a": TensorSpec("F32", [count])} for count in (2**18, 2**18 + 1))
-    assert choose_encodings(large, Aggregation.MEAN, None, None) == ("rotated2", "bf16")
-    assert choose_encodings(large, Aggregation.MEAN, "exact", None) == ("exact", "bf16")
+    assert choose_encodings(large, Aggregation.MEAN, None, None) == ("rotated2", "differences")
+    assert choose_encodings(large, Aggregation.MEAN, "exact", None) == ("exact", "differences")
     assert choose_encodings(small, Aggregation.MEAN, None, None) == ("exact", "exact")
     assert choose_encodings(large, Aggregation.SUM, None, None) == ("exact", "exact")
     with pytest.raises(InputError, match="sum is exact"):
         choose_encodings(large, Aggregation.SUM, "int8", None)
-    with pytest.raises(InputError, match="expected exact or bf16"):
+    with pytest.raises(InputError, match="expected exact, bf16 or differences"):
         choose_encodings(large, Aggregation.MEAN, None, "int8")
 
 

@@ -17,7 +17,7 @@ import logging
 from bodega.aggregation.settings import AggregatorSettings
 from bodega.aggregation.slice_scheduler import SliceScheduler
 from bodega.aggregation.slice_worker import SliceWorker
-from bodega.protocol.aggregator_messages import CheckActivity, FoldedSlice, FoldSlice
+from bodega.protocol.aggregator_messages import AnchorAction, CheckActivity, FoldedSlice, FoldSlice
 from bodega.protocol.blob_sizes import estimate_update_bytes, estimate_version_bytes
 from bodega.protocol.encodings import get_upload_encoding
 from bodega.protocol.errors import (
@@ -28,6 +28,7 @@ from bodega.protocol.errors import (
     NotFoundError,
     OutcomeUnknownError,
 )
+from bodega.protocol.features import DIFFERENCE_DOWNLOADS
 from bodega.protocol.identity import Peer
 from bodega.protocol.ledger_messages import (
     AcceptedUpdate,
@@ -62,6 +63,7 @@ class Aggregator:
         config = context.config
         self._name = context.process_name
         self._router = context.router
+        self._requires_feature = context.requires_feature
         self._random = context.runtime.random
         self._settings = settings = config.get_settings("aggregator", AggregatorSettings)
         self._worker = SliceWorker(context)
@@ -189,13 +191,20 @@ class Aggregator:
         byte_count = len(updates) * self._update_byte_count + 2 * self._version_byte_count
         slice_seconds = byte_count / len(self._worker.layout.slices) / _MIN_BYTES_PER_SECOND
         self._expect_progress(slice_seconds)
-        slices = await self._scheduler.fold_slices(
-            base, updates, self._list_peers(), lambda: self._expect_progress(slice_seconds)
-        )
+
+        async def fold_slices(action: AnchorAction | None) -> list[FoldedSlice]:
+            return await self._scheduler.fold_slices(
+                base, updates, action, self._list_peers(), lambda: self._expect_progress(slice_seconds)
+            )
+
+        slices = await fold_slices(action := self._choose_anchor_action(base, updates))
+        if action and not all(part.differences for part in slices):  # The base's anchor is lost.
+            slices = await fold_slices(AnchorAction.CREATE)
         request = create_publication(
             base.version + 1 if base else 0,
             updates[-1].update_number if updates else 0,
             slices,
+            base.anchor if base else None,
         )
         request.mark = state.mark
         self._newest_version = await call_ledger(self._router, request, RECEIPT_TIMEOUT_SECONDS)
@@ -220,6 +229,14 @@ class Aggregator:
             await call_ledger(self._router, request, request.wait_seconds + _RETRY_SECONDS)
         except OutcomeUnknownError:  # Find the new leader without a long poll, which would wait again.
             await call_ledger(self._router, GetModelVersion())
+
+    def _choose_anchor_action(
+        self, base: ModelVersion | None, updates: list[AcceptedUpdate]
+    ) -> AnchorAction | None:
+        if base is None or base.anchor is None:
+            return AnchorAction.CREATE if self._requires_feature(DIFFERENCE_DOWNLOADS) else None
+        ends_round = any(update.weight is None or update.weight.ends_round for update in updates)
+        return AnchorAction.ADVANCE if ends_round else AnchorAction.KEEP
 
     def _expect_progress(self, seconds: float) -> None:
         self._progress_deadline = (

@@ -9,7 +9,7 @@ import logging
 from collections.abc import Callable
 
 from bodega.aggregation.slice_worker import SLICES_PER_WORKER, SliceWorker
-from bodega.protocol.aggregator_messages import FoldedSlice, FoldSlice
+from bodega.protocol.aggregator_messages import AnchorAction, FoldedSlice, FoldSlice
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from bodega.runtime.tasks import cancel_futures
@@ -34,13 +34,14 @@ class SliceScheduler:
         self,
         base: ModelVersion | None,
         updates: list[AcceptedUpdate],
+        anchor_action: AnchorAction | None,
         peers: list[str],
         on_progress: Callable[[], None],
     ) -> list[FoldedSlice]:
         """Raise the errors of this process's own worker."""
         slice_count = len(self._worker.layout.slices)
         if slice_count == 1:
-            return [await self._worker.fold_slice(FoldSlice(base, updates, 0))]
+            return [await self._worker.fold_slice(FoldSlice(base, updates, 0, anchor_action))]
         loop = asyncio.get_running_loop()
         names = [self._name, *(peer for peer in peers if self._exclusion_ends.get(peer, 0.0) <= loop.time())]
         unassigned_indexes = list(range(slice_count))
@@ -51,7 +52,8 @@ class SliceScheduler:
         def assign_slice(name: str) -> None:
             own_indexes = (index for index in unassigned_indexes if names[index % len(names)] == name)
             unassigned_indexes.remove(index := next(own_indexes, unassigned_indexes[-1]))
-            calls[self._start_call(name, FoldSlice(base, updates, index))] = name, index, loop.time()
+            request = FoldSlice(base, updates, index, anchor_action)
+            calls[self._start_call(name, request)] = name, index, loop.time()
 
         def exclude_peer(name: str, reason: object) -> None:
             logger.warning("continuing without aggregator %s: %s", name, reason)

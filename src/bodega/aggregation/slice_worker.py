@@ -7,6 +7,7 @@ import mmap
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
+from bodega.aggregation.anchor_writer import AnchorWriter
 from bodega.aggregation.folding import SliceUpdate, UpdateAccumulator, list_weights
 from bodega.aggregation.progress_reporter import ProgressReporter
 from bodega.protocol.aggregator_messages import FoldedSlice, FoldSlice
@@ -52,6 +53,7 @@ class SliceWorker:
         self.layout = ModelLayout(context.config.model_schema)
         self._router = context.router
         self._reader = TensorReader(context.router)
+        self._anchors = AnchorWriter(self._reader.blob_reader, self.layout, context.config.manifest)
         self._initial_model_path = context.node_directory / INITIAL_MODEL_FILE_NAME
         self._unverified_digest = context.config.manifest.initial_model_digest
         self._aggregation = context.config.manifest.aggregation
@@ -90,10 +92,12 @@ class SliceWorker:
                     accumulator, request.updates, index, functools.partial(record_position, "fold")
                 )
                 model, state = await asyncio.to_thread(accumulator.compute_version)
-            rounded_blob = None
+            rounded_blob = difference_blobs = None
             weights_blob = await upload_slice(BlobKind.MODEL, self.layout.encode_slice(index, model))
             state_blob = await upload_slice(BlobKind.STATE, view_file(state)) if state else None
-            if self._rounded_names:
+            if request.anchor_action:
+                difference_blobs = await self._anchors.write_blobs(request, model, upload_slice)
+            elif self._rounded_names:
                 data = await asyncio.to_thread(
                     self.layout.encode_rounded_slice, index, model, self._rounded_names
                 )
@@ -102,7 +106,7 @@ class SliceWorker:
         if byte_count + sum(cached.byte_count for cached in self._cache.values()) <= _MAX_CACHE_BYTES:
             digests = (weights_blob.digest, state_blob.digest if state_blob else None)
             self._cache[index] = _CachedSlice(digests, byte_count, model, state)
-        return FoldedSlice(weights_blob, state_blob, rounded_blob)
+        return FoldedSlice(weights_blob, state_blob, rounded_blob, difference_blobs)
 
     async def _read_base(self, base: ModelVersion, index: int) -> tuple[Tensors, Tensors]:
         """Return the slice's weights and state."""

@@ -16,6 +16,7 @@ import numpy as np
 
 from bodega.bench.crowd_clients import CrowdLog, TimingRouter
 from bodega.bench.crowd_corpus import CorpusSpec, TaggedCorpus
+from bodega.bench.lagging_anchors import LaggingAnchorCache
 from bodega.bench.member_link import MemberLink
 from bodega.bench.model_deltas import StandInModel
 from bodega.bench.options import BenchOptions
@@ -109,7 +110,10 @@ class _Trainer:
 
     def _discard_downloads(self) -> None:
         """Each task stands for that of another member, whose previous download is one round old."""
-        self.client._get_engine().models.model = None
+        models = self.client._get_engine().models
+        models.model = None
+        if not isinstance(models._anchors, LaggingAnchorCache):
+            models._anchors = LaggingAnchorCache(models._router, models._directory)
 
     async def _train_task(self, task: AsyncTask) -> None:
         record_count, start_time = self._options.model.records_per_task, time.monotonic()

@@ -14,6 +14,7 @@ from bodega.cluster.access.revocation import collect_revocations
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, check_empty, initialize_cluster
 from bodega.cluster.planning.machines import MachinesFile
+from bodega.protocol.encodings import DIFFERENCES, get_download_option, get_upload_encoding
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import (
     DEFAULT_LEASE_SECONDS,
@@ -120,13 +121,13 @@ from bodega.runtime.config_file import read_config_file
     "--upload-encoding",
     type=click.Choice([encoding.value for encoding in Encoding]),
     help="Of the large tensors of members' updates.  "
-    "[default: int4 for mean with a model over 1 MiB, else exact]",
+    "[default: rotated2 for mean with a model over 1 MiB, else exact]",
 )
 @click.option(
     "--download-encoding",
-    type=click.Choice([Encoding.EXACT.value, Encoding.BF16.value]),
-    help="Of the large F32 tensors that tasks start from. Exports are always exact.  "
-    "[default: bf16 for mean with a model over 1 MiB, else exact]",
+    type=click.Choice([Encoding.EXACT.value, Encoding.BF16.value, DIFFERENCES]),
+    help="Of the large tensors that tasks start from. Exports are always exact.  "
+    "[default: differences for mean with a model over 1 MiB, else exact]",
 )
 def init_cluster(
     directory: Path,
@@ -166,8 +167,8 @@ def init_cluster(
     print_progress(
         f"Created {cluster.path}: {len(plan.topology.processes)} processes, {plan.manifest.shard_count} "
         f"shards, {plan.manifest.tags.scheme} tags, {plan.manifest.tags.normalization} normalization, "
-        f"{plan.manifest.aggregation} aggregation, {plan.manifest.upload_encoding} uploads, "
-        f"{plan.manifest.download_encoding} downloads."
+        f"{plan.manifest.aggregation} aggregation, {get_upload_encoding(plan.manifest)} uploads, "
+        f"{get_download_option(plan.manifest)} downloads."
     )
     if pinned := find_pinned_recipe(plan.manifest.model_metadata):
         print_progress(f"Its recipe trains {pinned.recipe.model.name} at {pinned.recipe.model.revision}.")

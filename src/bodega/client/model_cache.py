@@ -6,9 +6,10 @@ import math
 from collections.abc import Iterator
 from pathlib import Path
 
+from bodega.client.models.anchor_cache import AnchorCache
 from bodega.client.models.model_copy import Model, fetch_version, wait_for_base_version
 from bodega.protocol.errors import BodegaError, NotFoundError
-from bodega.protocol.ledger_messages import GetModelVersion, GetRebaseVersion, Verdict
+from bodega.protocol.ledger_messages import GetModelVersion, GetRebaseVersion, ModelVersion, Verdict
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.weights import MAX_CONCURRENT_SHARE
 from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS
@@ -42,6 +43,8 @@ class ModelCache:
         self.is_model_outdated = False  # That wait was ended, so no update may be based on `model`.
         self._router = router
         self._directory = directory
+        self._anchors = AnchorCache(router, directory)
+        self._anchor_follower: asyncio.Task[None] | None = None  # From a task's start to the next download.
         self._is_model_reused = False  # A task got it because a prefetch was late.
         self._download_seconds = 0.0
         self._min_download_seconds = 0.0  # Of the last two downloads, since one may include an outage.
@@ -66,6 +69,9 @@ class ModelCache:
         self._task_start_time = loop.time()
         self._was_task_full, self._task_fraction = self._task_fraction >= 1, 0.0
         self._schedule_prefetch(task_seconds)
+        self._cancel_anchor_follower()
+        if model.has_anchor:
+            self._anchor_follower = self._router.start_background_task(self._anchors.follow_anchors())
         return model
 
     def report_task_progress(self, fraction: float) -> None:
@@ -111,7 +117,7 @@ class ModelCache:
             version = await self._router.call_leader(request)
         except BodegaError:
             return None  # Release 0.4.0 lacks this request. The submission reports any other final error.
-        return await fetch_version(self._router, self._directory, version, self.model) if version else None
+        return await self._fetch_version(version) if version else None
 
     def record_verdict(self, verdict: Verdict) -> None:
         if verdict.accepted:
@@ -121,6 +127,13 @@ class ModelCache:
         if self._timer is not None:
             self._timer.cancel()
             self._timer = None
+
+    def _cancel_anchor_follower(self) -> None:
+        if self._anchor_follower is not None:
+            self._anchor_follower.cancel()
+
+    async def _fetch_version(self, version: ModelVersion) -> Model:
+        return await fetch_version(self._router, self._directory, version, self.model, False, self._anchors)
 
     def _schedule_prefetch(self, task_seconds: float) -> None:
         self.cancel_scheduled_prefetch()
@@ -168,11 +181,12 @@ class ModelCache:
 
     async def _download_newest_model(self, slack_seconds: float = 0.0) -> Model:
         start_time = asyncio.get_running_loop().time()
+        self._cancel_anchor_follower()  # It could otherwise advance the anchor past that of `version`.
         version = await wait_for_base_version(self._router, lambda: self.is_stopping, slack_seconds)
         self.is_model_outdated = version is None
         if version is None and (version := await self._router.call_leader(GetModelVersion())) is None:
             raise NotFoundError("the client was stopped before the aggregator published the initial model")
-        self.model = model = await fetch_version(self._router, self._directory, version, self.model)
+        self.model = model = await self._fetch_version(version)
         download_seconds = asyncio.get_running_loop().time() - start_time
         self._min_download_seconds = min(download_seconds, self._download_seconds or math.inf)
         self._download_seconds = download_seconds

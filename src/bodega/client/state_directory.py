@@ -66,6 +66,11 @@ def list_slot_directories(root: Path) -> list[Path]:
     return [root, *sorted(root.glob(f"{_SLOT_PREFIX}*"))]
 
 
+def list_sibling_slots(slot: Path) -> list[Path]:
+    root = slot.parent if slot.name.startswith(_SLOT_PREFIX) else slot
+    return [other for other in list_slot_directories(root) if other != slot]
+
+
 def _iter_slots(root: Path, source_digest: bytes) -> Iterator[Path]:
     for slot in list_slot_directories(root):
         if (slot / _LOCK_FILE_NAME).exists() and (slot / _LOCK_FILE_NAME).read_bytes() == source_digest:

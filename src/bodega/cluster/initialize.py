@@ -37,7 +37,13 @@ from bodega.node import layout
 from bodega.node.parameter_record import select_parameters, write_record
 from bodega.protocol.buffers import BufferList
 from bodega.protocol.digests import hash_blob
-from bodega.protocol.encodings import choose_encodings, get_upload_encoding, replace_upload_encoding
+from bodega.protocol.encodings import (
+    choose_encodings,
+    get_download_option,
+    get_upload_encoding,
+    replace_download_option,
+    replace_upload_encoding,
+)
 from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.limits import MAX_SHARD_COUNT
@@ -88,7 +94,7 @@ class ClusterOptions:
     aggregation: Aggregation | None = None  # Default: mean with `model_path`, else sum.
     work_unit: WorkUnit | None = None  # Default: tokens for mean.
     upload_encoding: Encoding | None = None  # Default: rotated2 for a `mean` model over 1 MiB, else exact.
-    download_encoding: Encoding | None = None  # Default: bf16 in that case.
+    download_encoding: str | None = None  # Default: differences in that case.
     settings: dict[str, dict[str, Any]] = dataclasses.field(default_factory=dict)
     machines: list[Machine] | None = None  # Replaces the three counts of nodes and processes.
     tag_key_path: Path | None = None  # Reuse an earlier run's key.
@@ -133,7 +139,6 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         options.lease_seconds or DEFAULT_LEASE_SECONDS,
         options.progress_timeout_seconds or DEFAULT_PROGRESS_TIMEOUT_SECONDS,
         model_metadata=model_metadata,
-        download_encoding=download_encoding,
         work_unit=WorkUnit(options.work_unit or default_unit),
         initial_model_digest=hash_blob(model_data),
         initial_model_norm=model_norm,
@@ -141,6 +146,7 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         initial_cluster_version=options.cluster_version,
     )
     manifest = replace_upload_encoding(manifest, upload_encoding)
+    manifest = replace_download_option(manifest, download_encoding)
     plan = ClusterPlan(
         manifest,
         topology,
@@ -290,7 +296,7 @@ def _inherit_options(options: ClusterOptions, previous: ClusterPlan) -> ClusterO
         values |= {
             "work_unit": manifest.work_unit,
             "upload_encoding": get_upload_encoding(manifest),
-            "download_encoding": manifest.download_encoding,
+            "download_encoding": get_download_option(manifest),
         }
     values = {name: value for name, value in values.items() if getattr(options, name) is None}
     settings = merge_settings(previous.settings, options.settings)

@@ -13,7 +13,6 @@ A *difference* turns an anchor slice into the slice of a version, or into that o
 The functions block in proportion to a slice's size, and are deterministic.
 """
 
-import math
 import struct
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any, NamedTuple, TypeAlias
@@ -22,8 +21,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from bodega.codec.rotation import decode_blocks, encode_blocks
-from bodega.protocol.encodings import MIN_ENCODED_ELEMENTS
-from bodega.protocol.manifest import TensorSpec
+from bodega.protocol.encodings import describe_upload
+from bodega.protocol.manifest import Encoding, TensorSpec
 from bodega.protocol.model_metadata import list_buffer_names
 from bodega.protocol.rotated_blocks import ROTATED_BLOCK_ELEMENTS, ROTATED_DTYPES, count_rotated_blocks
 from bodega.protocol.tensors import Tensors, get_dtype, view_bytes
@@ -52,11 +51,7 @@ class _Segment(NamedTuple):
 
 def find_encoded_names(schema: Mapping[str, TensorSpec], model_metadata: Mapping[str, str]) -> frozenset[str]:
     """Return the tensors that anchors contain. Each version's difference has the others exactly."""
-    names = (
-        name
-        for name, spec in schema.items()
-        if spec.dtype in ("F32", "BF16", "F16") and math.prod(spec.shape) >= MIN_ENCODED_ELEMENTS
-    )
+    names = (name for name, spec in schema.items() if describe_upload(spec, Encoding.ROTATED2) != spec)
     return frozenset(names).difference(list_buffer_names(schema, model_metadata))
 
 

@@ -184,7 +184,8 @@ _decoder: msgspec.msgpack.Decoder[Command] = msgspec.msgpack.Decoder(Command)
 
 def encode_command(command: Command) -> bytes:
     """Use the earliest format that can represent `command`."""
-    if field_count := _FORMAT_4_FIELD_COUNTS.get(type(command)):
+    has_anchor = isinstance(command, PublishCommand) and command.model.anchor is not None
+    if not has_anchor and (field_count := _FORMAT_4_FIELD_COUNTS.get(type(command))):
         values = msgspec.structs.astuple(command)
         if len(values) == field_count or command == type(command)(*values[:field_count]):
             tag = command.__struct_config__.tag

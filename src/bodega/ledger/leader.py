@@ -349,8 +349,10 @@ class LedgerLeader:
     ) -> list[messages.ModelVersion]:
         await self._leadership.confirm_leadership()
         if request.is_retained and self._live.model is not None:
-            retained_versions = {self._live.model.version, *dict(self._live.retained_models)}
-            return self._read_models(sorted(retained_versions), request.first_version)
+            newest = self._live.model  # Unlike its row in the history, it names its anchor.
+            retained_versions = {newest.version, *dict(self._live.retained_models)}
+            models = self._read_models(sorted(retained_versions), request.first_version)
+            return models and [*models[:-1], newest]
         versions = range(
             request.first_version, 0 if self._live.model is None else self._live.model.version + 1
         )

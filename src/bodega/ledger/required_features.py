@@ -6,7 +6,8 @@ from bodega.ledger.commands import FeatureCommand, encode_command
 from bodega.ledger.live_state import LiveState
 from bodega.protocol import features
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Aggregation, RunManifest
+from bodega.protocol.manifest import Aggregation, Encoding, RunManifest
+from bodega.protocol.model_metadata import has_declared_buffers
 from bodega.protocol.versions import RELEASE
 from bodega.raft.interface import Leadership
 
@@ -16,7 +17,7 @@ class RequiredFeatures:
 
     def __init__(self, manifest: RunManifest, live: LiveState, leadership: Leadership) -> None:
         self._initial_features = manifest.required_features
-        self._aggregation = manifest.aggregation
+        self._manifest = manifest
         self._live = live
         self._leadership = leadership
         self._proposed_features = set(self.list_committed())
@@ -32,9 +33,19 @@ class RequiredFeatures:
         if name not in features.SUPPORTED_FEATURES:
             supported_names = ", ".join(features.SUPPORTED_FEATURES) or "none"
             raise InputError(f"release {RELEASE} has no feature {name!r}; it has: {supported_names}")
-        if name == features.ROTATED_UPLOADS and self._aggregation == Aggregation.SUM:
+        if name == features.ROTATED_UPLOADS and self._manifest.aggregation == Aggregation.SUM:
             raise InputError(f"a run with sum aggregation is exact, so it cannot use {name}")
+        if name == features.DIFFERENCE_DOWNLOADS:
+            _check_difference_downloads(self._manifest)
         if name not in self._initial_features:
             applied = self._leadership.propose_command(encode_command(FeatureCommand(name)))
             self._proposed_features.add(name)
             await applied
+
+
+def _check_difference_downloads(manifest: RunManifest) -> None:
+    refusal = f"cannot enable {features.DIFFERENCE_DOWNLOADS}"
+    if manifest.download_encoding == Encoding.EXACT:
+        raise InputError(f"{refusal}: differences are approximate, and this run's download encoding is exact")
+    if not has_declared_buffers(manifest):
+        raise InputError(f"{refusal}: buffers must stay exact, and this run's model does not declare them")

@@ -105,7 +105,7 @@ class Submissions:
         return is_mean and self._state.live.cluster_version >= CLUSTER_VERSION_5
 
     async def publish_model(self, request: PublishModelVersion) -> object:
-        locations = request.model.blob_locations
+        locations = request.model.new_blob_locations
         store_lists = [tuple(receipt.store for receipt in receipts) for receipts in request.blob_receipts]
         if store_lists != [location.receipt_stores for location in locations]:
             return InputError(f"the receipts of version {request.model.version} are not those of its stores")

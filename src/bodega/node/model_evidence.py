@@ -8,7 +8,7 @@ from bodega.node.layout import get_config_path
 from bodega.protocol.encodings import find_rounded_names
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
-from bodega.protocol.manifest import WorkUnit
+from bodega.protocol.manifest import Encoding, WorkUnit
 from bodega.protocol.run_parameters import check_aggregation, create_mismatch_error
 from bodega.protocol.tensors import count_tensor_bytes, encode_header, read_schema
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME, ServiceContext
@@ -30,7 +30,12 @@ def check_run_results(
         raise create_mismatch_error(
             path, f"a model_schema of {byte_count} bytes, but version {model.version} has {expected_count}"
         )
-    if bool(find_rounded_names(schema, manifest)) != bool(model.rounded_locations):
+    if model.anchor is not None:
+        if manifest.download_encoding == Encoding.EXACT:
+            raise create_mismatch_error(
+                path, f"manifest.download_encoding='exact', but version {model.version} has an anchor"
+            )
+    elif bool(find_rounded_names(schema, manifest)) != bool(model.rounded_locations):
         raise create_mismatch_error(
             path,
             f"manifest.download_encoding='{manifest.download_encoding}', but version {model.version} has "

@@ -1,5 +1,7 @@
 """Requests between aggregators."""
 
+import enum
+
 import msgspec
 
 from bodega.protocol.blobs import UploadedBlob
@@ -7,10 +9,25 @@ from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from bodega.protocol.request import NODES, Count, Request
 
 
+class AnchorAction(enum.StrEnum):
+    """What a version of a run with DIFFERENCE_DOWNLOADS does with the anchor of its base."""
+
+    CREATE = "create"  # Start a new chain.
+    ADVANCE = "advance"
+    KEEP = "keep"
+
+
+class DifferenceBlobs(msgspec.Struct):
+    difference: UploadedBlob
+    anchor: UploadedBlob | None  # None with AnchorAction.KEEP.
+    step: UploadedBlob | None  # Only with AnchorAction.ADVANCE.
+
+
 class FoldedSlice(msgspec.Struct):
     weights: UploadedBlob
     state: UploadedBlob | None
     rounded: UploadedBlob | None
+    differences: DifferenceBlobs | None = None  # Also None if the base's anchor is lost.
 
 
 class FoldSlice(Request[FoldedSlice]):
@@ -23,6 +40,7 @@ class FoldSlice(Request[FoldedSlice]):
     base: ModelVersion | None
     updates: list[AcceptedUpdate]
     slice_index: Count
+    anchor_action: AnchorAction | None = None
 
 
 class CheckActivity(Request[bool]):

@@ -12,7 +12,7 @@ SHA256_BYTES = 32  # The length of the digests that releases before 0.3.0 wrote.
 RETAINED_COPY_COUNT = 2  # That the stores restore of a superseded model version in the history.
 
 _match_blob_name = re.compile(
-    r"(update|model|rounded|state)\.(0|[1-9][0-9]{0,14})\.([A-Za-z0-9_-]{1,66})"
+    r"(update|model|rounded|state|anchor|step|difference)\.(0|[1-9][0-9]{0,14})\.([A-Za-z0-9_-]{1,66})"
 ).fullmatch
 
 
@@ -21,6 +21,10 @@ class BlobKind(enum.StrEnum):
     MODEL = "model"  # A slice of a version's exact weights. Before release 0.3.0, also one of its state.
     ROUNDED = "rounded"  # The same slice as tasks download it.
     STATE = "state"
+    # Tasks download the following instead of ROUNDED in a run with DIFFERENCE_DOWNLOADS; see anchors.py.
+    ANCHOR = "anchor"
+    STEP = "step"
+    DIFFERENCE = "difference"
 
 
 class ParsedBlobName(msgspec.Struct, frozen=True):

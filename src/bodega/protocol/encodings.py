@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from bodega.protocol.buffers import BufferList
 from bodega.protocol.errors import InputError
-from bodega.protocol.features import ROTATED_UPLOADS
+from bodega.protocol.features import DIFFERENCE_DOWNLOADS, ROTATED_UPLOADS
 from bodega.protocol.manifest import Aggregation, Encoding, RunManifest, TensorSpec
 from bodega.protocol.model_metadata import list_buffer_names
 from bodega.protocol.quantization import count_blocks
@@ -25,6 +25,8 @@ from bodega.protocol.versions import CLUSTER_VERSION_5
 
 MIN_ENCODED_ELEMENTS = 4096  # Biases and normalization layers are sensitive, and have few of the bytes.
 ROTATED_BIT_COUNTS = {Encoding.ROTATED1: 1, Encoding.ROTATED2: 2, Encoding.ROTATED3: 3, Encoding.ROTATED4: 4}
+# A value of --download-encoding. The manifest has bf16, which release 0.4.0 can parse, and a feature.
+DIFFERENCES = "differences"
 
 _MAX_EXACT_MODEL_BYTES = 2**20  # The default encodings of a smaller model are exact.
 _DTYPE_NAMES = {Encoding.BF16: "BF16", Encoding.INT8: "Q8", Encoding.INT4: "Q4"} | {
@@ -37,20 +39,20 @@ _DECODED_PIECE_ELEMENTS = 2**17
 
 def choose_encodings(
     schema: Mapping[str, TensorSpec], aggregation: Aggregation, upload: str | None, download: str | None
-) -> tuple[Encoding, Encoding]:
+) -> tuple[Encoding, str]:
     """Fill in the defaults of a new run (journal/update-encodings.md), and check the operator's choice."""
     is_encoded = aggregation == Aggregation.MEAN and count_tensor_bytes(schema) > _MAX_EXACT_MODEL_BYTES
     upload = upload or (Encoding.ROTATED2 if is_encoded else Encoding.EXACT)
-    download = download or (Encoding.BF16 if is_encoded else Encoding.EXACT)
+    download = download or (DIFFERENCES if is_encoded else Encoding.EXACT)
     if upload not in tuple(Encoding):
         raise InputError(f"--upload-encoding is {upload!r}, expected one of {', '.join(Encoding)}")
-    if download not in (Encoding.EXACT, Encoding.BF16):
-        raise InputError(f"--download-encoding is {download}, expected exact or bf16")
+    if download not in (Encoding.EXACT, Encoding.BF16, DIFFERENCES):
+        raise InputError(f"--download-encoding is {download}, expected exact, bf16 or {DIFFERENCES}")
     if aggregation == Aggregation.SUM and {upload, download} != {Encoding.EXACT}:
         raise InputError(
             "--aggregation sum is exact, so --upload-encoding and --download-encoding must be exact"
         )
-    return Encoding(upload), Encoding(download)
+    return Encoding(upload), download
 
 
 def replace_upload_encoding(manifest: RunManifest, encoding: Encoding) -> RunManifest:
@@ -71,6 +73,20 @@ def get_upload_encoding(manifest: RunManifest, enabled_features: Collection[str]
     has_feature = ROTATED_UPLOADS in (*manifest.required_features, *enabled_features)
     is_mean = manifest.aggregation == Aggregation.MEAN
     return manifest.rotated_upload_encoding if has_feature and is_mean else manifest.upload_encoding
+
+
+def replace_download_option(manifest: RunManifest, option: str) -> RunManifest:
+    """Return the manifest of a new run with --download-encoding. Cluster version 4 has no differences."""
+    has_feature = option == DIFFERENCES and manifest.initial_cluster_version >= CLUSTER_VERSION_5
+    return msgspec.structs.replace(
+        manifest,
+        download_encoding=Encoding.BF16 if option == DIFFERENCES else Encoding(option),
+        required_features=manifest.required_features + ((DIFFERENCE_DOWNLOADS,) if has_feature else ()),
+    )
+
+
+def get_download_option(manifest: RunManifest) -> str:
+    return DIFFERENCES if DIFFERENCE_DOWNLOADS in manifest.required_features else manifest.download_encoding
 
 
 def describe_upload(spec: TensorSpec, encoding: Encoding) -> TensorSpec:

@@ -11,8 +11,9 @@ import msgspec
 from bodega.protocol.errors import InputError
 
 ROTATED_UPLOADS = "rotated-uploads"
+DIFFERENCE_DOWNLOADS = "difference-downloads"
 # The features that this release's servers and its Python client implement. docs/protocol.md defines each.
-SUPPORTED_FEATURES: tuple[str, ...] = (ROTATED_UPLOADS,)
+SUPPORTED_FEATURES: tuple[str, ...] = (ROTATED_UPLOADS, DIFFERENCE_DOWNLOADS)
 
 ReleaseName: TypeAlias = Annotated[str, msgspec.Meta(max_length=64)]
 FeatureName: TypeAlias = Annotated[str, msgspec.Meta(max_length=64)]

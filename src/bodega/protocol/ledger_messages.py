@@ -6,6 +6,7 @@ from typing import Annotated, TypeAlias
 
 import msgspec
 
+from bodega.protocol.anchors import Anchor, StoredSlice, locate_slices
 from bodega.protocol.backlog_reports import BacklogReport, SessionBacklog
 from bodega.protocol.blobs import (
     SHA256_BYTES,
@@ -239,14 +240,6 @@ class SetNormLimits(LedgerRequest[NormLimits]):
 # Model versions
 
 
-class RoundedSlice(msgspec.Struct, frozen=True, array_like=True):
-    """The copy of a slice that tasks download; see encodings.py."""
-
-    digest: Digest
-    byte_count: Count
-    receipt_stores: tuple[str, ...]
-
-
 class ModelSlice(msgspec.Struct, frozen=True, array_like=True):
     digest: Digest
     byte_count: Count
@@ -254,7 +247,7 @@ class ModelSlice(msgspec.Struct, frozen=True, array_like=True):
     # Of a second blob, with master weights and optimizer state. Only aggregators read it.
     state_digest: Digest | None = None
     state_stores: tuple[str, ...] = ()
-    rounded: RoundedSlice | None = None
+    rounded: StoredSlice | None = None  # The copy that tasks download; see encodings.py.
 
 
 class ModelVersion(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
@@ -264,6 +257,9 @@ class ModelVersion(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     # Format 1 has no `slices`: `digest` names the whole model, and this its master weights.
     master_digest: Digest | None = None
     slices: tuple[ModelSlice, ...] = ()  # Their concatenation is the model's safetensors file.
+    # In a run with DIFFERENCE_DOWNLOADS, tasks download these. The ledger's history omits them.
+    anchor: Anchor | None = None
+    differences: tuple[StoredSlice, ...] = ()  # From each slice of the anchor to that of this version.
 
     @functools.cached_property
     def weight_locations(self) -> list[BlobLocation]:
@@ -286,11 +282,28 @@ class ModelVersion(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     @functools.cached_property
     def rounded_locations(self) -> list[BlobLocation]:
         parts = filter(None, (part.rounded for part in self.slices))
-        return [self._locate_blob(part.digest, part.receipt_stores, BlobKind.ROUNDED) for part in parts]
+        return locate_slices(parts, self.version, BlobKind.ROUNDED)
+
+    @functools.cached_property
+    def location_groups(self) -> list[list[BlobLocation]]:
+        """Each group has the blobs of one kind and version number."""
+        return [
+            self.weight_locations,
+            list(filter(None, self.state_locations)),
+            self.rounded_locations,
+            locate_slices(self.differences, self.version, BlobKind.DIFFERENCE),
+            *(self.anchor.list_location_groups() if self.anchor else ()),
+        ]
 
     @property
     def blob_locations(self) -> list[BlobLocation]:
-        return [*self.weight_locations, *filter(None, self.state_locations), *self.rounded_locations]
+        """The blobs that the stores keep while this version is the newest."""
+        return [location for group in self.location_groups for location in group]
+
+    @property
+    def new_blob_locations(self) -> list[BlobLocation]:
+        """Those of `blob_locations` that were not published with an earlier version."""
+        return [location for location in self.blob_locations if f".{self.version}." in location.name]
 
     @functools.cached_property
     def blob_keys(self) -> frozenset[BlobKey]:
@@ -376,7 +389,7 @@ class PublishModelVersion(LedgerRequest[ModelVersion]):
 
     roles = NODES
     model: ModelVersion
-    blob_receipts: list[list[BlobReceipt]]  # For each of `model.blob_locations`, from its stores.
+    blob_receipts: list[list[BlobReceipt]]  # For each of `model.new_blob_locations`, from its stores.
     mark: HistoryMark = START_MARK  # Covers the base version and the updates. Checked as by VerifyHistory.
 
 

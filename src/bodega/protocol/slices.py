@@ -38,7 +38,7 @@ class ModelLayout:
     def __init__(self, schema: Mapping[str, TensorSpec]) -> None:
         self.schema = schema
         self.slices: list[list[TensorRange]] = [[]]
-        self._header = encode_header(schema)
+        self.header = encode_header(schema)
         # A power of two, which every element size divides. Wide types come first, so no element is split.
         slice_bytes = MIN_SLICE_BYTES
         while slice_bytes < min(MAX_SLICE_BYTES, count_tensor_bytes(schema) / _PREFERRED_SLICE_COUNT):
@@ -57,7 +57,7 @@ class ModelLayout:
 
     def encode_slice(self, index: int, values: Tensors) -> BufferList:
         """Return the blob of a slice. It shares memory with `values`, which has an array for each range."""
-        parts: list[bytes | memoryview] = [] if index else [self._header]
+        parts: list[bytes | memoryview] = [] if index else [self.header]
         for name, start, stop in self.slices[index]:
             if values[name].size != stop - start or values[name].dtype != get_dtype(self.schema[name].dtype):
                 raise InvariantError(
@@ -69,12 +69,12 @@ class ModelLayout:
 
     def encode_rounded_slice(self, index: int, values: Tensors, rounded_names: Collection[str]) -> BufferList:
         tensors = {part.name: values[part.name] for part in self.slices[index]}
-        return encode_rounded_slice(b"" if index else self._header, tensors, rounded_names)
+        return encode_rounded_slice(b"" if index else self.header, tensors, rounded_names)
 
     def view_slice(self, index: int, data: TensorBuffer) -> Tensors:
         """Return flat arrays that share memory with the blob of a slice."""
         values = {}
-        offset = 0 if index else len(self._header)
+        offset = 0 if index else len(self.header)
         for name, start, stop in self.slices[index]:
             values[name] = np.ndarray(stop - start, get_dtype(self.schema[name].dtype), data, offset)
             offset += values[name].nbytes

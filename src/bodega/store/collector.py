@@ -77,7 +77,7 @@ class Collector:
         self._mark = START_MARK
         self._nonce = self._router.runtime.random.randbytes(8)
         self._reported_incarnation = b""
-        self._supersession_times: dict[int, float] = {}  # By model version.
+        self._supersession_times: dict[str, float] = {}  # By download name.
         self._retained_keys: set[BlobKey] = set()
         self._listed_update_number = 0
         self._listed_session_id = 0
@@ -279,9 +279,10 @@ class Collector:
             if key in published_keys or key in self._retained_keys:
                 continue
             name = parse_blob_name(*key)
-            if (version := name.model_version) > self.model.version:
+            if name.model_version > self.model.version:
                 continue
-            supersession_times[version] = time = self._supersession_times.get(version, now)
+            time = self._supersession_times.get(name.download_name, now)
+            supersession_times[name.download_name] = time
             is_due = (
                 now - time >= self._settings.model_retention_seconds
                 and name.download_name not in download_names

@@ -138,7 +138,11 @@ class StoreService:
                 f"member {peer.name!r} has {_MAX_READS_PER_MEMBER} reads in progress",
                 retry_after_seconds=_BUSY_RETRY_SECONDS,
             )
-        if peer.role != Role.NODE and name.session_id is None and byte_count > MAX_BLOB_CHUNK_BYTES:
+        is_large_model = byte_count > MAX_BLOB_CHUNK_BYTES or name.kind in (
+            BlobKind.STEP,
+            BlobKind.DIFFERENCE,
+        )
+        if peer.role != Role.NODE and name.session_id is None and is_large_model:
             self._collector.download_names.add(name.download_name)
         return blob
 

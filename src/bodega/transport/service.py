@@ -67,6 +67,11 @@ class ServiceContext:
     def scheduler(self) -> Scheduler:
         return self.credits.scheduler
 
+    def requires_feature(self, name: str) -> bool:
+        """Like `cluster_version`, this may lag behind the ledger."""
+        enabled_features = self.control.state.enabled_features if self.control.state else ()
+        return name in self.config.manifest.required_features + enabled_features
+
 
 class Service(Protocol):
     """A store, an aggregator or a key service, constructed from a ServiceContext."""

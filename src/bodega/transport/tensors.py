@@ -3,15 +3,16 @@
 import collections
 import contextlib
 import itertools
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
 
-from bodega.protocol.aggregator_messages import FoldedSlice
-from bodega.protocol.blobs import BlobLocation
+from bodega.protocol.aggregator_messages import DifferenceBlobs, FoldedSlice
+from bodega.protocol.anchors import MAX_STEP_COUNT, Anchor, AnchorStep, StoredSlice
+from bodega.protocol.blobs import BlobLocation, UploadedBlob
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.encodings import decode_rounded_slice
-from bodega.protocol.ledger_messages import ModelSlice, ModelVersion, PublishModelVersion, RoundedSlice
+from bodega.protocol.ledger_messages import ModelSlice, ModelVersion, PublishModelVersion
 from bodega.protocol.quantization import (
     BLOCK_DTYPES,
     Deltas,
@@ -31,7 +32,7 @@ _MAX_CACHED_HEADERS = 8192
 
 
 def create_publication(
-    version: int, last_update_number: int, parts: Sequence[FoldedSlice]
+    version: int, last_update_number: int, parts: Sequence[FoldedSlice], base_anchor: Anchor | None = None
 ) -> PublishModelVersion:
     slices = tuple(
         ModelSlice(
@@ -40,21 +41,48 @@ def create_publication(
             part.weights.receipt_stores,
             part.state.digest if part.state else None,
             part.state.receipt_stores if part.state else (),
-            RoundedSlice(part.rounded.digest, part.rounded.byte_count, part.rounded.receipt_stores)
-            if part.rounded
-            else None,
+            _describe_blob(part.rounded) if part.rounded else None,
         )
         for part in parts
     )
     digests = b"".join(part.digest for part in slices)
     digest = hash_blob(digests) if len(slices) > 1 else digests
+    blobs = [part.differences for part in parts if part.differences]
     uploads = (
         [part.weights for part in parts],
         [part.state for part in parts],
         [part.rounded for part in parts],
+        [part.difference for part in blobs],
+        [part.anchor for part in blobs],
+        [part.step for part in blobs],
     )
     receipts = [upload.receipts for upload in itertools.chain(*uploads) if upload]
-    return PublishModelVersion(ModelVersion(version, digest, last_update_number, slices=slices), receipts)
+    model = ModelVersion(
+        version,
+        digest,
+        last_update_number,
+        slices=slices,
+        anchor=_describe_new_anchor(version, blobs, base_anchor) or base_anchor,
+        differences=_describe_blobs(part.difference for part in blobs),
+    )
+    return PublishModelVersion(model, receipts)
+
+
+def _describe_new_anchor(version: int, blobs: list[DifferenceBlobs], base: Anchor | None) -> Anchor | None:
+    if not (slices := _describe_blobs(part.anchor for part in blobs)):
+        return None
+    if base is None or not (step_slices := _describe_blobs(part.step for part in blobs)):
+        return Anchor(version, slices)
+    step = AnchorStep(version, tuple(part.digest for part in base.slices), step_slices)
+    return Anchor(version, slices, (*base.steps, step)[-MAX_STEP_COUNT:])
+
+
+def _describe_blobs(blobs: Iterable[UploadedBlob | None]) -> tuple[StoredSlice, ...]:
+    return tuple(map(_describe_blob, filter(None, blobs)))
+
+
+def _describe_blob(blob: UploadedBlob) -> StoredSlice:
+    return StoredSlice(blob.digest, blob.byte_count, blob.receipt_stores)
 
 
 async def download_model(router: Router, version: ModelVersion, is_exact: bool = True) -> memoryview:

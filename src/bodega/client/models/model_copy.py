@@ -12,6 +12,7 @@ from typing import IO, Any
 
 import numpy.typing as npt
 
+from bodega.client.models.anchor_cache import AnchorCache
 from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.ledger_messages import GetAggregationState, GetModelVersion, ModelVersion
 from bodega.protocol.limits import MAX_WAIT_SECONDS
@@ -34,6 +35,7 @@ class Model:
     def __init__(self, published: ModelVersion, data: memoryview, file: IO[bytes] | None = None) -> None:
         self.version = published.version
         self.last_update_number = published.last_update_number
+        self.has_anchor = published.anchor is not None
         self.data = data  # In the safetensors format; not to be changed.
         self.schema = read_schema(data)
         self._file = file
@@ -101,13 +103,15 @@ async def fetch_version(
     newest: ModelVersion,
     cached_model: Model | None = None,
     is_exact: bool = False,
+    anchors: AnchorCache | None = None,
 ) -> Model:
     """Return version `newest` or a later one.
 
     Outages are retried for ever. A large model is written to an unlinked file in `directory`. Without
-    `is_exact`, the values are rounded as the run's `download_encoding` says.
+    `is_exact`, the values are those that tasks start from: rounded, or decoded from a difference.
     """
-    missing_version = None
+    anchors = anchors or AnchorCache(router, None)
+    missing_version, is_substituted = None, False
     retry_seconds = _MIN_RETRY_SECONDS
     while True:
         if cached_model is not None and cached_model.version >= newest.version:
@@ -116,8 +120,12 @@ async def fetch_version(
             logger.warning("no store has model version %d; retrying", newest.version)
             await asyncio.sleep(retry_seconds)
             retry_seconds = min(2 * retry_seconds, _MAX_RETRY_SECONDS)
+        # The exact weights substitute for a lost anchor, step or difference.
+        is_substituted = (
+            newest.anchor is not None and newest.version == missing_version and not is_substituted
+        )
         try:
-            return await _download_version(router, newest, directory, is_exact)
+            return await _download_version(router, newest, directory, is_exact or is_substituted, anchors)
         except NotFoundError:  # Collected after a newer version was published.
             missing_version = newest.version
             later_version = await router.call_leader(GetModelVersion())
@@ -125,14 +133,22 @@ async def fetch_version(
 
 
 async def _download_version(
-    router: Router, version: ModelVersion, directory: Path | None, is_exact: bool
+    router: Router, version: ModelVersion, directory: Path | None, is_exact: bool, anchors: AnchorCache
 ) -> Model:
+    anchor = None if is_exact else version.anchor
     if sum(part.byte_count for part in version.slices) <= MAX_COPIED_BYTES:
-        return Model(version, await download_model(router, version, is_exact))
+        if anchor is None:
+            return Model(version, await download_model(router, version, is_exact))
+        await anchors.copy_version(version, anchor, (data := bytearray()).extend)
+        return Model(version, memoryview(data))
     try:
         with contextlib.ExitStack() as cleanup:
             file = cleanup.enter_context(tempfile.TemporaryFile(dir=directory))
-            await download_model_file(router, version, file.fileno(), is_exact)
+            if anchor is None:
+                await download_model_file(router, version, file.fileno(), is_exact)
+            else:
+                await anchors.copy_version(version, anchor, file.write)
+                file.flush()
             model = Model(version, memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)), file)
             cleanup.pop_all()
     except OSError as error:

@@ -39,7 +39,8 @@ def rebase_update(update: BlobData, base: Model, newest: Model, manifest: RunMan
         if spec.dtype not in FLOAT_DTYPE_NAMES or name in buffer_names:
             continue
         delta, old, new = tensors[name], base_tensors[name], newest_tensors[name]
-        if name in rounded_names:  # Each download has other random low bits, which are no progress.
+        # Each BF16 download has other random low bits, which are no progress.
+        if name in rounded_names and not base.has_anchor:
             old, new = old.astype(get_dtype("BF16")), new.astype(get_dtype("BF16"))
         delta = decode_delta(name, delta, old.size, old_seed).reshape(old.shape)
         values: npt.NDArray[Any] = delta.astype(np.float64 if spec.dtype == "F64" else np.float32)

@@ -52,8 +52,8 @@ async def download_model_blobs(
             items.append(item)
         return items
 
-    kinds = model.weight_locations, list(filter(None, model.state_locations)), model.rounded_locations
-    return [item for items in await gather_results(map(download_blobs, kinds)) for item in items]
+    groups = await gather_results(map(download_blobs, model.location_groups))
+    return [item for items in groups for item in items]
 
 
 async def _download_blob(

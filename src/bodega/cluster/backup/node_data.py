@@ -28,8 +28,9 @@ from bodega.ledger.service import create_ledger_state
 from bodega.ledger.settings import LedgerSettings
 from bodega.node import layout
 from bodega.node.run_identity import write_store_run_id
+from bodega.protocol.anchors import Anchor, StoredSlice
 from bodega.protocol.backup_messages import DONE_ENTRY_BYTES, DONE_ENTRY_WORD_COUNT, BackupRecord
-from bodega.protocol.blobs import BlobLocation
+from bodega.protocol.blobs import BlobKind, BlobLocation
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InvariantError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
@@ -215,4 +216,19 @@ def _assign_stores(model: ModelVersion, topology: Topology) -> ModelVersion:
         )
         for index, part in enumerate(model.slices)
     )
-    return replace(model, slices=slices)
+
+    def assign_slices(
+        parts: tuple[StoredSlice, ...], version: int, kind: BlobKind
+    ) -> tuple[StoredSlice, ...]:
+        return tuple(
+            replace(part, receipt_stores=choose_stores(part.locate_blob(version, kind))) for part in parts
+        )
+
+    if anchor := model.anchor:
+        steps = tuple(
+            replace(step, slices=assign_slices(step.slices, step.version, BlobKind.STEP))
+            for step in anchor.steps
+        )
+        anchor = Anchor(anchor.version, assign_slices(anchor.slices, anchor.version, BlobKind.ANCHOR), steps)
+    differences = assign_slices(model.differences, model.version, BlobKind.DIFFERENCE)
+    return replace(model, slices=slices, anchor=anchor, differences=differences)

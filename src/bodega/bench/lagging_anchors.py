@@ -1,0 +1,62 @@
+"""Makes each download of the model scenario cost what it costs a member that is one round behind.
+
+A few sessions stand for all members there, so a session trains many tasks per round and rarely needs a step.
+For a slice that needs none, this downloads and hashes as many bytes as a step has, and applies a step of
+zeros, which takes the same arithmetic, verification and write as any other.
+"""
+
+import functools
+from collections.abc import AsyncGenerator, Callable
+
+import numpy as np
+
+from bodega.client.models.anchor_cache import AnchorCache, SlicePlan
+from bodega.codec.differences import create_anchor, encode_step
+from bodega.protocol.anchors import Anchor
+from bodega.protocol.blobs import BlobKind
+from bodega.protocol.digests import hash_blob
+from bodega.protocol.ledger_messages import ModelVersion
+from bodega.protocol.store_messages import BlobChunk
+from bodega.transport.blobs import ByteRange
+
+
+class LaggingAnchorCache(AnchorCache):
+    async def copy_version(
+        self, version: ModelVersion, anchor: Anchor, append_bytes: Callable[[memoryview], object]
+    ) -> None:
+        self._substitute_ranges = [
+            ByteRange(
+                difference.locate_blob(version.version, BlobKind.DIFFERENCE),
+                0,
+                min(difference.byte_count, len(_create_zero_step(part.byte_count))),
+            )
+            for difference, part in zip(version.differences, anchor.slices, strict=True)
+        ]
+        await super().copy_version(version, anchor, append_bytes)
+
+    async def follow_anchors(self) -> None:
+        """Each download already includes a step."""
+
+    def _plan_slices(self, anchor: Anchor, buffer: memoryview) -> list[SlicePlan]:
+        return [
+            plan._replace(steps=[substitute]) if plan.steps == [] else plan
+            for plan, substitute in zip(
+                super()._plan_slices(anchor, buffer), self._substitute_ranges, strict=True
+            )
+        ]
+
+    async def _take_steps(self, chunks: AsyncGenerator[BlobChunk, None], plan: SlicePlan) -> list[memoryview]:
+        if plan.steps != [substitute := self._substitute_ranges[plan.slice_index]]:
+            return await super()._take_steps(chunks, plan)
+        byte_count = 0
+        while byte_count < substitute.stop:
+            hash_blob(data := (await anext(chunks)).data)
+            byte_count += len(data)
+        return [_create_zero_step(plan.whole.stop)]
+
+
+@functools.cache
+def _create_zero_step(anchor_byte_count: int) -> memoryview:
+    element_count = (anchor_byte_count - len(create_anchor(0, {}, ()))) // 2
+    tensors = {"zeros": np.zeros(element_count, np.float32)}
+    return memoryview(encode_step(create_anchor(0, tensors, tensors), tensors, tensors, 0))

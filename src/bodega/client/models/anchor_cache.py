@@ -1,0 +1,197 @@
+"""Downloads model versions as differences from the anchor that this member holds.
+
+Each slice of the anchor advances by itself, so an interrupted download resumes at any later version. A slice
+is compared with the digest in the version before each use, so no download mixes anchors.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+from collections.abc import AsyncGenerator, Callable
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from bodega.client.models.anchor_file import AnchorFile
+from bodega.codec.differences import apply_step, decode_version
+from bodega.protocol.anchors import Anchor, StoredSlice
+from bodega.protocol.blobs import BlobKind
+from bodega.protocol.digests import hash_blob
+from bodega.protocol.errors import BodegaError
+from bodega.protocol.ledger_messages import GetModelVersion, ModelVersion
+from bodega.protocol.store_messages import BlobChunk
+from bodega.runtime.tasks import run_blocking
+from bodega.transport.blobs import BlobReader, ByteRange, copy_verified_blob
+from bodega.transport.router import Router
+
+logger = logging.getLogger(__name__)
+
+_MIN_POLL_SECONDS = 2.0
+_MAX_POLL_SECONDS = 300.0
+_POLL_GROWTH_FACTOR = 1.5
+
+
+class _CachedSlice(NamedTuple):
+    digest: bytes
+    sibling_path: Path | None = None  # None for this client's own file.
+
+
+class SlicePlan(NamedTuple):
+    slice_index: int
+    file_offset: int
+    whole: ByteRange  # The slice of the target anchor.
+    steps: list[ByteRange] | None  # From the cached slice to it. None if no chain connects them.
+
+    def list_ranges(self) -> list[ByteRange]:
+        return [self.whole] if self.steps is None else self.steps
+
+
+class AnchorCache:
+    def __init__(self, router: Router, directory: Path | None) -> None:
+        self._router = router
+        self._file = AnchorFile(directory)
+        self._slices: dict[int, _CachedSlice] = {}  # By index. What the files held when last read or written.
+        self._lock = asyncio.Lock()
+        self._poll_seconds = _MIN_POLL_SECONDS
+
+    async def copy_version(
+        self, version: ModelVersion, anchor: Anchor, append_bytes: Callable[[memoryview], object]
+    ) -> None:
+        """Pass the safetensors file of `version` to `append_bytes`, in pieces and in worker threads.
+
+        Raise NotFoundError if the stores have deleted a blob of it.
+        """
+
+        def decode_slice(anchor_data: memoryview, difference: memoryview) -> None:
+            for piece in decode_version(anchor_data, difference):
+                append_bytes(piece)
+
+        ranges = [_create_range(part, version.version, BlobKind.DIFFERENCE) for part in version.differences]
+        await self._download_slices(anchor, ranges, decode_slice)
+
+    async def follow_anchors(self) -> None:
+        """Download each new anchor's step during a task, until that has cost as much as a whole anchor.
+
+        The interval between polls converges to between a third and a half of a round.
+        """
+        byte_count = 0
+        while not self._file.has_write_failed:
+            await asyncio.sleep(self._poll_seconds)
+            with contextlib.suppress(BodegaError):  # The next task's own download reports a final error.
+                version = await self._router.call_leader(GetModelVersion())
+                if version is None or version.anchor is None:
+                    return
+                new_byte_count = await self._download_slices(version.anchor, [], lambda *_: None)
+                seconds = self._poll_seconds * (0.5 if new_byte_count else _POLL_GROWTH_FACTOR)
+                self._poll_seconds = min(max(seconds, _MIN_POLL_SECONDS), _MAX_POLL_SECONDS)
+                byte_count += new_byte_count
+                if byte_count >= sum(part.byte_count for part in version.anchor.slices):
+                    return
+
+    async def _download_slices(
+        self,
+        anchor: Anchor,
+        differences: list[ByteRange],
+        decode_slice: Callable[[memoryview, memoryview], None],
+    ) -> int:
+        """Advance each slice to `anchor`, and decode its difference if any. Return the bytes downloaded."""
+        async with self._lock:
+            buffer = _allocate_buffer(max(part.byte_count for part in anchor.slices))
+            plans = await run_blocking(self._plan_slices, anchor, buffer)
+            ranges = [
+                byte_range
+                for index, plan in enumerate(plans)
+                for byte_range in (*plan.list_ranges(), *differences[index : index + 1])
+            ]
+            reader = BlobReader(self._router)
+            async with contextlib.aclosing(reader.iter_chunks(ranges)) as chunks:
+                for index, plan in enumerate(plans):
+                    data = buffer[: plan.whole.stop]
+                    await self._load_slice(reader, chunks, plan, data)
+                    if differences:
+                        await run_blocking(decode_slice, data, await _take_blob(chunks, differences[index]))
+            return sum(byte_range.stop for byte_range in ranges)
+
+    def _plan_slices(self, anchor: Anchor, buffer: memoryview) -> list[SlicePlan]:
+        plans = []
+        offsets = [0, *itertools.accumulate(part.byte_count for part in anchor.slices)]
+        paths = [None, *self._file.list_sibling_paths()]
+        for index, part in enumerate(anchor.slices):
+            digests = [*(step.base_digests[index] for step in anchor.steps), part.digest]
+            first_steps = {digest: position for position, digest in enumerate(digests)}
+            cached = self._slices.pop(index, _CachedSlice(b""))
+            for path in paths:
+                data = buffer[: part.byte_count]
+                if cached.digest not in first_steps and self._file.read_slice(data, offsets[index], path):
+                    cached = _CachedSlice(hash_blob(data), path)
+            steps = None
+            if cached.digest in first_steps:
+                self._slices[index] = cached
+                steps = [
+                    _create_range(step.slices[index], step.version, BlobKind.STEP)
+                    for step in anchor.steps[first_steps[cached.digest] :]
+                ]
+            whole = _create_range(part, anchor.version, BlobKind.ANCHOR)
+            plans.append(SlicePlan(index, offsets[index], whole, steps))
+        return plans
+
+    async def _load_slice(
+        self, reader: BlobReader, chunks: AsyncGenerator[BlobChunk, None], plan: SlicePlan, data: memoryview
+    ) -> None:
+        """Fill `data` with the slice of the target anchor. `chunks` continues with `plan.list_ranges()`."""
+        if plan.steps is None:
+            await _take_blob(chunks, plan.whole, data)
+        else:
+            steps = await self._take_steps(chunks, plan)
+            if await run_blocking(self._advance_slice, plan, steps, data):
+                return
+            logger.warning("slice %d of the cached anchor does not match its digest", plan.slice_index)
+            async with contextlib.aclosing(reader.iter_chunks([plan.whole])) as whole_chunks:
+                await _take_blob(whole_chunks, plan.whole, data)
+        await run_blocking(self._save_slice, plan, data)
+
+    async def _take_steps(self, chunks: AsyncGenerator[BlobChunk, None], plan: SlicePlan) -> list[memoryview]:
+        return [await _take_blob(chunks, step) for step in plan.list_ranges()]
+
+    def _advance_slice(self, plan: SlicePlan, steps: list[memoryview], data: memoryview) -> bool:
+        """Apply `steps` to the cached slice in `data`. Return whether the result has the expected digest."""
+        cached = self._slices.pop(plan.slice_index)
+        if not self._file.read_slice(data, plan.file_offset, cached.sibling_path):
+            return False
+        for step in steps:
+            apply_step(data, step)
+        if hash_blob(data) != plan.whole.location.digest:
+            return False
+        if steps or cached.sibling_path:
+            self._save_slice(plan, data)
+        else:
+            self._slices[plan.slice_index] = cached
+        return True
+
+    def _save_slice(self, plan: SlicePlan, data: memoryview) -> None:
+        self._file.write_slice(data, plan.file_offset)
+        if not self._file.has_write_failed:
+            self._slices[plan.slice_index] = _CachedSlice(plan.whole.location.digest)
+
+
+def _create_range(part: StoredSlice, version: int, kind: BlobKind) -> ByteRange:
+    return ByteRange(part.locate_blob(version, kind), 0, part.byte_count)
+
+
+def _allocate_buffer(byte_count: int) -> memoryview:
+    return np.empty(byte_count, np.uint8).data
+
+
+async def _take_blob(
+    chunks: AsyncGenerator[BlobChunk, None], blob: ByteRange, buffer: memoryview | None = None
+) -> memoryview:
+    """Return the next blob of `chunks`, in `buffer` if there is one."""
+    data = buffer or _allocate_buffer(blob.stop)
+
+    def write_chunk(offset: int, chunk: BlobChunk) -> None:
+        data[offset : offset + len(chunk.data)] = chunk.data
+
+    await copy_verified_blob(chunks, blob.location, write_chunk)
+    return data
