@@ -62,6 +62,8 @@ The p99 without a backup was itself between 17 and 42 ms, so one figure says lit
 | **200,000** | 23%, 15%, 49% |
 
 I suspected the page size and the syncs on the shared disk, and the fourth row supports neither. So the default is only a low rate. It is a thirtieth of the disk's speed or less, which matters for the first backup and for the first after a leader's restart.
+Without a limit, 55 million tags (1.3 GB) took 7.7 and 13.0 s, against 2.6 s for a plain synced write, and raised the p99 from 27 to 36 ms and from 28 to 335 ms. Their restore took 9.1 s.
+
 Two regressions of my own showed here: streaming local files through obstore took 1.7 s to verify 20 million tags, against 0.18 s for 14 million with whole reads; and one imported constant loaded Numba into the command.
 
 ## Wrong guesses

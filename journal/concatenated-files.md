@@ -36,3 +36,11 @@ Still unnoticed: a header that shares no name, and one without a mark that share
 
 **Cost.** Rows whose text has at most 64 characters are searched for the column's name. Parsing a million such rows took 2.08-2.38 CPU-s against 1.77-2.01, and a million of 330
 characters 3.43-4.15 against 3.51-4.11 (three alternating runs each, on busy cores).
+
+## A part without a final line break
+
+Its last record and the next part's first became one, with the mark between them. Splitting there would be wrong for scraped text, in which U+FEFF is common, and would give a done record two new tags. So plain text and
+a table of one column are refused until the format is declared, which keeps the earlier tags. With more columns the row has too many fields; skipping it could skip a header, so that is always an error.
+Without a mark, nothing shows the boundary.
+
+In JSON a mark between values is never text. So any number of them is skipped, also between arrays and indented objects, which used to be refused. Two records on one line of JSON Lines stay invalid, with a message, because a line number identifies one record.
