@@ -6,7 +6,7 @@ import { CallError } from "./connection.js";
 
 const RELEASE = "node-example";
 /** The member features of docs/protocol.md that this client implements. */
-const FEATURES = [];
+const FEATURES = ["rotated-uploads"];
 const TagState = { won: 1, contested: 2 };
 const RENEWALS_PER_LEASE = 5;
 const MAX_CLOCK_RATIO = 1.005;
@@ -23,6 +23,8 @@ export class Session {
   #ledgerOffsetMs = Infinity;
   #isMean;
   #taskCount = 0;
+  /** Whether a lease has listed the feature. */
+  requiresRotatedUploads = false;
 
   static async open(router, manifest) {
     const testTag = Buffer.from(manifest.tags.test_tag, "base64");
@@ -139,6 +141,7 @@ export class Session {
   }
 
   #confirmLease(response, sentAt) {
+    this.requiresRotatedUploads ||= (response.required_features ?? []).includes("rotated-uploads");
     this.#ledgerOffsetMs = Math.min(this.#ledgerOffsetMs, Number(response.ledger_time_ms) - MAX_CLOCK_RATIO * sentAt);
     this.#leaseDeadline = Math.max(this.#leaseDeadline, sentAt + response.lease_seconds * 1000);
   }

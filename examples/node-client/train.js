@@ -32,7 +32,7 @@ function readDistinctTexts(path, tagManifest) {
 }
 
 /** Train until `pendingByShard`, a Map from shard to the Set of its records that are not done, is empty. */
-async function trainInSession(router, session, pendingByShard, counts) {
+async function trainInSession(router, manifest, session, pendingByShard, counts) {
   const wonClaims = [];
   const contestedClaims = [];
   let nextTakeoverTime = performance.now() + TAKEOVER_INTERVAL_MS;
@@ -59,7 +59,9 @@ async function trainInSession(router, session, pendingByShard, counts) {
     const model = await downloadNewestModel(router);
     await session.checkLease();
     const texts = claim.won.map(({ text }) => text);
-    await session.submitUpdate(updateId, claim, model.version, computeUpdate(model.data, texts));
+    const encoding = manifest.rotated_upload_encoding ?? "rotated2";
+    const bitCount = session.requiresRotatedUploads ? Number(encoding.at(-1)) : 0;
+    await session.submitUpdate(updateId, claim, model.version, computeUpdate(model.data, texts, bitCount));
     counts.trained_record_count += texts.length;
     removeRecords(claim.shard, claim.won);
   }
@@ -111,7 +113,7 @@ async function trainFile(router, manifest, path) {
   while (pendingByShard.size > 0) {
     const session = await Session.open(router, manifest);
     try {
-      await trainInSession(router, session, pendingByShard, counts);
+      await trainInSession(router, manifest, session, pendingByShard, counts);
     } catch (error) {
       if (error.code !== "session_expired") throw error;
       console.error("The lease was lost; opening a new session");

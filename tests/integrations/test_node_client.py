@@ -92,6 +92,18 @@ def check_model(cluster, record_count):
     assert get_status(cluster).done_tag_count == record_count
 
 
+def test_node_client_uploads_rotated_blocks(tmp_path, start_new_cluster):
+    model_path, texts = tmp_path / "initial.safetensors", ["".join(map(chr, range(FIRST_CODE_POINT, 0x6000)))]
+    safetensors.numpy.save_file({"z\u00e4hler": np.zeros(COUNTER_COUNT + 1, np.float32)}, model_path)
+    cluster = start_new_cluster(model_path=model_path, node_count=1, download_encoding="exact")
+    with start_node_client(cluster, "node", format_lines(texts)) as process:
+        wait_for_counts(process)
+    [counts], expected_counts = asyncio.run(fetch_model(cluster)).values(), count_characters(texts)
+    error = np.linalg.norm(counts[:-1] - expected_counts) / np.linalg.norm(expected_counts)
+    assert error == pytest.approx(0.367, abs=0.04)  # That of 2 bits.
+    assert counts[:-1] @ expected_counts == pytest.approx(expected_counts.sum(), rel=1e-4)
+
+
 def test_node_and_python_clients_train_overlapping_records_once(cluster):
     # The Node.js client's records are in NFD, and it has 50 of them twice.
     lines = format_lines(create_texts([*range(100, 500), *range(100, 150)], accent="e\u0301"))
