@@ -42,20 +42,24 @@ def create_router(config, number):
     return MemberRouter(create_runtime(identity, Role.MEMBER), config.plan.topology)
 
 
-async def download_models(config, numbers, start_time, uses_tls):
+async def download_models(config, numbers, start_time, arguments):
     """Return the bytes that each member received and discarded, and this process's CPU seconds."""
     byte_counts = dict.fromkeys(numbers, 0)
 
     async def download_repeatedly(number, router, version):
+        offset_seconds = number / arguments.megabytes_per_second  # Spreads the members' reads evenly.
         parts = zip(version.rounded_locations, version.slices, strict=True)
         ranges = [ByteRange(location, 0, part.rounded.byte_count) for location, part in parts]
         while True:
             async for chunk in BlobReader(router).iter_chunks(ranges):
                 byte_counts[number] += len(chunk.data)
+                seconds = byte_counts[number] * arguments.members / (1e6 * arguments.megabytes_per_second)
+                if (delay_seconds := start_time + offset_seconds + seconds - time.monotonic()) > 0:
+                    await asyncio.sleep(delay_seconds)
 
     routers = {number: create_router(config, number) for number in numbers}
     for router in routers.values():
-        router.bulk_channels.is_enabled = lambda: not uses_tls
+        router.bulk_channels.is_enabled = lambda: not arguments.tls
         version = await router.call_leader(GetModelVersion())
     if time.monotonic() > start_time:
         raise RuntimeError("the members connected too slowly; use more --processes")
@@ -116,7 +120,7 @@ async def measure_cluster(arguments, cluster):
         ) as pool:
             downloads = [
                 loop.run_in_executor(
-                    pool, run_download_process, config, group.tolist(), start_time, arguments.tls
+                    pool, run_download_process, config, group.tolist(), start_time, arguments
                 )
                 for group in groups
             ]
@@ -142,6 +146,7 @@ def main():
     parser.add_argument("--members", type=int, default=4000)
     parser.add_argument("--processes", type=int, default=8)
     parser.add_argument("--tls", action="store_true", help="download as a 0.4.0 member does")
+    parser.add_argument("--megabytes-per-second", type=float, default="inf", help="limit of all members")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         weights = np.random.default_rng(0).random(40_000_000, np.float32)

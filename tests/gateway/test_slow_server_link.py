@@ -5,12 +5,14 @@ import asyncio
 import pytest
 
 from bodega.protocol.blobs import BlobLocation
+from bodega.protocol.bulk_messages import BulkTarget
 from bodega.protocol.errors import OutcomeUnknownError
 from bodega.protocol.health_messages import Ping
 from bodega.protocol.identity import Role
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.shard_messages import RegisterTags
 from bodega.protocol.store_messages import BlobChunk, ReadChunk
+from bodega.protocol.topology import ProcessRole
 from bodega.simulation.deterministic.network import Endpoint
 from bodega.transport.blobs import BlobReader, ByteRange
 from tests.simulation.scripting import ScriptedMember, create_texts
@@ -32,6 +34,11 @@ def throttle_connections(monkeypatch, bytes_per_second, is_throttled):
         if is_throttled(endpoint.peer.role, process.name):
             ReceiveThrottle(channel.transport, bytes_per_second)
             ReceiveThrottle(channel.transport.remote, bytes_per_second)
+        if isinstance(process, BulkTarget) and process.role == ProcessRole.GATEWAY:
+            upstream = channel.transport.remote.protocol.other_side.transport
+            if is_throttled(Role.GATEWAY, channel.process.name):  # The relay passes each piece on at once.
+                ReceiveThrottle(channel.transport, bytes_per_second)
+                ReceiveThrottle(upstream.remote, bytes_per_second)
 
     monkeypatch.setattr(Endpoint, "connect", connect_slowly)
 
@@ -130,4 +137,22 @@ def test_download_leaves_a_slow_store_and_duplicates_few_reads(
         await member.router.close()
 
     throttle_connections(monkeypatch, MAX_BLOB_CHUNK_BYTES / 7, is_throttled)
+    check_scenario(run_faults)
+
+
+def test_download_leaves_a_slow_store_after_one_relayed_chunk(monkeypatch):
+    stores = []
+
+    async def run_faults(cluster):
+        member = ScriptedMember(cluster)
+        stores.extend(serve_zeros(cluster, [], index) for index in range(3))
+        await start_reads(member, stores[1], 1)  # Later reads use bulk connections.
+        byte_range = ByteRange(BlobLocation("zeros", bytes(32), (stores[0],)), 0, 20 * MAX_BLOB_CHUNK_BYTES)
+        async with asyncio.timeout(14):  # One slow chunk, and the hedge delay.
+            assert len([chunk async for chunk in BlobReader(member.router).iter_chunks([byte_range])]) == 20
+        await member.router.close()
+
+    throttle_connections(
+        monkeypatch, MAX_BLOB_CHUNK_BYTES / 7, lambda role, name: role == Role.GATEWAY and name in stores[:1]
+    )
     check_scenario(run_faults)

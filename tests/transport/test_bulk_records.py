@@ -1,11 +1,15 @@
 """The encodings of a bulk connection, without sockets."""
 
+import hmac
 import random
+import struct
 
 import msgspec
 import numpy as np
 import pytest
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from bodega.protocol.buffers import BufferList
 from bodega.protocol.bulk_messages import BulkTicket
 from bodega.protocol.store_messages import BlobChunk
 from bodega.protocol.upload_messages import ReplicateChunks, UploadChunk
@@ -37,10 +41,21 @@ def iter_frames(reads, max_frame_bytes=2**20):
 def test_frames_survive_any_segmentation(seed):
     generator = random.Random(seed)
     frames = [generator.randbytes(length) for length in generator.sample(range(200), 200)]
-    stream = b"".join(encode_records(frames, scratch_bytes=generator.randrange(23, 100)))
+    inputs = [generator.choice([frame, BufferList([frame[:9], frame[9:]])]) for frame in frames]
+    stream = b"".join(encode_records(inputs, scratch_bytes=generator.randrange(23, 100)))
     offsets = sorted(generator.sample(range(len(stream)), len(stream) // generator.choice([1, 7, 500])))
     reads = [stream[start:stop] for start, stop in zip([0, *offsets], [*offsets, None], strict=True)]
     assert list(iter_frames(reads)) == frames
+
+
+@pytest.mark.parametrize("is_from_store", [False, True])
+def test_keys_and_nonces_are_the_documented_ones(is_from_store):
+    records = encode_records([b"frame"] * 16_386, is_from_store)
+    for index in (0, 1, 16_383, 16_384, 16_385):
+        key = hmac.digest(KEY, struct.pack("<BQ", is_from_store, index // 16_384), "sha256")
+        header, ciphertext = records[index][:6], records[index][6:]
+        assert header == struct.pack("<IH", 5, 0)
+        assert AESGCM(key).decrypt(index.to_bytes(12, "little"), ciphertext, header) == b"frame"
 
 
 def test_no_frame_is_returned_from_a_record_with_a_flipped_bit():

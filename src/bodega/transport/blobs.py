@@ -233,6 +233,7 @@ class BlobReader:
                 await asyncio.wait(calls, timeout=self._hedge_delay_seconds)
                 if read.done():
                     return store, read.result()
+                router.bulk_channels.record_slow_read(store)
                 # After a gateway change, the read continues on the previous gateway's channel.
                 channels = [channel for link in router.gateways.links for channel in link.channels.values()]
                 channels += router.bulk_channels.list_channels()

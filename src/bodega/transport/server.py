@@ -352,6 +352,8 @@ class ServerConnection(FramedConnection):
                 call_id = HEADER.unpack(wrap_buffer(reply_frame).read_range(0, HEADER.size))[-1]
                 reply_frame = encode_frame(FrameKind.ERROR, call_id, error)
         self.write_frame(reply_frame)
+        if self.is_bulk_connection:  # The next reply of this iteration must see this one as unread.
+            self.flush_frames()
 
     def _start_request(self, kind: int, call_id: int, body: memoryview) -> None:
         server, peer, encoded_request = self._server, self.peer, body

@@ -34,6 +34,7 @@ logger = logging.getLogger(__name__)
 TRANSFER_TYPES = frozenset({ReadChunk, ReadBlobs, UploadChunk, ReplicateChunks})
 
 _MAX_CONNECT_WAIT_SECONDS = 5.0  # Then calls use TLS until the connection is open.
+_TLS_SECONDS_AFTER_SLOW_READ = 120.0
 _MIN_BACKOFF_SECONDS, _MAX_BACKOFF_SECONDS = 2.0, 600.0
 
 
@@ -58,6 +59,7 @@ class _StoreState:
     # wait because a chunk on the new connection could overtake an earlier one on the TLS connection.
     waiting_calls: dict[asyncio.Future[Any], Callable[[], asyncio.Future[Any]]] | None = None
     retry_time: float = -math.inf
+    slow_read_time: float = -math.inf
     backoff_seconds: float = _MIN_BACKOFF_SECONDS
 
 
@@ -76,13 +78,14 @@ class BulkChannels:
         self, store: ProcessInfo, request: Request[Any], timeout_seconds: float, slack_seconds: float
     ) -> asyncio.Future[Any]:
         """Send a request of one of TRANSFER_TYPES."""
-        if not (self._is_large(request) and self.is_enabled()):
+        loop, is_read = asyncio.get_running_loop(), isinstance(request, ReadChunk | ReadBlobs)
+        state = self._states.get(store.name) or self._states.setdefault(store.name, _StoreState())
+        is_slow = is_read and loop.time() < state.slow_read_time + _TLS_SECONDS_AFTER_SLOW_READ
+        if is_slow or not (self._is_large(request) and self.is_enabled()):
             call = self._router.start_tls_call(store.name, request, timeout_seconds, slack_seconds)
-            if isinstance(request, ReadChunk | ReadBlobs):
+            if is_read:
                 call.add_done_callback(self._record_reply_size)
             return call
-        loop = asyncio.get_running_loop()
-        state = self._states.get(store.name) or self._states.setdefault(store.name, _StoreState())
         if not (self._find_channel(store) or state.is_opening) and loop.time() >= state.retry_time:
             state.channel, state.is_opening, state.waiting_calls = None, True, {}
             opening = self._router.start_background_task(self._open_channel(store, state, timeout_seconds))
@@ -92,6 +95,16 @@ class BulkChannels:
             return send_request()
         state.waiting_calls[result := loop.create_future()] = send_request
         return result
+
+    def record_slow_read(self, store: str) -> None:
+        """Send the next reads over TLS, if `store` has a slow transfer on its bulk connection.
+
+        Relayed bytes trickle whichever link is slow. Over TLS, a gateway forwards only whole chunks, so the
+        member can tell a slow store from its own slow link.
+        """
+        state, now = self._states.get(store), asyncio.get_running_loop().time()
+        if state and state.channel and state.channel.incomplete_byte_count:
+            state.slow_read_time = now
 
     def _is_large(self, request: Request[Any]) -> bool:
         """All chunks of an upload get the same answer, so that they stay in order."""

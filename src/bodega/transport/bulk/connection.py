@@ -64,7 +64,6 @@ class BulkTransport(asyncio.Transport):
     async def perform_handshake(self) -> None:
         """Call the protocol's `connection_made`, or close the socket and raise ConnectionError."""
         try:
-            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             self._loop.add_reader(self._socket.fileno(), self._receive_pieces)
             self.write(b"")
             await self._handshake_ended.wait()

@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import sys
 from collections.abc import Awaitable, Callable
 from typing import cast
 
@@ -32,6 +33,7 @@ class BulkEndpoint:
     ) -> None:
         protocol, exchange = cast(FramedConnection, protocol_factory()), KeyExchange(is_store=False)
         with close_on_error(tcp_socket):
+            _configure_socket(tcp_socket)
             tcp_socket.sendall(BULK_MAGIC + target.ticket.ticket_id + exchange.key_share)
             store_share = await _receive_bytes(tcp_socket, KEY_SHARE_BYTES)
             key = exchange.derive_connection_key(target.ticket, store_share)
@@ -41,6 +43,7 @@ class BulkEndpoint:
 
     async def accept_connection(self, tcp_socket: socket.socket, protocol_factory: ProtocolFactory) -> None:
         with close_on_error(tcp_socket):
+            _configure_socket(tcp_socket)
             if await _receive_bytes(tcp_socket, len(BULK_MAGIC)) != BULK_MAGIC:
                 raise ConnectionError(f"the connection does not start with {BULK_MAGIC!r}")
             ticket_id = await _receive_bytes(tcp_socket, TICKET_ID_BYTES)
@@ -60,7 +63,7 @@ class BulkEndpoint:
 
     async def _relay_connection(self, tcp_socket: socket.socket, ticket_id: bytes) -> None:
         with close_on_error(await self._connect_to_issuer(ticket_id)) as store_socket:
-            store_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            _configure_socket(store_socket)
             store_socket.sendall(BULK_MAGIC + ticket_id)
             # While a member does not read, the relay cannot see that the store has closed.
             timeout_ms = round(1000 * IDLE_TIMEOUT_SECONDS)
@@ -72,6 +75,13 @@ class BulkEndpoint:
         relay, self.relay = self.relay, None
         if relay is not None:
             relay.close()
+
+
+def _configure_socket(tcp_socket: socket.socket) -> None:
+    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    # A connection within one host has no congestion, and BBR's pacing timers would triple its CPU time.
+    if sys.platform == "linux" and tcp_socket.getsockname()[0] == tcp_socket.getpeername()[0]:
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
 
 
 async def _receive_bytes(tcp_socket: socket.socket, byte_count: int) -> bytes:

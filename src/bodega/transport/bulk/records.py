@@ -1,20 +1,21 @@
 """The encryption of a bulk connection, without I/O. Each frame is one AES-256-GCM record.
 
 A record is a header, the ciphertext and the 16-byte tag. The header is the associated data: the frame's
-length (uint32), and the offset in it that the receiver aligns to a page (uint16). Each record has its own
-key, derived from the connection's key, the direction and the record's index. So the nonce is constant, and a
-record that is dropped, repeated, reordered or reflected fails authentication.
+length (uint32), and the offset in it that the receiver aligns to a page (uint16). The nonce is the record's
+index and each direction has its own keys, so a record that is dropped, repeated, reordered or reflected fails
+authentication.
 """
 
-import hashlib
 import hmac
 import itertools
 import struct
 from collections.abc import Iterator
+from typing import NamedTuple
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers import AEADDecryptionContext, Cipher, algorithms, modes
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
@@ -28,7 +29,10 @@ TAG_BYTES = 16
 KEY_SHARE_BYTES = 32
 RECORD_OVERHEAD_BYTES = RECORD_HEADER.size + TAG_BYTES
 
-_KEY_CONTEXT = struct.Struct("<?Q")  # Whether the store sends the record, and the record's index.
+_KEY_CONTEXT = struct.Struct("<?Q")  # Whether the store sends the records, and the key's index.
+_RECORDS_PER_KEY = 2**14  # Of up to 16 MiB each, which is within the limit of RFC 8446, section 5.5.
+_NONCE_BYTES = 12
+_MAX_SMALL_FRAME_BYTES = 2**14  # Up to here, a copy costs less than setting up a streaming cipher.
 
 
 class KeyExchange:
@@ -49,13 +53,21 @@ class KeyExchange:
         return HKDF(SHA256(), SHA256.digest_size, salt=ticket.key, info=transcript).derive(shared_secret)
 
 
-def _iter_ciphers(connection_key: bytes, is_from_store: bool) -> Iterator[Cipher[modes.GCM]]:
-    mode, create_algorithm = modes.GCM(bytes(12)), algorithms.AES  # These lookups are slow.
-    keyed_mac = hmac.new(connection_key, digestmod=hashlib.sha256)  # `hmac.digest` would release the GIL.
-    for record_index in itertools.count():
-        mac = keyed_mac.copy()
-        mac.update(_KEY_CONTEXT.pack(is_from_store, record_index))
-        yield Cipher(create_algorithm(mac.digest()), mode)
+class _RecordCipher(NamedTuple):
+    key: bytes
+    nonce: bytes
+    aead: AESGCM
+
+    def create_streaming_cipher(self) -> Cipher[modes.GCM]:
+        return Cipher(algorithms.AES(self.key), modes.GCM(self.nonce))
+
+
+def _iter_ciphers(connection_key: bytes, is_from_store: bool) -> Iterator[_RecordCipher]:
+    for key_index in itertools.count():
+        key = hmac.digest(connection_key, _KEY_CONTEXT.pack(is_from_store, key_index), "sha256")
+        aead = AESGCM(key)
+        for record_index in range(key_index * _RECORDS_PER_KEY, (key_index + 1) * _RECORDS_PER_KEY):
+            yield _RecordCipher(key, record_index.to_bytes(_NONCE_BYTES, "little"), aead)
 
 
 class RecordEncoder:
@@ -63,12 +75,17 @@ class RecordEncoder:
         self._ciphers = _iter_ciphers(connection_key, is_from_store)
 
     def iter_pieces(self, frame: BlobData, scratch: memoryview) -> Iterator[memoryview]:
-        """Yield the record of `frame` as views of `scratch`. Each is encrypted only when it is requested."""
+        """Yield the record of `frame` in pieces. Each is encrypted into `scratch` when it is requested."""
+        cipher = next(self._ciphers)
+        if len(frame) <= _MAX_SMALL_FRAME_BYTES and not isinstance(frame, BufferList):
+            header = RECORD_HEADER.pack(len(frame), 0)
+            yield memoryview(header + cipher.aead.encrypt(cipher.nonce, frame, header))
+            return
         parts = list(frame.iter_parts()) if isinstance(frame, BufferList) else [memoryview(frame)]
-        part_lengths = list(map(len, parts))
+        part_lengths = [*map(len, parts), 0]
         payload_offset = sum(part_lengths[: part_lengths.index(max(part_lengths))])
         header = RECORD_HEADER.pack(len(frame), payload_offset % ALIGNMENT_BYTES)
-        encryptor = next(self._ciphers).encryptor()
+        encryptor = cipher.create_streaming_cipher().encryptor()
         encryptor.authenticate_additional_data(header)
         scratch[: len(header)] = header
         length, capacity = len(header), len(scratch) - TAG_BYTES
@@ -101,12 +118,24 @@ class RecordDecoder:
 
     def decode_frame(self, data: memoryview, max_frame_bytes: int) -> tuple[memoryview | None, memoryview]:
         """Return the frame that `data` completes, if any, and the rest of `data`. Raise ConnectionError."""
+        try:
+            return self._decrypt_bytes(data, max_frame_bytes)
+        except InvalidTag:
+            raise ConnectionError("a record of the bulk connection failed authentication") from None
+
+    def _decrypt_bytes(self, data: memoryview, max_frame_bytes: int) -> tuple[memoryview | None, memoryview]:
         if self._decryptor is None:
             header, data = self._read_field(data, RECORD_HEADER.size)
             if header is None:
                 return None, data
-            self._frame = self._unfilled_part = self._allocate_frame(header, max_frame_bytes)
-            self._decryptor = next(self._ciphers).decryptor()
+            frame_length, payload_offset = RECORD_HEADER.unpack(header)
+            if frame_length > max_frame_bytes:
+                raise ConnectionError(f"a record has {frame_length=}, which exceeds {max_frame_bytes=}")
+            cipher, stop = next(self._ciphers), frame_length + TAG_BYTES
+            if frame_length <= _MAX_SMALL_FRAME_BYTES and stop <= len(data):
+                return memoryview(cipher.aead.decrypt(cipher.nonce, data[:stop], header)), data[stop:]
+            self._frame = self._unfilled_part = self._allocate_frame(frame_length, payload_offset)
+            self._decryptor = cipher.create_streaming_cipher().decryptor()
             self._decryptor.authenticate_additional_data(header)
         if self._unfilled_part and data:
             byte_count = self._decryptor.update_into(data[: len(self._unfilled_part)], self._unfilled_part)
@@ -114,10 +143,7 @@ class RecordDecoder:
         tag, data = self._read_field(data, TAG_BYTES)
         if tag is None:
             return None, data
-        try:
-            self._decryptor.finalize_with_tag(tag)
-        except InvalidTag:
-            raise ConnectionError("a record of the bulk connection failed authentication") from None
+        self._decryptor.finalize_with_tag(tag)
         frame, self._decryptor = self._frame.toreadonly(), None
         self._frame = self._unfilled_part = memoryview(b"")
         return frame, data
@@ -129,10 +155,7 @@ class RecordDecoder:
         self._field = b"" if is_complete else field
         return field if is_complete else None, data[missing_count:]
 
-    def _allocate_frame(self, header: bytes, max_frame_bytes: int) -> memoryview:
-        frame_length, payload_offset = RECORD_HEADER.unpack(header)
-        if frame_length > max_frame_bytes:
-            raise ConnectionError(f"a record has {frame_length=}, which exceeds {max_frame_bytes=}")
+    def _allocate_frame(self, frame_length: int, payload_offset: int) -> memoryview:
         if frame_length < MIN_PAYLOAD_BYTES:
             return memoryview(bytearray(frame_length))
         padding_bytes = -payload_offset % ALIGNMENT_BYTES
