@@ -196,6 +196,7 @@ class Replicator:
         try:
             progress = await (await start_chunk(choose_first_offset(info.byte_count, replication.is_retry)))
             if not progress.is_finished:
+                record_progress(progress)  # The peer may be ahead, if the upload has moved here from it.
                 progress = await send_chunks(
                     info.byte_count, progress, start_chunk, record_progress, sender.window
                 )
