@@ -19,11 +19,12 @@ def read_at(descriptor: int, byte_count: int, offset: int, uses_page_cache: bool
 
 
 def write_uncached(disk: Disk, descriptor: int, data: bytes | memoryview, offset: int) -> None:
-    """Write at an aligned `offset` of a newly opened descriptor, which is in direct mode afterwards.
+    """Write to a newly opened descriptor, which may be in direct mode afterwards.
 
-    Only an incomplete last block goes through the page cache. The data still needs `sync_file`.
+    An incomplete last block goes through the page cache, and so does all data at an unaligned `offset`.
+    The data still needs `sync_file`.
     """
-    aligned_count = len(data) - len(data) % DIRECT_BLOCK_BYTES
+    aligned_count = 0 if offset % DIRECT_BLOCK_BYTES else len(data) - len(data) % DIRECT_BLOCK_BYTES
     blocks, tail = memoryview(data)[:aligned_count], memoryview(data)[aligned_count:]
     if tail:
         disk.write_at(descriptor, tail, offset + aligned_count)
