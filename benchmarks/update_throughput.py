@@ -48,7 +48,7 @@ def run_bodega(*arguments, check=True):
 
 
 def create_delta(parameter_count):
-    """Multiples of STEP from -7 to 7, which every encoding holds almost exactly. No two tensors are equal."""
+    """Multiples of STEP from -7 to 7, which int4 blocks hold almost exactly. No two tensors are equal."""
     tensor_count = max(1, parameter_count // TENSOR_ELEMENTS)
     element_count = parameter_count // tensor_count
     values = np.random.default_rng(0).integers(-7, 8, element_count + tensor_count).astype(np.float32)
@@ -214,6 +214,7 @@ def main():
     parser.add_argument("--write-model", type=Path, metavar="FILE", help="only write the initial model")
     parser.add_argument("--cluster", type=Path, metavar="DIR", help="a running cluster without updates")
     arguments, init_options = parser.parse_known_args()  # Other options go to `bodega init`.
+    init_options = ["--upload-encoding", "int4", *init_options]  # `check_model` cannot verify a lossier one.
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
         if arguments.cluster:

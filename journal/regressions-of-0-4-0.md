@@ -27,18 +27,29 @@ The members therefore downloaded new versions throughout, although the benchmark
 
 Disabling the prefetch recovers about 70% of the lost throughput, and returns the servers' CPU time to the range of 0.3.0.
 
-**Not explained.** Without downloads 0.4.0 is still 14% slower. With them it is 32% slower than 0.3.0 under the same script, and downloads twice as often per update.
+**The remainder.** Without downloads 0.4.0 is still 14% slower. With them it is 32% slower than 0.3.0 under the same script, and downloads twice as often per update.
 Part of that is feedback, by inference: a slower member finds a new version at more of its submissions.
 
-Since the servers' cost is equal, the remainder is probably in the load processes. There are two candidates, and neither was tested by removal:
+Since the servers' cost is equal, the remainder is in the load processes or is noise. There were two candidates, and neither was tested by removal:
 
 - 5dcb659 gives each `AsyncClient` its own event loop thread, so that takeovers continue while a training step blocks the caller's loop. The benchmark runs eight
   clients per process, so nine loops now compete for one GIL. A real member has one client per process.
 - 8952cf2 adds `check_not_weights`, which refuses weights that are submitted as a delta. It takes 1.8-2.2 CPU-ms per submission of this model, and had 1.4% of
   the samples in a py-spy profile of all processes. That is too little by itself.
 
-**Recommendation.** Keep all three changes. Disable the prefetch in the benchmark, make it fail if a download happens in the measured interval, and use fewer
-clients per process. Compare later releases with both rows of 0.4.0: a gain over 188 may only mean fewer downloads.
+**The benchmark now** disables the prefetch, fails if a member downloads in the measured interval, and runs each member in its own process.
+That script, with `--members 8 --training-members 56 --seconds 6` on four cores of a shared machine, in alternating runs:
+
+| Members per process | Release | Million parameters/s | Member CPU-ms per million | Server CPU-ms per million |
+|---|---|---|---|---|
+| 8 | 0.3.0 | 60, 89, 72 | 12.5, 9.5, 10.9 | 24.8, 20.7, 23.6 |
+| 8 | 0.4.0 | 64, 76, 71 | 12.7, 11.8, 8.9 | 27.3, 21.8, 21.7 |
+| 1 | 0.3.0 | 157, 160, 92 | 6.0, 5.9, 6.8 | 15.3, 15.1, 18.1 |
+| 1 | 0.4.0 | 153, 144, 156 | 6.2, 6.2, 6.1 | 16.0, 16.2, 15.1 |
+
+Tests shared the cores during most of the third runs. Sharing a process halves the rate of both releases, so the old benchmark was limited by its own load processes.
+With one member per process, 0.4.0 was 3% and 10% slower in the undisturbed pairs. Its members take 0.2-0.3 CPU-ms more per million, of which `check_not_weights` accounts for 0.15-0.18.
+Its servers took 0.7-1.1 more in those pairs, which was not traced and is within the spread of their runs. All three changes stay.
 
 ## Mass join
 
