@@ -3,16 +3,16 @@
 import asyncio
 import logging
 import random
+import re
 import tempfile
 import time
 from pathlib import Path
 
-import numpy as np
-import psutil
 from safetensors.numpy import save_file
 
 from bodega.bench.crowd_check import find_violations
 from bodega.bench.crowd_corpus import CorpusSpec
+from bodega.bench.model_claim_probe import measure_claim_p99_ms
 from bodega.bench.model_deltas import StandInModel
 from bodega.bench.model_members import MemberSlot, ModelConfig, ModelLog, ModelWorker
 from bodega.bench.options import BenchOptions
@@ -32,9 +32,11 @@ from bodega.transport.accepted_updates import list_updates
 logger = logging.getLogger(__name__)
 
 _KILLED_FRACTION = 0.1  # Of the active members. A new member replaces each.
-_MIN_RECORD_COUNT = 200_000  # Per member.
+_MIN_RECORD_COUNT = 300_000  # Per member.
 _MIN_TASK_COUNT = 20  # Per member.
 _MAX_WORKER_COUNT = 16
+_STALL_TIMEOUT_SECONDS = 60.0
+_MAX_PROBE_SECONDS = 10.0
 
 
 async def run_model(options: BenchOptions) -> dict[str, object]:
@@ -83,12 +85,21 @@ async def _measure_members(
     configs = _plan_workers(testbed, options, directory)
     logger.info("connecting %d members", get_session_count(options))
     async with start_workers(ModelWorker, configs, options.choose_client_cpus()) as workers:
+        probe_seconds = min(options.duration_seconds, _MAX_PROBE_SECONDS)
+        quiet_p99_ms = await measure_claim_p99_ms(testbed, probe_seconds)
         await asyncio.gather(*(worker.call_method(ModelWorker.warm_up) for worker in workers))
+        loaded_p99_ms = await measure_claim_p99_ms(testbed, probe_seconds)
         logger.info("measuring")
         # The updates that are not aggregated yet add to the measured cost, but not to the measured work.
         first_state = await testbed.router.call_leader(GetAggregationState())
         start_time, start_cpu_seconds = time.monotonic(), testbed.read_cpu_seconds()
-        logs = await asyncio.gather(*(worker.call_method(ModelWorker.measure_cycles) for worker in workers))
+        await asyncio.gather(*(worker.call_method(ModelWorker.start_measurement) for worker in workers))
+        await asyncio.sleep(options.duration_seconds)
+        min_update_count = round(options.model.round_count * get_session_count(options))
+        await _wait_for_updates(testbed, first_state.accepted_count + min_update_count, options)
+        logs = await asyncio.gather(
+            *(worker.call_method(ModelWorker.finish_measurement) for worker in workers)
+        )
         last_version = await _wait_for_aggregation(testbed)
         seconds, end_cpu_seconds = time.monotonic() - start_time, testbed.read_cpu_seconds()
     update_count = last_version.last_update_number - first_state.accepted_count
@@ -102,14 +113,9 @@ async def _measure_members(
     cycles = [cycle for log in logs for cycle in log.cycles]
     cycle_parameter_count = len(cycles) * options.model.parameter_count
     idle_seconds = sum(cycle.seconds - cycle.training_seconds for cycle in cycles)
-    claim_latencies = [
-        latency
-        for records in (log.records for log in logs)
-        for claim_time, latency in zip(
-            records.urgent_claim_start_times, records.urgent_claim_latencies, strict=True
-        )
-        if claim_time >= start_time
-    ]
+    version_count = last_version.version - (first_state.model.version if first_state.model else 0)
+    updates = await list_updates(testbed.router, first_state.aggregated_count, 2**31)
+    peak_mebibytes = _read_peak_mebibytes(testbed)
     return {
         "server_cpu_ms_per_million_parameters": sum(costs.values()),
         "parameters_per_second": parameter_count / seconds,
@@ -117,16 +123,40 @@ async def _measure_members(
         "download_bytes_per_parameter": sum(c.received_byte_count for c in cycles) / cycle_parameter_count,
         "trainer_idle_fraction": idle_seconds / sum(cycle.seconds for cycle in cycles),
         "trainer_idle_seconds_per_task": idle_seconds / len(cycles),
-        "claim_p99_ms": 1000 * float(np.percentile(claim_latencies, 99)) if claim_latencies else None,
+        "quiet_claim_p99_ms": quiet_p99_ms,
+        "claim_p99_ms": loaded_p99_ms,
         "update_count": update_count,
-        "version_count": last_version.version - (first_state.model.version if first_state.model else 0),
+        "version_count": version_count,
+        "updates_per_version": update_count / version_count,
+        "ended_round_count": sum(update.weight.ends_round for update in updates if update.weight),
         **costs,
         "member_cpu_ms_per_million_parameters": sum(log.cpu_seconds for log in logs) / parameter_count * 1e9,
-        "largest_server_mebibytes": max(
-            psutil.Process(pid).memory_info().rss for pid in testbed.pids.values()
-        )
-        >> 20,
+        **peak_mebibytes,
+        "largest_server_mebibytes": max(peak_mebibytes.values()),
     }, logs
+
+
+def _read_peak_mebibytes(testbed: Testbed) -> dict[str, int]:
+    """Return the highest resident size that a process of each role has had since its start."""
+    peaks: dict[str, int] = {}
+    for name, process in testbed.router.topology.processes.items():
+        [kibibytes] = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{testbed.pids[name]}/status").read_text())
+        key = f"{process.role.name.lower()}_peak_mebibytes"
+        peaks[key] = max(peaks.get(key, 0), int(kibibytes) >> 10)
+    return peaks
+
+
+async def _wait_for_updates(testbed: Testbed, update_count: int, options: BenchOptions) -> None:
+    """Return early if the members stop submitting, so that their processes can report the cause."""
+    accepted_count, deadline = -1, 0.0
+    while (state := await testbed.router.call_leader(GetAggregationState())).accepted_count < update_count:
+        if state.accepted_count > accepted_count:
+            accepted_count = state.accepted_count
+            deadline = time.monotonic() + 2 * options.model.task_seconds + _STALL_TIMEOUT_SECONDS
+        elif time.monotonic() > deadline:
+            logger.warning("the members stopped at update %d of %d", accepted_count, update_count)
+            return
+        await asyncio.sleep(1.0)
 
 
 async def _wait_for_aggregation(testbed: Testbed) -> ModelVersion:

@@ -143,6 +143,7 @@ class ModelWorker:
         self.model = StandInModel(shape.parameter_count, shape.get_tensor_count(), config.options.seed)
         self.measurement_started = asyncio.Event()
         self.is_stopping = False
+        self._start_cpu_seconds = 0.0
         self._trainers: list[_Trainer] = []
         self._tasks: list[asyncio.Task[None]] = []
         self._passive_sessions: list[tuple[Session, MemberRouter]] = []
@@ -179,13 +180,15 @@ class ModelWorker:
             ):
                 return
 
-    async def measure_cycles(self) -> ModelLog:
-        start_cpu_seconds = time.process_time()
+    async def start_measurement(self) -> None:
+        self._start_cpu_seconds = time.process_time()
         self.measurement_started.set()
-        await asyncio.sleep(self.config.options.duration_seconds)
+
+    async def finish_measurement(self) -> ModelLog:
+        """Return once every member has submitted its running task."""
         self.is_stopping = True
         await asyncio.gather(*self._tasks)
-        self.log.cpu_seconds = time.process_time() - start_cpu_seconds
+        self.log.cpu_seconds = time.process_time() - self._start_cpu_seconds
         return self.log
 
     async def _run_slot(self, slot: MemberSlot) -> None:

@@ -21,6 +21,7 @@ class ModelOptions(msgspec.Struct, frozen=True):
     task_seconds: float = 0.25  # Of the median member.
     link_megabits: tuple[float, float] | None = None  # Each member's upload and download per second.
     overlaps_uploads: bool = False
+    round_count: float = 1.0  # The measurement lasts for at least this many updates per session.
 
     @property
     def records_per_task(self) -> int:

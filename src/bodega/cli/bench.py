@@ -156,6 +156,13 @@ def _parse_settings(
 @click.option(
     "--overlap-uploads", "overlaps_uploads", is_flag=True, help="Model: upload during the next task."
 )
+@click.option(
+    "--rounds",
+    "round_count",
+    type=click.FloatRange(0),
+    default=_DEFAULTS.model.round_count,
+    help="Model: go on after --duration until there are this many updates per session.",
+)
 @click.option("--seed", type=click.IntRange(0), default=_DEFAULTS.seed)
 @json_option
 def run_benchmark(scenario: str, as_json: bool, **options: Any) -> None:
