@@ -227,7 +227,9 @@ class LedgerService:
         if leader is None or cuts is None:
             raise NotLeaderError("this replica does not lead the ledger")
         if isinstance(request, ReadLedgerCut):
-            return await cuts.read_page(request)
+            page = await cuts.read_page(request)
+            self._schedule.request_version(page.update_number)  # No version may pass the cut before that one.
+            return page
         response = await _HANDLERS[type(request)](leader, peer, request)
         if isinstance(response, messages.AggregationState) and peer.role == Role.NODE:
             response.accepted_count = cuts.limit_aggregation(response.accepted_count)
