@@ -8,13 +8,14 @@ import numpy as np
 import pytest
 
 from bodega.aggregation.anchor_writer import AnchorWriter
-from bodega.client.models import anchor_file, model_copy
+from bodega.client.models import anchor_cache, anchor_file, model_copy
 from bodega.client.models.anchor_cache import AnchorCache
 from bodega.protocol import slices
 from bodega.protocol.anchors import MAX_STEP_COUNT
 from bodega.protocol.errors import InputError
 from bodega.protocol.features import DIFFERENCE_DOWNLOADS
 from bodega.protocol.ledger_messages import EnableFeature, GetModelVersion, ListModelVersions
+from bodega.protocol.limits import DOWNLOAD_TIMEOUT_SECONDS
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.store_messages import ReadChunk
 from bodega.protocol.tensors import encode_tensors, get_dtype
@@ -269,3 +270,22 @@ async def test_the_first_version_after_enabling_the_feature_has_an_anchor(harnes
 async def test_a_run_with_exact_downloads_refuses_the_feature(harness):
     with pytest.raises(InputError, match="download encoding is exact"):
         await harness.cluster.router.call_leader(EnableFeature(DIFFERENCE_DOWNLOADS))
+
+
+@simulate_mean_run
+async def test_a_slow_download_outlasts_the_chain(harness, tmp_path, monkeypatch):
+    """Each slice of the anchor takes longer than the stores keep a superseded blob that nobody reads."""
+    take_blob = anchor_cache._take_blob
+
+    async def take_blob_slowly(chunks, blob, buffer=None):
+        if buffer and asyncio.current_task() is download:
+            await asyncio.sleep(DOWNLOAD_TIMEOUT_SECONDS + 10)
+        return await take_blob(chunks, blob, buffer)
+
+    await train_rounds(harness, 1)
+    expected_result = await download_model(harness, None)
+    monkeypatch.setattr(anchor_cache, "_take_blob", take_blob_slowly)
+    download = asyncio.create_task(download_model(harness, tmp_path))
+    await asyncio.sleep(1)
+    await train_rounds(harness, MAX_STEP_COUNT + 1)
+    assert await download == expected_result

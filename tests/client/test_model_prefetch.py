@@ -5,6 +5,7 @@ import pytest
 
 from bodega.client import model_cache
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME
+from bodega.client.session import Session
 from bodega.client.training.update_encoding import WeightChange
 from bodega.protocol.ledger_messages import GetModelVersion, ReportTask
 from bodega.protocol.manifest import Aggregation
@@ -213,3 +214,26 @@ async def test_task_after_a_blocked_submission_starts_from_the_newest_version(ha
             await submission
         await (next_task := await anext(tasks)).load_model()
         assert next_task.model_version >= newest.version > 0
+
+
+@pytest.mark.parametrize("download_seconds", [1.0, 6.0])
+@simulate(node_count=1)
+async def test_slow_upload_does_not_discard_the_prefetched_model(harness, monkeypatch, download_seconds):
+    def delay_calls(function, seconds):
+        async def call_slowly(*arguments, **options):
+            await asyncio.sleep(seconds)
+            return await function(*arguments, **options)
+
+        return call_slowly
+
+    monkeypatch.setattr(
+        model_cache, "fetch_version", delay_calls(model_cache.fetch_version, download_seconds)
+    )
+    monkeypatch.setattr(Session, "submit", delay_calls(Session.submit, 18.0))
+    async with harness.create_client(create_texts(200)) as client:
+        tasks = client.iter_tasks(20)
+        for task_index in range(4):
+            task, wait_seconds = await train_timed_task(harness, tasks)
+            # After a fast download, an upload counts as blocked until two have been as slow.
+            assert wait_seconds < 0.1 or task_index < (3 if download_seconds == 1 else 1)
+            await task.submit(harness.compute_delta([]))

@@ -199,7 +199,7 @@ def test_two_restores_beside_the_running_cluster_are_independent_and_keep_later_
 
 
 def test_a_mean_run_continues_bit_for_bit(start_new_cluster, restore_backup, tmp_path):
-    """The model has two slices, master weights, momentum and a rounded copy. The cut is inside a round."""
+    """The model has two slices, master weights, momentum and an anchor. The cut is inside a round."""
     shapes = {"large": (2_200_000, np.float32), "half": (1000, np.float16)}
     save_file({name: np.ones(*shape) for name, shape in shapes.items()}, tmp_path / "model.safetensors")
     cluster = start_new_cluster(
@@ -217,7 +217,8 @@ def test_a_mean_run_continues_bit_for_bit(start_new_cluster, restore_backup, tmp
             pass
         random = np.random.default_rng(seed)
         return {
-            name: random.normal(0, 1e-3, array.shape).astype(array.dtype) for name, array in weights.items()
+            name: array * random.normal(0, 1e-3, array.shape).astype(array.dtype)
+            for name, array in weights.items()
         }
 
     async def train_overlapping_tasks(target, seed, update_count=2):
@@ -242,7 +243,8 @@ def test_a_mean_run_continues_bit_for_bit(start_new_cluster, restore_backup, tmp
     weighting = repository.read_value(point.ledger_state, LiveState).weighting
     assert weighting.round_index > 0
     assert weighting.round_progress > 0
-    assert len(point.model_blobs) == 6
+    assert len(point.model.anchor.steps) == weighting.round_index
+    assert len(point.model_blobs) == 2 * (4 + weighting.round_index)
     expected_results = train_rounds(cluster, [3, 4])
 
     restored = restore_backup("new", *keys, "--shards", 2)

@@ -95,3 +95,15 @@ def test_buffers_integers_and_small_tensors_are_not_encoded():
     schema = {name: TensorSpec(name, [64, 64]) for name in [*DTYPE_NAMES, "F64", "I32"]}
     schema |= {"bias": TensorSpec("F32", [4095]), "table": TensorSpec("F32", [4096])}
     assert differences.find_encoded_names(schema, {BUFFER_NAMES_KEY: '["table"]'}) == set(DTYPE_NAMES)
+
+
+def test_small_tensors_share_a_segment_but_no_block():
+    random = np.random.default_rng(4)
+    sizes = [512] * 300 + [300, 512]
+    tensors = {
+        index: random.normal(size=size).astype("f") * (index % 2 == 0) for index, size in enumerate(sizes)
+    }
+    anchor = differences.create_anchor(0, {name: 0 * values for name, values in tensors.items()}, tensors)
+    assert len(advance_anchor(anchor, tensors, tensors, 1)) == 8 + 3 * 8 + 2 * len(sizes) * 68
+    for name, values in download_tensors(anchor, tensors, tensors).items():
+        assert np.linalg.norm(values - tensors[name]) <= 0.15 * np.linalg.norm(tensors[name])

@@ -23,8 +23,10 @@ _PREFETCH_LEAD_SECONDS = 2.0
 _MAX_OVERLAPPED_LEAD_FRACTION = 0.03
 _MIN_PREFETCH_TASK_SECONDS = 10.0
 _MAX_TASK_DELAY_SECONDS = 3.0  # A task that starts later than expected by more asks for the version again.
-# A submission that exceeds that delay plus this multiple of a download's duration was blocked by an outage.
+# A submission was blocked by an outage if it exceeds, by more than that delay, both of these multiples: of a
+# download's duration, and of the shorter of the last two submissions.
 _MAX_SUBMISSION_DURATION_RATIO = 10
+_MAX_SUBMISSION_GROWTH = 2
 _MIN_REBASE_GROWTH = 2
 
 
@@ -48,6 +50,7 @@ class ModelCache:
         self._is_model_reused = False  # A task got it because a prefetch was late.
         self._download_seconds = 0.0
         self._min_download_seconds = 0.0  # Of the last two downloads, since one may include an outage.
+        self._submission_seconds = (0.0, 0.0)  # Of the last two.
         self._task_start_time = math.inf
         self._task_fraction = 1.0  # Of `max_records`.
         self._task_size = 0  # The work or the records of the last submitted task.
@@ -86,24 +89,31 @@ class ModelCache:
 
         The result serves a task that starts within the submission's own duration after it, or within the
         batch interval, for which the claim of its records may wait. A blocked submission outlasts it.
+        A prefetch that is valid when the submission starts stays valid for as long.
         """
         loop = asyncio.get_running_loop()
         start_time = loop.time()
         is_download_slow = self._download_seconds >= _MIN_OVERLAPPED_SECONDS
-        if self.is_sequential or start_time <= self._expiry_time or not is_download_slow:
+        if self.is_sequential or not is_download_slow:
             yield
             return
-        self.cancel_scheduled_prefetch()
-        self._start_prefetch(expected_time=math.inf)
-        self._expiry_time = max_expiry_time = (
-            start_time + _MAX_TASK_DELAY_SECONDS + _MAX_SUBMISSION_DURATION_RATIO * self._min_download_seconds
+        if start_time > (min_expiry_time := self._expiry_time):
+            self.cancel_scheduled_prefetch()
+            self._start_prefetch(expected_time=math.inf)
+        max_seconds = max(
+            _MAX_SUBMISSION_DURATION_RATIO * self._min_download_seconds,
+            _MAX_SUBMISSION_GROWTH * min(self._submission_seconds),
+        )
+        self._expiry_time = max_expiry_time = max(
+            min_expiry_time, start_time + _MAX_TASK_DELAY_SECONDS + max_seconds
         )
         try:
             yield
         finally:
+            self._submission_seconds = self._submission_seconds[1], loop.time() - start_time
             if self._expiry_time == max_expiry_time:
                 validity_seconds = max(loop.time() - start_time, BATCH_INTERVAL_SECONDS)
-                self._expiry_time = min(max_expiry_time, loop.time() + validity_seconds)
+                self._expiry_time = min(max(loop.time() + validity_seconds, min_expiry_time), max_expiry_time)
 
     async def fetch_rebase_model(self, request: GetRebaseVersion) -> Model | None:
         """Return the version that the ledger wants an update to be relative to, if there is one.
@@ -142,7 +152,8 @@ class ModelCache:
 
     async def _prefetch_before_task_end(self, task_seconds: float) -> None:
         loop = asyncio.get_running_loop()
-        lead_seconds, download_seconds = _PREFETCH_LEAD_SECONDS, self._download_seconds
+        lead_seconds = _PREFETCH_LEAD_SECONDS
+        download_seconds = self._download_seconds + self._anchors.step_seconds  # It may need one more step.
         if self.is_upload_overlapped:
             lead_seconds = min(lead_seconds, _MAX_OVERLAPPED_LEAD_FRACTION * task_seconds)
         # The two may exceed task_seconds. The next task then waits, or versions would be several tasks old.

@@ -57,7 +57,7 @@ def find_encoded_names(schema: Mapping[str, TensorSpec], model_metadata: Mapping
 
 def create_anchor(slice_index: int, tensors: Tensors, encoded_names: Collection[str]) -> memoryview:
     """Return the anchor slice that is nearest to `tensors`, which are flat and in the slice's order."""
-    arrays = [values for name, values in tensors.items() if name in encoded_names]
+    arrays = _list_encoded_arrays(_merge_tensors(tensors, encoded_names))
     anchor = np.empty(_ANCHOR_HEADER.size + 2 * sum(values.size for values in arrays), np.uint8).data
     _ANCHOR_HEADER.pack_into(anchor, 0, slice_index)
     for values, target in zip(arrays, _iter_anchor_arrays(anchor, arrays), strict=True):
@@ -77,7 +77,7 @@ def encode_step(
     The target is rounded to 16 bits first, so the anchor of a constant tensor stays constant. `version` seeds
     the rotation, because with a fixed one the coordinates that the quantizer clips would fall further behind.
     """
-    arrays = [values for name, values in tensors.items() if name in encoded_names]
+    arrays = _list_encoded_arrays(_merge_tensors(tensors, encoded_names))
     pairs = (
         (_convert_values(values, np.empty_like(base)), base)
         for values, base in zip(arrays, _iter_anchor_arrays(anchor, arrays), strict=True)
@@ -96,8 +96,9 @@ def encode_version(
 
     The seed is fixed, so a constant tensor decodes to the same values in every version.
     """
-    bases = _iter_anchor_arrays(anchor, [values for name, values in tensors.items() if name in encoded_names])
-    pairs = [(values, next(bases) if name in encoded_names else None) for name, values in tensors.items()]
+    arrays = _merge_tensors(tensors, encoded_names)
+    bases = _iter_anchor_arrays(anchor, _list_encoded_arrays(arrays))
+    pairs = [(values, next(bases) if is_encoded else None) for values, is_encoded in arrays]
     return _encode_segments([(np.frombuffer(header, _BYTE), None), *pairs], _VERSION_SEED, bit_count)
 
 
@@ -122,6 +123,28 @@ def decode_version(anchor: memoryview, difference: bytes | memoryview) -> Iterat
             yield view_bytes(
                 values if is_wide else _convert_values(values, np.empty_like(values, segment.dtype))
             )
+
+
+def _merge_tensors(tensors: Tensors, encoded_names: Collection[str]) -> list[tuple[Array, bool]]:
+    """Return each array and whether it is encoded. Small encoded tensors are joined at block boundaries.
+
+    A segment costs as much time as 30,000 values. No block has two tensors, whose scales may differ.
+    """
+    groups: list[tuple[list[Array], bool]] = []
+    element_count = 0  # Of the last group.
+    for name, values in tensors.items():
+        is_encoded = name in encoded_names
+        fits = not element_count % ROTATED_BLOCK_ELEMENTS and element_count + values.size <= _PIECE_ELEMENTS
+        if not (fits and is_encoded and groups and groups[-1][1] and groups[-1][0][0].dtype == values.dtype):
+            groups.append(([], is_encoded))
+            element_count = 0
+        groups[-1][0].append(values)
+        element_count += values.size
+    return [(np.concatenate(parts) if parts[1:] else parts[0], is_encoded) for parts, is_encoded in groups]
+
+
+def _list_encoded_arrays(arrays: list[tuple[Array, bool]]) -> list[Array]:
+    return [values for values, is_encoded in arrays if is_encoded]
 
 
 def _encode_segments(pairs: Iterable[tuple[Array, Array | None]], seed: bytes, bit_count: int) -> bytes:

@@ -20,6 +20,8 @@ def estimate_update_bytes(schema: Mapping[str, TensorSpec], encoding: Encoding =
 
 def estimate_version_bytes(schema: Mapping[str, TensorSpec], manifest: RunManifest) -> int:
     encodings = {Encoding.EXACT, manifest.download_encoding}
+    if manifest.download_encoding == Encoding.BF16:  # Or an anchor of that size, a step and a difference.
+        encodings |= {Encoding.ROTATED2, Encoding.ROTATED3}
     weight_byte_count = sum(estimate_update_bytes(schema, encoding) for encoding in encodings)
     return weight_byte_count + _count_state_bytes(schema, manifest.aggregation)
 

@@ -27,6 +27,9 @@ class BlobKind(enum.StrEnum):
     DIFFERENCE = "difference"
 
 
+DIFFERENCE_KINDS = frozenset({BlobKind.ANCHOR, BlobKind.STEP, BlobKind.DIFFERENCE})
+
+
 class ParsedBlobName(msgspec.Struct, frozen=True):
     kind: BlobKind
     session_id: int | None = None  # None for a model.

@@ -5,7 +5,7 @@ import collections
 import hmac
 
 from bodega.protocol.blob_sizes import estimate_update_bytes
-from bodega.protocol.blobs import BlobKind, parse_blob_name
+from bodega.protocol.blobs import DIFFERENCE_KINDS, BlobKind, parse_blob_name
 from bodega.protocol.cache_messages import CacheKeys, GetCacheKeys, ReadCacheObject
 from bodega.protocol.errors import (
     AccessDeniedError,
@@ -138,10 +138,7 @@ class StoreService:
                 f"member {peer.name!r} has {_MAX_READS_PER_MEMBER} reads in progress",
                 retry_after_seconds=_BUSY_RETRY_SECONDS,
             )
-        is_large_model = byte_count > MAX_BLOB_CHUNK_BYTES or name.kind in (
-            BlobKind.STEP,
-            BlobKind.DIFFERENCE,
-        )
+        is_large_model = byte_count > MAX_BLOB_CHUNK_BYTES or name.kind in DIFFERENCE_KINDS
         if peer.role != Role.NODE and name.session_id is None and is_large_model:
             self._collector.download_names.add(name.download_name)
         return blob

@@ -17,12 +17,13 @@ import numpy as np
 from bodega.client.models.anchor_file import AnchorFile
 from bodega.codec.differences import apply_step, decode_version
 from bodega.protocol.anchors import Anchor, StoredSlice
-from bodega.protocol.blobs import BlobKind
+from bodega.protocol.blobs import BlobKind, parse_blob_name
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.ledger_messages import GetModelVersion, ModelVersion
+from bodega.protocol.limits import DOWNLOAD_TIMEOUT_SECONDS
 from bodega.protocol.store_messages import BlobChunk
-from bodega.runtime.tasks import run_blocking
+from bodega.runtime.tasks import cancel_futures, run_blocking
 from bodega.transport.blobs import BlobReader, ByteRange, copy_verified_blob
 from bodega.transport.router import Router
 
@@ -31,6 +32,8 @@ logger = logging.getLogger(__name__)
 _MIN_POLL_SECONDS = 2.0
 _MAX_POLL_SECONDS = 300.0
 _POLL_GROWTH_FACTOR = 1.5
+_FIRST_RENEWAL_SECONDS = 1.0  # By default, a store keeps a superseded blob that nobody has read for 5 s.
+_RENEWAL_INTERVAL_SECONDS = DOWNLOAD_TIMEOUT_SECONDS / 5
 
 
 class _CachedSlice(NamedTuple):
@@ -50,6 +53,7 @@ class SlicePlan(NamedTuple):
 
 class AnchorCache:
     def __init__(self, router: Router, directory: Path | None) -> None:
+        self.step_seconds = 0.0  # The duration of the last download by `follow_anchors`.
         self._router = router
         self._file = AnchorFile(directory)
         self._slices: dict[int, _CachedSlice] = {}  # By index. What the files held when last read or written.
@@ -76,14 +80,16 @@ class AnchorCache:
 
         The interval between polls converges to between a third and a half of a round.
         """
-        byte_count = 0
+        loop, byte_count = asyncio.get_running_loop(), 0
         while not self._file.has_write_failed:
             await asyncio.sleep(self._poll_seconds)
             with contextlib.suppress(BodegaError):  # The next task's own download reports a final error.
                 version = await self._router.call_leader(GetModelVersion())
                 if version is None or version.anchor is None:
                     return
-                new_byte_count = await self._download_slices(version.anchor, [], lambda *_: None)
+                start_time = loop.time()
+                if new_byte_count := await self._download_slices(version.anchor, [], lambda *_: None):
+                    self.step_seconds = loop.time() - start_time
                 seconds = self._poll_seconds * (0.5 if new_byte_count else _POLL_GROWTH_FACTOR)
                 self._poll_seconds = min(max(seconds, _MIN_POLL_SECONDS), _MAX_POLL_SECONDS)
                 byte_count += new_byte_count
@@ -106,7 +112,9 @@ class AnchorCache:
                 for byte_range in (*plan.list_ranges(), *differences[index : index + 1])
             ]
             reader = BlobReader(self._router)
-            async with contextlib.aclosing(reader.iter_chunks(ranges)) as chunks:
+            async with contextlib.AsyncExitStack() as stack:
+                stack.callback(cancel_futures, [asyncio.create_task(_renew_retention(reader, ranges))])
+                chunks = await stack.enter_async_context(contextlib.aclosing(reader.iter_chunks(ranges)))
                 for index, plan in enumerate(plans):
                     data = buffer[: plan.whole.stop]
                     await self._load_slice(reader, chunks, plan, data)
@@ -174,6 +182,15 @@ class AnchorCache:
         self._file.write_slice(data, plan.file_offset)
         if not self._file.has_write_failed:
             self._slices[plan.slice_index] = _CachedSlice(plan.whole.location.digest)
+
+
+async def _renew_retention(reader: BlobReader, ranges: list[ByteRange]) -> None:
+    """Read one byte of each kind and version in `ranges` at intervals, so that the stores keep them."""
+    locations = {parse_blob_name(*location.key).download_name: location for location, _, _ in ranges}
+    await asyncio.sleep(_FIRST_RENEWAL_SECONDS)
+    while True:
+        reads = (reader.read_prefix(location, 1) for location in locations.values())
+        await asyncio.gather(asyncio.sleep(_RENEWAL_INTERVAL_SECONDS), *reads, return_exceptions=True)
 
 
 def _create_range(part: StoredSlice, version: int, kind: BlobKind) -> ByteRange:
