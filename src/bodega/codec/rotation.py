@@ -37,9 +37,9 @@ def encode_blocks(
 ) -> NDArray[Any]:
     """Return the blocks of `values - base`, flattened, computed in F32 and padded with zeros.
 
-    With `is_unbiased`, the mean of the decoded values over seeds is the input, as an average of many updates
-    needs. Otherwise the scale minimizes the squared error. A block with a difference that is not finite gets
-    the scale NaN. `start` must be a multiple of ROTATED_BLOCK_ELEMENTS.
+    With `is_unbiased`, the error is orthogonal to the input, and nearly vanishes in a mean over seeds.
+    Otherwise the scale minimizes the squared error, and shrinks the input. A block with a difference that is
+    not finite gets the scale NaN. `start` must be a multiple of ROTATED_BLOCK_ELEMENTS.
     """
     if start % ROTATED_BLOCK_ELEMENTS:
         raise InvariantError(f"{start=} is not a multiple of {ROTATED_BLOCK_ELEMENTS}")

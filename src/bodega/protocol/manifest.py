@@ -104,6 +104,5 @@ class RunManifest(msgspec.Struct, frozen=True):
     # The following are absent from the files of releases up to 0.4.0.
     initial_cluster_version: int = CLUSTER_VERSION_4  # The ledger's first entry starts it.
     required_features: tuple[str, ...] = ()  # See features.py. The ledger has those that were enabled later.
-    # Replaces `upload_encoding` once the run requires `rotated-uploads`. It is a separate field so that a
-    # client of release 0.4.0 can decode the manifest, and is then told which feature it lacks.
+    # Replaces `upload_encoding` once the run requires `rotated-uploads`; see `get_upload_encoding`.
     rotated_upload_encoding: Encoding = Encoding.ROTATED2

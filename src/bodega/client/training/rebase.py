@@ -43,7 +43,7 @@ def rebase_update(update: BlobData, base: Model, newest: Model, manifest: RunMan
         if name in rounded_names and not base.has_anchor:
             old, new = old.astype(get_dtype("BF16")), new.astype(get_dtype("BF16"))
         delta = decode_delta(name, delta, old.size, old_seed).reshape(old.shape)
-        values: npt.NDArray[Any] = delta.astype(np.float64 if spec.dtype == "F64" else np.float32)
+        values: npt.NDArray[Any] = np.require(delta, np.float64 if spec.dtype == "F64" else np.float32, "W")
         # The mask leaves out the infinities that the initial model of an early release may have.
         values -= np.subtract(new, old, out=np.zeros_like(values), where=new != old, dtype=values.dtype)
         tensors[name] = encode_delta(
