@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import mmap
 import tempfile
@@ -42,6 +43,11 @@ class Model:
         self._created_arrays: dict[str, list[weakref.ref[npt.NDArray[Any]]]] = {}
         if file is not None:
             weakref.finalize(self, file.close)
+
+    @functools.cached_property
+    def tensors(self) -> Tensors:
+        """Views of `data`; not to be changed."""
+        return view_tensors(self.data)
 
     def create_arrays(self) -> Tensors:
         """Return new writable arrays. Those of a file get their own memory page by page, when written."""

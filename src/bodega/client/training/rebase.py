@@ -33,7 +33,7 @@ def rebase_update(update: BlobData, base: Model, newest: Model, manifest: RunMan
     data, salt, seed = bytes(update), secrets.token_bytes(), secrets.token_bytes()
     tensors, (_, _, buffer_names, old_seed) = view_tensors(data), parse_header(data, len(data))
     encoding = Encoding.ROTATED4 if old_seed else manifest.upload_encoding
-    base_tensors, newest_tensors = view_tensors(base.data), view_tensors(newest.data)
+    base_tensors, newest_tensors = base.tensors, newest.tensors
     rounded_names = find_rounded_names(base.schema, manifest)
     for name, spec in base.schema.items():
         if spec.dtype not in FLOAT_DTYPE_NAMES or name in buffer_names:

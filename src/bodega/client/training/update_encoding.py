@@ -36,7 +36,6 @@ from bodega.protocol.tensors import (
     is_valid_delta,
     validate_update,
     view_file,
-    view_tensors,
     view_update,
 )
 
@@ -73,7 +72,7 @@ def list_exact_names(buffer_names: object) -> Collection[str]:
 def check_not_weights(delta: Delta, model: Model, manifest: RunManifest) -> None:
     """Raise InputError if most of a sample of `delta` is much nearer to the weights than to a constant."""
     similar_count = total_count = 0
-    for name, tensor in view_tensors(model.data).items():
+    for name, tensor in model.tensors.items():
         values = delta.get(name)
         is_comparable = (
             isinstance(values, np.ndarray)
@@ -102,7 +101,7 @@ def _contains_initial_model(delta: Delta, model: Model, manifest: RunManifest) -
     """A true delta may repeat all earlier ones, but then differs from the weights by the initial model."""
     validate_update(model.schema, view_file(delta))
     buffer_names, square_sum = list_buffer_names(model.schema, manifest.model_metadata), 0.0
-    for name, weights in view_tensors(model.data).items():
+    for name, weights in model.tensors.items():
         if model.schema[name].dtype in FLOAT_DTYPE_NAMES and name not in buffer_names:
             square_sum += float(np.linalg.norm(delta[name].astype(np.float32) - weights)) ** 2
     return square_sum < (manifest.initial_model_norm / 2) ** 2
@@ -128,7 +127,7 @@ def encode_change(change: WeightChange, model: Model, manifest: RunManifest) -> 
     validate_update(model.schema, update)
     names = _choose_buffer_names(change, model, manifest)
     if manifest.aggregation == Aggregation.MEAN:
-        base = view_tensors(model.data)
+        base = model.tensors
         delta = {
             **delta,
             **_widen_integers(delta, base, model),
@@ -151,7 +150,7 @@ def _choose_buffer_names(change: WeightChange, model: Model, manifest: RunManife
     if isinstance(names, str) or not isinstance(names, Collection) or set(names) - model.schema.keys():
         raise InputError(f"buffer_names={names!r} must be a list of the model's tensor names")
     float_names = {name for name, spec in model.schema.items() if spec.dtype in FLOAT_DTYPE_NAMES}
-    rounded_names, base = find_rounded_names(model.schema, manifest), view_tensors(model.data)
+    rounded_names, base = find_rounded_names(model.schema, manifest), model.tensors
     if not has_declared_buffers(manifest):
         # A rounded download must not replace a constant. So the stores cannot check the caller's whole list.
         changed_names = {name for name in set(names).difference(run_names) if change.delta[name].any()}

@@ -23,7 +23,7 @@ from bodega.protocol.encodings import find_rotated_bit_counts, get_upload_encodi
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.model_metadata import list_buffer_names
-from bodega.protocol.tensors import FLOAT_DTYPE_NAMES, Tensors, describe_tensors, view_tensors
+from bodega.protocol.tensors import FLOAT_DTYPE_NAMES, Tensors, describe_tensors
 
 _MAX_LISTED_NAMES = 5
 _MIN_CHECKED_WEIGHT_COUNT = 64  # One task may well halve the norm of fewer weights.
@@ -82,7 +82,7 @@ def _check_not_delta(state: TaskState, model: Model, weights: Delta) -> None:
     buffer_names = set(list_buffer_names(model.schema, state.manifest.model_metadata))
     initial = {
         name: base
-        for name, base in view_tensors(model.data).items()
+        for name, base in model.tensors.items()
         if model.schema[name].dtype in FLOAT_DTYPE_NAMES and name not in buffer_names
     }
     with np.errstate(all="ignore"):  # Validation names a tensor that is not finite.
@@ -106,7 +106,7 @@ def _subtract_base(weights: Delta, model: Model, bit_counts: Mapping[str, int], 
             f"unexpected {[name for name in names if name in weights]}"
         )
     delta = {}
-    for name, base in view_tensors(model.data).items():
+    for name, base in model.tensors.items():
         if (values := weights[name]).shape != base.shape:  # Broadcasting would hide it.
             raise InputError(f"tensor {name!r} of weights has shape {values.shape}, expected {base.shape}")
         if name in bit_counts and np.can_cast(values.dtype, base.dtype):
