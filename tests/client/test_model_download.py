@@ -48,6 +48,7 @@ def test_large_model_and_buffers_of_a_mean_run(start_new_cluster, tmp_path):
         tag_scheme=TagScheme.SHARED_KEY,
         model_path=tmp_path / "initial.safetensors",
         upload_encoding="int4",  # It encodes a constant delta exactly.
+        download_encoding="bf16",
     )
     credentials = cluster.add_member("member", tmp_path / "member.toml")
     with bodega.Client(credentials, bodega.Texts(["a", "b"]), tmp_path / "state") as client:

@@ -1,7 +1,5 @@
 """The check that refuses weights in place of a delta must pass every plausible delta."""
 
-import types
-
 import numpy as np
 import pytest
 
@@ -9,6 +7,7 @@ import bodega
 from bodega.client.models.model_copy import Model
 from bodega.client.training.update_encoding import check_not_weights
 from bodega.protocol.errors import InputError
+from bodega.protocol.ledger_messages import ModelVersion
 from bodega.protocol.tensors import encode_tensors
 from tests.ledger.released_ledgers import MANIFEST
 
@@ -17,7 +16,7 @@ VARIANCES = np.random.default_rng(1).lognormal(2, 1, 64)
 
 
 def create_model(weights):
-    version = types.SimpleNamespace(version=0, last_update_number=0)
+    version = ModelVersion(0, bytes(32), 0)
     return Model(version, memoryview(encode_tensors(weights)))
 
 

@@ -20,7 +20,9 @@ def test_operator_finds_a_refused_member_and_exports_an_earlier_version(start_ne
     }
     save_file(model, tmp_path / "initial.safetensors")
     cluster = start_new_cluster(
-        model_path=tmp_path / "initial.safetensors", settings={"store": {"model_retention_seconds": 0.0}}
+        model_path=tmp_path / "initial.safetensors",
+        settings={"store": {"model_retention_seconds": 0.0}},
+        upload_encoding="int4",  # It encodes a constant delta exactly.
     )
 
     def export_model(*arguments):
