@@ -29,6 +29,13 @@ def advance_anchor(anchor, tensors, encoded_names, version):
     return step
 
 
+def test_a_version_has_the_whole_progress_since_its_anchor():
+    progress = np.random.default_rng(0).standard_normal(4096, np.float32)
+    anchor = differences.create_anchor(0, {"w": 0 * progress}, {"w"})
+    downloaded = download_tensors(anchor, {"w": progress}, {"w"})["w"]
+    assert downloaded @ progress == pytest.approx(progress @ progress, rel=1e-4)
+
+
 @pytest.mark.parametrize("dtype_name", DTYPE_NAMES)
 def test_the_error_does_not_accumulate_under_a_constant_drift(dtype_name):
     weights, drift = np.random.default_rng(0).normal(size=(2, 2**17 + 300)) * [[1], [0.1]]

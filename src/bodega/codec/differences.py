@@ -82,7 +82,7 @@ def encode_step(
         (_convert_values(values, np.empty_like(base)), base)
         for values, base in zip(arrays, _iter_anchor_arrays(anchor, arrays), strict=True)
     )
-    return _encode_segments(pairs, version.to_bytes(_SEED_BYTES, "little"), bit_count)
+    return _encode_segments(pairs, version.to_bytes(_SEED_BYTES, "little"), bit_count, is_unbiased=False)
 
 
 def encode_version(
@@ -94,12 +94,15 @@ def encode_version(
 ) -> bytes:
     """Return the difference that `decode_version` turns into `header` and an approximation of `tensors`.
 
-    The seed is fixed, so a constant tensor decodes to the same values in every version.
+    The seed is fixed, so a constant tensor decodes to the same values in every version. The scale is
+    unbiased, because the one with the least error shrinks the difference, and every task would start behind.
     """
     arrays = _merge_tensors(tensors, encoded_names)
     bases = _iter_anchor_arrays(anchor, _list_encoded_arrays(arrays))
     pairs = [(values, next(bases) if is_encoded else None) for values, is_encoded in arrays]
-    return _encode_segments([(np.frombuffer(header, _BYTE), None), *pairs], _VERSION_SEED, bit_count)
+    return _encode_segments(
+        [(np.frombuffer(header, _BYTE), None), *pairs], _VERSION_SEED, bit_count, is_unbiased=True
+    )
 
 
 def apply_step(anchor: memoryview, step: bytes | memoryview) -> None:
@@ -147,7 +150,9 @@ def _list_encoded_arrays(arrays: list[tuple[Array, bool]]) -> list[Array]:
     return [values for values, is_encoded in arrays if is_encoded]
 
 
-def _encode_segments(pairs: Iterable[tuple[Array, Array | None]], seed: bytes, bit_count: int) -> bytes:
+def _encode_segments(
+    pairs: Iterable[tuple[Array, Array | None]], seed: bytes, bit_count: int, is_unbiased: bool
+) -> bytes:
     """Each pair has values, and the anchor's values or None."""
     parts: list[bytes | memoryview] = [seed]
     exact_parts: list[memoryview] = []
@@ -168,7 +173,7 @@ def _encode_segments(pairs: Iterable[tuple[Array, Array | None]], seed: bytes, b
                 _widen_values(values[piece]),
                 bit_count,
                 seed,
-                is_unbiased=False,
+                is_unbiased=is_unbiased,
                 base=wide_base,
                 start=start + piece.start,
             )
