@@ -3,8 +3,10 @@
 import { hash, randomInt } from "node:crypto";
 import { blake3 } from "@noble/hashes/blake3.js";
 import { CallError } from "./connection.js";
+import { AnchorCache } from "./differences.js";
 
 const CHUNK_BYTES = 1 << 20;
+const anchors = new AnchorCache(downloadSlice, hasDigest);
 
 /** A digest's length names its algorithm. Uploads use SHA-256, which Node.js has natively. */
 export function computeDigest(data, length = 32) {
@@ -17,10 +19,10 @@ export function downloadNewestModel(router) {
     const request = { type: "GetModelVersion", starts_task: true, wait_seconds: 30 };
     const model = await router.callGateway(request);
     if (model === null) throw new CallError({ code: "not_found", message: "the aggregator has not published the version that a task needs" });
+    if (model.anchor) return { version: model.version, data: await anchors.downloadVersion(router, model) };
     const slices = [];
-    for (const [digest, , receiptStores] of model.slices ?? [[model.digest, 0, []]]) {
-      const blobName = `model.${model.version}.${Buffer.from(digest).toString("hex")}`;
-      slices.push(await downloadBlob(router, blobName, digest, receiptStores));
+    for (const slice of model.slices ?? [[model.digest, 0, []]]) {
+      slices.push(await downloadSlice(router, "model", model.version, slice));
     }
     return { version: model.version, data: Buffer.concat(slices) };
   }, ["not_found"]);
@@ -45,7 +47,12 @@ export function uploadBlob(router, blobName, data) {
   });
 }
 
-async function downloadBlob(router, blobName, digest, receiptStores) {
+function hasDigest(data, digest) {
+  return computeDigest(data, digest.length).equals(digest);
+}
+
+async function downloadSlice(router, kind, version, [digest, , receiptStores]) {
+  const blobName = `${kind}.${version}.${Buffer.from(digest).toString("hex")}`;
   const stores = [...new Set([...receiptStores, ...router.listProcesses("store")])];
   const chunks = [];
   for (let offset = 0, byteCount = 1; offset < byteCount; ) {
@@ -60,6 +67,6 @@ async function downloadBlob(router, blobName, digest, receiptStores) {
     }
   }
   const data = Buffer.concat(chunks);
-  if (computeDigest(data, digest.length).equals(digest)) return data;
+  if (hasDigest(data, digest)) return data;
   throw new CallError({ code: "not_found", message: `the download of ${blobName} does not match its digest` });
 }

@@ -1,4 +1,4 @@
-// Encodes a tensor's change as the rotated blocks of docs/protocol.md.
+// Encodes and decodes the rotated blocks of docs/protocol.md.
 
 import { createHash } from "node:crypto";
 
@@ -16,11 +16,22 @@ function computeCrc32(text) {
   return ~crc >>> 0;
 }
 
-/** Multiply `values` in place by the signs in `plane`, and then by the Hadamard matrix. */
+function deriveSigns(seed) {
+  return createHash("shake128", { outputLength: (1 + SIGN_PERIOD) * PLANE_BYTES }).update(seed).digest();
+}
+
+function getOuterSigns(signs, blockNumber) {
+  return signs.subarray((1 + (blockNumber % SIGN_PERIOD)) * PLANE_BYTES);
+}
+
+/** Return -1 if bit `index` of `plane` is set, and otherwise 1. */
+function getSign(plane, index) {
+  return (plane[index >> 3] >> (index & 7)) & 1 ? -1 : 1;
+}
+
+/** Multiply `values` in place by the signs in `plane`, if any, and then by the Hadamard matrix. */
 function rotateValues(values, plane) {
-  for (let index = 0; index < BLOCK_SIZE; index++) {
-    if ((plane[index >> 3] >> (index & 7)) & 1) values[index] *= -1;
-  }
+  for (let index = 0; plane && index < BLOCK_SIZE; index++) values[index] *= getSign(plane, index);
   for (let stride = 1; stride < BLOCK_SIZE; stride *= 2) {
     for (let index = 0; index < BLOCK_SIZE; index++) {
       if (index & stride) continue;
@@ -31,9 +42,26 @@ function rotateValues(values, plane) {
   }
 }
 
+/** Return a function that decodes the blocks of one sequence, in order, each to a Float32Array. */
+export function createBlockDecoder(seed) {
+  const signs = deriveSigns(seed);
+  let blockNumber = 0;
+  return (block, bitCount) => {
+    const values = new Float32Array(BLOCK_SIZE);
+    for (let plane = 0; plane < bitCount; plane++) {
+      const bits = block.subarray(4 + plane * PLANE_BYTES);
+      for (let index = 0; index < BLOCK_SIZE; index++) values[index] -= getSign(bits, index) << plane;
+    }
+    rotateValues(values);
+    rotateValues(values, signs);
+    const [outerSigns, scale] = [getOuterSigns(signs, blockNumber++), block.readFloatLE(0)];
+    return values.map((value, index) => getSign(outerSigns, index) * value * scale + 0);
+  };
+}
+
 /** Return one Buffer per block of `delta`, which is the flattened change of tensor `name`. */
 export function encodeBlocks(name, delta, bitCount, seed) {
-  const signs = createHash("shake128", { outputLength: (1 + SIGN_PERIOD) * PLANE_BYTES }).update(seed).digest();
+  const signs = deriveSigns(seed);
   const firstBlockNumber = computeCrc32(name);
   return Array.from({ length: Math.ceil(delta.length / BLOCK_SIZE) }, (_, blockIndex) => {
     const block = Buffer.alloc(4 + bitCount * PLANE_BYTES);
@@ -41,7 +69,7 @@ export function encodeBlocks(name, delta, bitCount, seed) {
     values.set(delta.subarray(blockIndex * BLOCK_SIZE, (blockIndex + 1) * BLOCK_SIZE));
     const norm = Math.hypot(...values);
     if (norm === 0) return block;
-    rotateValues(values, signs.subarray((1 + ((firstBlockNumber + blockIndex) % SIGN_PERIOD)) * PLANE_BYTES));
+    rotateValues(values, getOuterSigns(signs, firstBlockNumber + blockIndex));
     rotateValues(values, signs);
     const step = QUANTIZER_STEPS[bitCount] * norm * Math.sqrt(BLOCK_SIZE); // The rotation multiplies norms by 256.
     const codeCount = 2 ** bitCount;

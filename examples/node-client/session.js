@@ -6,7 +6,7 @@ import { CallError } from "./connection.js";
 
 const RELEASE = "node-example";
 /** The member features of docs/protocol.md that this client implements. */
-const FEATURES = ["rotated-uploads"];
+const FEATURES = ["rotated-uploads", "difference-downloads"];
 const TagState = { won: 1, contested: 2 };
 const RENEWALS_PER_LEASE = 5;
 const MAX_CLOCK_RATIO = 1.005;
