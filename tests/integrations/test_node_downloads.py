@@ -20,7 +20,10 @@ import { computeDigest, downloadNewestModel } from "./blobs.js";
 import { Router } from "./router.js";
 const router = new Router(parse(readFileSync(process.argv[1], "utf-8")));
 const [callProcess, kinds] = [router.callProcess.bind(router), new Set()];
-router.callProcess = (name, request) => (kinds.add(request.blob_name.split(".")[0]), callProcess(name, request));
+router.callProcess = (name, request) => {
+  kinds.add(request.blob_name.split(".")[0]);
+  return callProcess(name, request);
+};
 for await (const _ of createInterface(process.stdin)) {
   console.log(computeDigest((await downloadNewestModel(router)).data).toString("hex"), ...kinds);
   kinds.clear();
