@@ -18,7 +18,7 @@ was killed, a member sent 204 requests for 142 chunks. The store now delays its 
 
 Acceptance always needed only two copies, and most blobs are deleted within seconds. So the third is made only for a blob that is still
 needed after 10 s, or at once when a holder is deactivated. A holder that lost its disk restores its copy at once.
-Large updates now [wait longer](store-disk-path.md#the-third-copy) while their holders answer.
+A setting lets large updates [wait longer](store-disk-path.md#the-third-copy) while their holders answer.
 
 Two zones are required only where there are three. With two, no Raft group survives the loss of the larger, and requiring both would
 stop uploads whenever the smaller is down, which may be a single server. Stores still prefer the other zone.

@@ -44,10 +44,11 @@ With 16 versions per task duration, an update is pending for up to 40 s. A third
 | Option | Verdict |
 |---|---|
 | A longer delay alone | After a store's failure, its updates would have one copy for minutes. |
-| **A longer delay while the receipt stores confirm their copies** | Chosen. From 10 s on, the third store asks them in each pass, with one request per store. It copies the update if a quorum has not confirmed within 2 s, and after 300 s in any case. |
+| **The third copy after 10 s** | Still the default. Accepted updates cannot be replaced, so a saving of CPU time does not justify a longer exposure. |
+| A longer delay while the receipt stores confirm their copies | Built as `confirmed_third_copy_delay_seconds`, and off. From 10 s on, the third store asks them in each pass, with one request per store. It copies the update if a quorum has not confirmed within 2 s, and after that delay in any case. |
 
-**Cost.** If two disks are destroyed within a few seconds, all pending updates that only they held are lost, not only those of the last 10 s. The fault model has never covered that.
-Models, whose loss would end the run, and updates up to 1 MiB keep the 10 s. The gain is computed, not measured: the benchmark aggregates most updates within 10 s.
+**The delay's cost.** If two disks are destroyed within a few seconds, all pending updates that only they held are lost, not only those of the last 10 s. The fault model has never covered that.
+Models, whose loss would end the run, and updates up to 1 MiB keep the 10 s. The gain is computed, not measured.
 
 ## Memory
 

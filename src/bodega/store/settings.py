@@ -18,7 +18,9 @@ class StoreSettings(msgspec.Struct, frozen=True):
     # A blob that was accepted with two copies gets a third if it is still needed after this long.
     third_copy_delay_seconds: float = 10.0
     # The delay for an update of several chunks, for as long as its receipt stores confirm their copies.
-    confirmed_third_copy_delay_seconds: float = 300.0
+    # 300 saves up to one of its three copies. It is off because two disks that fail together would lose more
+    # updates; turn it on if the links between stores limit the run (journal/store-disk-path.md).
+    confirmed_third_copy_delay_seconds: float = 0.0
     # A superseded model version is kept this long, and for as long as members keep downloading it.
     model_retention_seconds: float = 5.0
     scrub_interval_seconds: float = 30.0
