@@ -14,8 +14,9 @@ import termios
 from bodega.runtime.loop_thread import LoopThread
 
 _PIPE_BYTES = 2**20
-_MIN_READ_BYTES = 2**15
 _PAYLOAD_FRACTION = 0.875  # Of a socket's send buffer, whose size includes the kernel's overhead.
+# With less of it free, moves would be small. A writable socket has a third free, so waiting does not spin.
+_MIN_CAPACITY_FRACTION = 0.125
 
 
 class Relay:
@@ -51,7 +52,9 @@ class Relay:
         """Read about as much as the destination takes, so that a slow peer's backlog stays at the sender."""
         destination = self._destinations[source]
         try:
-            max_byte_count = max(_MIN_READ_BYTES, _estimate_send_capacity(destination))
+            if not (max_byte_count := _estimate_send_capacity(destination)):
+                self._wait_until_writable(source, bytearray())
+                return
             byte_count = os.splice(source.fileno(), self._pipe_input, max_byte_count)
         except BlockingIOError:
             return
@@ -64,9 +67,11 @@ class Relay:
         with contextlib.suppress(OSError):  # `_send_backlog` then waits, or gets an error too.
             byte_count -= os.splice(self._pipe_output, destination.fileno(), byte_count)
         if byte_count:
-            backlog = bytearray(os.read(self._pipe_output, byte_count))
-            self._loop.remove_reader(source.fileno())
-            self._loop.add_writer(destination.fileno(), self._send_backlog, source, backlog)
+            self._wait_until_writable(source, bytearray(os.read(self._pipe_output, byte_count)))
+
+    def _wait_until_writable(self, source: socket.socket, backlog: bytearray) -> None:
+        self._loop.remove_reader(source.fileno())
+        self._loop.add_writer(self._destinations[source].fileno(), self._send_backlog, source, backlog)
 
     def _send_backlog(self, source: socket.socket, backlog: bytearray) -> None:
         destination = self._destinations[source]
@@ -98,4 +103,5 @@ class Relay:
 def _estimate_send_capacity(tcp_socket: socket.socket) -> int:
     queued_byte_count = int.from_bytes(fcntl.ioctl(tcp_socket, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
     buffer_bytes = tcp_socket.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF)
-    return int(_PAYLOAD_FRACTION * buffer_bytes) - queued_byte_count
+    capacity = int(_PAYLOAD_FRACTION * buffer_bytes) - queued_byte_count
+    return capacity if capacity >= _MIN_CAPACITY_FRACTION * buffer_bytes else 0
