@@ -1,0 +1,26 @@
+# Versions in an HTTP cache, without opening them to others
+
+**Problem.** Every member downloads the same bytes: about 730 MB/s at the target. A site with a hundred members, or a collective with a CDN, should fetch them once.
+But a cache does not check the cluster's certificates or follow its revocations.
+
+| Option | Why not |
+|---|---|
+| Client certificates at the cache | The cache sees the model, and needs the revocations. CDNs rarely take a private authority. |
+| Signed URLs that expire | Each cache product has its own scheme, and needs a secret. The cache sees the model. |
+| A key derived from the blob's digest | It needs no request, but digests are in logs and error messages. |
+| **A key per blob, derived from the receipt key, that a store gives to members** | Chosen. The cache is configured like any other. |
+
+These were compared on paper; only the last was built.
+
+An object is one chunk of 1 MiB, not a blob. Caches differ in how they treat range requests, and a chunk can be authenticated before it is used.
+The gateway is the origin, so the one public port still suffices. It has no receipt key, so the store checks the token and encrypts.
+The member names the store in a header, because it knows the receipt stores and the gateway does not.
+
+A store keeps a superseded version only while it sees reads, and it sees no cache hits. So a member asks for a blob's key again every 10 s, which counts as a read.
+
+The origin is off by default, since it makes a gateway parse HTTP from peers without a certificate.
+
+**Checked** with nginx and real processes (`tests/gateway/test_http_cache.py`): the first member's download of four chunks caused four misses, the second none, and the relay carried no byte of a third.
+With two objects swapped, and with the cache stopped, the download was still correct. Throughput and the member's CPU time through a cache are not measured.
+
+**Left open.** A blob's key is the same for all members, so a member who controls a cache can forge objects. The digest check then fails the download; it does not retry without the cache.
