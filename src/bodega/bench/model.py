@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import random
-import re
 import tempfile
 import time
 from pathlib import Path
@@ -17,7 +16,7 @@ from bodega.bench.model_deltas import StandInModel
 from bodega.bench.model_members import MemberSlot, ModelConfig, ModelLog, ModelWorker
 from bodega.bench.options import BenchOptions
 from bodega.bench.population import get_session_count
-from bodega.bench.testbed import Testbed, start_testbed
+from bodega.bench.testbed import Testbed, read_peak_mebibytes, start_testbed
 from bodega.bench.workers import start_workers
 from bodega.cluster.model import fetch_model
 from bodega.protocol.ledger_messages import (
@@ -115,7 +114,7 @@ async def _measure_members(
     idle_seconds = sum(cycle.seconds - cycle.training_seconds for cycle in cycles)
     version_count = last_version.version - (first_state.model.version if first_state.model else 0)
     updates = await list_updates(testbed.router, first_state.aggregated_count, 2**31)
-    peak_mebibytes = _read_peak_mebibytes(testbed)
+    peak_mebibytes = _read_role_peaks(testbed)
     return {
         "server_cpu_ms_per_million_parameters": sum(costs.values()),
         "parameters_per_second": parameter_count / seconds,
@@ -136,13 +135,12 @@ async def _measure_members(
     }, logs
 
 
-def _read_peak_mebibytes(testbed: Testbed) -> dict[str, int]:
+def _read_role_peaks(testbed: Testbed) -> dict[str, int]:
     """Return the highest resident size that a process of each role has had since its start."""
     peaks: dict[str, int] = {}
     for name, process in testbed.router.topology.processes.items():
-        [kibibytes] = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{testbed.pids[name]}/status").read_text())
         key = f"{process.role.name.lower()}_peak_mebibytes"
-        peaks[key] = max(peaks.get(key, 0), int(kibibytes) >> 10)
+        peaks[key] = max(peaks.get(key, 0), read_peak_mebibytes(testbed.pids[name]))
     return peaks
 
 

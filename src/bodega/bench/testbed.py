@@ -4,6 +4,7 @@ import asyncio
 import collections
 import contextlib
 import logging
+import re
 import tempfile
 import time
 from collections.abc import AsyncIterator
@@ -148,6 +149,12 @@ async def start_testbed(
         finally:
             _report_server_warnings(cluster)
             launcher.stop_cluster(cluster)
+
+
+def read_peak_mebibytes(pid: int) -> int:
+    """Return the highest resident size since the process started, or 0 if it has just exited."""
+    match = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())
+    return int(match[1]) >> 10 if match else 0
 
 
 def _report_server_warnings(cluster: ClusterDirectory) -> None:

@@ -1,0 +1,101 @@
+"""The wait between two tasks of the only member of a `mean` run, and the peak memory of every process.
+
+    python benchmarks/lone_member.py --parameters 124000000
+    python benchmarks/lone_member.py --parameters 18874368 --tensors 36864
+
+Other options go to `bodega init`. The temporary directory needs up to 70 bytes per parameter, or 30 with
+`--nodes 1`. The model starts at zero and each task submits the same delta. The export is checked.
+"""
+
+import argparse
+import json
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+
+import bodega
+from bodega.bench.testbed import read_peak_mebibytes
+from bodega.client.models.model_files import map_file
+from bodega.cluster.directory import ClusterDirectory
+from bodega.protocol.tensors import count_tensor_bytes, describe_tensors, encode_header, view_tensors
+
+COMMAND = [sys.executable, "-m", "bodega"]
+MAX_RELATIVE_ERROR = 0.45  # Two bits per value have 0.37.
+
+
+def measure_command(*arguments):
+    start_time, peak_mebibytes = time.monotonic(), 0
+    process = subprocess.Popen([*COMMAND, *arguments], stdout=subprocess.DEVNULL)
+    while process.poll() is None:
+        peak_mebibytes = max(peak_mebibytes, read_peak_mebibytes(process.pid))
+        time.sleep(0.02)
+    if process.returncode:
+        raise RuntimeError(f"bodega {arguments[0]} failed")
+    return {"seconds": round(time.monotonic() - start_time, 1), "peak_mebibytes": peak_mebibytes}
+
+
+def measure_tasks(credentials_path, delta, task_count):
+    """Return the seconds that each submission took, and those until the next task had its model."""
+    source = bodega.Texts([f"record {index}" for index in range(task_count + 1)])
+    times = []
+    with bodega.Client(credentials_path, source, state_directory=credentials_path.with_suffix("")) as client:
+        for index, task in enumerate(client.iter_tasks(max_records=1)):
+            task.load_model()
+            times.append(time.monotonic())
+            if index == task_count:
+                break
+            list(task.iter_batches(1))
+            if not task.submit(delta).accepted:
+                raise RuntimeError(f"update {index} was rejected")
+            times.append(time.monotonic())
+    seconds = np.diff(times).round(2).tolist()
+    return {"submit_seconds": seconds[::2], "load_seconds": seconds[1::2]}
+
+
+def read_server_peaks(cluster_path):
+    status = subprocess.run([*COMMAND, "status", cluster_path, "--json"], stdout=subprocess.PIPE, check=False)
+    peaks = {}
+    for process in json.loads(status.stdout)["processes"]:
+        peaks[process["role"]] = max(peaks.get(process["role"], 0), read_peak_mebibytes(process["pid"]))
+    return peaks
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--parameters", type=int, default=124_000_000)
+    parser.add_argument("--tensors", type=int, default=125)
+    parser.add_argument("--tasks", type=int, default=5)
+    arguments, init_options = parser.parse_known_args()
+    shape = arguments.parameters // arguments.tensors // 8, 8
+    values = np.random.default_rng(0).standard_normal(shape, np.float32) * np.float32(1e-3)
+    delta = {f"model.layers.{index}.mlp.lora_A.default.weight": values for index in range(arguments.tensors)}
+    with tempfile.TemporaryDirectory() as directory:
+        cluster_path, model_path, member_path = (
+            Path(directory, name) for name in ("cluster", "model", "m.toml")
+        )
+        with model_path.open("wb") as file:
+            schema = describe_tensors(delta)
+            file.truncate(file.write(encode_header(schema)) + count_tensor_bytes(schema))
+        figures = {"init": measure_command("init", cluster_path, "--model", model_path, *init_options)}
+        try:
+            measure_command("up", cluster_path, "--detach")
+            ClusterDirectory(cluster_path).add_member("member", member_path)
+            figures |= measure_tasks(member_path, delta, arguments.tasks)
+            figures["export"] = measure_command("model", "export", cluster_path, "--output", model_path)
+            figures["peak_mebibytes"] = read_server_peaks(cluster_path)
+        finally:
+            measure_command("down", cluster_path)
+        for name, tensor in view_tensors(map_file(model_path)).items():
+            if not np.linalg.norm(tensor / arguments.tasks - values) < MAX_RELATIVE_ERROR * np.linalg.norm(
+                values
+            ):
+                raise RuntimeError(f"{name} is not {arguments.tasks} times the delta")
+    print(json.dumps(figures))
+
+
+if __name__ == "__main__":
+    main()
