@@ -11,7 +11,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from bodega.aggregation.slice_worker import SLICES_PER_WORKER, SliceWorker
+from bodega.aggregation.slice_worker import SliceWorker
 from bodega.protocol.aggregator_messages import FoldedSlice, FoldSlice
 from bodega.protocol.errors import BodegaError
 from bodega.runtime.tasks import cancel_futures
@@ -74,7 +74,7 @@ class SliceScheduler:
 
         try:
             while len(results) < slice_count:
-                for slot in range(SLICES_PER_WORKER):
+                for slot in range(self._worker.slot_count):
                     for name in names:
                         if unassigned_indexes and sum(call[0] == name for call in calls.values()) <= slot:
                             assign_slice(name)

@@ -34,8 +34,9 @@ from bodega.transport.service import INITIAL_MODEL_FILE_NAME, ServiceContext
 from bodega.transport.tensors import TensorReader
 from bodega.transport.uploads import upload_blob
 
-SLICES_PER_WORKER = 2  # At a time, so that one is folded while the other waits for the stores.
-
+# Some slices are folded while others wait for the stores. At least two are in progress.
+_MAX_CONCURRENT_SLICES = 4
+_MAX_CONCURRENT_BYTES = 64 * 2**20
 _PREFETCHED_BYTES = 16 * 2**20  # Of updates, per slice, but at least two batches.
 _MAX_PREFETCHED_BATCHES = 16
 _MAX_MEMORY_BYTES = 1152 * 2**20  # For the cache and the slices in progress.
@@ -74,11 +75,14 @@ class SliceWorker:
         batch_byte_count = self._batch_size * upload_byte_count // len(self.layout.slices)
         self._prefetch_count = min(max(2, _PREFETCHED_BYTES // batch_byte_count), _MAX_PREFETCHED_BATCHES)
         self._node = context.config.name
-        self._slots = asyncio.Semaphore(SLICES_PER_WORKER)
+        self.slot_count = min(
+            max(2, _MAX_CONCURRENT_BYTES // self.layout.slice_byte_count), _MAX_CONCURRENT_SLICES
+        )
+        self._slots = asyncio.Semaphore(self.slot_count)
         # The last results, by slice index. They are usually the base of the next version.
         self._cache: dict[int, _CachedSlice] = {}
         self._max_cache_bytes = (
-            _MAX_MEMORY_BYTES - SLICES_PER_WORKER * _COPIES_PER_SLICE * self.layout.slice_byte_count
+            _MAX_MEMORY_BYTES - self.slot_count * _COPIES_PER_SLICE * self.layout.slice_byte_count
         )
         self._progress: ProgressReporter | None = None
 

@@ -2,6 +2,7 @@
 
 import secrets
 from collections.abc import Collection, Mapping
+from random import Random
 from types import NoneType
 from typing import Any, NamedTuple, TypeAlias
 
@@ -43,6 +44,7 @@ Delta: TypeAlias = Mapping[str, npt.NDArray[Any]]
 
 _SEED_BYTES = 16
 _COMPARED_VALUE_COUNT = 4096  # Per tensor.
+_MAX_COMPARED_TENSOR_COUNT = 1024  # Each costs about 0.1 ms, however small it is.
 _MIN_SIMILAR_VALUE_COUNT = 16  # Fewer may resemble the weights by chance.
 
 
@@ -72,7 +74,8 @@ def list_exact_names(buffer_names: object) -> Collection[str]:
 def check_not_weights(delta: Delta, model: Model, manifest: RunManifest) -> None:
     """Raise InputError if most of a sample of `delta` is much nearer to the weights than to a constant."""
     similar_count = total_count = 0
-    for name, tensor in model.tensors.items():
+    tensors = list(model.tensors.items())
+    for name, tensor in Random(0).sample(tensors, min(len(tensors), _MAX_COMPARED_TENSOR_COUNT)):
         values = delta.get(name)
         is_comparable = (
             isinstance(values, np.ndarray)
@@ -128,12 +131,10 @@ def encode_change(change: WeightChange, model: Model, manifest: RunManifest) -> 
     names = _choose_buffer_names(change, model, manifest)
     if manifest.aggregation == Aggregation.MEAN:
         base = model.tensors
-        delta = {
-            **delta,
-            **_widen_integers(delta, base, model),
-            **_compute_buffer_values(change, base, model, names),
-        }
-        update = view_update(delta, salt, names, seed)
+        replaced = _widen_integers(delta, base, model) | _compute_buffer_values(change, base, model, names)
+        if replaced:
+            delta = {**delta, **replaced}
+            update = view_update(delta, salt, names, seed)
     if encoding not in (Encoding.EXACT, *ROTATED_BIT_COUNTS):
         encoded = {
             name: encode_delta(name, delta[name], spec, encoding, salt)
