@@ -46,6 +46,7 @@ _METADATA_KEY = "__metadata__"
 _LENGTH_BYTES = 8
 MAX_HEADER_BYTES = 16 * 2**20
 _BLOCK_BYTES = 2**20
+_MAX_JOINED_PART_BYTES = 2**16
 # Below this, a sum of squares in F32 may have lost its terms to underflow.
 _MIN_F32_SQUARE_SUM = 1e-25
 
@@ -402,10 +403,18 @@ def validate_update(schema: Mapping[str, TensorSpec], data: BlobData) -> tuple[f
     """Return `norm` and `buffer_norm` of a whole update, or raise InputError."""
     buffers = wrap_buffer(data)
     validator = UpdateValidator(schema, len(buffers))
-    validator.check_bytes(b"")  # Refuses empty `data`, which has no parts.
+    pending = bytearray()  # Small parts are joined, so that adjacent tensors need one norm.
     for part in buffers.iter_parts():
-        for offset in range(0, len(part), _BLOCK_BYTES):
-            validator.check_bytes(part[offset : offset + _BLOCK_BYTES])
+        is_large = len(part) > _MAX_JOINED_PART_BYTES
+        if is_large or len(pending) >= _BLOCK_BYTES:
+            validator.check_bytes(memoryview(pending))
+            pending = bytearray()
+        if is_large:
+            for offset in range(0, len(part), _BLOCK_BYTES):
+                validator.check_bytes(part[offset : offset + _BLOCK_BYTES])
+        else:
+            pending += part
+    validator.check_bytes(memoryview(pending))
     return validator.norm, validator.buffer_norm
 
 
