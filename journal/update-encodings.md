@@ -3,6 +3,8 @@
 With a real model the update path cost about 100 ms of server CPU per million parameters, more than all the rest. More machines did not help, because each byte crossed the
 network over three times. So the lever was the number of bytes. Current figures are in [updates.md](../docs/performance/updates.md) and [model-quality.md](../docs/performance/model-quality.md#encodings).
 
+[Rotated blocks](rotated-blocks.md) have since replaced the defaults chosen here.
+
 ## Uploads
 
 | Option | Bytes per parameter | Verdict |
