@@ -4,10 +4,12 @@ import asyncio
 import contextlib
 import random
 import socket
+import struct
 import time
 
 import msgspec
 import pytest
+import uvloop
 
 from bodega.protocol.bulk_messages import MAX_UNIX_TIME, BulkTarget, BulkTicket, IssueBulkTicket
 from bodega.protocol.errors import BodegaError, OutcomeUnknownError, RequestRefusedError
@@ -69,7 +71,7 @@ def check_deployment(run_scenario):
             await (deployment := Deployment()).start_servers(cleanup)
             await run_scenario(deployment)
 
-    asyncio.run(run_with_servers())
+    uvloop.run(run_with_servers())
 
 
 def test_large_chunks_are_relayed_in_both_directions_as_the_tickets_holder():
@@ -151,7 +153,7 @@ def test_members_that_do_not_read_share_a_bounded_memory(monkeypatch):
         for number in range(2, 6):
             channel = deployment.open_channel(deployment.issue_ticket(Peer(Role.MEMBER, "stalled", number)))
             await channel.handshake_ended.wait()
-            channel.loop.remove_reader(channel.transport.get_extra_info("socket"))
+            channel.loop.remove_reader(channel.transport.get_extra_info("socket").fileno())
             for _ in range(60):
                 deployment.cleanup.callback(channel.start_call(READ).cancel)
         await wait_until(lambda: deployment.read_count == 240)
@@ -185,3 +187,37 @@ def test_relay_keeps_streams_apart_when_destinations_take_less_than_estimated(mo
 
     monkeypatch.setattr(relay, "_estimate_send_capacity", lambda _: len(DATA))
     asyncio.run(run_scenario())
+
+
+def reset_on_close(tcp_socket):
+    tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+
+
+def test_reset_behind_unread_bytes_ends_a_connection():
+    async def run_scenario(deployment):
+        deployment.gateway = deployment.store
+        await (channel := deployment.open_channel(deployment.issue_ticket())).start_call(READ)
+        (connection,) = deployment.store_server.connections
+        reset_on_close(connection.transport.get_extra_info("socket"))
+        connection.handle_slow_transfer()  # Sends a PROGRESS frame.
+        connection.flush_frames()
+        connection.abort_connection()
+        await wait_until(lambda: channel.is_closed)
+
+    check_deployment(run_scenario)
+
+
+def test_reset_behind_unread_bytes_ends_a_relayed_connection():
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        contextlib.closing(relay.Relay()) as shared_relay,
+    ):
+        with socket.create_connection(listener.getsockname()) as sender:
+            source, _ = listener.accept()
+            reset_on_close(sender)
+            sender.sendall(b"unread")
+        destination, receiver = socket.socketpair()
+        shared_relay.add_connection(source, destination)
+        with receiver, receiver.makefile("rb") as stream:
+            receiver.settimeout(30)
+            assert b"unread".startswith(stream.read())

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import os
 import socket
 from collections.abc import Awaitable, Callable, Iterator
 
@@ -24,6 +25,12 @@ def close_on_error(tcp_socket: socket.socket) -> Iterator[socket.socket]:
     except BaseException:
         tcp_socket.close()
         raise
+
+
+def check_socket_error(tcp_socket: socket.socket) -> None:
+    """Call it in every reader: after a reset, uvloop calls that only once, even if unread bytes remain."""
+    if error_number := tcp_socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+        raise OSError(error_number, os.strerror(error_number))
 
 
 class SocketListener:

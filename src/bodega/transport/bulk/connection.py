@@ -6,6 +6,7 @@ the cipher is the only pass over a blob's bytes.
 
 import asyncio
 import collections
+import contextlib
 import socket
 import threading
 from collections.abc import Iterable, Iterator
@@ -15,6 +16,7 @@ from bodega.protocol.buffers import BlobData
 from bodega.runtime.buffer_pool import BufferPool
 from bodega.transport.bulk.records import RECORD_OVERHEAD_BYTES, RecordDecoder, RecordEncoder
 from bodega.transport.framing import HEADER, FramedConnection
+from bodega.transport.listener import check_socket_error
 
 _SCRATCH_BYTES = 2**18 + 2**10  # Four pieces hold a chunk with its frame.
 _PIECES_PER_ITERATION = 4  # Per connection and direction. Then the event loop serves the other connections.
@@ -153,14 +155,14 @@ class BulkTransport(asyncio.Transport):
     def _receive_pieces(self) -> None:
         scratch = self._receive_scratch
         try:
-            for _ in range(_PIECES_PER_ITERATION):
-                if not (byte_count := self._socket.recv_into(scratch)):
-                    raise ConnectionError("the peer closed the bulk connection")
-                self._decode_frames(scratch[:byte_count])
-                if byte_count < len(scratch) or self._protocol is None:
-                    return
-        except BlockingIOError:
-            pass
+            with contextlib.suppress(BlockingIOError):
+                for _ in range(_PIECES_PER_ITERATION):
+                    if not (byte_count := self._socket.recv_into(scratch)):
+                        raise ConnectionError("the peer closed the bulk connection")
+                    self._decode_frames(scratch[:byte_count])
+                    if byte_count < len(scratch) or self._protocol is None:
+                        break
+            check_socket_error(self._socket)
         except OSError:
             self.abort()
         except BaseException:

@@ -12,6 +12,7 @@ import sys
 import termios
 
 from bodega.runtime.loop_thread import LoopThread
+from bodega.transport.listener import check_socket_error
 
 _PIPE_BYTES = 2**20
 _PAYLOAD_FRACTION = 0.875  # Of a socket's send buffer, whose size includes the kernel's overhead.
@@ -52,6 +53,7 @@ class Relay:
         """Read about as much as the destination takes, so that a slow peer's backlog stays at the sender."""
         destination = self._destinations[source]
         try:
+            check_socket_error(source)
             if not (max_byte_count := _estimate_send_capacity(destination)):
                 self._wait_until_writable(source, bytearray())
                 return
