@@ -1,3 +1,4 @@
+# ruff: noqa: E402
 """FSDP2 and DDP in each connector, on CPU ranks under torchrun."""
 
 import subprocess
@@ -6,9 +7,10 @@ import pytest
 
 from tests.integrations.counting import RECORD_COUNT
 from tests.integrations.extras import require_modules
-from tests.integrations.test_distributed import get_credentials_path, run_ranks
 
-require_modules("lightning")
+require_modules("torch", "transformers", "accelerate", "lightning")
+
+from tests.integrations.test_distributed import get_credentials_path, run_ranks
 
 
 @pytest.fixture
