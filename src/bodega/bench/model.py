@@ -7,6 +7,7 @@ import tempfile
 import time
 from pathlib import Path
 
+import msgspec
 from safetensors.numpy import save_file
 
 from bodega.bench.crowd_check import find_violations
@@ -26,6 +27,7 @@ from bodega.protocol.ledger_messages import (
     ModelVersion,
 )
 from bodega.protocol.limits import MAX_WAIT_SECONDS
+from bodega.store.settings import StoreSettings
 from bodega.transport.accepted_updates import list_updates
 
 logger = logging.getLogger(__name__)
@@ -34,12 +36,19 @@ _KILLED_FRACTION = 0.1  # Of the active members. A new member replaces each.
 _MIN_RECORD_COUNT = 300_000  # Per member.
 _MIN_TASK_COUNT = 20  # Per member.
 _MAX_WORKER_COUNT = 16
+_TARGET_TASK_SECONDS = 600.0
 _STALL_TIMEOUT_SECONDS = 60.0
 _MAX_PROBE_SECONDS = 10.0
 
 
 async def run_model(options: BenchOptions) -> dict[str, object]:
     shape = options.model
+    # Short tasks would otherwise have their blobs deleted before the third copy that a real run makes.
+    delay_seconds = StoreSettings().third_copy_delay_seconds * min(
+        1.0, shape.task_seconds / _TARGET_TASK_SECONDS
+    )
+    store_settings = {"third_copy_delay_seconds": delay_seconds, **options.settings.get("store", {})}
+    options = msgspec.structs.replace(options, settings={**options.settings, "store": store_settings})
     model = StandInModel(shape.parameter_count, shape.get_tensor_count(), options.seed)
     with tempfile.TemporaryDirectory(prefix="bodega-bench-", dir=options.directory) as directory:
         save_file(model.create_initial_weights(), model_path := Path(directory, "model.safetensors"))
