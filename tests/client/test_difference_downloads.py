@@ -49,6 +49,12 @@ def download_option(monkeypatch, request):
     )
 
 
+class FullDisk(anchor_file.Disk):
+    def write_at(self, descriptor, data, offset):
+        super().write_at(descriptor, data[:1000], offset)
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+
 def create_delta(seed):
     random = np.random.default_rng(seed)
     delta = {name: random.normal(0, DELTA_DEVIATION, v.size).astype(v.dtype) for name, v in INITIAL.items()}
@@ -201,11 +207,6 @@ async def test_a_slow_member_follows_the_chain_while_it_trains(harness, tmp_path
 
 @simulate_mean_run
 async def test_a_member_with_a_full_disk_downloads_whole_anchors(harness, tmp_path, monkeypatch, caplog):
-    class FullDisk(anchor_file.Disk):
-        def write_at(self, descriptor, data, offset):
-            super().write_at(descriptor, data[:1000], offset)
-            raise OSError(errno.ENOSPC, "No space left on device")
-
     with monkeypatch.context() as patch:
         patch.setattr(anchor_file, "Disk", FullDisk)
         await check_download(harness, tmp_path, anchor=SLICE_COUNT)
@@ -289,3 +290,22 @@ async def test_a_slow_download_outlasts_the_chain(harness, tmp_path, monkeypatch
     await asyncio.sleep(1)
     await train_rounds(harness, MAX_STEP_COUNT + 1)
     assert await download == expected_result
+
+
+@simulate_mean_run
+async def test_a_disk_without_room_for_the_model_is_named(harness, tmp_path, monkeypatch):
+    monkeypatch.setattr(model_copy, "MAX_COPIED_BYTES", 0)
+    monkeypatch.setattr(model_copy, "Disk", FullDisk)
+    with pytest.raises(InputError, match=f"cannot keep model version 0 in {tmp_path}.*No space"):
+        await download_model(harness, tmp_path)
+
+
+@simulate(aggregation=Aggregation.MEAN)
+async def test_stores_repair_the_steps_of_earlier_versions(harness):
+    version = await train_rounds(harness, 3)
+    key = version.anchor.list_location_groups()[1][0].key
+    store = next(store for store in list_services(harness, "store") if key in store._index.blobs)
+    store._collector.delete_blob(key)
+    await harness.wait_until(lambda: key in store._index.blobs)
+    audited_versions = await harness.cluster.router.call_leader(ListModelVersions(0, is_retained=True))
+    assert key in audited_versions[-1].blob_keys

@@ -4,6 +4,8 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable
 
+import numpy as np
+
 from bodega.codec import differences
 from bodega.protocol.aggregator_messages import AnchorAction, DifferenceBlobs, FoldSlice
 from bodega.protocol.blobs import BlobKind, UploadedBlob
@@ -13,6 +15,7 @@ from bodega.protocol.ledger_messages import ModelVersion
 from bodega.protocol.manifest import RunManifest
 from bodega.protocol.slices import ModelLayout
 from bodega.protocol.tensors import Tensors
+from bodega.runtime.tasks import cancel_futures
 from bodega.transport.blobs import BlobReader
 
 logger = logging.getLogger(__name__)
@@ -36,7 +39,7 @@ class AnchorWriter:
         """`model` is the new version's slice. Return None if no store has the base version's anchor."""
         index, action, names = request.slice_index, request.anchor_action, self._encoded_names
         tensors = {part.name: model[part.name] for part in self._layout.slices[index]}
-        anchor_blob = step_blob = None
+        contents: dict[BlobKind, BlobData] = {}
         if action == AnchorAction.CREATE or request.base is None:
             anchor = await asyncio.to_thread(differences.create_anchor, index, tensors, names)
         elif (base_anchor := await self._read_anchor(request.base, index)) is None:
@@ -46,18 +49,25 @@ class AnchorWriter:
         else:
             version = request.base.version + 1
             step, anchor = await asyncio.to_thread(self._advance_anchor, base_anchor, tensors, version)
-            step_blob = await upload_slice(BlobKind.STEP, step)
+            contents[BlobKind.STEP] = step
         if action != AnchorAction.KEEP:
-            anchor_blob = await upload_slice(BlobKind.ANCHOR, anchor)
+            contents[BlobKind.ANCHOR] = anchor
+        uploads = {kind: asyncio.ensure_future(upload_slice(kind, data)) for kind, data in contents.items()}
+        try:
+            header = b"" if index else self._layout.header
+            difference = await asyncio.to_thread(differences.encode_version, anchor, tensors, names, header)
+            difference_blob = await upload_slice(BlobKind.DIFFERENCE, difference)
+            blobs = {kind: await upload for kind, upload in uploads.items()}
+        finally:
+            cancel_futures(uploads.values())
+        if anchor_blob := blobs.get(BlobKind.ANCHOR):
             self._cache_anchor(index, anchor_blob.digest, anchor)
-        header = b"" if index else self._layout.header
-        difference = await asyncio.to_thread(differences.encode_version, anchor, tensors, names, header)
-        return DifferenceBlobs(await upload_slice(BlobKind.DIFFERENCE, difference), anchor_blob, step_blob)
+        return DifferenceBlobs(difference_blob, anchor_blob, blobs.get(BlobKind.STEP))
 
     def _advance_anchor(self, anchor: memoryview, tensors: Tensors, version: int) -> tuple[bytes, memoryview]:
         """Return the step and the next anchor. A concurrent request may be reading `anchor`."""
         step = differences.encode_step(anchor, tensors, self._encoded_names, version)
-        differences.apply_step(next_anchor := memoryview(bytearray(anchor)), step)
+        differences.apply_step(next_anchor := np.array(anchor).data, step)
         return step, next_anchor
 
     async def _read_anchor(self, base: ModelVersion, index: int) -> memoryview | None:

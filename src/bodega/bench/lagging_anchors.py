@@ -6,11 +6,11 @@ zeros, which takes the same arithmetic, verification and write as any other.
 """
 
 import functools
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator
 
 import numpy as np
 
-from bodega.client.models.anchor_cache import AnchorCache, SlicePlan
+from bodega.client.models.anchor_cache import AnchorCache, ByteWriter, SlicePlan
 from bodega.codec.differences import create_anchor, encode_step
 from bodega.protocol.anchors import Anchor
 from bodega.protocol.blobs import BlobKind
@@ -21,9 +21,7 @@ from bodega.transport.blobs import ByteRange
 
 
 class LaggingAnchorCache(AnchorCache):
-    async def copy_version(
-        self, version: ModelVersion, anchor: Anchor, append_bytes: Callable[[memoryview], object]
-    ) -> None:
+    async def copy_version(self, version: ModelVersion, anchor: Anchor, write_bytes: ByteWriter) -> None:
         self._substitute_ranges = [
             ByteRange(
                 difference.locate_blob(version.version, BlobKind.DIFFERENCE),
@@ -32,7 +30,7 @@ class LaggingAnchorCache(AnchorCache):
             )
             for difference, part in zip(version.differences, anchor.slices, strict=True)
         ]
-        await super().copy_version(version, anchor, append_bytes)
+        await super().copy_version(version, anchor, write_bytes)
 
     async def follow_anchors(self) -> None:
         """Each download already includes a step."""

@@ -5,12 +5,13 @@ is compared with the digest in the version before each use, so no download mixes
 """
 
 import asyncio
+import collections
 import contextlib
 import itertools
 import logging
 from collections.abc import AsyncGenerator, Callable
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
@@ -23,12 +24,15 @@ from bodega.protocol.errors import BodegaError
 from bodega.protocol.ledger_messages import GetModelVersion, ModelVersion
 from bodega.protocol.limits import DOWNLOAD_TIMEOUT_SECONDS
 from bodega.protocol.store_messages import BlobChunk
-from bodega.runtime.tasks import cancel_futures, run_blocking
+from bodega.runtime.tasks import cancel_futures, run_blocking, wait_uninterrupted
 from bodega.transport.blobs import BlobReader, ByteRange, copy_verified_blob
 from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)
 
+ByteWriter: TypeAlias = Callable[[memoryview, int], object]  # Gets bytes and their offset, in any thread.
+
+_CONCURRENT_SLICE_COUNT = 3  # One arrives while worker threads decode the others.
 _MIN_POLL_SECONDS = 2.0
 _MAX_POLL_SECONDS = 300.0
 _POLL_GROWTH_FACTOR = 1.5
@@ -60,17 +64,14 @@ class AnchorCache:
         self._lock = asyncio.Lock()
         self._poll_seconds = _MIN_POLL_SECONDS
 
-    async def copy_version(
-        self, version: ModelVersion, anchor: Anchor, append_bytes: Callable[[memoryview], object]
-    ) -> None:
-        """Pass the safetensors file of `version` to `append_bytes`, in pieces and in worker threads.
+    async def copy_version(self, version: ModelVersion, anchor: Anchor, write_bytes: ByteWriter) -> None:
+        """Write the safetensors file of `version`. Raise NotFoundError if the stores have deleted a blob."""
+        offsets = [0, *itertools.accumulate(part.byte_count for part in version.slices)]
 
-        Raise NotFoundError if the stores have deleted a blob of it.
-        """
-
-        def decode_slice(anchor_data: memoryview, difference: memoryview) -> None:
+        def decode_slice(index: int, anchor_data: memoryview, difference: memoryview) -> None:
             for piece in decode_version(anchor_data, difference):
-                append_bytes(piece)
+                write_bytes(piece, offsets[index])
+                offsets[index] += len(piece)
 
         ranges = [_create_range(part, version.version, BlobKind.DIFFERENCE) for part in version.differences]
         await self._download_slices(anchor, ranges, decode_slice)
@@ -100,26 +101,45 @@ class AnchorCache:
         self,
         anchor: Anchor,
         differences: list[ByteRange],
-        decode_slice: Callable[[memoryview, memoryview], None],
+        decode_slice: Callable[[int, memoryview, memoryview], None],
     ) -> int:
         """Advance each slice to `anchor`, and decode its difference if any. Return the bytes downloaded."""
+        reader, max_byte_count = BlobReader(self._router), max(part.byte_count for part in anchor.slices)
+        buffers = [_allocate_buffer(max_byte_count) for _ in range(_CONCURRENT_SLICE_COUNT)]
+
+        async def finish_slice(
+            plan: SlicePlan, data: memoryview, steps: list[memoryview], difference: memoryview | None
+        ) -> None:
+            await self._complete_anchor_slice(reader, plan, data, steps)
+            if difference:
+                await run_blocking(decode_slice, plan.slice_index, data, difference)
+
         async with self._lock:
-            buffer = _allocate_buffer(max(part.byte_count for part in anchor.slices))
-            plans = await run_blocking(self._plan_slices, anchor, buffer)
+            plans = await run_blocking(self._plan_slices, anchor, buffers[0])
+            plans = [plan for plan in plans if differences or plan.list_ranges()]
             ranges = [
                 byte_range
                 for index, plan in enumerate(plans)
                 for byte_range in (*plan.list_ranges(), *differences[index : index + 1])
             ]
-            reader = BlobReader(self._router)
-            async with contextlib.AsyncExitStack() as stack:
-                stack.callback(cancel_futures, [asyncio.create_task(_renew_retention(reader, ranges))])
-                chunks = await stack.enter_async_context(contextlib.aclosing(reader.iter_chunks(ranges)))
-                for index, plan in enumerate(plans):
-                    data = buffer[: plan.whole.stop]
-                    await self._load_slice(reader, chunks, plan, data)
-                    if differences:
-                        await run_blocking(decode_slice, data, await _take_blob(chunks, differences[index]))
+            renewal = asyncio.create_task(_renew_retention(reader, ranges))
+            tasks: collections.deque[asyncio.Task[None]] = collections.deque()
+            try:
+                async with contextlib.aclosing(reader.iter_chunks(ranges)) as chunks:
+                    for index, plan in enumerate(plans):
+                        if len(tasks) == len(buffers):
+                            await tasks.popleft()
+                        data, steps = buffers[index % len(buffers)][: plan.whole.stop], []
+                        if plan.steps is None:
+                            await _take_blob(chunks, plan.whole, data)
+                        else:
+                            steps = await self._take_steps(chunks, plan)
+                        difference = await _take_blob(chunks, differences[index]) if differences else None
+                        tasks.append(asyncio.create_task(finish_slice(plan, data, steps, difference)))
+                await asyncio.gather(*tasks)
+            finally:  # No thread may still write when the caller closes its file.
+                cancel_futures([renewal, *tasks])
+                await wait_uninterrupted(asyncio.gather(renewal, *tasks, return_exceptions=True))
             return sum(byte_range.stop for byte_range in ranges)
 
     def _plan_slices(self, anchor: Anchor, buffer: memoryview) -> list[SlicePlan]:
@@ -145,14 +165,11 @@ class AnchorCache:
             plans.append(SlicePlan(index, offsets[index], whole, steps))
         return plans
 
-    async def _load_slice(
-        self, reader: BlobReader, chunks: AsyncGenerator[BlobChunk, None], plan: SlicePlan, data: memoryview
+    async def _complete_anchor_slice(
+        self, reader: BlobReader, plan: SlicePlan, data: memoryview, steps: list[memoryview]
     ) -> None:
-        """Fill `data` with the slice of the target anchor. `chunks` continues with `plan.list_ranges()`."""
-        if plan.steps is None:
-            await _take_blob(chunks, plan.whole, data)
-        else:
-            steps = await self._take_steps(chunks, plan)
+        """Put the target anchor's slice into `data` and the file. Without `plan.steps`, `data` has it."""
+        if plan.steps is not None:
             if await run_blocking(self._advance_slice, plan, steps, data):
                 return
             logger.warning("slice %d of the cached anchor does not match its digest", plan.slice_index)
@@ -179,8 +196,7 @@ class AnchorCache:
         return True
 
     def _save_slice(self, plan: SlicePlan, data: memoryview) -> None:
-        self._file.write_slice(data, plan.file_offset)
-        if not self._file.has_write_failed:
+        if self._file.write_slice(data, plan.file_offset):
             self._slices[plan.slice_index] = _CachedSlice(plan.whole.location.digest)
 
 

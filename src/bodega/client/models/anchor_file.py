@@ -41,7 +41,8 @@ class AnchorFile:
             return os.preadv(file.fileno(), [buffer], offset) == len(buffer)
         return False
 
-    def write_slice(self, data: memoryview, offset: int) -> None:
+    def write_slice(self, data: memoryview, offset: int) -> bool:
+        """Return whether all of `data` was written."""
         try:
             Disk().write_at(self._open_file().fileno(), data, offset)
         except OSError as error:
@@ -51,8 +52,9 @@ class AnchorFile:
                     "cannot keep the model's anchor in %s, so downloads are larger: %s", location, error
                 )
             self.has_write_failed = True
-        else:
-            self.has_write_failed = False
+            return False
+        self.has_write_failed = False
+        return True
 
     def _open_file(self) -> IO[bytes]:
         if self._file is None:

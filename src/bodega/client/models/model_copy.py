@@ -18,6 +18,7 @@ from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.ledger_messages import GetAggregationState, GetModelVersion, ModelVersion
 from bodega.protocol.limits import MAX_WAIT_SECONDS
 from bodega.protocol.tensors import Tensors, decode_tensors, read_schema, view_tensors
+from bodega.runtime.disk import Disk
 from bodega.transport.router import Router
 from bodega.transport.tensors import download_model, download_model_file
 
@@ -155,19 +156,23 @@ async def _download_version(
     router: Router, version: ModelVersion, directory: Path | None, is_exact: bool, anchors: AnchorCache
 ) -> Model:
     anchor = None if is_exact else version.anchor
-    if sum(part.byte_count for part in version.slices) <= MAX_COPIED_BYTES:
+    if (byte_count := sum(part.byte_count for part in version.slices)) <= MAX_COPIED_BYTES:
         if anchor is None:
             return Model(version, await download_model(router, version, is_exact))
-        await anchors.copy_version(version, anchor, (data := bytearray()).extend)
-        return Model(version, memoryview(data))
+        data = memoryview(bytearray(byte_count))
+
+        def write_bytes(piece: memoryview, offset: int) -> None:
+            data[offset : offset + len(piece)] = piece
+
+        await anchors.copy_version(version, anchor, write_bytes)
+        return Model(version, data)
     try:
         with contextlib.ExitStack() as cleanup:
             file = cleanup.enter_context(tempfile.TemporaryFile(dir=directory))
             if anchor is None:
                 await download_model_file(router, version, file.fileno(), is_exact)
             else:
-                await anchors.copy_version(version, anchor, file.write)
-                file.flush()
+                await anchors.copy_version(version, anchor, functools.partial(Disk().write_at, file.fileno()))
             model = Model(version, memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)), file)
             cleanup.pop_all()
     except OSError as error:
