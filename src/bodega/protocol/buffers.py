@@ -6,8 +6,6 @@ import mmap
 from collections.abc import Iterable, Iterator
 from typing import TYPE_CHECKING, TypeAlias
 
-import numpy as np
-
 # A message's field that is decoded as a view of the received frame. A sender may also pass bytes.
 if TYPE_CHECKING:
     Payload: TypeAlias = bytes | memoryview
@@ -60,6 +58,8 @@ class BufferList:
 
 def _find_read_only_mapping(owner: object) -> mmap.mmap | None:
     """MADV_DONTNEED would discard the contents of a private, writable mapping."""
+    import numpy as np  # Late, to keep the lease renewal process small.
+
     while isinstance(owner, memoryview | np.ndarray):
         owner = owner.obj if isinstance(owner, memoryview) else owner.base
     return owner if isinstance(owner, mmap.mmap) and memoryview(owner).readonly else None
