@@ -25,4 +25,6 @@ Checkpoints were not measured alone. Of the 18.9, the stores take 9.8, the aggre
 
 `init`, the first version and an export with metadata each made passes over a mapped file, which left all of it resident. `BufferList.iter_parts` now unmaps behind itself. Slices stop growing at 64 MiB, so a model of 64 GiB has 1,024.
 
-With 36,864 tensors, `init` spent 80% of its 12.8 s on writing and parsing the schema as TOML, and every process parsed it again. A compressed schema gives 4.9 s. A submission spent seconds in the check for weights that are passed as a delta, which now samples 1,024 tensors.
+With 36,864 tensors, `init` spent 80% of its 12.8 s on writing and parsing the schema as TOML, and every process parsed it again. A compressed schema gives 4.9 s. A submission spent seconds in the check for weights that are passed as a delta, which now samples 1,024 tensors: 2.2-2.7 s instead of 5.5-8.4. The other 4 s of such a task were not profiled.
+
+A lone member of 124 million parameters waited 3.4-4.5 s with two slices in progress, and 2.5-3.0 s with four, in one run each. The second run also had another change to the downloads.
