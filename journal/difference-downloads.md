@@ -10,7 +10,7 @@ A similar scheme, QAFeL, keeps a hidden state on server and clients and sends qu
 ## The design
 
 Servers and members hold the same *anchor*. The version that ends a round advances it by a 2-bit *step*, and every version is a 3-bit *difference* from its anchor. [The protocol](../docs/protocol.md#downloads-as-differences) has the format,
-and [rotated blocks](rotated-blocks.md) the experiments that chose the bit counts. A member one round behind downloads 0.657 bytes per parameter, measured on its sockets.
+and [rotated blocks](rotated-blocks.md) the experiments that chose the bit counts. A member one round behind downloads 0.657 bytes per parameter, measured on its sockets with 4,000 sessions. Two short runs with 200 gave 0.669 and 0.711; that excess was not traced.
 
 The alternatives below were compared by arithmetic, and not built.
 
