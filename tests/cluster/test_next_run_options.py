@@ -66,3 +66,11 @@ def test_settings_carry_over_to_other_machines(create_cluster, tmp_path):
     )
     settings = initialize_cluster(tmp_path / "second", options).read_config().plan.settings
     assert settings["ledger"] == {"max_sessions_per_member": 3, "tick_seconds": 0.05}
+
+
+def test_the_next_run_keeps_the_encodings_of_enabled_features(create_cluster, model_path, tmp_path):
+    first = create_cluster(model_path=model_path, upload_encoding="int4", download_encoding="bf16")
+    for name in (features := ("rotated-uploads", "difference-downloads")):
+        first.save_enabled_feature(name)
+    run_command("init", tmp_path / "next", "--previous-run", first.path, "--model", model_path)
+    assert ClusterDirectory(tmp_path / "next").read_config().plan.manifest.required_features == features

@@ -37,4 +37,5 @@ def enable_feature(cluster: ClusterDirectory, name: str) -> None:
 
     cluster.check_started()
     asyncio.run(call_ledger())
+    cluster.save_enabled_feature(name)
     print_progress(f"The run now requires the feature {name}.")

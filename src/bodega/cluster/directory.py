@@ -81,6 +81,13 @@ class ClusterDirectory:
             plan = msgspec.structs.replace(config.plan, run_settings=settings)
             write_config_file(self.config_path, msgspec.structs.replace(config, plan=plan))
 
+    def save_enabled_feature(self, name: str) -> None:
+        with self.lock_files():
+            config = self.read_config()
+            features = tuple(sorted({*config.plan.enabled_features, name}))
+            plan = msgspec.structs.replace(config.plan, enabled_features=features)
+            write_config_file(self.config_path, msgspec.structs.replace(config, plan=plan))
+
     def save_machines(self, machines: list[Machine]) -> None:
         with self.lock_files():
             config = self.read_config()

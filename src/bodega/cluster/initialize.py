@@ -295,8 +295,8 @@ def _inherit_options(options: ClusterOptions, previous: ClusterPlan) -> ClusterO
     if (options.aggregation or values.get("aggregation")) == manifest.aggregation == Aggregation.MEAN:
         values |= {
             "work_unit": manifest.work_unit,
-            "upload_encoding": get_upload_encoding(manifest),
-            "download_encoding": get_download_option(manifest),
+            "upload_encoding": get_upload_encoding(manifest, previous.enabled_features),
+            "download_encoding": get_download_option(manifest, previous.enabled_features),
         }
     values = {name: value for name, value in values.items() if getattr(options, name) is None}
     settings = merge_settings(previous.settings, options.settings)

@@ -85,8 +85,9 @@ def replace_download_option(manifest: RunManifest, option: str) -> RunManifest:
     )
 
 
-def get_download_option(manifest: RunManifest) -> str:
-    return DIFFERENCES if DIFFERENCE_DOWNLOADS in manifest.required_features else manifest.download_encoding
+def get_download_option(manifest: RunManifest, enabled_features: Collection[str] = ()) -> str:
+    has_feature = DIFFERENCE_DOWNLOADS in (*manifest.required_features, *enabled_features)
+    return DIFFERENCES if has_feature else manifest.download_encoding
 
 
 def describe_upload(spec: TensorSpec, encoding: Encoding) -> TensorSpec:

@@ -222,5 +222,6 @@ def plan_restored_cluster(
         settings=initialize.merge_settings(newest.settings, options.settings),
         requires_run_id=True,
         run_settings=state.settings,
+        enabled_features=state.enabled_features,
     )
     return initialize.create_cluster_config(plan, machines, tag_key, authority_file.authority)

@@ -37,6 +37,7 @@ class ClusterPlan(msgspec.Struct, frozen=True, omit_defaults=True):
     requires_run_id: bool = False  # See NodeConfig.
     run_settings: RunSettings | None = None  # After this directory's last change; the next run inherits them.
     pinned_cluster_version: int = 0  # Set when the finalization of an upgrade starts.
+    enabled_features: tuple[str, ...] = ()  # Through this directory; the next run inherits their encodings.
 
     @property
     def config_format_version(self) -> int:
