@@ -88,6 +88,11 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Attempts replace the tracing of weights](task-attempts.md)
 - [The Trainer and SFTTrainer on the planner](trainer-connector.md)
 - [Starting a run from a Transformers checkpoint](transformers-checkpoints.md)
+- [Stopping and sizing tasks in a batch queue](batch-queues.md)
+- [What a task costs on the trainer's device](device-overhead.md)
+- [Lightning on the planner](lightning-connector.md)
+- [Recipes: fine-tuning without code](recipes.md)
+- [Members that shard their model](sharded-members.md)
 
 ## Updates
 
@@ -104,6 +109,14 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Honest updates were refused as outliers](honest-norms.md)
 - [Logging the decisions on weights and outliers](logged-decisions.md)
 - [Plausible lies belong to the threat model](plausible-lies.md)
+- [How model bytes cross the network](bulk-connections.md)
+- [Downloads as differences](difference-downloads.md)
+- [The registries' cost per update](fixed-cost-of-an-update.md)
+- [Versions in an HTTP cache, without opening them to others](http-caches.md)
+- [Exact weights only at checkpoints](model-checkpoints.md)
+- [Two bits per parameter](rotated-blocks.md)
+- [The store's disk path](store-disk-path.md)
+- [When a model version is due](version-cadence.md)
 
 ## Scale
 
