@@ -3,6 +3,7 @@ import csv
 import itertools
 import operator
 import signal
+import types
 
 import pytest
 
@@ -109,6 +110,35 @@ def test_stop_within_a_step_submits_whole_records(counting_run, client, cause):
         signal.signal(signal.SIGTERM, previous_handler)
     assert result.record_count == 3
     assert list(filter(None, counting_run.fetch_counts())) == [5] * 3
+
+
+def test_max_time_counts_per_task(counting_run, client, monkeypatch):
+    clock = types.SimpleNamespace(monotonic=itertools.count().__next__)
+    monkeypatch.setattr("lightning.pytorch.callbacks.timer.time", clock)
+    record_counts = fit_windows(client, CountingModule(), create_trainer(max_time={"seconds": 20}))
+    assert len(record_counts) > 2
+    assert all(record_counts)
+    assert counting_run.fetch_counts() == WINDOW_COUNTS
+
+
+def test_checkpoint_of_a_failed_attempt_is_not_resumed(counting_run, client, tmp_path):
+    def fail_in_third_batch(self, batch, batch_index):
+        if batch_index == 2:
+            raise MemoryError
+
+    def fit_module(module):
+        callback = callbacks.OnExceptionCheckpoint(tmp_path / "checkpoints")
+        fit_task(task, module, create_trainer(callbacks=[callback], enable_checkpointing=True), get_id)
+
+    task = next(client.iter_tasks())
+    with pytest.raises(MemoryError):
+        fit_module(create_module(on_train_batch_start=fail_in_third_batch))
+    trainer = create_trainer()
+    trainer.ckpt_path = next((tmp_path / "checkpoints").iterdir())
+    with pytest.raises(bodega.InputError, match="ckpt_path"):
+        fit_task(task, CountingModule(), trainer, get_id)
+    fit_module(CountingModule())
+    assert counting_run.fetch_counts() == ONCE_EACH
 
 
 def test_weights_and_device_reads_equal_those_of_a_plain_fit(client):

@@ -85,6 +85,31 @@ def test_gradient_is_that_of_the_mean_over_the_tokens_of_a_step(counting_run, cl
     assert counting_run.fetch_counts() == lengths
 
 
+@pytest.mark.parametrize("is_causal", [False, True])
+def test_gradient_is_that_of_the_mean_over_the_unmasked_labels_of_a_step(counting_run, client, is_causal):
+    def compute_mean_loss(model, batch):
+        is_in_loss = (batch["labels"] != -100)[:, is_causal:]
+        return -model.counts[batch["input_ids"][:, is_causal:][is_in_loss]].mean()
+
+    def create_item(row):
+        ids, prompt_length = [row["id"]] * 8, prompt_lengths[row["id"]]
+        labels = ids if is_causal else [RECORD_COUNT] * 8
+        return {"input_ids": ids, "labels": [-100] * prompt_length + labels[prompt_length:]}
+
+    prompt_lengths = [index % 8 for index in range(RECORD_COUNT)]
+    label_counts = [8 - max(length, is_causal) for length in prompt_lengths]
+    train_model(
+        next(client.iter_tasks()),
+        CountingModel(),
+        compute_loss=compute_mean_loss,
+        create_optimizer=lambda parameters: RoundingOptimizer(parameters, lr=sum(label_counts)),
+        transform=create_item,
+        batch_size=1,
+        accumulation_steps=RECORD_COUNT,
+    )
+    assert counting_run.fetch_counts() == label_counts
+
+
 class RoundingOptimizer(torch.optim.SGD):
     """Keeps the shared cluster's counters at integers."""
 

@@ -24,7 +24,7 @@ from bodega.integrations.batch_fields import (
     have_common_affix,
     list_token_fields,
 )
-from bodega.integrations.token_counts import TokenCounter, count_unpadded_tokens
+from bodega.integrations.token_counts import TokenCounter, count_labels, count_unpadded_tokens
 from bodega.protocol.errors import InputError
 
 Collator: TypeAlias = Callable[[list[Any]], Any]
@@ -59,7 +59,8 @@ class CollatedBatch(NamedTuple):
     indexes: Sequence[int] = ()
     declined_indexes: Sequence[int] = ()
     token_count: int | None = None
-    step_fraction: float = 0.0  # Its share of the step's tokens on all ranks; without tokens, of its items.
+    label_count: int | None = None
+    step_fraction: float = 0.0  # Its share of the step's labels on all ranks, or else of the tokens or items.
 
     @property
     def is_filler(self) -> bool:
@@ -198,9 +199,8 @@ def collate_batch(
     token_part = data if token_part is None else token_part
     token_count = count_tokens(data) if count_tokens else _count_trained_tokens(token_part, kept_tokens)
     kept_indexes = [indexes[position] for position in kept]
-    return CollatedBatch(
-        data, kept_indexes, declined_indexes, None if token_count is None else int(token_count)
-    )
+    token_count = None if token_count is None else int(token_count)
+    return CollatedBatch(data, kept_indexes, declined_indexes, token_count, count_labels(token_part))
 
 
 def _validate_declaration(batch: DeclaredBatch, item_count: int) -> tuple[list[int], list[int]]:

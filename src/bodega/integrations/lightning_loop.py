@@ -14,6 +14,7 @@ from unittest.mock import patch
 
 import torch
 from lightning.pytorch import Callback, LightningModule
+from lightning.pytorch.callbacks import Timer
 from lightning.pytorch.loops.fit_loop import _FitLoop
 from lightning.pytorch.loops.optimization.automatic import _AutomaticOptimization
 from lightning.pytorch.loops.training_epoch_loop import _TrainingEpochLoop
@@ -43,11 +44,19 @@ def run_fit(
     val_dataloaders: Any,
 ) -> StepLosses:
     """Load the task's weights and train `plan`, in one `trainer.fit` with new loops and step counters."""
+    if trainer._checkpoint_connector._user_managed:
+        raise InputError(
+            "fit_task does not support trainer.ckpt_path, which would replace the task's weights"
+        )
     strategy, own_epoch_loop = trainer.strategy, trainer.fit_loop.epoch_loop
     fit_loop = _TaskFitLoop(trainer, min_epochs=trainer.min_epochs, max_epochs=1)
     fit_loop.epoch_loop = epoch_loop = _TaskEpochLoop(trainer, dataset, loader, plan)
     epoch_loop._batches_that_stepped = own_epoch_loop._batches_that_stepped  # The loggers' step number.
     tear_down_strategy = strategy.teardown
+    for callback in trainer.callbacks:
+        if isinstance(callback, Timer):  # It would measure the previous task.
+            callback._start_time = dict.fromkeys(callback._start_time)
+            callback._end_time = dict.fromkeys(callback._end_time)
 
     def tear_down_on_device() -> None:
         """Lightning would copy the model and the optimizer's state to the host after every task."""
@@ -63,6 +72,10 @@ def run_fit(
             patch.object(strategy, "setup_optimizers", lambda _: epoch_loop.start_task(submodule))
         )
         patches.enter_context(patch.object(strategy, "teardown", tear_down_on_device))
+        # Under Slurm or with OnExceptionCheckpoint, Lightning would resume an earlier task's optimizer.
+        patches.enter_context(
+            patch.object(trainer._checkpoint_connector, "_select_ckpt_path", return_value=None)
+        )
         # Lightning's handler would abandon the attempt.
         if signal.getsignal(signal.SIGTERM) != signal.SIG_DFL:
             patches.enter_context(

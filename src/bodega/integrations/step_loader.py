@@ -284,9 +284,12 @@ class StepLoader:
 def _set_step_fractions(
     batches: list[CollatedBatch], all_batches: list[CollatedBatch]
 ) -> list[CollatedBatch]:
+    has_labels = all(batch.label_count for batch in all_batches if batch.indexes)
     has_tokens = all(batch.token_count for batch in all_batches if batch.indexes)
 
     def get_size(batch: CollatedBatch) -> int:
+        if has_labels:
+            return batch.label_count or 0
         return (batch.token_count or 0) if has_tokens else len(batch.indexes)
 
     total_size = sum(map(get_size, all_batches))

@@ -5,7 +5,7 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
-from bodega.integrations.batch_fields import find_field, find_tokens
+from bodega.integrations.batch_fields import IGNORED_LABEL, find_field, find_tokens
 
 TokenCounter: TypeAlias = Callable[[Any], int | None]
 
@@ -16,6 +16,19 @@ def count_unpadded_tokens(batch: Any) -> int | None:
         return None
     mask = find_field(batch, "attention_mask", ids.shape)
     return int(ids.size if mask is None else np.count_nonzero(mask))
+
+
+def count_labels(batch: Any) -> int | None:
+    """Return how many tokens a mean loss covers, at least 1, or None unless each token has a label.
+
+    Labels that equal the token ids are for a causal model, which drops the first of each row.
+    """
+    ids = find_tokens(batch)
+    if ids is None or ids.ndim < 2 or (labels := find_field(batch, "labels", ids.shape)) is None:
+        return None
+    is_labelled = labels != IGNORED_LABEL
+    is_causal = np.all(labels == ids, where=is_labelled)
+    return max(1, int(np.count_nonzero(is_labelled[..., 1:] if is_causal else is_labelled)))
 
 
 def sum_token_counts(counts: list[int | None]) -> int | None:
