@@ -16,7 +16,13 @@ from pathlib import Path
 
 import numpy as np
 from history import CONTESTED, DONE, NOT_DONE, UNCLAIMED, WON, Answer, History, Session, Tag, load_run
-from model_rules import compute_expected_models, find_model_errors, find_upload_errors, find_weight_errors
+from model_rules import (
+    compute_difference_tolerances,
+    compute_expected_models,
+    find_model_errors,
+    find_upload_errors,
+    find_weight_errors,
+)
 from scan_for_leaks import HASH_NAMES
 from workload import (
     COPIES_NAME,
@@ -158,13 +164,15 @@ class Checker:
         }
         for error in find_model_errors(final_model, expected_models[-1], is_final=True):
             self._require(False, f"P1: the final model {error}")
+        tolerances = compute_difference_tolerances(history, expected_models)
         for _, event in history.events["model"]:
+            tolerance = tolerances[event["version"]]
             update_count = min(versions[event["version"]]["last_update_number"], len(history.accepted))
             model = {
                 name: np.frombuffer(data, history.run.model[name].dtype)
                 for name, data in event["tensors"].items()
             }
-            for error in find_model_errors(model, expected_models[update_count], is_final=False):
+            for error in find_model_errors(model, expected_models[update_count], False, tolerance):
                 self._require(False, f"P1: a loaded model {error}", event["version"])
             self.figures["loaded models"] += 1
         points = []

@@ -24,6 +24,7 @@ BF16_RELATIVE_ERROR = 2**-8
 # The next two are relative to the root mean square of the quantized values.
 MAX_QUANTIZATION_ERROR = 0.39  # The standard deviation of 2 bits with an unbiased scale is 0.367.
 BIAS_TOLERANCE = 0.02  # Seven standard errors of the copies' mean. The least-error scale would give 0.12.
+MAX_DIFFERENCE_ERROR = 0.21  # Like MAX_QUANTIZATION_ERROR, for the 3 bits of a version's difference: 0.197.
 WORK_RELATIVE_ERROR = 1 / 16
 MAX_LATENESS_DIVISOR = 21  # docs/operator-guide.md
 
@@ -80,12 +81,40 @@ def compute_root_mean_square(values: np.ndarray) -> float:
     return math.sqrt(np.square(values, dtype=float).mean())
 
 
+def compute_difference_tolerances(history: History, models: list[dict]) -> list[np.ndarray]:
+    """Return, for each version, the error that its download as a difference may add to the copies' summary.
+
+    That error is proportional to the version's distance from its anchor, which moves when a round ends.
+    """
+    if WEIGHTS_NAME not in history.run.model:
+        return [np.zeros(1)] * len(history.run.ledger["versions"])
+    factors = np.repeat(
+        [7 * MAX_DIFFERENCE_ERROR] * len(SAMPLED_COPY_INDEXES) + [BIAS_TOLERANCE], WEIGHT_COUNT
+    )
+    ends_round = [entry["weight"]["round_progress"] > 1 - 1e-6 for entry in history.accepted.values()]
+    tolerances, anchor_target, step_error, previous_count = [], None, 0.0, 0
+    for version in history.run.ledger["versions"]:
+        update_count = min(version["last_update_number"], len(history.accepted))
+        copies, distance = models[update_count][COPIES_NAME][:-WEIGHT_COUNT], 0.0
+        if not any(part[5] for part in version.get("slices", ())):  # It has no BF16 copy.
+            anchor_target = copies if anchor_target is None else anchor_target
+            rounding_error = BF16_RELATIVE_ERROR * compute_root_mean_square(copies)
+            distance = compute_root_mean_square(copies - anchor_target) + step_error + rounding_error
+            if any(ends_round[previous_count:update_count]):
+                anchor_target, step_error = copies, MAX_QUANTIZATION_ERROR * distance
+                distance = step_error + rounding_error
+        tolerances.append(distance * factors)
+        previous_count = update_count
+    return tolerances
+
+
 def find_upload_errors(history: History) -> Iterator[tuple[str, str]]:
     """Compare the quantized values that each accepted update sent with its trainer's delta."""
     models = compute_expected_models(history)
+    tolerances = compute_difference_tolerances(history, models)
     for update_id in history.accepted if WEIGHTS_NAME in history.run.model else ():
         if history.accepted[update_id].get("rebased_version"):
-            yield from find_rebase_errors(history, models, update_id)
+            yield from find_rebase_errors(history, models, tolerances, update_id)
             continue
         update = history.updates[update_id]
         delta = np.frombuffer(update.submission["weight_delta"], np.float32)
@@ -100,8 +129,10 @@ def find_upload_errors(history: History) -> Iterator[tuple[str, str]]:
             yield "quantization is biased", update_id
 
 
-def find_rebase_errors(history: History, models: list[dict], update_id: str) -> Iterator[tuple[str, str]]:
-    """A rebased upload is the delta minus the change between two BF16 downloads, quantized twice."""
+def find_rebase_errors(
+    history: History, models: list[dict], tolerances: list[np.ndarray], update_id: str
+) -> Iterator[tuple[str, str]]:
+    """A rebased upload is the delta minus the change between two downloads, quantized twice."""
     update, entry = history.updates[update_id], history.accepted[update_id]
     versions = history.run.ledger["versions"]
     old, new = (
@@ -114,6 +145,7 @@ def find_rebase_errors(history: History, models: list[dict], update_id: str) -> 
     magnitude = compute_root_mean_square(delta) + compute_root_mean_square(copies) / 3
     errors = np.abs(copies.reshape(old.shape) - (delta - (new - old)))
     errors -= BF16_RELATIVE_ERROR * (np.abs(old) + np.abs(new))
+    errors -= (tolerances[entry["base_version"]] + tolerances[entry["rebased_version"]]).reshape(old.shape)
     if not (
         errors.max() <= 7 * magnitude * MAX_QUANTIZATION_ERROR
         and errors[-1].max() <= magnitude * BIAS_TOLERANCE
@@ -157,12 +189,15 @@ def compute_expected_models(history: History) -> list[dict[str, np.ndarray]]:
     return models
 
 
-def find_model_errors(model: dict, expected_model: dict, is_final: bool) -> Iterator[str]:
+def find_model_errors(
+    model: dict, expected_model: dict, is_final: bool, difference_tolerance: np.ndarray | float = 0.0
+) -> Iterator[str]:
     is_mean = WEIGHTS_NAME in model
     tolerances = {TENSOR_NAME: INTEGER_TOLERANCE * is_mean}
-    if is_mean:  # A task downloads the copies as BF16, and an export is exact.
+    if is_mean:  # A task records the copies as BF16, and an export is exact.
         rounding_errors = 0 if is_final else BF16_RELATIVE_ERROR * np.abs(expected_model[COPIES_NAME])
-        tolerances |= {WEIGHTS_NAME: FLOAT_TOLERANCE, COPIES_NAME: FLOAT_TOLERANCE + rounding_errors}
+        tolerances[WEIGHTS_NAME] = FLOAT_TOLERANCE
+        tolerances[COPIES_NAME] = FLOAT_TOLERANCE + rounding_errors + difference_tolerance
     for name, tolerance in tolerances.items():
         if not (np.abs(model[name] - expected_model[name]) <= tolerance).all():
             yield f"differs in {name}"
