@@ -58,7 +58,4 @@ With a tenth of the target's parameters and task duration, the trainers were idl
   A simulated upload of 18 s showed it. A prefetch now stays valid during a submission, unless that submission was blocked.
 - **I assumed that a slow download keeps its blobs,** as that of a BF16 copy does. Stores track reads per kind and version, and a download now has up to six of those. At 1 Mbit/s an anchor slice takes 34 s,
   in which the unread difference is deleted. The client now reads one byte of each every 6 s.
-
-## Limits
-
-A rebase across the version at which an operator enables the feature, or across a substituted exact download, subtracts downloads of two encodings. A constant F32 tensor can then change once by about its BF16 rounding error times the update's share.
+- **A rebase across the enabling of the feature changed constant tensors,** by up to 1.6e-4 at a root mean square of 0.02, because it subtracted downloads of two encodings. Such an update is no longer rebased, as in 0.4.0.

@@ -309,3 +309,20 @@ async def test_stores_repair_the_steps_of_earlier_versions(harness):
     await harness.wait_until(lambda: key in store._index.blobs)
     audited_versions = await harness.cluster.router.call_leader(ListModelVersions(0, is_retained=True))
     assert key in audited_versions[-1].blob_keys
+
+
+@pytest.mark.parametrize("download_option", ["bf16", "differences"], indirect=True)
+@simulate_mean_run
+async def test_a_long_task_leaves_a_constant_tensor_exact(harness, monkeypatch):
+    delta = create_delta(0) | {"lora_a": np.zeros_like(INITIAL["lora_a"])}
+    monkeypatch.setitem(globals(), "create_delta", lambda _: delta)
+    async with harness.create_client(create_texts(8, "long")) as client:
+        async for task in client.iter_tasks(8):
+            await task.load_model()
+            await harness.train_task(task)
+            await harness.cluster.router.call_leader(EnableFeature(DIFFERENCE_DOWNLOADS))
+            await train_rounds(harness, 8)
+            result = await task.submit(delta)
+    model = await model_copy.fetch_model(harness.cluster.router, None, result.update_number, is_exact=True)
+    assert model.last_update_number == 9
+    np.testing.assert_array_equal(model.tensors["lora_a"], INITIAL["lora_a"])

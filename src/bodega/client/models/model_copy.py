@@ -11,6 +11,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import IO, Any
 
+import msgspec
 import numpy.typing as npt
 
 from bodega.client.models.anchor_cache import AnchorCache
@@ -156,6 +157,7 @@ async def _download_version(
     router: Router, version: ModelVersion, directory: Path | None, is_exact: bool, anchors: AnchorCache
 ) -> Model:
     anchor = None if is_exact else version.anchor
+    version = msgspec.structs.replace(version, anchor=anchor)  # For `Model.has_anchor`.
     if (byte_count := sum(part.byte_count for part in version.slices)) <= MAX_COPIED_BYTES:
         if anchor is None:
             return Model(version, await download_model(router, version, is_exact))

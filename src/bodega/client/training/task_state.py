@@ -359,7 +359,9 @@ class TaskState:
         """Return the update to upload, and its `rebased_version`."""
         if self.manifest.aggregation == Aggregation.MEAN:
             request = GetRebaseVersion(base.version, self.records.trained_count, self._compute_work())
-            if newest := await self._engine.models.fetch_rebase_model(request):
+            newest = await self._engine.models.fetch_rebase_model(request)
+            # Downloads of two encodings differ even in a constant tensor, so they must not be subtracted.
+            if newest and newest.has_anchor == base.has_anchor:
                 return await run_in_thread(rebase_update, update, base, newest, self.manifest), newest.version
         return update, 0
 
