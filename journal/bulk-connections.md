@@ -54,3 +54,9 @@ Through an HTTP proxy at 1 Mbit/s, 300 ms and 2% loss, 4 MB took 39 to 42 s each
 ## Costs
 
 The record format is our own. Relayed chunks bypass the gateway's cache, so a gateway far from the stores needs an [HTTP cache](http-caches.md).
+
+## What is left in a store
+
+One profile, with 400 sessions and 24 active members, at 5.9 CPU-ms per million parameters: the interpreter 39%, the kernel 35%, `cryptography` 7%, NumPy 5%, and the two hashes 5%.
+A third of the kernel's share is context switches and wake-ups. Of the time under the GIL, validating updates takes 18%, repair, which makes the third copies and validates them again, 14%, and handing calls to threads 11%.
+So the cost follows the number of chunks more than their bytes, and no single function dominates.
