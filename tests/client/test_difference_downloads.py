@@ -71,6 +71,7 @@ async def train_rounds(harness, round_count):
         async for task in client.iter_tasks(1):
             await task.load_model()
             await harness.train_task(task)
+            task.add_trained_tokens(128)
             result = await task.submit(create_delta(len(harness.requests)))
             assert result.accepted
     return await fetch_newest_version(harness, result.update_number)
@@ -316,12 +317,13 @@ async def test_stores_repair_the_steps_of_earlier_versions(harness):
 async def test_a_long_task_leaves_a_constant_tensor_exact(harness, monkeypatch):
     delta = create_delta(0) | {"lora_a": np.zeros_like(INITIAL["lora_a"])}
     monkeypatch.setitem(globals(), "create_delta", lambda _: delta)
-    async with harness.create_client(create_texts(8, "long")) as client:
-        async for task in client.iter_tasks(8):
+    async with harness.create_client(create_texts(1, "long")) as client:
+        async for task in client.iter_tasks(1):
             await task.load_model()
             await harness.train_task(task)
             await harness.cluster.router.call_leader(EnableFeature(DIFFERENCE_DOWNLOADS))
             await train_rounds(harness, 8)
+            task.add_trained_tokens(8 * 128)
             result = await task.submit(delta)
     model = await model_copy.fetch_model(harness.cluster.router, None, result.update_number, is_exact=True)
     assert model.last_update_number == 9
