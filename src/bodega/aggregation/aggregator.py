@@ -2,7 +2,7 @@
 
 One aggregator is *active*: it chooses each version's updates, spreads the slices over all aggregators and
 publishes the result. All state is in the ledger and the stores. A version is computed only from the
-published version before it and from the updates that follow that version's `exact_update_number`, and it
+published version before it and from the updates that follow that version's `last_update_number`, and it
 counts only if PublishModelVersion accepts it. So a crash or a second active aggregator cannot skip or
 repeat an update. A publication carries the mark at which its inputs were read, so a restored ledger
 refuses one that was computed from the lost history.
@@ -41,7 +41,6 @@ from bodega.protocol.ledger_messages import (
 from bodega.protocol.limits import MAX_WAIT_SECONDS
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.topology import ProcessRole
-from bodega.protocol.version_cadence import UPDATES_PER_CHECKPOINT, UPDATES_PER_UNCACHED_CHECKPOINT
 from bodega.transport.accepted_updates import LIST_PAGE_UPDATES, call_ledger, list_updates
 from bodega.transport.blobs import RECEIPT_TIMEOUT_SECONDS
 from bodega.transport.server import Handlers
@@ -83,7 +82,6 @@ class Aggregator:
         self._progress_deadline = 0.0  # While active: when the current step should have ended.
         self._is_link_slow = False  # To the ledger. A standby then competes although each step is in time.
         self._is_blocked = False
-        self._is_model_cached = True
         self._published_version_count = 0
         self._folded_update_count = 0
 
@@ -173,12 +171,10 @@ class Aggregator:
                 self._is_blocked = False
                 continue
             update_count = min(state.accepted_count - state.aggregated_count, self._version_capacity)
-            exact_number = state.model.exact_update_number
-            update_count += state.aggregated_count - exact_number
             # These updates exist, so each page takes one round trip.
             page_count = update_count // LIST_PAGE_UPDATES + 1
             read_deadline = loop.time() + page_count * self._settings.takeover_seconds / 2
-            updates = await list_updates(self._router, exact_number, update_count, _POLL_SECONDS)
+            updates = await list_updates(self._router, state.aggregated_count, update_count, _POLL_SECONDS)
             self._is_link_slow = loop.time() > read_deadline
             if not updates:
                 continue
@@ -191,31 +187,24 @@ class Aggregator:
         return await call_ledger(self._router, GetAggregationState(_POLL_SECONDS, waits_until_due=True))
 
     async def _publish_version(self, state: AggregationState, updates: list[AcceptedUpdate]) -> None:
-        """`updates` follow the base version's checkpoint."""
         base = state.model
-        new_updates = [update for update in updates if update.update_number > state.aggregated_count]
-        max_count = UPDATES_PER_CHECKPOINT if self._is_model_cached else UPDATES_PER_UNCACHED_CHECKPOINT
-        is_checkpoint = state.is_checkpoint_due or len(updates) >= max_count or not (base and base.anchor)
         byte_count = len(updates) * self._update_byte_count + 2 * self._version_byte_count
         slice_seconds = byte_count / len(self._worker.layout.slices) / _MIN_BYTES_PER_SECOND
         self._expect_progress(slice_seconds)
 
         async def fold_slices(action: AnchorAction | None) -> list[FoldedSlice]:
             return await self._scheduler.fold_slices(
-                FoldSlice(base, updates, 0, action, is_checkpoint=is_checkpoint),
-                self._list_peers(),
-                lambda: self._expect_progress(slice_seconds),
+                base, updates, action, self._list_peers(), lambda: self._expect_progress(slice_seconds)
             )
 
-        slices = await fold_slices(action := self._choose_anchor_action(base, new_updates))
+        slices = await fold_slices(action := self._choose_anchor_action(base, updates))
         if action and not all(part.differences for part in slices):  # The base's anchor is lost.
             slices = await fold_slices(AnchorAction.CREATE)
-        self._is_model_cached = all(part.is_cached for part in slices)
         request = create_publication(
             base.version + 1 if base else 0,
             updates[-1].update_number if updates else 0,
             slices,
-            base,
+            base.anchor if base else None,
         )
         request.mark = state.mark
         self._newest_version = await call_ledger(self._router, request, RECEIPT_TIMEOUT_SECONDS)
@@ -224,7 +213,7 @@ class Aggregator:
             return
         self._is_blocked = False
         self._published_version_count += 1
-        self._folded_update_count += len(new_updates)
+        self._folded_update_count += len(updates)
 
     async def _limit_version_rate(self, aggregated_count: int, publication_seconds: float) -> None:
         """Pause unless somebody waits for a version.
@@ -260,5 +249,5 @@ class Aggregator:
 
 
 def _is_version_due(state: AggregationState) -> bool:
-    has_backlog = state.is_checkpoint_due or state.accepted_count > state.aggregated_count
+    has_backlog = state.accepted_count > state.aggregated_count
     return state.model is None or (has_backlog and state.is_version_due is not False)

@@ -1,19 +1,17 @@
 """Spreads the slices of one version over all aggregators.
 
-Each takes the slices whose index maps to it, which it has cached. Between two checkpoints it takes no others,
-because it would have to read the checkpoint and fold the updates since then. A slice whose aggregator fails
-or falls far behind is computed again elsewhere; either result is valid.
+Each takes the slices whose index maps to it, which it has cached, and then any that are left. A slice
+whose aggregator fails or falls far behind is computed again elsewhere; both results are the same.
 """
 
 import asyncio
 import logging
 from collections.abc import Callable
 
-import msgspec
-
 from bodega.aggregation.slice_worker import SliceWorker
-from bodega.protocol.aggregator_messages import FoldedSlice, FoldSlice
+from bodega.protocol.aggregator_messages import AnchorAction, FoldedSlice, FoldSlice
 from bodega.protocol.errors import BodegaError
+from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from bodega.runtime.tasks import cancel_futures
 from bodega.transport.router import Router
 
@@ -34,35 +32,28 @@ class SliceScheduler:
 
     async def fold_slices(
         self,
-        request: FoldSlice,
+        base: ModelVersion | None,
+        updates: list[AcceptedUpdate],
+        anchor_action: AnchorAction | None,
         peers: list[str],
         on_progress: Callable[[], None],
     ) -> list[FoldedSlice]:
-        """Send `request` with each `slice_index`. Raise the errors of this process's own worker."""
+        """Raise the errors of this process's own worker."""
         slice_count = len(self._worker.layout.slices)
         if slice_count == 1:
-            return [await self._worker.fold_slice(request)]
+            return [await self._worker.fold_slice(FoldSlice(base, updates, 0, anchor_action))]
         loop = asyncio.get_running_loop()
         names = [self._name, *(peer for peer in peers if self._exclusion_ends.get(peer, 0.0) <= loop.time())]
         unassigned_indexes = list(range(slice_count))
         calls: dict[asyncio.Future[FoldedSlice], tuple[str, int, float]] = {}  # Name, index and start time.
         results: dict[int, FoldedSlice] = {}
         max_seconds = 0.0
-        version_start_time = busy_time = loop.time()
-
-        may_steal = request.is_checkpoint and not (request.base and request.base.checkpoint)
-        owners = sorted([self._name, *peers])
-
-        def get_owner(index: int) -> str:
-            owner = owners[index % len(owners)]
-            return owner if owner in names else names[index // len(owners) % len(names)]
 
         def assign_slice(name: str) -> None:
-            own_indexes = (index for index in unassigned_indexes if get_owner(index) == name)
-            if (index := next(own_indexes, unassigned_indexes[-1] if may_steal else None)) is not None:
-                unassigned_indexes.remove(index)
-                call = self._start_call(name, msgspec.structs.replace(request, slice_index=index))
-                calls[call] = name, index, loop.time()
+            own_indexes = (index for index in unassigned_indexes if names[index % len(names)] == name)
+            unassigned_indexes.remove(index := next(own_indexes, unassigned_indexes[-1]))
+            request = FoldSlice(base, updates, index, anchor_action)
+            calls[self._start_call(name, request)] = name, index, loop.time()
 
         def exclude_peer(name: str, reason: object) -> None:
             logger.warning("continuing without aggregator %s: %s", name, reason)
@@ -78,11 +69,6 @@ class SliceScheduler:
                     for name in names:
                         if unassigned_indexes and sum(call[0] == name for call in calls.values()) <= slot:
                             assign_slice(name)
-                is_idle = all(call[0] != self._name for call in calls.values())
-                if not is_idle:
-                    busy_time = loop.time()
-                elif loop.time() - busy_time > max(self._min_timeout_seconds, busy_time - version_start_time):
-                    may_steal = True  # A slow peer costs more than cache misses do.
                 await asyncio.wait(
                     calls, timeout=self._min_timeout_seconds / 4, return_when="FIRST_COMPLETED"
                 )
@@ -93,7 +79,8 @@ class SliceScheduler:
                     if not call.done():
                         timeout_seconds = max(self._min_timeout_seconds, _SLOW_SLICE_RATIO * max_seconds)
                         # A peer is given up only once this process has nothing else to do.
-                        if is_idle and seconds > timeout_seconds:
+                        is_idle = all(other[0] != self._name for other in calls.values())
+                        if is_idle and not unassigned_indexes and seconds > timeout_seconds:
                             exclude_peer(name, f"slice {index} has taken {seconds:.1f} s")
                     elif name != self._name and isinstance(call.exception(), BodegaError):
                         exclude_peer(name, call.exception())

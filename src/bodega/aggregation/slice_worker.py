@@ -39,22 +39,14 @@ _MAX_CONCURRENT_SLICES = 4
 _MAX_CONCURRENT_BYTES = 64 * 2**20
 _PREFETCHED_BYTES = 16 * 2**20  # Of updates, per slice, but at least two batches.
 _MAX_PREFETCHED_BATCHES = 16
-_MAX_MEMORY_BYTES = 1152 * 2**20  # For the cache and the slices in progress.
-_COPIES_PER_SLICE = 8  # At most, while it is folded.
+_MAX_CACHE_BYTES = 256 * 2**20
 
 
 class _CachedSlice(NamedTuple):
-    digests: tuple[bytes, bytes | None] | None  # Of the weights and of the state.
-    updates: list[AcceptedUpdate]  # That were folded after the checkpoint with those digests.
+    digests: tuple[bytes, bytes | None]  # Of the weights and of the state.
     byte_count: int
     model: Tensors
     state: Tensors
-
-
-def _get_digests(base: ModelVersion | None, index: int) -> tuple[bytes, bytes | None] | None:
-    if base is None or index >= len(base.slices):
-        return None
-    return base.slices[index].digest, base.slices[index].state_digest
 
 
 class SliceWorker:
@@ -81,20 +73,12 @@ class SliceWorker:
         self._slots = asyncio.Semaphore(self.slot_count)
         # The last results, by slice index. They are usually the base of the next version.
         self._cache: dict[int, _CachedSlice] = {}
-        self._max_cache_bytes = (
-            _MAX_MEMORY_BYTES - self.slot_count * _COPIES_PER_SLICE * self.layout.slice_byte_count
-        )
         self._progress: ProgressReporter | None = None
 
     async def fold_slice(self, request: FoldSlice) -> FoldedSlice:
         base, index = request.base, request.slice_index
         if self._progress is None or self._progress.base != base:
             self._progress = ProgressReporter(self._router, base)
-            self._cache = {
-                key: cached
-                for key, cached in self._cache.items()
-                if cached.digests == _get_digests(base, key)
-            }
         record_position = functools.partial(self._progress.record_position, index)
 
         async def upload_slice(kind: BlobKind, data: BlobData) -> UploadedBlob:
@@ -107,15 +91,14 @@ class SliceWorker:
             if base is None:
                 model, state = self.layout.select_slice(index, await self._map_initial_model()), Tensors()
             else:
-                model, state = await self._fold_updates(
-                    base, request, functools.partial(record_position, "fold")
+                accumulator = await asyncio.to_thread(UpdateAccumulator, *await self._read_base(base, index))
+                await self._add_updates(
+                    accumulator, request.updates, index, functools.partial(record_position, "fold")
                 )
-            weights_blob = state_blob = rounded_blob = difference_blobs = None
-            digests, updates = _get_digests(base, index), request.updates
-            if request.is_checkpoint:
-                weights_blob = await upload_slice(BlobKind.MODEL, self.layout.encode_slice(index, model))
-                state_blob = await upload_slice(BlobKind.STATE, view_file(state)) if state else None
-                digests, updates = (weights_blob.digest, state_blob.digest if state_blob else None), []
+                model, state = await asyncio.to_thread(accumulator.compute_version)
+            rounded_blob = difference_blobs = None
+            weights_blob = await upload_slice(BlobKind.MODEL, self.layout.encode_slice(index, model))
+            state_blob = await upload_slice(BlobKind.STATE, view_file(state)) if state else None
             if request.anchor_action:
                 difference_blobs = await self._anchors.write_blobs(request, model, upload_slice)
             elif self._rounded_names:
@@ -123,36 +106,22 @@ class SliceWorker:
                     self.layout.encode_rounded_slice, index, model, self._rounded_names
                 )
                 rounded_blob = await upload_slice(BlobKind.ROUNDED, data)
-        byte_count = sum(values.nbytes for values in (*model.values(), *state.values()))
-        if byte_count + sum(cached.byte_count for cached in self._cache.values()) <= self._max_cache_bytes:
-            self._cache[index] = _CachedSlice(digests, updates, byte_count, model, state)
-        return FoldedSlice(weights_blob, state_blob, rounded_blob, difference_blobs, index in self._cache)
-
-    async def _fold_updates(
-        self, base: ModelVersion, request: FoldSlice, on_progress: Callable[[int], None]
-    ) -> tuple[Tensors, Tensors]:
-        """Continue from the cached slice if it has a prefix of the updates, or else from the checkpoint."""
-        index, updates = request.slice_index, request.updates
-        cached = self._cache.pop(index, None)
-        if (
-            cached
-            and cached.digests == _get_digests(base, index)
-            and cached.updates == updates[: len(cached.updates)]
-        ):
-            updates = updates[len(cached.updates) :]
-            # A repeated chunk of a checkpoint's upload may still refer to its arrays.
-            arguments = cached.model, cached.state, bool(cached.updates)
-        else:
-            arguments = *await self._read_base(base, index), False
-        if not updates:  # An accumulator without updates would drop the look-ahead.
-            return arguments[:2]
-        accumulator = await asyncio.to_thread(UpdateAccumulator, *arguments)
-        await self._add_updates(accumulator, updates, index, on_progress)
-        return await asyncio.to_thread(accumulator.compute_version)
+        byte_count = weights_blob.byte_count + (state_blob.byte_count if state_blob else 0)
+        if byte_count + sum(cached.byte_count for cached in self._cache.values()) <= _MAX_CACHE_BYTES:
+            digests = (weights_blob.digest, state_blob.digest if state_blob else None)
+            self._cache[index] = _CachedSlice(digests, byte_count, model, state)
+        return FoldedSlice(weights_blob, state_blob, rounded_blob, difference_blobs)
 
     async def _read_base(self, base: ModelVersion, index: int) -> tuple[Tensors, Tensors]:
         """Return the slice's weights and state."""
+        cached = self._cache.pop(index, None)
         is_sliced = len(base.slices) == len(self.layout.slices)  # Format 1 stored a model as one blob.
+        if (
+            cached
+            and is_sliced
+            and cached.digests == (base.slices[index].digest, base.slices[index].state_digest)
+        ):
+            return cached.model, cached.state
         model = await self._reader.read_model_slice(self.layout, base, index)
         location = base.state_locations[index if is_sliced else 0]
         if location is None:

@@ -40,7 +40,7 @@ class LedgerCuts:
         """Call this after each publication."""
         live = self._state.live
         for cut in self._cuts.values():
-            if cut.model is None and live.model and live.model.exact_update_number == cut.update_number:
+            if cut.model is None and live.model and live.model.last_update_number == cut.update_number:
                 cut.model, cut.mark = live.model, live.get_mark()
 
     def limit_aggregation(self, accepted_count: int) -> int:

@@ -303,16 +303,12 @@ class LedgerLeader:
             min_number = max(min_number, self._backlog.find_required_update_number(peer.member_number))
 
         def is_published() -> bool:
-            if (model := live.model) is None:
-                return False
-            return min_number <= (
-                model.last_update_number if request.starts_task else model.exact_update_number
-            )
+            return live.model is not None and live.model.last_update_number >= min_number
 
         if request.wait_seconds and not is_published():
             self._awaited_update_numbers[min_number] += 1
             if min_number <= live.update_count:  # Otherwise that update's acceptance requests the version.
-                self._request_version(min_number, is_exact=not request.starts_task)
+                self._request_version(min_number)
             try:
                 await self._wait_until(self._model_signal, is_published, request.wait_seconds)
             finally:
@@ -341,7 +337,6 @@ class LedgerLeader:
             self._backlog.compute_idle_seconds(),
             () if peer.role == Role.NODE else live.lost_update_numbers,
             self._schedule.is_due,
-            self._schedule.is_checkpoint_due,
         )
 
     async def report_aggregation_progress(
@@ -514,8 +509,8 @@ class LedgerLeader:
             if version >= first_version
         ]
 
-    def _request_version(self, update_number: int, is_exact: bool = True) -> None:
-        self._schedule.request_version(update_number, is_exact)
+    def _request_version(self, update_number: int) -> None:
+        self._schedule.request_version(update_number)
         self._update_signal.notify_waiters()
 
     async def _request_lease(

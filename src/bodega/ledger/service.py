@@ -227,9 +227,7 @@ class LedgerService:
         if leader is None or cuts is None:
             raise NotLeaderError("this replica does not lead the ledger")
         if isinstance(request, ReadLedgerCut):
-            page = await cuts.read_page(request)
-            self._schedule.request_version(page.update_number)  # No version may pass the cut before that one.
-            return page
+            return await cuts.read_page(request)
         response = await _HANDLERS[type(request)](leader, peer, request)
         if isinstance(response, messages.AggregationState) and peer.role == Role.NODE:
             response.accepted_count = cuts.limit_aggregation(response.accepted_count)

@@ -459,16 +459,7 @@ class LedgerState:
         if newest is None:
             is_valid = model.version == 0 and model.last_update_number == 0
         else:
-            is_valid = newest.last_update_number <= model.last_update_number <= self.live.final_update_count
-            # Only a checkpoint may repeat the updates of the version before it.
-            is_valid &= model.last_update_number > (
-                newest.last_update_number if model.checkpoint else newest.exact_update_number
-            )
-        if model.checkpoint:
-            is_valid &= newest is not None and (model.checkpoint, model.slices) == (
-                (newest.exact_version.version, newest.exact_update_number),
-                newest.slices,
-            )
+            is_valid = newest.last_update_number < model.last_update_number <= self.live.final_update_count
         if not is_valid:
             return InputError(
                 f"{model} cannot follow {newest} with {self.live.update_count} accepted updates"
@@ -478,7 +469,7 @@ class LedgerState:
         if self.live.rule_version >= 4 and newest is not None and not self.live.retained_models:
             # Format 1 published `newest`, and kept no list.
             self.live.retained_models = add_retained_model((), newest)
-        if self.live.has_left_format_1 and model.checkpoint is None:
+        if self.live.has_left_format_1:
             self.live.retained_models = add_retained_model(
                 self.live.retained_models, model, max_retained_bytes
             )
@@ -486,7 +477,7 @@ class LedgerState:
 
     def _forget_version(self, version: int) -> BodegaError | None:
         live = self.live
-        if live.model is None or version >= live.model.exact_version.version:
+        if live.model is None or version >= live.model.version:
             return InputError(f"{version=} is not older than the newest model version")
         live.retained_models = tuple(item for item in live.retained_models if item[0] != version)
         return None
@@ -494,7 +485,7 @@ class LedgerState:
     def _discard_update(self, update_number: int) -> BodegaError | None:
         live = self.live
         if update_number not in live.lost_update_numbers:
-            if not (live.model.exact_update_number if live.model else 0) < update_number <= live.update_count:
+            if not (live.model.last_update_number if live.model else 0) < update_number <= live.update_count:
                 return InputError(f"update {update_number} is not waiting for aggregation")
             live.lost_update_numbers += (update_number,)
         return None

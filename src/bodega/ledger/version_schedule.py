@@ -25,7 +25,6 @@ class VersionSchedule:
         # Numbers of unaggregated updates, each with the approximate time at which this replica applied it.
         self._samples: collections.deque[tuple[int, float]] = collections.deque(maxlen=_MAX_SAMPLE_COUNT)
         self._requested_update_number = 0
-        self._requested_exact_number = 0
         self._due_time = math.inf  # Since when a version has been due without interruption.
 
     @property
@@ -34,19 +33,10 @@ class VersionSchedule:
 
     @property
     def is_due(self) -> bool:
-        return self.is_checkpoint_due or self._find_due_time() <= asyncio.get_running_loop().time()
+        return self._find_due_time() <= asyncio.get_running_loop().time()
 
-    @property
-    def is_checkpoint_due(self) -> bool:
-        """A run without sessions may have ended, so it gets exact weights with all of its updates."""
-        live = self._live
-        required_number = self._requested_exact_number if live.sessions else live.update_count
-        return live.model is not None and live.model.exact_update_number < required_number
-
-    def request_version(self, update_number: int, is_exact: bool = True) -> None:
+    def request_version(self, update_number: int) -> None:
         """Make a version due until one contains the accepted update with `update_number`."""
-        if is_exact:
-            self._requested_exact_number = max(self._requested_exact_number, update_number)
         self._requested_update_number = max(self._requested_update_number, update_number)
         self.record_state()
 

@@ -56,7 +56,7 @@ async def count_blob_copies(router: Router, topology: Topology) -> list[BlobCopi
         return []
     blobs: list[tuple[BlobLocation, int]] = [(location, 0) for location in before.model.blob_locations]
     async for update in iter_accepted_updates(
-        router, before.model.exact_update_number, before.accepted_update_count
+        router, before.model.last_update_number, before.accepted_update_count
     ):
         if not update.is_lost:
             blobs.append((update.location, update.update_number))
@@ -75,7 +75,7 @@ async def count_blob_copies(router: Router, topology: Topology) -> list[BlobCopi
     model = await router.call_leader(GetModelVersion(), CALL_TIMEOUT_SECONDS) or before.model
     copies = []
     for (location, update_number), stores in zip(blobs, assignments, strict=True):
-        if update_number > model.exact_update_number or (not update_number and model == before.model):
+        if update_number > model.last_update_number or (not update_number and model == before.model):
             key = location.key
             receipt_stores = [store for store in stores if key in found_keys[store]]
             is_retiring = any(key in found_keys[store] for store in retiring_stores)
@@ -87,9 +87,7 @@ async def count_blob_copies(router: Router, topology: Topology) -> list[BlobCopi
 async def count_version_copies(router: Router, topology: Topology) -> list[VersionCopies]:
     """Cover the weights of the retained versions, oldest first. A silent store has no copies."""
     request = ListModelVersions(0, is_retained=True)
-    models = [
-        model for model in await router.call_leader(request, CALL_TIMEOUT_SECONDS) if not model.checkpoint
-    ]
+    models = await router.call_leader(request, CALL_TIMEOUT_SECONDS)
     keys = [location.key for model in models for location in model.weight_locations]
     stores_by_key, _ = await locate_blobs(router, topology.get_process_names(ProcessRole.STORE), keys)
 

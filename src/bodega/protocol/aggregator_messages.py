@@ -24,26 +24,23 @@ class DifferenceBlobs(msgspec.Struct):
 
 
 class FoldedSlice(msgspec.Struct):
-    weights: UploadedBlob | None  # None unless the version is a checkpoint.
+    weights: UploadedBlob
     state: UploadedBlob | None
     rounded: UploadedBlob | None
     differences: DifferenceBlobs | None = None  # Also None if the base's anchor is lost.
-    is_cached: bool = False
 
 
 class FoldSlice(Request[FoldedSlice]):
     """Compute and upload one slice of the version after `base`, or of version 0 if there is none.
 
-    The result depends on the request alone, except for F32 rounding if `base` is no checkpoint. So any
-    aggregator may answer it, and any number of times.
+    The result depends on the request alone, so any aggregator may answer it, and any number of times.
     """
 
     roles = NODES
     base: ModelVersion | None
-    updates: list[AcceptedUpdate]  # All after `base.exact_update_number`.
+    updates: list[AcceptedUpdate]
     slice_index: Count
     anchor_action: AnchorAction | None = None
-    is_checkpoint: bool = True
 
 
 class CheckActivity(Request[bool]):

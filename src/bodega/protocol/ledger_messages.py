@@ -260,21 +260,6 @@ class ModelVersion(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     # In a run with DIFFERENCE_DOWNLOADS, tasks download these. The ledger's history omits them.
     anchor: Anchor | None = None
     differences: tuple[StoredSlice, ...] = ()  # From each slice of the anchor to that of this version.
-    # The version and the last update number of the *checkpoint*, if the exact weights and the state were not
-    # stored for this version. `digest` and `slices` are then the checkpoint's (journal/model-checkpoints.md).
-    checkpoint: tuple[Count, Count] | None = None
-
-    @property
-    def exact_version(self) -> "ModelVersion":
-        """The newest version, up to this one, that has exact weights."""
-        if self.checkpoint is None:
-            return self
-        return ModelVersion(self.checkpoint[0], self.digest, self.checkpoint[1], slices=self.slices)
-
-    @property
-    def exact_update_number(self) -> int:
-        """The stores must keep every later update."""
-        return self.checkpoint[1] if self.checkpoint else self.last_update_number
 
     @functools.cached_property
     def weight_locations(self) -> list[BlobLocation]:
@@ -328,17 +313,14 @@ class ModelVersion(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
         return self.slices or (ModelSlice(self.digest, 0, (), self.master_digest),)
 
     def _locate_blob(self, digest: bytes, receipt_stores: tuple[str, ...], kind: BlobKind) -> BlobLocation:
-        return BlobLocation(
-            format_model_blob_name(self.exact_version.version, digest, kind), digest, receipt_stores
-        )
+        return BlobLocation(format_model_blob_name(self.version, digest, kind), digest, receipt_stores)
 
 
 class GetModelVersion(LedgerRequest[ModelVersion | None]):
     """Return the newest version, waiting for one that contains `min_update_number`. None before version 0.
 
-    Such a wait makes the aggregator publish that update at once, in exact weights. With `starts_task`, those
-    are not needed. It then also waits for the accepted updates that a task of a `mean` run needs, and
-    returns None instead of a version that lacks any.
+    Such a wait makes the aggregator publish that update at once. With `starts_task`, it also waits for the
+    accepted updates that a task of a `mean` run needs, and returns None instead of a version that lacks any.
     """
 
     roles = MEMBERS | NODES | OPERATORS
@@ -365,7 +347,6 @@ class AggregationState(msgspec.Struct):
     idle_seconds: float = 0.0  # Since the last publication, report of progress or election.
     skipped_update_numbers: tuple[int, ...] = ()  # See DiscardUpdate. Empty for a node.
     is_version_due: bool | None = None  # See ledger/version_schedule.py. None from release 0.4.0.
-    is_checkpoint_due: bool = False  # The next version must have exact weights, even without a new update.
 
     @property
     def aggregated_count(self) -> int:

@@ -6,9 +6,6 @@ from bodega.protocol.weights import MAX_CONCURRENT_SHARE
 
 VERSIONS_PER_TASK_DURATION = 16
 MAX_VERSION_DELAY_SECONDS = 120.0  # After an acceptance, in case that the running tasks take hours.
-UPDATES_PER_CHECKPOINT = 64  # Their uploads then have about as many bytes as the weights and the state.
-# If the aggregators cannot cache the model, every version folds all updates since the checkpoint again.
-UPDATES_PER_UNCACHED_CHECKPOINT = 6
 
 
 def count_updates_per_version(running_task_count: int) -> int:

@@ -1,7 +1,7 @@
 """Follows the ledger to learn which blobs are needed, and deletes the others.
 
 Each deletion rests on facts that a committed ledger prefix shows and that never change back:
-- an update, if the exact weights of a published version contain it;
+- an update, if a published version contains it;
 - any other blob of a session, if the session has expired and no pending update names that blob;
 - a slice of a model or its state, if it is not in the published version and its version is not higher. The
   weights of the versions that the ledger retains stay, however short the disk is.
@@ -71,7 +71,7 @@ class Collector:
     def _reset_ledger_state(self) -> None:
         self.model: ModelVersion | None = None
         self.retained_models: dict[int, ModelVersion] = {}  # By version. Only their weights are kept.
-        self.pending_updates: dict[BlobKey, AcceptedUpdate] = {}  # Accepted, and not in exact weights.
+        self.pending_updates: dict[BlobKey, AcceptedUpdate] = {}  # Accepted, and not in `model`.
         self.collected_update_number = 0
         self.session_owners: dict[int, int] = {}  # Expired sessions are removed.
         self._mark = START_MARK
@@ -184,7 +184,7 @@ class Collector:
         for version in self.retained_models.keys() - retention.retained_versions:
             locations = self.retained_models.pop(version).weight_locations
             self._retained_keys.difference_update(location.key for location in locations)
-        aggregated_number = self.model.exact_update_number if self.model else 0
+        aggregated_number = self.model.last_update_number if self.model else 0
         await self._refresh_pending_updates(aggregated_number, retention.last_update_number)
         if not self._reported_incarnation:
             infos = (blob.info for blob in self._index.blobs.values() if blob.info.member_number)

@@ -5,7 +5,6 @@ import contextlib
 import itertools
 from collections.abc import Callable, Iterable, Sequence
 
-import msgspec
 import numpy as np
 
 from bodega.protocol.aggregator_messages import DifferenceBlobs, FoldedSlice
@@ -33,7 +32,7 @@ _MAX_CACHED_HEADERS = 8192
 
 
 def create_publication(
-    version: int, last_update_number: int, parts: Sequence[FoldedSlice], base: ModelVersion | None = None
+    version: int, last_update_number: int, parts: Sequence[FoldedSlice], base_anchor: Anchor | None = None
 ) -> PublishModelVersion:
     slices = tuple(
         ModelSlice(
@@ -45,9 +44,7 @@ def create_publication(
             _describe_blob(part.rounded) if part.rounded else None,
         )
         for part in parts
-        if part.weights
     )
-    base_anchor = base.anchor if base else None
     digests = b"".join(part.digest for part in slices)
     digest = hash_blob(digests) if len(slices) > 1 else digests
     blobs = [part.differences for part in parts if part.differences]
@@ -68,9 +65,6 @@ def create_publication(
         anchor=_describe_new_anchor(version, blobs, base_anchor) or base_anchor,
         differences=_describe_blobs(part.difference for part in blobs),
     )
-    if base and not slices:
-        checkpoint = base.exact_version.version, base.exact_update_number
-        model = msgspec.structs.replace(model, digest=base.digest, slices=base.slices, checkpoint=checkpoint)
     return PublishModelVersion(model, receipts)
 
 

@@ -132,25 +132,12 @@ async def fetch_version(
         is_substituted = (
             newest.anchor is not None and newest.version == missing_version and not is_substituted
         )
-        if is_exact or is_substituted:
-            newest = await _wait_for_checkpoint(router, newest)
         try:
             return await _download_version(router, newest, directory, is_exact or is_substituted, anchors)
         except NotFoundError:  # Collected after a newer version was published.
             missing_version = newest.version
             later_version = await router.call_leader(GetModelVersion())
             newest = later_version or newest
-
-
-async def _wait_for_checkpoint(router: Router, version: ModelVersion) -> ModelVersion:
-    """Return a version that has exact weights, and every update of `version`."""
-    request = GetModelVersion(version.last_update_number, MAX_WAIT_SECONDS)
-    while version.exact_update_number < request.min_update_number:
-        later_version = await router.call_leader(request)
-        version = later_version or version
-        if version.exact_update_number < request.min_update_number:
-            logger.warning("waiting for the aggregator to store exact weights of version %d", version.version)
-    return version.exact_version
 
 
 async def _download_version(

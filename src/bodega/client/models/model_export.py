@@ -101,8 +101,7 @@ async def download_final_model(
 
 async def list_retained_versions(router: Router) -> list[ModelVersion]:
     """Return the versions that the operator can export, oldest first."""
-    models = await router.call_leader(ListModelVersions(0, is_retained=True), _LEDGER_TIMEOUT_SECONDS)
-    return [model for model in models if model.checkpoint is None]
+    return await router.call_leader(ListModelVersions(0, is_retained=True), _LEDGER_TIMEOUT_SECONDS)
 
 
 async def _download_retained_version(
@@ -147,9 +146,8 @@ async def _wait_for_aggregation(router: Router, update_count: int) -> int:
             await router.call_leader(GetModelVersion(update_count, wait_seconds), 2 * wait_seconds)
         state = await _fetch_aggregation_state(router)
         wait_seconds = _STALL_TIMEOUT_SECONDS - state.idle_seconds
-        exact_count = state.model.exact_update_number if state.model else 0
-        if wait_seconds <= 0 or (state.model and exact_count >= update_count):
-            return exact_count
+        if wait_seconds <= 0 or (state.model and state.aggregated_count >= update_count):
+            return state.aggregated_count
 
 
 async def download_newest_version(
@@ -163,7 +161,6 @@ async def download_newest_version(
                 model = await router.call_leader(GetModelVersion(), _LEDGER_TIMEOUT_SECONDS)
                 if model is None:
                     raise NotFoundError("no model version is published yet; is the aggregator running?")
-                model = model.exact_version
                 timeout.reschedule(start_time + timeout_seconds + _estimate_download_seconds(model))
                 try:
                     return model, await download(router, model)

@@ -101,12 +101,12 @@ def find_count_mismatches(
 def find_version_errors(versions: list[ModelVersion], accepted_update_count: int) -> list[str]:
     """Each version must add the next updates, so that every aggregated update is in exactly one."""
     errors = []
-    last_update_number = exact_update_number = -1
+    last_update_number = -1
     for expected_version, model in enumerate(versions):
         if model.version != expected_version:
             errors.append(f"model version {model.version} is stored where {expected_version} is expected")
         if (
-            not (last_update_number if model.checkpoint else max(exact_update_number, last_update_number - 1))
+            not last_update_number
             < model.last_update_number
             <= (accepted_update_count if model.version else 0)
         ):
@@ -114,7 +114,7 @@ def find_version_errors(versions: list[ModelVersion], accepted_update_count: int
                 f"model version {model.version} ends at update {model.last_update_number}, its predecessor "
                 f"at {last_update_number}, and {accepted_update_count} updates are accepted"
             )
-        last_update_number, exact_update_number = model.last_update_number, model.exact_update_number
+        last_update_number = model.last_update_number
     return errors
 
 
@@ -225,7 +225,7 @@ class _Audit:
             for location in models[-1].blob_locations:
                 yield location
             async for update in iter_accepted_updates(
-                self._router, models[-1].exact_update_number, summary.accepted_update_count
+                self._router, models[-1].last_update_number, summary.accepted_update_count
             ):
                 if not update.is_lost:
                     yield update.location

@@ -18,7 +18,7 @@ class LostUpdates(NamedTuple):
 async def find_lost_updates(router: Router) -> LostUpdates:
     await router.refresh_topology()
     summary = await router.call_leader(GetLedgerSummary(), CALL_TIMEOUT_SECONDS)
-    aggregated_number = summary.model.exact_update_number if summary.model else 0
+    aggregated_number = summary.model.last_update_number if summary.model else 0
     updates = {
         update.blob_key: update
         async for update in iter_accepted_updates(router, aggregated_number, summary.accepted_update_count)
@@ -34,7 +34,7 @@ async def find_lost_updates(router: Router) -> LostUpdates:
     silent_stores = sorted({*silent_stores, *failing_stores, *poll.errors})
     # The stores delete what has been aggregated meanwhile.
     if model := await router.call_leader(GetModelVersion(), CALL_TIMEOUT_SECONDS):
-        aggregated_number = model.exact_update_number
+        aggregated_number = model.last_update_number
     lost_updates = [
         update
         for key, update in updates.items()
