@@ -193,6 +193,7 @@ def test_options_that_repeat_or_discard_steps_are_refused(counting_run, create_a
             "num_train_epochs": 3,
             "load_best_model_at_end": True,
             "auto_find_batch_size": True,
+            "enable_jit_checkpoint": True,
             "resume_from_checkpoint": "checkpoint-5",
             "optim": "galore_adamw_layerwise",
             "train_sampling_strategy": "weighted",

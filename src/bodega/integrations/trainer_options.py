@@ -99,6 +99,11 @@ def validate_arguments(args: Any, rank_count: int) -> None:
             "it would discard steps whose records count as trained",
         ),
         "auto_find_batch_size": (args.auto_find_batch_size, "its restarts would repeat records"),
+        "enable_jit_checkpoint": (
+            args.enable_jit_checkpoint,
+            "it replaces the SIGTERM handler, and no task resumes from a checkpoint; pass "
+            "stop_on_signals=True to the client",
+        ),
         "resume_from_checkpoint": (args.resume_from_checkpoint, "every task starts from the run's model"),
         "deepspeed": (args.deepspeed or args.deepspeed_plugin, f"{_SHARDING_REASON} in place of DeepSpeed"),
         "fsdp": (args.fsdp and rank_count == 1, "it needs several ranks"),
