@@ -58,6 +58,11 @@ def test_statistics_do_not_count_the_substitute_for_an_empty_batch(counting_clus
     assert sorted(re.findall(r"num_batches_tracked=(\d+)", output)) == ["0", "1"]
 
 
+def test_sigterm_to_rank_1_stops_all_ranks_after_the_step(counting_cluster, counting_run, tmp_path):
+    run_ranks("signaled_member", get_credentials_path(counting_cluster), tmp_path)
+    assert sum(map(bool, counting_run.fetch_counts())) == 2
+
+
 def test_random_tasks_are_exact_on_three_ranks(counting_cluster, counting_run, tmp_path):
     from tests.integrations.random_member import Scenario
 

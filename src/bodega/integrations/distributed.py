@@ -31,6 +31,12 @@ class Ranks:
         self._group = group
         self.index: int = 0 if group is None else group.rank()
         self.count: int = 1 if group is None else group.size()
+        self.is_stop_requested = False  # On this rank.
+        self.stop_client: Callable[[], None] = lambda: None  # Only rank 0 has a client.
+
+    def request_stop(self) -> None:
+        """Stop the client of rank 0 in the next `gather_values`. Safe in a signal handler."""
+        self.is_stop_requested = True
 
     def close(self) -> None:
         """Join the group's threads. One that frees a tensor during the interpreter's exit aborts it."""
@@ -39,10 +45,12 @@ class Ranks:
             torch.distributed.destroy_process_group(group)
 
     def gather_values(self, value: ResultT) -> list[ResultT]:
-        values = [value] * self.count
+        messages = [(value, self.is_stop_requested)] * self.count
         if self.count > 1:
-            torch.distributed.all_gather_object(values, value, self._group)
-        return values
+            torch.distributed.all_gather_object(messages, messages[0], self._group)
+        if any(is_stop_requested for _, is_stop_requested in messages):
+            self.stop_client()
+        return [rank_value for rank_value, _ in messages]
 
     def call_on_first(self, function: Callable[[], ResultT]) -> ResultT:
         if self.count == 1:
@@ -165,10 +173,11 @@ class DistributedClient:
     def __enter__(self) -> Self:
         def open_client() -> None:
             self.client = self._resources.enter_context(self._create_client())
+            self._ranks.stop_client = self.client.stop
 
         with contextlib.ExitStack() as handlers:
             if self._stop_on_signals and self._ranks.index:  # Rank 0 stops all ranks at the same step.
-                handlers.enter_context(handle_stop_signals(lambda: None))
+                handlers.enter_context(handle_stop_signals(self._ranks.request_stop))
             self._ranks.call_on_first(open_client)
             self._resources.push(handlers.pop_all())
         return self
@@ -191,3 +200,4 @@ class DistributedClient:
 
         while update_id := self._ranks.call_on_first(start_task):
             yield DistributedTask(self._ranks, update_id, local_task)
+            self._ranks.gather_values(None)  # Delivers a stop request that followed the task's last step.

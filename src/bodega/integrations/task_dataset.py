@@ -125,7 +125,7 @@ class TaskDataset(Dataset[Any]):
         """
         self._check_distinct_and_untrained(indexes)
         if (task := self._task.local_task) is None:
-            return True
+            return is_required or not self.ranks.is_stop_requested
         if can_start := task.wait_for_lease() if is_required else _can_start_step(task):
             self._check_source(indexes)
         return can_start
