@@ -51,6 +51,7 @@ def train_sequences(client, model, args, max_records=5, **options):
             sequences.extend(list_sequences(inputs) if gradients[0].any() else [])
             return loss
 
+    options.setdefault("transform", dict)  # The clients' text_field is usually an identifier.
     options |= {"trainer_class": RecordingTrainer, "processing_class": create_tokenizer()}
     return [train_task(task, model, args, **options) for task in client.iter_tasks(max_records)], sequences
 

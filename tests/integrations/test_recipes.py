@@ -152,6 +152,27 @@ def test_tokens_and_labels_equal_those_of_trl(row, is_assistant_only):
     assert predicted_labels == [label for label in example["labels"][1:] if label != -100]
 
 
+@pytest.mark.parametrize(
+    ("program_index", "text_field"), [(0, None), (1, None), (0, ["clean"]), (0, ["prompt", "clean"])]
+)
+def test_documented_programs_train_the_selected_fields_whole(program_index, text_field):
+    text = f"{program_index} {text_field}" + " word" * 250
+    messages = [QUESTION, {"role": "assistant", "content": text}]
+    write_rows([row := {"messages": messages, "clean": text, "text": "Unselected", "prompt": "Where?"}])
+    expected = encode_record(row, text_field or ["messages"], create_recipe(), create_tokenizer())
+    sequences = []
+
+    def record_sequences(module, inputs):
+        if isinstance(module, torch.nn.Embedding) and torch.is_grad_enabled():
+            sequences.extend(ids[ids != 0].tolist() for ids in inputs[0])
+
+    program = read_documented_code("python", program_index)
+    with torch.nn.modules.module.register_module_forward_pre_hook(record_sequences):
+        exec(program.replace("stop_on_signals=True", f"{text_field=}"), {})
+    assert len(expected) == 2
+    assert sorted(sequences) == sorted(window["input_ids"] for window in expected)
+
+
 def test_a_malformed_record_is_refused_or_declined():
     write_rows([{"messages": [{"from": "human", "value": "Where?"}]}, {"messages": [QUESTION, ANSWER]}])
     assert "--skip-invalid" in train_rows(expected_exit_code=2)["error"]

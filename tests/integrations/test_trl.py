@@ -17,6 +17,7 @@ from transformers import Trainer, TrainerCallback
 import bodega
 from bodega.integrations.huggingface import train_task
 from bodega.integrations.pytorch import load_weights, save_initial_model
+from bodega.integrations.sft_examples import build_example
 from tests.integrations.chat_model import create_tokenizer, list_sequences
 from tests.integrations.counting import open_counting_cluster
 from tests.integrations.sft_member import create_config, create_lora_model, train_sequences
@@ -92,6 +93,31 @@ def test_sequences_and_labels_equal_those_of_trl(cluster, tmp_path, kind, option
     assert sum(result.record_count for result in results if result.accepted) == done_count
 
 
+def test_text_field_is_trained_unless_the_row_has_other_content(cluster, tmp_path):
+    args, model = create_config(tmp_path), create_lora_model()
+    with open_client(cluster, [{"id": "The selected text", "prompt": "Another"}], tmp_path) as client:
+        _, sequences = train_sequences(client, model, args, transform=None)
+    assert sequences == list_reference_sequences(args, [{"text": "The selected text"}])
+    with (
+        open_client(cluster, create_rows("text", tmp_path), tmp_path) as client,
+        pytest.raises(bodega.InputError, match=r"selects \['id'\].*\['text'\].*transform=dict"),
+    ):
+        train_sequences(client, model, args, transform=None)
+
+
+@pytest.mark.parametrize(
+    ("field_paths", "example"),
+    [
+        (["input_ids"], {"input_ids": [1, 2], "completion_mask": [0, 1]}),
+        (["conversations"], {"conversations": [{"from": "human", "value": "Where?"}]}),
+        (["messages", "tools"], {"messages": [{"role": "user"}], "tools": [], "chat_template_kwargs": {}}),
+        (["prompt", "completion"], {"prompt": "Where?", "completion": " Here."}),
+    ],
+)
+def test_example_keeps_only_the_columns_of_its_format(field_paths, example):
+    assert build_example(field_paths, False, {"text": "Another", "prompt": "Another"} | example) == example
+
+
 def test_chat_without_an_assistant_turn_is_declined(cluster, tmp_path):
     rows, args = create_rows("chat", tmp_path), create_config(tmp_path, assistant_only_loss=True)
     rows[0]["messages"].pop()
@@ -157,7 +183,7 @@ def test_evaluation_logging_and_formatting_work_in_every_task(cluster, tmp_path)
     options = {"eval_dataset": datasets.Dataset.from_list(rows[2:]), "callbacks": [LoggingCallback()]}
     with open_client(cluster, rows, tmp_path) as client:
         results, sequences = train_sequences(
-            client, model, args, formatting_func=lambda row: row["text"].upper(), **options
+            client, model, args, transform=None, formatting_func=lambda row: row["text"].upper(), **options
         )
     assert sorted(bytes(ids[:-1]).decode() for ids, _ in sequences) == [row["text"].upper() for row in rows]
     assert logged_names.count("eval_loss") == logged_names.count("mean_token_accuracy") == len(results)

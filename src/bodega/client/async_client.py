@@ -112,6 +112,7 @@ class AsyncClient:
                 use_renewal_process=True,
                 record_filter=record_filter,
                 slot_id=compute_slot_id(member.state_directory),
+                field_paths=options.field_paths,
             )
 
         self._create_engine: Callable[[contextlib.AsyncExitStack], Awaitable[Engine]] = create_engine

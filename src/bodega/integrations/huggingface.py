@@ -84,6 +84,8 @@ def train_task(
     if isinstance(tokenizer := trainer_options.get("processing_class"), PreTrainedTokenizerBase):
         distributed_task.call_task(lambda task: check_tokenizer(tokenizer, task.model_metadata))
     combined_class = _combine_classes(trainer_class, is_sft_config(args))
+    if transform is None and split_row is None:
+        transform = combined_class.create_default_transform(distributed_task, args, trainer_options)
     shard_as_configured(model, args)
     start_attempt(task, model)
     with abandon_on_error(task, "train_task"):

@@ -7,14 +7,19 @@ unrelated steps. See journal/trainer-connector.md.
 import contextlib
 import copy
 import dataclasses
+import functools
 from collections.abc import Mapping
 from typing import Any
 
 import datasets
 from trl.trainer.sft_trainer import SFTTrainer
 
+from bodega.client.recipe import find_pinned_recipe
 from bodega.integrations.batch_fields import IGNORED_LABEL
 from bodega.integrations.collation import Collator, group_into_packs
+from bodega.integrations.distributed import AnyTask, DistributedTask, as_distributed_task
+from bodega.integrations.recipes.encoding import split_into_windows
+from bodega.integrations.sft_examples import build_example
 from bodega.integrations.task_dataset import TaskDataset
 from bodega.integrations.task_trainer import TaskTrainer
 from bodega.protocol.errors import InputError
@@ -27,7 +32,17 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
     def __init__(self, dataset: TaskDataset, **options: Any) -> None:
         if options.get("processing_class") is None and not options["model"].config.name_or_path:
             raise InputError("SFTTrainer needs processing_class=tokenizer for a model without a name_or_path")
+        self._has_recipe = _has_recipe(dataset.task)
         super().__init__(dataset, **options)
+
+    @classmethod
+    def create_default_transform(cls, task: DistributedTask, args: Any, options: dict[str, Any]) -> Any:
+        """TRL gets the whole row if an option says how to read it."""
+        skips_preparation = (args.dataset_kwargs or {}).get("skip_prepare_dataset")
+        if options.get("formatting_func") or args.dataset_text_field != "text" or skips_preparation:
+            return None
+        field_paths = task.call_task(lambda task: task._state.field_paths)
+        return functools.partial(build_example, field_paths, _has_recipe(task))
 
     @classmethod
     def prepare_dataset(cls, dataset: TaskDataset, args: Any) -> None:
@@ -71,7 +86,7 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
         if args.shuffle_dataset and args.train_sampling_strategy == "sequential":
             args.train_sampling_strategy = "random"
         example_args = copy.copy(args)
-        if packing:
+        if packing or self._has_recipe:
             example_args.max_length = None
         item_lists: list[list[Any]] = [[] for _ in range(len(dataset))]
         dataset = dataset.add_column(_INDEX_COLUMN, list(range(len(dataset))))
@@ -80,7 +95,11 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
         )
         for example in dataset:
             index = example.pop(_INDEX_COLUMN)
-            item_lists[index] += filter(_has_label, _cut_example(example, args) if packing else [example])
+            if self._has_recipe and args.max_length and len(example["input_ids"]) > args.max_length:
+                items = split_into_windows(example["input_ids"], example["labels"], args.max_length)
+            else:
+                items = _cut_example(example, args) if packing else [example]
+            item_lists[index] += filter(_has_label, items)
         self._task_dataset.replace_items(item_lists, args.max_length if packing else None)
         self._given_dataset = dataset
         return dataset
@@ -88,6 +107,10 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
     def _create_collator(self) -> Collator:
         collate_rows, pack_length = super()._create_collator(), self._task_dataset.pack_length
         return _PackCollator(collate_rows, pack_length) if pack_length else collate_rows
+
+
+def _has_recipe(task: AnyTask) -> bool:
+    return as_distributed_task(task).call_task(lambda task: bool(find_pinned_recipe(task.model_metadata)))
 
 
 def _lacks_answer(example: Mapping[str, Any]) -> bool:

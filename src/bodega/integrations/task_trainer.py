@@ -14,6 +14,7 @@ from transformers import Trainer
 
 from bodega.integrations.batch_fields import move_to_device
 from bodega.integrations.collation import Collator
+from bodega.integrations.distributed import DistributedTask
 from bodega.integrations.optimizer_step import (
     has_learning_rate,
 )
@@ -39,6 +40,11 @@ class TaskTrainer(Trainer):
         self._task_dataset = dataset
         self._given_dataset = self._create_train_dataset()
         super().__init__(train_dataset=self._given_dataset, **options)
+
+    @classmethod
+    def create_default_transform(cls, task: DistributedTask, args: Any, options: dict[str, Any]) -> Any:
+        """Return the `transform`, or None, for a call that has neither `transform` nor `split_row`."""
+        return None
 
     @classmethod
     def prepare_dataset(cls, dataset: TaskDataset, args: Any) -> None:

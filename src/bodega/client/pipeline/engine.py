@@ -66,8 +66,10 @@ class Engine:
         use_renewal_process: bool,
         record_filter: RecordFilter | None = None,
         slot_id: int = 0,
+        field_paths: tuple[str, ...] = (),
     ) -> None:
         self.corpus = corpus
+        self.field_paths = field_paths  # The client's `text_field`.
         self.manifest = credentials.manifest
         self.settings = settings
         self.models = ModelCache(router, state_directory, self.manifest.aggregation)

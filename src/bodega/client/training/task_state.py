@@ -68,6 +68,7 @@ class TaskState:
         self._first_session = claimer.session
         self.records = self._claims.records
         self.manifest = engine.manifest
+        self.field_paths = engine.field_paths
         self.model: Model | None = None
         self.is_stopped = False
         self.time_limit = TimeLimit(max_seconds, asyncio.get_running_loop().time)

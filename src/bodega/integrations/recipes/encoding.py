@@ -63,26 +63,36 @@ class RecordEncoder:
 def encode_record(
     row: Mapping[str, Any], field_paths: Sequence[str], recipe: Recipe, tokenizer: Any
 ) -> list[dict[str, list[int]]]:
-    """Return the record's windows that have a label, or raise InvalidRecordError.
-
-    Windows overlap by one token, so each token of the loss is predicted once, and nothing is truncated.
-    """
-    values = select_values(row, field_paths)
-    if len(values) <= 2 and all(isinstance(value, str) for value in values):
+    """Return the record's windows that have a label, or raise InvalidRecordError."""
+    values = list(select_example(row, field_paths).values())
+    if isinstance(values[0], str):
         ids, mask = _encode_texts(tokenizer, values)
-    elif len(values) <= 2 and all(map(_is_chat, values)):
-        ids, mask = _encode_chats(tokenizer, values, recipe.assistant_only_loss, row.get("tools"))
     else:
+        ids, mask = _encode_chats(tokenizer, values, recipe.assistant_only_loss, row.get("tools"))
+    labels = [token if is_trained else IGNORED_LABEL for token, is_trained in zip(ids, mask, strict=True)]
+    return split_into_windows(ids, labels, recipe.sequence_length)
+
+
+def select_example(row: Mapping[str, Any], field_paths: Sequence[str]) -> dict[str, Any]:
+    """Return the values of `field_paths` under TRL's column names, or raise InvalidRecordError."""
+    values = select_values(row, field_paths)
+    is_text = all(isinstance(value, str) for value in values)
+    if len(values) > 2 or not (is_text or all(map(_is_chat, values))):
         raise InvalidRecordError(
             f"the fields {list(field_paths)} must be a text, a list of messages with 'role', or a prompt and "
             "a completion that are both texts or both such lists"
         )
-    labels = [token if is_trained else IGNORED_LABEL for token, is_trained in zip(ids, mask, strict=True)]
-    length = recipe.sequence_length
+    if len(values) == 2:
+        return {"prompt": values[0], "completion": values[1]}
+    return {"text" if is_text else "messages": values[0]}
+
+
+def split_into_windows(ids: list[int], labels: list[int], length: int) -> list[dict[str, list[int]]]:
+    """Return the windows that have a label. They overlap by one token, so each label is predicted once."""
     return [
         {"input_ids": ids[start : start + length], "labels": labels[start : start + length]}
         for start in range(0, len(ids) - 1, length - 1)
-        if any(mask[start + 1 : start + length])
+        if any(label != IGNORED_LABEL for label in labels[start + 1 : start + length])
     ]
 
 

@@ -1,0 +1,42 @@
+"""Builds SFTTrainer's example from the fields that the client's `text_field` selects.
+
+TRL chooses what to train by column name, so a whole row could train other fields than the selected ones.
+"""
+
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from bodega.client.sources.identity import InvalidRecordError
+from bodega.integrations.recipes.encoding import select_example
+from bodega.protocol.errors import InputError
+
+_CONTENT_COLUMNS = ("text", "messages", "completion", "conversations", "input_ids")
+_CHAT_COLUMNS = ("tools", "chat_template_kwargs", "image", "images")
+_LABEL_COLUMNS = ("labels", "completion_mask", "assistant_masks", "seq_lengths")
+_TRANSFORM_HINT = "pass a transform that returns the example, or transform=dict to give TRL the whole row"
+
+
+def build_example(field_paths: Sequence[str], has_recipe: bool, row: Mapping[str, Any]) -> dict[str, Any]:
+    """Without a recipe, `text_field` may name a mere identifier, so a row with other content is refused."""
+    if "input_ids" in field_paths:
+        return _select_columns(row, ("input_ids", *_LABEL_COLUMNS))
+    if "conversations" in field_paths and not has_recipe:  # TRL converts the ShareGPT format.
+        return _select_columns(row, ("conversations", *_CHAT_COLUMNS))
+    content_paths = [path for path in field_paths if path not in _CHAT_COLUMNS] or field_paths
+    try:
+        example = select_example(row, content_paths)
+    except InvalidRecordError as error:
+        raise InputError(f"SFTTrainer cannot train {row!r:.200}: {error}; {_TRANSFORM_HINT}") from error
+    if has_recipe:
+        return example | _select_columns(row, ("tools",))
+    is_renamed = any(row.get(name) != value for name, value in example.items())
+    if is_renamed and (other_columns := _select_columns(row, _CONTENT_COLUMNS)).keys() - set(field_paths):
+        raise InputError(
+            f"text_field selects {list(field_paths)}, but SFTTrainer would train the row's "
+            f"{list(other_columns)}; {_TRANSFORM_HINT}"
+        )
+    return example | _select_columns(row, _CHAT_COLUMNS)
+
+
+def _select_columns(row: Mapping[str, Any], names: Sequence[str]) -> dict[str, Any]:
+    return {name: row[name] for name in names if name in row}
