@@ -43,18 +43,16 @@ def test_float_sum_and_mean(dtype, size):
 
 
 @float_dtypes
-def test_arguments_change_only_with_may_overwrite_and_the_result_is_the_same(dtype):
+def test_arguments_are_not_modified(dtype):
     version = {"t": np.ones(3, dtype), "buffer": np.ones(3, dtype)}, {}
     for index, weight in enumerate(create_rounds([0.25] * 4, 3)):
         weight.lookahead_factor = 0.5 * (index < 3)
-        original, results = copy.deepcopy(version), []
-        for may_overwrite in (False, True):
-            np.testing.assert_equal(version, original)
-            accumulator = UpdateAccumulator(*version, may_overwrite)
-            accumulator.add_update(dict.fromkeys(version[0], np.full(3, index, dtype)), weight, ["buffer"])
-            results.append(accumulator.compute_version())
-        np.testing.assert_equal(*results)
-        version = results[1]
+        original = copy.deepcopy(version)
+        accumulator = UpdateAccumulator(*version)
+        accumulator.add_update(dict.fromkeys(version[0], np.full(3, index, dtype)), weight, ["buffer"])
+        result = accumulator.compute_version()
+        np.testing.assert_equal(version, original)
+        version = result
 
 
 @pytest.mark.parametrize("dtype", [np.float32, ml_dtypes.bfloat16, np.int64])

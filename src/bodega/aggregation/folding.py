@@ -67,13 +67,10 @@ def list_weights(updates: Sequence[AcceptedUpdate], aggregation: Aggregation) ->
 class UpdateAccumulator:
     """Computes one version. Arrays are flat, and the methods block in proportion to their size."""
 
-    def __init__(self, model: Tensors, state: Tensors, may_overwrite: bool = False) -> None:
-        """`state` is empty for the initial model.
-
-        With `may_overwrite`, the result reuses the arguments' writable arrays. Otherwise neither is modified.
-        """
+    def __init__(self, model: Tensors, state: Tensors) -> None:
+        """`state` is empty for the initial model. Neither argument is modified."""
         self._floats = {
-            name: _FloatTensor(name, values, state, may_overwrite)
+            name: _FloatTensor(name, values, state)
             for name, values in model.items()
             if values.dtype.kind not in "biu"
         }
@@ -140,12 +137,12 @@ class UpdateAccumulator:
 class _FloatTensor:
     """Each method makes one pass over memory, and allocates no temporary array larger than a block."""
 
-    def __init__(self, name: str, values: Array, state: Tensors, may_overwrite: bool) -> None:
+    def __init__(self, name: str, values: Array, state: Tensors) -> None:
         self._name = name
         self._dtype = values.dtype
         self._limit = _get_max_value(self._dtype)
         weights, master_dtype = state.get(name, values), np.float64 if values.itemsize == 8 else np.float32
-        self._weights: Array = weights.astype(master_dtype, copy=not (may_overwrite and weights.flags.carray))
+        self._weights: Array = weights.astype(master_dtype)
         self._total: Array | None = None  # Of the deltas that are not in `_weights` yet.
         # These two are only read. The momentum lasts a round, and a view would keep the whole state alive.
         self._round_sum, momentum = state.get(_ROUND_SUM_PREFIX + name), state.get(_MOMENTUM_PREFIX + name)
