@@ -1,25 +1,43 @@
 # Exact weights only at checkpoints
 
+**Built, measured and removed.** Every published version has exact weights. The design is in `experiments/model_checkpoints.patch`.
+
 **Problem.** With 16 members a version holds two updates of 0.27 bytes per parameter. It wrote 12 bytes of weights, round sum and momentum to two stores, although tasks read only its difference of 0.4 bytes.
 
 | Option | Bytes per parameter and update, one copy, computed | Verdict |
 |---|---|---|
-| Every version is exact | 6.2 | |
+| **Every version is exact** | 6.2 | Chosen in the end: what is published is durable and exportable. |
 | Write the momentum only when a round ends | 4.3 | The weights and the round sum change with every update. |
 | A quarter as many versions | 1.6 | Adds 0.008 or more to the loss. |
-| **Exact weights every 64 updates** | 0.4 | Chosen. The updates are durable anyway. |
+| Exact weights every 64 updates | 0.4 | Chosen first, because the updates are durable anyway. |
 
-A version between checkpoints repeats the checkpoint's `slices`, so repair, audit and node removal keep those blobs with no new code. Whatever asked which updates the stores must keep now asks `exact_update_number`.
+In the patch, a version between checkpoints repeats the checkpoint's `slices`, so repair, audit and node removal keep those blobs with no new code. Whatever asked which updates the stores must keep now asks `exact_update_number`.
 A wait for an update outside a task's start requests exact weights, so exports and backups needed no new request. Such a checkpoint may have no new update.
 
 An aggregator continues from its cached slice, or else folds all updates since the checkpoint again. The two differ by F32 rounding. We first meant to replay the version boundaries to get equal bits,
 but nothing needs them: slices are independent, and only the published digest counts. Slices stay with one aggregator between checkpoints, because a stolen slice costs a whole replay.
 A model that exceeds the caches is replayed for every version, so it gets a checkpoint every 6 updates, near the minimum of replay plus write by arithmetic.
 
-**Costs.** Only checkpoints can be exported by version number. Without an aggregator, `--allow-incomplete` may lack up to 63 updates that tasks have already seen. Updates stay on the stores for longer, and those of a slow run get a third copy.
+**What failed.** We assumed that durable updates are as good as durable weights. Three procedures showed otherwise, with default settings:
 
-**Measured** with 16 members, 20 million parameters and tasks of 5 s, on four shared cores, one run each: 33.2 CPU-ms per million parameters at 8.5 updates per version before the whole rebuild of the model path, and 18.9 at 1.9 after it.
-Checkpoints were not measured alone. Of the 18.9, the stores take 9.8, the aggregator 4.4 and the registries 3.2. Differences under 1 MiB pass through the stores' log, and the aggregator's largest part is decoding into a new array for each version.
+- Exporting the last version before a bad update lost up to 63 good updates, which is days for a few members with long tasks. With a bad update 21, only version 0 was left.
+- After the aggregator died, `status` counted all 15 updates as aggregated, `model export` failed, and `--allow-incomplete` wrote the initial model.
+- `model skip-lost-updates` removed ten updates that published versions already contained.
+
+A timer, a metric for overdue checkpoints and a checkpoint before each repair would each narrow one case. All three have one cause, that "published" no longer meant "stored", so we removed that.
+
+**What checkpoints gained.**
+
+| | Checkpoints | Every version exact |
+|---|---|---|
+| 4,000 sessions: server CPU-ms per million parameters | 11.8 | 11.8 |
+| 16 members, 20 million parameters, saturated: the same | 11.0 | 17.1 |
+| Of that, the stores | 6.9 | 11.8 |
+| There: updates per version; idle seconds per task | 7.9; 1.1 | 14.6; 2.2 |
+| Lone member, 124 million parameters: seconds between tasks | 2.2-2.9 | 3.2-3.6 |
+
+The first row is from three alternating runs on a quiet machine. The others are one run each on four shared cores, with `--duration 15` for the 16 members. Their second column also has the smaller slice cache, 256 MiB instead of up to 896; the lone member had the larger one in both.
+So the gain is real for a few members with tasks of seconds, and nothing at the target. With tasks of minutes, one second per task does not justify the losses above.
 
 ## Memory and many tensors
 
@@ -27,4 +45,4 @@ Checkpoints were not measured alone. Of the 18.9, the stores take 9.8, the aggre
 
 With 36,864 tensors, `init` spent 80% of its 12.8 s on writing and parsing the schema as TOML, and every process parsed it again. A compressed schema gives 4.9 s. A submission spent seconds in the check for weights that are passed as a delta, which now samples 1,024 tensors: 2.2-2.7 s instead of 5.5-8.4. The other 4 s of such a task were not profiled.
 
-A lone member of 124 million parameters waited 3.4-4.5 s with two slices in progress, and 2.5-3.0 s with four, in one run each. The second run also had another change to the downloads.
+With checkpoints, a lone member of 124 million parameters waited 3.4-4.5 s with two slices in progress, and 2.5-3.0 s with four, in one run each. The second run also had another change to the downloads.
