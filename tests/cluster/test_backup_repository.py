@@ -40,10 +40,8 @@ def start_backup(request, bucket_files, tmp_path, monkeypatch):
 
     def write_object(data):
         repository = BackupRepository(URL if request.param == "bucket" else tmp_path / "a #1 %20")
-        previous = repository.start_point()
-        return repository, SmallPoint(
-            previous.number + 1 if previous else 1, [repository.write_parts([data])]
-        )
+        repository.start_point()
+        return repository, SmallPoint(repository.next_number, [repository.write_parts([data])])
 
     return write_object
 
@@ -71,6 +69,27 @@ def test_an_overtaken_backup_changes_no_restore_point(start_backup, overtaking_c
     with mock.patch.object(repository, "list_numbers", return_value=numbers), pytest.raises(ConflictError):
         repository.write_point(point)
     assert repository.verify_points() == {overtaking_count: []}
+
+
+def test_a_paused_backup_cannot_create_a_restore_point_that_is_being_pruned(start_backup):
+    paused_repository, paused_point = start_backup(b"paused")
+    for _ in range(2):
+        repository, point = start_backup(b"fast")
+        repository.write_point(point)
+    delete_files = repository._storage.delete_files
+
+    def resume_backup_and_delete_files(directory, names):
+        if directory == "objects":
+            paused_repository.list_numbers = list  # Its listing precedes the other backups.
+            with pytest.raises(ConflictError):
+                paused_repository.write_point(paused_point)
+        delete_files(directory, names)
+
+    repository._storage.delete_files = resume_backup_and_delete_files
+    assert repository.prune_points(1) == [1]
+    assert repository.verify_points() == {2: []}
+    with pytest.raises(InputError, match="no restore point 1"):
+        repository.read_point(1)
 
 
 @pytest.mark.parametrize("chunk_bytes", [999, 100_000, 2**20])

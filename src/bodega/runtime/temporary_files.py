@@ -32,10 +32,9 @@ def open_output_file(path: Path, *, may_replace: bool = True) -> Iterator[int]:
 def _link_new_file(source: str, target: Path) -> None:
     try:
         os.link(source, target)
-    except OSError as error:
-        if os.path.lexists(target):
-            raise FileExistsError(target) from error
-        os.rename(source, target)  # The file system has no hard links.
+    except OSError:  # `target` exists, or the file system has no hard links.
+        target.touch(0o600, exist_ok=False)  # Only one of several concurrent writers may rename its file.
+        os.rename(source, target)
 
 
 @contextlib.contextmanager

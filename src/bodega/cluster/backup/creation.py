@@ -63,7 +63,7 @@ async def add_restore_point(
         roster = roster.merge_roster(previous.roster)
         run_ids = previous.superseded_run_ids | {previous.manifest.run_id}
     point = RestorePoint(
-        number=previous.number + 1 if previous else 1,
+        number=repository.next_number,
         unix_time=unix_time,
         manifest=config.plan.manifest,
         model_schema=config.plan.model_schema,

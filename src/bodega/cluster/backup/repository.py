@@ -1,6 +1,7 @@
 """The restore points of one run and of its successors. Every method blocks.
 
 restore-points/NUMBER   A checked file with a RestorePoint. It is created exclusively, after its objects.
+                        Pruning replaces it with a tombstone, so that no command can create it again.
 objects/NUMBER-DIGEST   An immutable file, written for that restore point. Later ones may name it too.
 restored-run-RUN_ID     That run was restored from here. The file lists the ids of the runs that it replaces.
 
@@ -31,6 +32,7 @@ logger = logging.getLogger(__name__)
 
 FORMAT_VERSION = 1
 
+_TOMBSTONE = b"pruned\n"  # Shorter than any checked file, so a listing identifies it by its size.
 _READ_BYTES = 2**20
 _MAX_BUFFER_BYTES = 64 * 2**20  # Per ObjectWriter. A larger object goes through a temporary file.
 _VERIFICATION_THREAD_COUNT = 4
@@ -73,7 +75,7 @@ class BackupRepository:
         """`location` is a directory, or the URL of a prefix in a bucket."""
         self._storage = BackupStorage(location)
         self.location = self._storage.location
-        self._next_number = 1  # Of the restore point that new objects are written for.
+        self.next_number = 1  # Of the restore point that new objects are written for.
 
     def record_restored_run(self, run_id: str, replaced_run_ids: Iterable[str]) -> None:
         content = io.BytesIO("\n".join(sorted(replaced_run_ids)).encode())
@@ -87,9 +89,15 @@ class BackupRepository:
     def start_point(self) -> RestorePoint | None:
         """Prepare to write the next restore point. Return the newest one, whose objects it may share."""
         self._storage.create_directories(_POINTS_DIRECTORY, _OBJECTS_DIRECTORY)
-        number = max(self.list_numbers(), default=0)
-        self._next_number = number + 1
-        return self.read_point(number) if number else None
+        sizes = self._list_point_sizes()
+        number = max(sizes, default=0)
+        self.next_number = number + 1
+        if not number or sizes[number] == len(_TOMBSTONE):  # The operator has moved the newest one away.
+            return None
+        try:
+            return self.read_point(number)
+        except InputError:  # It has been pruned since the listing.
+            raise self._create_conflict_error() from None
 
     def get_point_location(self, number: int) -> str:
         return f"{self.location}/{_format_point_name(number)}"
@@ -98,7 +106,12 @@ class BackupRepository:
         return f"{self.location}/{_OBJECTS_DIRECTORY}/{item.name}"
 
     def list_numbers(self) -> list[int]:
-        return sorted(map(int, filter(_match_point_name, self._storage.list_sizes(_POINTS_DIRECTORY))))
+        return sorted(number for number, size in self._list_point_sizes().items() if size != len(_TOMBSTONE))
+
+    def _list_point_sizes(self) -> dict[int, int]:
+        """Return the byte count of each restore point and tombstone, by number."""
+        sizes = self._storage.list_sizes(_POINTS_DIRECTORY)
+        return {int(name): size for name, size in sizes.items() if _match_point_name(name)}
 
     def iter_points(self) -> Iterator[RestorePoint]:
         """Yield the restore points, oldest first. Skip a damaged or just pruned one, with a warning."""
@@ -115,6 +128,8 @@ class BackupRepository:
         path = self.get_point_location(number)
         try:
             data = self._storage.read_file(_format_point_name(number))
+            if data == _TOMBSTONE:
+                raise FileNotFoundError(path)
             point = decode_checked_value(data, RestorePoint, FORMAT_VERSION, path)
         except FileNotFoundError:
             raise InputError(
@@ -134,18 +149,19 @@ class BackupRepository:
     def write_point(self, point: RestorePoint) -> None:
         """Raise ConflictError if a concurrent backup has added a restore point since `start_point`."""
         content = io.BytesIO(encode_checked_value(point, FORMAT_VERSION))
+        is_complete = not self.find_missing_objects(point.list_objects())
         with contextlib.suppress(FileExistsError):
-            if max(self.list_numbers(), default=0) < point.number:
+            if is_complete and max(self.list_numbers(), default=0) < point.number:
                 self._storage.write_file(_format_point_name(point.number), content, may_replace=False)
-                # If the others have meanwhile created and pruned this number, its objects may be deleted.
-                if not self.find_missing_objects(point.list_objects()):
-                    return
-                self._storage.delete_files(_POINTS_DIRECTORY, [f"{point.number:08d}"])
-        raise ConflictError(f"another command has changed {self.location} during this backup; repeat it")
+                return
+        raise self._create_conflict_error()
+
+    def _create_conflict_error(self) -> ConflictError:
+        return ConflictError(f"another command has changed {self.location} during this backup; repeat it")
 
     def open_writer(self, expected_digest: bytes = b"") -> contextlib.closing[ObjectWriter]:
         """`expected_digest` only selects the hash algorithm."""
-        return contextlib.closing(ObjectWriter(self._storage, self._next_number, expected_digest))
+        return contextlib.closing(ObjectWriter(self._storage, self.next_number, expected_digest))
 
     def write_parts(self, parts: Iterable[bytes]) -> BackupObject:
         with self.open_writer() as writer:
@@ -229,7 +245,8 @@ class BackupRepository:
         """
         numbers = self._require_numbers()
         deleted_numbers = numbers[:-keep_count] if keep_count else []
-        self._storage.delete_files(_POINTS_DIRECTORY, [f"{number:08d}" for number in deleted_numbers])
+        for number in deleted_numbers:
+            self._storage.write_file(_format_point_name(number), io.BytesIO(_TOMBSTONE))
         names = set(self._storage.list_sizes(_OBJECTS_DIRECTORY))
         unread_numbers = set(numbers[len(deleted_numbers) :])
         for point in self.iter_points():
