@@ -91,8 +91,13 @@ empty file with its run id there. A later restore must account for every such ru
 Reads, listings and deletions use it for directories too. Writes to a directory do not: its local store has no option to sync, and a power loss could leave a damaged newest restore point.
 
 A bucket has no `flock`, so the lock had to go. It protected one thing: pruning could delete an object that a running backup had just written. Now an object's name starts with the number of its restore point,
-pruning skips numbers that no restore point has reached, and each number is created once. A backup that is overtaken twice finds its number free again, so it also lists its objects after the write.
+pruning skips numbers that no restore point has reached, and each number is created once.
 The cost is that pruning can fail a concurrent restore of the pruned point.
+
+At first, pruning deleted the restore point's file. A paused backup that was overtaken twice could then create that number again, and relied on listing its objects after the write. A review refuted that:
+the pruning may delete the objects after this listing, and the backup may be killed before it. Four writers and a pruner ran as processes with random pauses, and were stopped for each verification.
+In a directory, 14 of 456 numbers were at some time listed with a missing object. Now pruning replaces the file with a tombstone, so the exclusive write fails. Hourly backups leave 8,760 of those a year.
+On a file system without hard links, the exclusive write was a test followed by a rename; it now creates an empty file first.
 
 A digest is known only after the last byte, and a bucket has no rename. So an object is collected first, and tags are cut into objects of 8 MiB.
 

@@ -282,6 +282,7 @@ def test_damaged_foreign_and_interrupted_backups(start_new_cluster, tmp_path, mo
     member.train_records()
     back_up_cluster(cluster, backup_path, "--keep", 1)
     contents = {path: path.read_bytes() for path in backup_path.glob("*/*")}
+    assert contents.pop(backup_path / "restore-points/00000001") == b"pruned\n"
     config = cluster.read_config()
     secrets = [config.plan.receipt_key, config.plan.shared_tag_key, config.plan.fake_trainer_seed, b"PRIVATE"]
     assert not any(secret in content for secret in secrets for content in contents.values())
