@@ -82,18 +82,27 @@ A first check of `aggregation` read the newest update after the replay, which ha
 Take a cluster in which every file has the value v and no process of 0.4.0 runs. Let its stored data be what 0.4.0 could have written with v. Then it equals a cluster that always had v, which must start. So such an edit is accepted.
 All replicas then use v, and it acts as `bodega settings` would have.
 
-## What remains
+## The comparison with cluster.toml
 
-These are detectable in principle, and need an edit of all of a machine's files during the upgrade:
+Three cases were left (K268), each after an edit of all of a machine's files:
 
 - The replica is elected, or checkpoints, between the first effect of the edit and the next comparison.
 - All servers are edited at once, and the only trace is in a shard's log that is compacted or on no host of the ledger.
-- All servers are edited at once in `initial_model_norm`, `model_metadata`, `work_unit` or the buffer marks, and no event changes. The new value then applies to later updates, as it did under 0.4.0.
+- All servers are edited at once, and no event changes. The new value then applies to later updates on all replicas, as it did under 0.4.0.
 
-A review tried to move these to the fault model, and could not: correct programs exist. Each costs an upgrade without any edit something, and none is built.
+A review tried to move these to the fault model, and could not: correct programs exist.
 
-| Program | Cost |
+| Program | Result |
 |---|---|
-| No upgraded registry starts until the operator has compared its file with `cluster.toml`. It closes all three. | One more step per server, from the operator's machine. |
-| An upgraded replica leads only to hand over, until a majority has its values. | The ledger stalls while the remaining 0.4.0 voter has a defect. |
-| The ledger's hosts ask the shards' hosts for their last batch before the replay. | The start waits for machines that it does not need now. |
+| An upgraded replica leads only to hand over, until a majority has its values. | The ledger stalls while the remaining 0.4.0 voter has a defect. It prevents neither the checkpoint nor an equal edit of two machines. |
+| The ledger's hosts ask the shards' hosts for their last batch before the replay. | The start waits for more machines, and a compacted log has no batch. |
+| No upgraded registry starts until its file has been compared with `cluster.toml`. | A stop, installation and start of unedited machines would need the operator's directory. |
+| **The same, but only in the first two cases** | Chosen. |
+
+A registry waits if only hosts with 0.4.0 would admit it, or if all hosts agree but none could compare its replay with a shard's log. `bodega status` sends the values of `cluster.toml` to each waiting process,
+and reports the differences. The rolling upgrade already ran that command after each restart, so it has no new step. Later servers follow a host that has been admitted.
+The process keeps a copy for its next start. The copy is no record: that would end the comparisons with the 0.4.0 leader, and make an edit of `cluster.toml` permanent.
+
+## What remains
+
+If `cluster.toml` has the same edit, as on a single host whose every file is edited, only the earlier checks apply, with the three gaps above. The first two programs would narrow them, and are not built.

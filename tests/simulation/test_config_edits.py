@@ -16,6 +16,7 @@ from bodega.cluster.planning.settings import SETTINGS_TYPES
 from bodega.node import layout
 from bodega.node.model_evidence import check_run_results
 from bodega.node.parameter_record import RECORD_FILE_NAME
+from bodega.protocol.anchors import StoredSlice
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import (
@@ -23,10 +24,9 @@ from bodega.protocol.ledger_messages import (
     GetModelVersion,
     ModelSlice,
     ModelVersion,
-    RoundedSlice,
 )
 from bodega.protocol.manifest import Aggregation, Encoding, RunManifest, TagManifest, TensorSpec
-from bodega.protocol.run_parameters import GetRunParameters
+from bodega.protocol.run_parameters import CompareClusterFile, GetRunParameters, compute_run_parameters
 from bodega.protocol.tensors import encode_header
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.simulation.deterministic.cluster import SMALL_SETTINGS, ClusterShape
@@ -230,6 +230,20 @@ def prepare_upgrade(cluster, upgraded):
     return upgraded
 
 
+async def send_cluster_file(cluster, server, config):
+    """Act as `bodega status`, with a cluster.toml that has the values of `config`."""
+    await asyncio.sleep(1)  # The server's start takes simulated time.
+    return await cluster.router.call_process(server.name, CompareClusterFile(compute_run_parameters(config)))
+
+
+async def restart_with_edited_cluster_file(cluster, server, edit_config, wait_seconds):
+    comparison = send_cluster_file(cluster, server, edit_config(server.config))
+    restart = asyncio.create_task(restart_servers(cluster, [server], edit_config, wait_seconds))
+    await asyncio.sleep(3)
+    assert await comparison == ""
+    return await restart
+
+
 def test_a_node_among_peers_of_the_previous_release_runs_without_a_record():
     async def upgrade_one_node(cluster):
         start_load(cluster, seconds=5)
@@ -237,6 +251,12 @@ def test_a_node_among_peers_of_the_previous_release_runs_without_a_record():
         *others, upgraded = get_replicas(cluster, LEDGER_GROUP)
         prepare_upgrade(cluster, upgraded)
         assert await restart_servers(cluster, [upgraded], wait_seconds=3) == {}
+        assert not upgraded.server.registry.get_ledger()
+        assert await send_cluster_file(cluster, upgraded, upgraded.config) == ""
+        await cluster.wait_until(upgraded.server.registry.get_ledger, 3)
+        assert (
+            await restart_servers(cluster, [upgraded], wait_seconds=3) == {}
+        )  # It needs no second comparison.
         assert upgraded.server.registry.host.get_state_machine(LEDGER_GROUP)
         assert not has_record(upgraded)
         remove_local_evidence(others[:1])
@@ -274,7 +294,9 @@ def test_a_majority_of_empty_disks_waits_for_the_peer_with_the_record():
 def test_a_lease_that_was_edited_while_idle_is_refused_at_the_first_session(lease_seconds):
     async def edit_one_node(cluster):
         upgraded = prepare_upgrade(cluster, cluster.find_leader(LEDGER_GROUP))
-        restart = asyncio.create_task(restart_servers(cluster, [upgraded], edit_lease(lease_seconds), 20))
+        restart = asyncio.create_task(
+            restart_with_edited_cluster_file(cluster, upgraded, edit_lease(lease_seconds), 20)
+        )
         await asyncio.sleep(15)
         assert upgraded.server.registry.get_ledger()
         assert cluster.find_leader(LEDGER_GROUP) is not upgraded
@@ -285,7 +307,6 @@ def test_a_lease_that_was_edited_while_idle_is_refused_at_the_first_session(leas
     check_scenario(edit_one_node, cluster_version=4)
 
 
-@pytest.mark.xfail(strict=True, reason="K268: the replica leads before its first comparison")
 def test_an_edited_replica_that_is_elected_grants_no_wrong_lease():
     async def elect_edited_replica(cluster):
         upgraded = prepare_upgrade(cluster, cluster.find_leader(LEDGER_GROUP))
@@ -293,6 +314,8 @@ def test_an_edited_replica_that_is_elected_grants_no_wrong_lease():
             if server is not upgraded:
                 server.server.registry.host.is_group_degraded = lambda group: True
         await restart_servers(cluster, [upgraded], edit_lease(8.0), 15)
+        differences = await send_cluster_file(cluster, upgraded, upgraded.config)
+        assert differences == "manifest.lease_seconds=8.0, but cluster.toml has 4.0"
         start_load(cluster, seconds=2)
         await asyncio.sleep(1)
         leases.update(getattr(call.response, "lease_seconds", 4.0) for call in cluster.recording.history)
@@ -308,7 +331,7 @@ def test_an_edited_progress_timeout_is_refused_before_it_expires_a_session():
         upgraded = prepare_upgrade(cluster, cluster.find_leader(LEDGER_GROUP))
         edit = functools.partial(edit_field, path=("manifest", "progress_timeout_seconds"), value=8.0)
         start_client(cluster, create_texts("record", 1), delay_seconds_per_record=30)
-        refusals = await restart_servers(cluster, [upgraded], edit, 20)
+        refusals = await restart_with_edited_cluster_file(cluster, upgraded, edit, 20)
         assert "progress_timeout_seconds=8.0" in refusals[upgraded.name]
         assert "computes total_remaining_lease_ms" in refusals[upgraded.name]
         assert await restart_servers(cluster, [upgraded], wait_seconds=10) == {}
@@ -356,7 +379,7 @@ def test_a_model_version_shows_the_download_encoding():
     context = mock.Mock(config=mock.Mock(manifest=manifest, model_schema=schema), node_directory=Path())
     with pytest.raises(InputError, match="download_encoding='bf16', but version 3 has no BF16 copy"):
         check_run_results(context, ModelVersion(3, bytes(32), 1, slices=(part,)), [])
-    part = replace(part, rounded=RoundedSlice(bytes(32), 1, ()))
+    part = replace(part, rounded=StoredSlice(bytes(32), 1, ()))
     check_run_results(context, ModelVersion(3, bytes(32), 1, slices=(part,)), [])
 
 
@@ -365,9 +388,7 @@ def test_a_model_version_shows_the_download_encoding():
     [
         (0, True),
         (15, True),
-        pytest.param(
-            15, False, marks=pytest.mark.xfail(strict=True, reason="K268: no shard's log to compare")
-        ),
+        (15, False),
     ],
 )
 def test_a_lease_that_was_edited_on_all_nodes_is_refused_if_it_changes_the_events(
@@ -387,6 +408,14 @@ def test_a_lease_that_was_edited_on_all_nodes_is_refused_if_it_changes_the_event
         await asyncio.sleep(5)
         remove_local_evidence(servers := list(cluster.servers.values()))
         refusals = await restart_servers(cluster, servers, edit_lease(15.0), 5)
+        if not has_shard_log:
+            hosts = get_replicas(cluster, LEDGER_GROUP)
+            assert not any(map(has_record, servers))
+            assert not any(host.server.registry.get_ledger() for host in hosts)
+            assert await restart_servers(cluster, servers) == {}
+            assert await send_cluster_file(cluster, hosts[0], hosts[0].config) == ""
+            await cluster.wait_until(lambda: all(map(has_record, servers)), 10)
+            return
         assert ["a shard has received" in text for text in refusals.values()] == [True] * 3 * is_refused
         if is_refused:
             assert await restart_servers(cluster, servers) == {}

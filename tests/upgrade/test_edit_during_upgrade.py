@@ -33,11 +33,21 @@ def test_the_edit_is_refused_and_the_settings_command_replaces_it(tmp_path):
 
         mixed.stop_node("server-1")
         directory = mixed.cluster.get_node_directory("server-1")
-        machine = directory.rename(tmp_path / "machine")  # It cannot read cluster.toml there.
+        paths = [directory / "node.toml", directory / "gateway.toml", mixed.cluster.config_path]
         for lease_seconds in (15.0, 29.0, 31.0):
-            with edit_lease(machine / "node.toml", machine / "gateway.toml", lease_seconds=lease_seconds):
-                assert f"manifest.lease_seconds={lease_seconds}" in run_refused_serve(machine)
-        machine.rename(directory)
+            with edit_lease(*paths, lease_seconds=lease_seconds):
+                assert f"manifest.lease_seconds={lease_seconds}" in run_refused_serve(directory)
+        directory.symlink_to(directory.rename(tmp_path / "machine"))  # It cannot read cluster.toml there.
+        config_texts = {path: path.read_text() for path in paths[:2]}
+        for path, text in config_texts.items():
+            path.write_text(text.replace("progress_timeout_seconds = ", "progress_timeout_seconds = 1"))
+        mixed.start_node("server-1", CURRENT_PYTHON)
+        wait_until(
+            lambda: "has manifest.progress_timeout_seconds=1" in str(get_status(mixed.cluster).problems)
+        )
+        mixed.stop_node("server-1")
+        for path, text in config_texts.items():
+            path.write_text(text)
         mixed.start_node("server-1", CURRENT_PYTHON)
         mixed.wait_until_healthy()
         mixed.replace_release("server-1", PREVIOUS_PYTHON)

@@ -6,6 +6,9 @@ runs with them, or has release 0.4.0 and cannot report its own. It *records* the
 a host has recorded them or all hosts agree. A majority is not enough, because the data of a single host may
 be the only evidence of an edit.
 
+Two cases also need a comparison with cluster.toml, whose values `bodega status` sends to another machine: a
+registry that only hosts with release 0.4.0 would admit, and hosts that agree but cannot verify their replay.
+
 While a host has release 0.4.0, the others leave the ledger's leadership to it, and compare their results.
 """
 
@@ -17,6 +20,7 @@ from typing import TYPE_CHECKING, Any
 
 from bodega.node import layout
 from bodega.node.parameter_record import (
+    CLUSTER_COPY_FILE_NAME,
     RECORD_FILE_NAME,
     check_other_files,
     read_record,
@@ -27,6 +31,7 @@ from bodega.node.run_identity import claim_store_directory
 from bodega.protocol.errors import BodegaError, InputError, RequestRefusedError
 from bodega.protocol.identity import Peer
 from bodega.protocol.run_parameters import (
+    CompareClusterFile,
     GetRunParameters,
     ParameterReport,
     check_run_parameters,
@@ -59,7 +64,8 @@ class ParameterCheck:
         get_path = layout.get_gateway_config_path if is_gateway else layout.get_config_path
         self._path = get_path(context.node_directory)
         self._parameters = select_parameters(compute_run_parameters(context.config), role)
-        self._has_started_service = False
+        self._has_started_service = self._has_logged_wait = False
+        self._matches_cluster_file = self._is_replay_verified = False
         self._has_earlier_peer = context.has_earlier_peer
         record = read_record(context.data_directory)
         has_run_data = role in (ProcessRole.REGISTRY, ProcessRole.STORE)
@@ -71,13 +77,18 @@ class ParameterCheck:
             check_run_parameters(self._path, self._parameters, record, str(record_path))
             self._accept_parameters()
         elif not is_gateway:  # A gateway never reads a file with the node's secrets.
-            check_other_files(context.node_directory, self._parameters)
+            self._matches_cluster_file = (
+                check_other_files(context.node_directory, self._parameters)
+                or read_record(context.data_directory, CLUSTER_COPY_FILE_NAME) == self._parameters
+            )
 
     async def check_before_start(self) -> None:
         if not self._is_recorded:
             await self._compare_with_peers(has_checked_data=False)
         if not self._is_recorded and self._role == ProcessRole.REGISTRY:
-            await _import_check("stored_evidence:check_stored_state")(self._context)
+            self._is_replay_verified = await _import_check("stored_evidence:check_stored_state")(
+                self._context
+            )
             if self._has_earlier_peer.is_set():
                 await _import_check("stored_evidence:check_granted_leases")(self._context)
         if not self._is_recorded and self._role == ProcessRole.AGGREGATOR:
@@ -92,6 +103,15 @@ class ParameterCheck:
 
     async def get_report(self, peer: Peer, request: GetRunParameters) -> ParameterReport:
         return self._create_report()
+
+    async def compare_cluster_file(self, peer: Peer, request: CompareClusterFile) -> str:
+        differences = describe_differences(
+            self._parameters, request.parameters, layout.CLUSTER_CONFIG_FILE_NAME
+        )
+        if not differences and not self._matches_cluster_file:
+            self._matches_cluster_file = True
+            await self._save_parameters(CLUSTER_COPY_FILE_NAME)
+        return differences
 
     async def run_service(self, service: Service) -> None:
         """A registry waits only before it opens a state machine. A gateway forwards without parameters."""
@@ -121,7 +141,8 @@ class ParameterCheck:
         self._accepted.set()
 
     def _create_report(self) -> ParameterReport:
-        return ParameterReport(self._parameters, self._is_recorded, self._accepted.is_set())
+        is_verified = self._matches_cluster_file or self._is_replay_verified
+        return ParameterReport(self._parameters, self._is_recorded, self._accepted.is_set(), is_verified)
 
     async def _compare_with_peers(self, has_checked_data: bool) -> None:
         own_name = self._context.process_name
@@ -148,13 +169,27 @@ class ParameterCheck:
             ):
                 hint = "" if reports[name].is_recorded else f" (the edit may be on the node of {name})"
                 raise create_mismatch_error(self._path, text + hint)
-        if is_confirmed or (has_checked_data and len(agreeing) == len(hosts)):
+        is_unanimous = len(agreeing) == len(hosts)
+        is_verified = any(report.is_verified for report in agreeing)
+        if is_confirmed or (has_checked_data and is_unanimous and is_verified):
             await self._record_parameters()
-        elif has_checked_data and (
-            (has_earlier_peer and await self._check_results())
-            or any(report.is_accepted for report in agreeing)
-        ):
-            self._accept_parameters()
+        elif has_checked_data:
+            may_join_earlier_peer = self._matches_cluster_file or self._role != ProcessRole.REGISTRY
+            if (has_earlier_peer and await self._check_results() and may_join_earlier_peer) or any(
+                report.is_accepted for report in agreeing
+            ):
+                self._accept_parameters()
+            elif has_earlier_peer or is_unanimous:
+                self._log_wait()
+
+    def _log_wait(self) -> None:
+        if self._role == ProcessRole.REGISTRY and not (self._accepted.is_set() or self._has_logged_wait):
+            self._has_logged_wait = True
+            logger.warning(
+                "waiting until `bodega status DIR` has compared %s with cluster.toml, because release 0.4.0 "
+                "did not store the run parameters",
+                self._path,
+            )
 
     async def _check_results(self) -> bool:
         """Return whether the service may start. An aggregator needs an answer, since it cannot unpublish."""
@@ -189,10 +224,13 @@ class ParameterCheck:
         self._is_recorded = True
         self._has_earlier_peer.clear()
         self._accept_parameters()
+        await self._save_parameters(RECORD_FILE_NAME)
+
+    async def _save_parameters(self, file_name: str) -> None:
         context = self._context
         try:
             await asyncio.to_thread(
-                write_record, context.runtime.disk, context.data_directory, self._parameters
+                write_record, context.runtime.disk, context.data_directory, self._parameters, file_name
             )
         except OSError as error:  # The next start asks the peers again.
             logger.warning("cannot save the run parameters: %s", error)

@@ -21,6 +21,7 @@ from bodega.runtime.disk import Disk
 logger = logging.getLogger(__name__)
 
 RECORD_FILE_NAME = "run-parameters"
+CLUSTER_COPY_FILE_NAME = "cluster-parameters"  # Those of cluster.toml, from CompareClusterFile.
 _FORMAT_VERSION = 1
 
 
@@ -43,10 +44,10 @@ def select_parameters(parameters: RunParameters, role: ProcessRole) -> RunParame
     return replace(parameters, receipt_key=None) if role == ProcessRole.AGGREGATOR else parameters
 
 
-def read_record(directory: Path) -> RunParameters | None:
+def read_record(directory: Path, file_name: str = RECORD_FILE_NAME) -> RunParameters | None:
     """Return None if the record is missing or damaged. The peers then supply it."""
     try:
-        return read_checked_file(directory / RECORD_FILE_NAME, RunParameters, _FORMAT_VERSION)
+        return read_checked_file(directory / file_name, RunParameters, _FORMAT_VERSION)
     except FileNotFoundError:
         return None
     except (OSError, CorruptionError) as error:
@@ -54,12 +55,17 @@ def read_record(directory: Path) -> RunParameters | None:
         return None
 
 
-def write_record(disk: Disk, directory: Path, parameters: RunParameters) -> None:
-    write_checked_file(disk, directory / RECORD_FILE_NAME, parameters, _FORMAT_VERSION)
+def write_record(
+    disk: Disk, directory: Path, parameters: RunParameters, file_name: str = RECORD_FILE_NAME
+) -> None:
+    write_checked_file(disk, directory / file_name, parameters, _FORMAT_VERSION)
 
 
-def check_other_files(node_directory: Path, parameters: RunParameters) -> None:
-    """Compare node.toml's `parameters` with gateway.toml, and with cluster.toml if the node is below it."""
+def check_other_files(node_directory: Path, parameters: RunParameters) -> bool:
+    """Compare node.toml's `parameters` with gateway.toml, and with cluster.toml if the node is below it.
+
+    Return whether cluster.toml was compared.
+    """
     path = layout.get_config_path(node_directory)
     if (gateway_path := layout.get_gateway_config_path(node_directory)).exists():
         expected = RunParameters(read_config_file(gateway_path, NodeConfig).manifest)
@@ -67,8 +73,10 @@ def check_other_files(node_directory: Path, parameters: RunParameters) -> None:
     cluster_path, plan = node_directory.parent.parent / layout.CLUSTER_CONFIG_FILE_NAME, None
     with contextlib.suppress(InputError):  # It is absent, or only the operator's account may read it.
         plan = read_config_file(cluster_path, _ClusterFile).plan
-    if plan is not None and plan.manifest.run_id == parameters.manifest.run_id:
-        check_run_parameters(path, parameters, compute_run_parameters(plan), str(cluster_path))
+    if plan is None or plan.manifest.run_id != parameters.manifest.run_id:
+        return False
+    check_run_parameters(path, parameters, compute_run_parameters(plan), str(cluster_path))
+    return True
 
 
 def confirm_parameters(node_directory: Path) -> None:

@@ -28,7 +28,7 @@ from bodega.protocol.process_messages import (
     ProcessStatus,
     SetDrained,
 )
-from bodega.protocol.run_parameters import GetRunParameters, ReportStartRefusal
+from bodega.protocol.run_parameters import CompareClusterFile, GetRunParameters, ReportStartRefusal
 from bodega.protocol.topology import ControlState, ProcessRole, Topology
 from bodega.protocol.versions import CLUSTER_VERSION_5, LATEST_CLUSTER_VERSION, RELEASE, check_cluster_version
 from bodega.runtime.environment import Runtime
@@ -100,6 +100,7 @@ class ServerProcess:
             GetSyncSeconds: self._self_check.get_sync_seconds,
             **service_handlers,
             GetRunParameters: check.get_report,
+            CompareClusterFile: check.compare_cluster_file,
             ReportStartRefusal: self._refusals.record_refusal,
             GetTopology: self._get_topology,
             OfferTopology: self._adopt_topology,

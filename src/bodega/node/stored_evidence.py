@@ -28,8 +28,11 @@ from bodega.transport.service import ServiceContext
 _DAMAGE_ERRORS = (OSError, CorruptionError, sqlite3.Error)  # No evidence: the replica repairs such data.
 
 
-async def check_stored_state(context: ServiceContext) -> None:
-    """Raise ConfigMismatchError for a contradiction."""
+async def check_stored_state(context: ServiceContext) -> bool:
+    """Raise ConfigMismatchError for a contradiction.
+
+    Return whether the ledger's replay is verified: it has no event, or was compared with a shard's log.
+    """
     config, disk = context.config, context.runtime.disk
     manifest, path = config.manifest, get_config_path(context.node_directory)
 
@@ -57,7 +60,7 @@ async def check_stored_state(context: ServiceContext) -> None:
         with open_database_copy(directory.state_path) as database:
             state = create_ledger_state(config, database, await database.load_live_state())
             if metadata.is_installing or state.live.applied_index < metadata.base.index:
-                return
+                return False
             # The replay would compute the weights of later updates with the configured rule.
             saved_updates = database.read_updates(range(1, state.live.final_update_count + 1)[-1:])
             check_run_results(context, None, saved_updates)
@@ -74,6 +77,8 @@ async def check_stored_state(context: ServiceContext) -> None:
                     f"manifest.aggregation='{manifest.aggregation}', but the ledger in {directory.path} was "
                     f"written with other run parameters: its entries are those of a '{expected}' run",
                 )
+            return bool(batches) or not state.live.position
+    return False
 
 
 async def check_granted_leases(context: ServiceContext) -> None:

@@ -51,10 +51,18 @@ class ParameterReport(msgspec.Struct):
     parameters: RunParameters
     is_recorded: bool  # They are final, and are stored with the process's data.
     is_accepted: bool  # The process's service runs with them.
+    is_verified: bool = False  # They match cluster.toml, or a shard's log confirms the ledger's replay.
 
 
 class GetRunParameters(Request[ParameterReport]):
     roles = frozenset(SERVER_ROLES) | OPERATORS
+
+
+class CompareClusterFile(Request[str]):
+    """Give a process the parameters in cluster.toml. It returns its differences from them, or ""."""
+
+    roles = OPERATORS
+    parameters: RunParameters
 
 
 class ReportStartRefusal(Request[None]):

@@ -1,5 +1,6 @@
-"""Checks the cluster.toml of a directory that has no record of the run parameters yet."""
+"""Compares cluster.toml with the servers, while it or they have no record of the run parameters."""
 
+import asyncio
 import contextlib
 
 from bodega.cluster.directory import ClusterDirectory
@@ -7,7 +8,12 @@ from bodega.cluster.health.diagnosis import Problem
 from bodega.node.parameter_record import read_record, write_record
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import BodegaError
-from bodega.protocol.run_parameters import GetRunParameters, compute_run_parameters, describe_differences
+from bodega.protocol.run_parameters import (
+    CompareClusterFile,
+    GetRunParameters,
+    compute_run_parameters,
+    describe_differences,
+)
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.transport.router import Router
 
@@ -15,7 +21,22 @@ _TIMEOUT_SECONDS = 1.5
 
 
 async def compare_cluster_file(cluster: ClusterDirectory, router: Router, poll: StatusPoll) -> Problem | None:
-    """Compare it with the ledger's leader, and copy the leader's record if they agree."""
+    """Compare it with each waiting process, which starts if they agree, and with the ledger's leader."""
+    names = [name for name, status in poll.statuses.items() if status.metrics.get("awaits_run_parameters")]
+    problems = await asyncio.gather(*(_compare_with_process(cluster, router, name) for name in names))
+    return next(filter(None, problems), None) or await _compare_with_leader(cluster, router, poll)
+
+
+async def _compare_with_process(cluster: ClusterDirectory, router: Router, name: str) -> Problem | None:
+    request = CompareClusterFile(compute_run_parameters(cluster.read_config().plan))
+    with contextlib.suppress(BodegaError):
+        if differences := await router.call_process(name, request, _TIMEOUT_SECONDS):
+            return Problem(f"{name} has {differences}.", "Revert the edit, and restart that node.")
+    return None
+
+
+async def _compare_with_leader(cluster: ClusterDirectory, router: Router, poll: StatusPoll) -> Problem | None:
+    """Copy the leader's record if they agree."""
     if read_record(cluster.path) or not (leader := poll.find_leader(LEDGER_GROUP)):
         return None
     # The leader may have release 0.4.0, and the directory may be read-only.
