@@ -34,18 +34,47 @@ Four more provisions have tests, but no measurement. Several ranks share one ver
 - A summed loss is divided by its tokens. The reference also grows with the later batches' size, since a `Trainer` does not say whether its loss is a sum.
 - In a batch with a float tensor, n counts items instead of tokens: a regression on a text has one term.
 
+## The first batch at the final weights
+
+The steps' losses show nothing of a task of under four steps, or of the last steps of any task. Two loss functions can agree in value and gradient at the initial weights and differ at the final ones,
+so every fix has to call the member's function again.
+
+| Option | Result |
+|---|---|
+| Hold a batch back | A task of one record has none to spare. |
+| Repeat only the model's forward pass | Its output has the loss only in Transformers. |
+| Evaluate before and after, in evaluation mode | Two more calls. Detection models return no loss in that mode. |
+| **Repeat the first call** | Chosen. Its loss at the base is known, and it costs one forward pass per task. |
+
+`integrations/loss_replay.py` keeps the batch, the modules' modes and the global generators' states, so dropout and sampled noise are the same. The call gets copies of the modules' buffers, tensors and lists.
+State outside the modules, or a parameter that the forward pass itself writes, is not restored. A call that fails is repeated with autograd, for gradient penalties; a second failure is logged and refuses nothing.
+
+The limit is a ratio times the larger of the first loss and a floor, times exp(c / n) for n terms. Tasks that this or the first rule refused, with 12 seeds of the small problems and from one step up:
+
+| Ratio, floor, c | Honest, distilgpt2 (17) | Honest, small (8,627) | Diverged, distilgpt2 (18) | Diverged, small (2,325) |
+|---|---|---|---|---|
+| The first rule alone | 0 | 2 | 9 | 574 |
+| 3, 3, 18 | 0 | 2 | 15 | 886 |
+| **2, 3, 18** | **0** | **3** | **17** | **915** |
+| 1.5, 3, 18 | 0 | 5 | 18 | 947 |
+| 1.5, 0, 18 | 0 | 6 | 18 | 1,205 |
+| 1.5, 3, 9 | 0 | 16 | 18 | 1,266 |
+| 1.5, 3, 0 | 0 | 204 | 18 | 1,793 |
+
+I had expected that the same batch needs no allowance for its size. The last row refutes that: correct training on other records often raises the loss of one or two. For the same reason, n counts items
+if the batch has a tensor with one value per item, such as a text's class. The constants were chosen on these tasks.
+
 ## What it misses
 
-- Every task of under four steps, and a divergence in about the last fifth of the steps or the last three. Losses that are not finite are ignored.
-- A loss that stays below 9, or that falls again without recovering. On the new seeds it refused 5 of 804 ruined classifiers, and in all 1 of 8 distilgpt2 tasks that diverged at 0.01.
-- Most divergence of a regression at batch size 1: it refused 30 of 248, against 163 of 183 at batch size 32.
+A first batch whose loss stays below 6 or less than doubles, and most divergence with one or two terms per batch. None of six distilgpt2 tasks whose held-out loss rose by a factor of 1.5 to 3 was refused.
+Repeating more batches would lower the limit for small batches, but their losses at the base need further calls.
 
-The first batch's loss at the final weights would remove the noise between batches. That needs a second call of the caller's loss function, which may count its calls or update statistics, so it was not built.
-Such a program can exist, so this part of K43 stays a known bug.
+## What no program can decide
 
-A second review looked for a program without that call, and found none. Two loss functions can agree in value and gradient at the initial weights and differ at the final ones, so a task of one step gives the library
-identical inputs in both cases. Holding a batch back avoids repeating one, but its records are then given to the loss again in a later task, and a task of one record has none to spare. Replaying only the model's forward pass works
-where the output has the loss, as in Transformers; it is the most promising next step. Nothing moved to the threat model.
+- **A harmful update that lowers the member's loss.** One member has flipped labels, and another has the same bytes as correct labels. The library's inputs are equal, and the verdicts must differ.
+- **A rise that correct training also causes.** Weight decay, the noise of DP-SGD and a restarted warmup raise the loss on purpose. The same optimizer may be a mistake, so each limit refuses a correct task or admits a harmful one.
+  This does not show that the chosen limit is the best one.
+- **The member's own loop.** The library sees batches, gradients and weights, but has no loss function. The two functions above give it identical inputs.
 
 ## Rejected: a lower early limit for a pretrained model
 
