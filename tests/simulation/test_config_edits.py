@@ -236,7 +236,8 @@ async def send_cluster_file(cluster, server, config):
     return await cluster.router.call_process(server.name, CompareClusterFile(compute_run_parameters(config)))
 
 
-async def restart_with_edited_cluster_file(cluster, server, edit_config, wait_seconds):
+async def restart_with_cluster_file(cluster, server, edit_config, wait_seconds):
+    """Restart `server` with the edit in its own file and in cluster.toml."""
     comparison = send_cluster_file(cluster, server, edit_config(server.config))
     restart = asyncio.create_task(restart_servers(cluster, [server], edit_config, wait_seconds))
     await asyncio.sleep(3)
@@ -295,31 +296,41 @@ def test_a_lease_that_was_edited_while_idle_is_refused_at_the_first_session(leas
     async def edit_one_node(cluster):
         upgraded = prepare_upgrade(cluster, cluster.find_leader(LEDGER_GROUP))
         restart = asyncio.create_task(
-            restart_with_edited_cluster_file(cluster, upgraded, edit_lease(lease_seconds), 20)
+            restart_with_cluster_file(cluster, upgraded, edit_lease(lease_seconds), 20)
         )
         await asyncio.sleep(15)
         assert upgraded.server.registry.get_ledger()
         assert cluster.find_leader(LEDGER_GROUP) is not upgraded
         start_load(cluster, seconds=10)
         assert f"manifest.lease_seconds={lease_seconds}" in (await restart)[upgraded.name]
-        assert await restart_servers(cluster, [upgraded], wait_seconds=10) == {}
+        assert await restart_with_cluster_file(cluster, upgraded, lambda config: config, 10) == {}
 
     check_scenario(edit_one_node, cluster_version=4)
 
 
-def test_an_edited_replica_that_is_elected_grants_no_wrong_lease():
+@pytest.mark.parametrize(
+    "edits_cluster_file",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="K268: cluster.toml has the edit")),
+    ],
+)
+def test_an_edited_replica_that_is_elected_grants_no_wrong_lease(edits_cluster_file):
     async def elect_edited_replica(cluster):
         upgraded = prepare_upgrade(cluster, cluster.find_leader(LEDGER_GROUP))
         for server in get_replicas(cluster, LEDGER_GROUP):
             if server is not upgraded:
                 server.server.registry.host.is_group_degraded = lambda group: True
-        await restart_servers(cluster, [upgraded], edit_lease(8.0), 15)
-        differences = await send_cluster_file(cluster, upgraded, upgraded.config)
-        assert differences == "manifest.lease_seconds=8.0, but cluster.toml has 4.0"
+        if edits_cluster_file:
+            await restart_with_cluster_file(cluster, upgraded, edit_lease(8.0), 15)
+        else:
+            await restart_servers(cluster, [upgraded], edit_lease(8.0), 15)
+            differences = await send_cluster_file(cluster, upgraded, upgraded.config)
+            assert differences == "manifest.lease_seconds=8.0, but cluster.toml has 4.0"
         start_load(cluster, seconds=2)
         await asyncio.sleep(1)
         leases.update(getattr(call.response, "lease_seconds", 4.0) for call in cluster.recording.history)
-        await restart_servers(cluster, [upgraded])
+        assert await restart_with_cluster_file(cluster, upgraded, lambda config: config, 10) == {}
 
     leases = set()
     check_scenario(elect_edited_replica, cluster_version=4)
@@ -331,10 +342,10 @@ def test_an_edited_progress_timeout_is_refused_before_it_expires_a_session():
         upgraded = prepare_upgrade(cluster, cluster.find_leader(LEDGER_GROUP))
         edit = functools.partial(edit_field, path=("manifest", "progress_timeout_seconds"), value=8.0)
         start_client(cluster, create_texts("record", 1), delay_seconds_per_record=30)
-        refusals = await restart_with_edited_cluster_file(cluster, upgraded, edit, 20)
+        refusals = await restart_with_cluster_file(cluster, upgraded, edit, 20)
         assert "progress_timeout_seconds=8.0" in refusals[upgraded.name]
         assert "computes total_remaining_lease_ms" in refusals[upgraded.name]
-        assert await restart_servers(cluster, [upgraded], wait_seconds=10) == {}
+        assert await restart_with_cluster_file(cluster, upgraded, lambda config: config, 10) == {}
 
     check_scenario(edit_one_node, lease_seconds=10.0, cluster_version=4)
 
