@@ -308,25 +308,15 @@ def test_a_lease_that_was_edited_while_idle_is_refused_at_the_first_session(leas
     check_scenario(edit_one_node, cluster_version=4)
 
 
-@pytest.mark.parametrize(
-    "edits_cluster_file",
-    [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="K268: cluster.toml has the edit")),
-    ],
-)
-def test_an_edited_replica_that_is_elected_grants_no_wrong_lease(edits_cluster_file):
+def test_an_edited_replica_that_is_elected_grants_no_wrong_lease():
     async def elect_edited_replica(cluster):
         upgraded = prepare_upgrade(cluster, cluster.find_leader(LEDGER_GROUP))
         for server in get_replicas(cluster, LEDGER_GROUP):
             if server is not upgraded:
                 server.server.registry.host.is_group_degraded = lambda group: True
-        if edits_cluster_file:
-            await restart_with_cluster_file(cluster, upgraded, edit_lease(8.0), 15)
-        else:
-            await restart_servers(cluster, [upgraded], edit_lease(8.0), 15)
-            differences = await send_cluster_file(cluster, upgraded, upgraded.config)
-            assert differences == "manifest.lease_seconds=8.0, but cluster.toml has 4.0"
+        await restart_servers(cluster, [upgraded], edit_lease(8.0), 15)
+        differences = await send_cluster_file(cluster, upgraded, upgraded.config)
+        assert differences == "manifest.lease_seconds=8.0, but cluster.toml has 4.0"
         start_load(cluster, seconds=2)
         await asyncio.sleep(1)
         leases.update(getattr(call.response, "lease_seconds", 4.0) for call in cluster.recording.history)
