@@ -100,6 +100,26 @@ def test_calls_use_tls_if_a_middlebox_ends_bulk_connections():
     check_deployment(run_scenario)
 
 
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_calls_use_tls_if_a_middlebox_passes_only_the_handshake(monkeypatch, is_silent):
+    def move_first_bytes(self, source):
+        if len(source.recv(2**14, socket.MSG_PEEK)) < 2**14:
+            move_bytes(self, source)
+        elif is_silent:
+            self._loop.remove_reader(source.fileno())
+        else:
+            self._close_connection(source)
+
+    async def run_scenario(deployment):
+        with pytest.raises(OutcomeUnknownError):
+            await deployment.router.call_process("store", UPLOAD)
+        assert (await deployment.router.call_process("store", UPLOAD)).next_offset == len(DATA)
+
+    move_bytes = relay.Relay._move_bytes
+    monkeypatch.setattr(relay.Relay, "_move_bytes", move_first_bytes)
+    check_deployment(run_scenario)
+
+
 def test_used_and_unknown_tickets_and_wrong_keys_open_no_connection():
     async def run_scenario(deployment):
         await deployment.open_channel(used_ticket := deployment.issue_ticket()).start_call(READ)

@@ -36,6 +36,7 @@ TRANSFER_TYPES = frozenset({ReadChunk, ReadBlobs, UploadChunk, ReplicateChunks})
 _MAX_CONNECT_WAIT_SECONDS = 5.0  # Then calls use TLS until the connection is open.
 _TLS_SECONDS_AFTER_SLOW_READ = 120.0
 _MIN_BACKOFF_SECONDS, _MAX_BACKOFF_SECONDS = 2.0, 600.0
+_MIN_BACKOFF_SECONDS_AFTER_HANDSHAKE = 30.0  # Each such failure can cost the calls their timeout.
 
 
 class BulkChannel(Channel):
@@ -44,11 +45,18 @@ class BulkChannel(Channel):
         self.handshake_ended = asyncio.Event()
         self.probe: asyncio.Future[Any] | None = None  # A member's last ping of the store, over TLS.
         self.probe_time = -math.inf
+        self.has_carried_payload = False  # Whether a call with MIN_PAYLOAD_BYTES or more has succeeded.
+        self.on_early_failure: Callable[[], None] = lambda: None  # It closed with pending calls before that.
         super().__init__(network, store, lambda _: self.handshake_ended.set(), target)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         self.handshake_ended.set()
+
+    def close(self, error: BodegaError) -> None:
+        if self.has_calls and not self.has_carried_payload:
+            self.on_early_failure()
+        super().close(error)
 
 
 @dataclasses.dataclass(slots=True)
@@ -117,9 +125,16 @@ class BulkChannels:
 
     def _record_reply_size(self, call: asyncio.Future[Any]) -> None:
         if not call.cancelled() and call.exception() is None:
-            reply = call.result()
-            blobs = [reply.data] if isinstance(reply, BlobChunk) else filter(None, reply)
-            self._has_large_replies |= sum(map(len, blobs)) >= MIN_PAYLOAD_BYTES
+            self._has_large_replies |= _count_reply_bytes(call.result()) >= MIN_PAYLOAD_BYTES
+
+    def _record_transfer(
+        self, channel: BulkChannel, request: Request[Any], call: asyncio.Future[Any]
+    ) -> None:
+        if call.cancelled() or call.exception() is not None:
+            return
+        if _count_payload_bytes(request, call.result()) >= MIN_PAYLOAD_BYTES:
+            channel.has_carried_payload = True
+            self._states[channel.process.name].backoff_seconds = _MIN_BACKOFF_SECONDS
 
     def _find_channel(self, store: ProcessInfo) -> BulkChannel | None:
         channel = self._states[store.name].channel
@@ -132,7 +147,10 @@ class BulkChannels:
     ) -> asyncio.Future[Any]:
         if (channel := self._find_channel(store)) is None:
             return self._router.start_tls_call(store.name, request, timeout_seconds, slack_seconds)
-        return self._router.start_attempt(channel, store, request, b"", slack_seconds, timeout_seconds)
+        call = self._router.start_attempt(channel, store, request, b"", slack_seconds, timeout_seconds)
+        if not channel.has_carried_payload:
+            call.add_done_callback(functools.partial(self._record_transfer, channel, request))
+        return call
 
     async def _open_channel(self, store: ProcessInfo, state: _StoreState, timeout_seconds: float) -> None:
         router = self._router
@@ -159,7 +177,12 @@ class BulkChannels:
             channel.close(OutcomeUnknownError("the handshake did not finish"))
             self._postpone_opening(store, state, f"the handshake at {hop.address} did not finish")
         else:
-            state.backoff_seconds = _MIN_BACKOFF_SECONDS
+            channel.on_early_failure = functools.partial(self._handle_early_failure, store, state)
+
+    def _handle_early_failure(self, store: ProcessInfo, state: _StoreState) -> None:
+        """Some firewalls pass the first packets of a connection, and drop the rest if it is not TLS."""
+        state.backoff_seconds = max(state.backoff_seconds, _MIN_BACKOFF_SECONDS_AFTER_HANDSHAKE)
+        self._postpone_opening(store, state, "the connection ended before its first large transfer")
 
     def _postpone_opening(self, store: ProcessInfo, state: _StoreState, reason: str) -> None:
         logger.debug("using TLS instead of a bulk connection to %s: %s", store.name, reason)
@@ -185,6 +208,16 @@ class BulkChannels:
             if not (channel.has_calls or channel is self._states[channel.process.name].channel):
                 channel.close(OutcomeUnknownError("the bulk connection was replaced"))
         self._channels = self.list_channels()
+
+
+def _count_reply_bytes(reply: BlobChunk | list[bytes | None]) -> int:
+    return len(reply.data) if isinstance(reply, BlobChunk) else sum(len(blob or b"") for blob in reply)
+
+
+def _count_payload_bytes(request: Request[Any], reply: Any) -> int:
+    if isinstance(request, ReplicateChunks):
+        return sum(len(chunk.data) for _, chunk in request.chunks)
+    return len(request.data) if isinstance(request, UploadChunk) else _count_reply_bytes(reply)
 
 
 def _chain_futures(call: asyncio.Future[Any], result: asyncio.Future[Any]) -> None:
