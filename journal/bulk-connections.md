@@ -41,6 +41,7 @@ The unit is CPU-ms per million parameters. Larger chunks are the next step. They
 At the target's 730 MB/s of downloads, claims' p99 was 19, 19 and 31 ms, against 34, 29 and 14 ms when quiet. Over TLS it was 39, 27 and 42 against 14, 25 and 15. The noise is too large to confirm a factor of two.
 At that rate the servers took 1.4-1.8 CPU-ms per MB, and 1.8-2.1 over TLS. With saturated cores, the p99 was about three times the quiet one.
 Through an HTTP proxy at 1 Mbit/s, 300 ms and 2% loss, 4 MB took 39 to 42 s each way, with 1.10 bytes on the link per byte (two runs).
+One port for both protocols needs our own accept loop. A burst of 600 TLS connections took it 2.19 to 2.84 s (median 2.72), and 0.4.0 2.38 to 2.83 s (median 2.62), in five alternating runs.
 
 ## Wrong guesses and failures
 
@@ -49,6 +50,7 @@ Through an HTTP proxy at 1 Mbit/s, 300 ms and 2% loss, 4 MB took 39 to 42 s each
 - A relay passes on a slow store's bytes as they come, so a member took its own link for the slow one and never hedged. It now reads from that store over TLS after one slow chunk.
 - Replies of one loop iteration escaped the limit on unread bytes: four stalled members held 154 MB under a limit of 8 MiB.
 - After a reset, uvloop calls a reader only once. With unread bytes, the connection stayed open.
+- We took a finished handshake as proof that the path works. Behind a proxy that drops other protocols than TLS after 16 kB, no upload ever finished. Now only a large transfer resets the backoff.
 - msgspec 0.19 decodes a `memoryview` with a wrong length.
 
 ## Costs

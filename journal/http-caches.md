@@ -23,4 +23,7 @@ The origin is off by default, since it makes a gateway parse HTTP from peers wit
 **Checked** with nginx and real processes (`tests/gateway/test_http_cache.py`): the first member's download of four chunks caused four misses, the second none, and the relay carried no byte of a third.
 With two objects swapped, and with the cache stopped, the download was still correct. Throughput and the member's CPU time through a cache are not measured.
 
-**Left open.** A blob's key is the same for all members, so a member who controls a cache can forge objects. The digest check then fails the download; it does not retry without the cache.
+**Forged objects.** A blob's key is the same for all members, so a member who controls a cache can forge objects. The digest check then fails, and the member repeats the download without the cache.
+The whole download is repeated, because one pipeline of reads spans its blobs. A signature per chunk would avoid that, but costs every honest download a second hash.
+An object's size field can be forged too. It used to trigger the decoding of a rounded slice, so correct bytes with a wrong size passed the digest check and left the last slice undecoded.
+A slice is now decoded after its check, with the size in the ledger. A version of format 1 has no size there, and bypasses the cache.

@@ -17,7 +17,7 @@ from bodega.protocol.features import DIFFERENCE_DOWNLOADS
 from bodega.protocol.ledger_messages import EnableFeature, GetModelVersion, ListModelVersions
 from bodega.protocol.limits import DOWNLOAD_TIMEOUT_SECONDS
 from bodega.protocol.manifest import Aggregation
-from bodega.protocol.store_messages import ReadChunk
+from bodega.protocol.store_messages import BlobChunk, ReadChunk
 from bodega.protocol.tensors import encode_tensors, get_dtype
 from bodega.simulation.deterministic import cluster
 from tests.client.simulated import create_texts, simulate
@@ -126,6 +126,32 @@ async def test_a_restarted_member_downloads_only_what_it_lacks(
         await check_download(harness, tmp_path, step=round_count * SLICE_COUNT)
     await train_rounds(harness, MAX_STEP_COUNT + 1)
     await check_download(harness, tmp_path, anchor=SLICE_COUNT)
+
+
+@pytest.mark.parametrize("download_option", ["differences", "bf16"], indirect=True)
+@pytest.mark.parametrize("forges_size", [False, True])
+@simulate_mean_run
+async def test_http_cache_that_forges_the_last_slice_does_not_change_the_model(harness, forges_size):
+    class ForgingCache:
+        is_enabled, forged_count = True, 0
+
+        async def read_chunk(self, store, request):
+            chunk = await router.call_process(store, request)
+            if request.digest != last_slice.digest:
+                return chunk
+            if not self.is_enabled:
+                return None
+            self.forged_count += 1
+            return BlobChunk(chunk.byte_count + forges_size, chunk.data if forges_size else bytes(2**20))
+
+    version = await train_rounds(harness, 1)
+    last_slice = version.differences[-1] if version.anchor else version.slices[-1].rounded
+    expected_data, _ = await download_model(harness, None)
+    async with harness.create_client([]) as client:
+        router, cache = client._engine._router, ForgingCache()
+        router.get_cache_reader = lambda: cache
+        assert (await model_copy.fetch_version(router, None, version)).data == expected_data
+    assert cache.forged_count
 
 
 @simulate_mean_run

@@ -12,17 +12,22 @@ import numpy as np
 import pytest
 from aiohttp import web
 
+from bodega.client.models.model_copy import fetch_model
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import launch_cluster, stop_cluster
 from bodega.cluster.planning.ports import reserve_port_range
 from bodega.node.http import serve_application
 from bodega.protocol.cache_messages import STORE_HEADER, GetCacheKeys
+from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import AccessDeniedError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import GetModelVersion
 from bodega.protocol.process_messages import GetProcessStatus
+from bodega.protocol.store_messages import BlobChunk
 from bodega.protocol.tensors import encode_tensors
+from bodega.transport import cache_reader
 from bodega.transport.blobs import download_blob
+from bodega.transport.cache_objects import decrypt_chunk
 from bodega.transport.certificates import issue_identity
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.router import Router
@@ -118,6 +123,55 @@ def test_cache_holds_only_ciphertext_and_cannot_change_a_download(config, monkey
             assert await measure_download(config, "cache_objects_total") == 0
             assert "failed authentication" in caplog.text
         assert await measure_download(config, "relayed_bytes_total") > 0  # The cache has stopped.
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize("is_exact", [False, True])
+@pytest.mark.parametrize(
+    "forge_chunk",
+    [
+        lambda chunk: BlobChunk(chunk.byte_count, bytes(len(chunk.data))),
+        lambda chunk: BlobChunk(chunk.byte_count, chunk.data[:-1]),
+        lambda chunk: BlobChunk(2**60, chunk.data),
+    ],
+    ids=["zeros", "truncated", "wrong_size"],
+)
+def test_forged_objects_that_authenticate_do_not_fail_a_download(config, monkeypatch, forge_chunk, is_exact):
+    def decrypt_forged_chunk(*arguments):
+        forged_chunks.append(forge_chunk(decrypt_chunk(*arguments)))
+        return forged_chunks[-1]
+
+    async def fetch_digest():
+        async with open_router(config) as member:
+            return hash_blob((await fetch_model(member, None, is_exact=is_exact)).data)
+
+    async def run_scenario():
+        expected_digest = await fetch_digest()
+        async with serve_cache(config, monkeypatch):
+            assert await fetch_digest() == expected_digest
+
+    forged_chunks = []
+    monkeypatch.setattr(cache_reader, "decrypt_chunk", decrypt_forged_chunk)
+    asyncio.run(run_scenario())
+    assert forged_chunks
+
+
+@pytest.mark.parametrize(
+    ("headers", "expected_status"),
+    [
+        ({"Content-Encoding": "br"}, 404),  # A server that decompresses answers 400 without Brotli.
+        ({"Long": "a" * 2000}, 400),
+        ({f"Header-{index}": "a" for index in range(60)}, 400),
+    ],
+)
+def test_origin_limits_headers_and_ignores_bodies(config, monkeypatch, headers, expected_status):
+    async def run_scenario():
+        async with (
+            serve_cache(config, monkeypatch) as (_, session),
+            session.get("/", headers=headers, data=b"not compressed") as reply,
+        ):
+            assert reply.status == expected_status
 
     asyncio.run(run_scenario())
 

@@ -1,9 +1,11 @@
 """The origin server of HTTP caches: passes each miss to a store, which checks its token and encrypts."""
 
 import asyncio
+import logging
 import re
 
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 
 from bodega.protocol.cache_messages import CACHE_PATH_PREFIX, STORE_HEADER, ReadCacheObject
 from bodega.protocol.errors import BodegaError, InputError, NotFoundError
@@ -11,6 +13,11 @@ from bodega.protocol.limits import HANDSHAKE_TIMEOUT_SECONDS
 from bodega.protocol.topology import ProcessRole
 from bodega.transport.router import Router
 
+logger = logging.getLogger(__name__)
+# aiohttp logs a traceback for each malformed request, which any unauthenticated peer can send.
+logger.addFilter(lambda record: not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError)))
+
+_MAX_HEADER_COUNT, _MAX_HEADER_BYTES = 48, 1024
 _MAX_RESPONSE_COUNT = 256  # In progress. Each holds about one chunk.
 _RESPONSE_TIMEOUT_SECONDS = 60.0
 _CACHEABLE_HEADERS = {"Cache-Control": "public, max-age=31536000, immutable"}
@@ -28,7 +35,14 @@ class CacheOrigin:
         self._response_slots = asyncio.Semaphore(_MAX_RESPONSE_COUNT)
         self._first_request_timers: dict[web.RequestHandler, asyncio.TimerHandle] = {}
         self._server = web.Server(
-            self._answer_request, access_log=None, keepalive_timeout=HANDSHAKE_TIMEOUT_SECONDS
+            self._answer_request,
+            access_log=None,
+            keepalive_timeout=HANDSHAKE_TIMEOUT_SECONDS,
+            logger=logger,
+            max_headers=_MAX_HEADER_COUNT,
+            max_field_size=_MAX_HEADER_BYTES,
+            auto_decompress=False,
+            lingering_time=0,  # No valid request has a body, so an unread one closes the connection.
         )
 
     def create_protocol(self) -> asyncio.Protocol:

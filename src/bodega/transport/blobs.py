@@ -4,8 +4,9 @@ import asyncio
 import collections
 import contextlib
 import io
-from collections.abc import AsyncGenerator, Callable, Iterable, Iterator, Sequence
-from typing import NamedTuple
+import logging
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Iterator, Sequence
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
@@ -33,6 +34,10 @@ from bodega.runtime.tasks import cancel_futures, run_blocking
 from bodega.transport.chunk_window import ChunkWindow
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.router import Router
+
+logger = logging.getLogger(__name__)
+
+ResultT = TypeVar("ResultT")
 
 # Stores repair only the blobs that the ledger names, so a receipt can outlive every copy. A caller
 # uploads again, which confirms or restores the copies, if the ledger has not answered within this time.
@@ -67,6 +72,21 @@ async def download_blob(
     location = BlobLocation(blob_name, digest, tuple(receipt_stores))
     await BlobReader(router).copy_blob(location, lambda _offset, chunk: buffer.write(chunk.data))
     return buffer.getvalue()
+
+
+async def download_with_cache_fallback(router: Router, download: Callable[[], Awaitable[ResultT]]) -> ResultT:
+    """Run `download`. If it gets wrong bytes, disable the router's HTTP cache and run it again.
+
+    Any member has a blob's key, so it can forge objects that authenticate. A forged size makes a chunk
+    overrun its buffer, which raises ValueError before the digest is checked.
+    """
+    if isinstance(router, MemberRouter) and (cache := router.get_cache_reader()) and cache.is_enabled:
+        try:
+            return await download()
+        except (CorruptionError, ValueError) as error:
+            logger.warning("not using BODEGA_MODEL_CACHE_URL until the client restarts: %s", error)
+            cache.is_enabled = False
+    return await download()
 
 
 async def find_blobs(router: Router, store: str, keys: list[BlobKey]) -> list[BlobKey]:
@@ -104,7 +124,10 @@ class ByteRange(NamedTuple):
 
 
 class BlobReader:
-    def __init__(self, router: Router, excluded_store: str | None = None) -> None:
+    def __init__(
+        self, router: Router, excluded_store: str | None = None, uses_http_cache: bool = True
+    ) -> None:
+        self._uses_http_cache = uses_http_cache
         self._router = router
         self._excluded_store = excluded_store
         self._window = ChunkWindow()
@@ -223,7 +246,8 @@ class BlobReader:
         router, loop = self._router, asyncio.get_running_loop()
         if not isinstance(router, MemberRouter):
             return store, await router.call_process(store, request)
-        if (cache := router.get_cache_reader()) and (cached_chunk := await cache.read_chunk(store, request)):
+        cache = router.get_cache_reader() if self._uses_http_cache else None
+        if cache and (cached_chunk := await cache.read_chunk(store, request)):
             return store, cached_chunk
         start_time = loop.time()
         calls = [read := router.start_call(store, request, CALL_TIMEOUT_SECONDS)]

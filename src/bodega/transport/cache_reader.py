@@ -25,6 +25,7 @@ _KEY_REUSE_SECONDS = DOWNLOAD_TIMEOUT_SECONDS / 3  # Asking again keeps a supers
 
 class CacheReader:
     def __init__(self, router: "Router", url: str) -> None:
+        self.is_enabled = True
         self._router = router
         self._url = url.rstrip("/") + CACHE_PATH_PREFIX
         timeout = aiohttp.ClientTimeout(connect=_SILENCE_TIMEOUT_SECONDS, sock_read=_SILENCE_TIMEOUT_SECONDS)
@@ -35,7 +36,7 @@ class CacheReader:
     async def read_chunk(self, store: str, request: ReadChunk) -> BlobChunk | None:
         """Return None if the cache fails or has failed recently. Raise the errors of `store`."""
         loop = asyncio.get_running_loop()
-        if loop.time() < self._retry_time:
+        if not self.is_enabled or loop.time() < self._retry_time:
             return None
         if loop.time() >= self._keys_expiry_time:
             self._keys, self._keys_expiry_time = {}, loop.time() + _KEY_REUSE_SECONDS

@@ -13,6 +13,7 @@ from bodega.protocol.blobs import BlobLocation, UploadedBlob
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.encodings import decode_rounded_slice
 from bodega.protocol.ledger_messages import ModelSlice, ModelVersion, PublishModelVersion
+from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.quantization import (
     BLOCK_DTYPES,
     Deltas,
@@ -24,7 +25,8 @@ from bodega.protocol.slices import ModelLayout, TensorRange
 from bodega.protocol.store_messages import BlobChunk, BlobKey
 from bodega.protocol.tensors import Header, HeaderEntry, Tensors, get_dtype, parse_header, read_header_length
 from bodega.runtime.disk import Disk
-from bodega.transport.blobs import BlobReader, ByteRange, copy_verified_blob
+from bodega.runtime.tasks import run_blocking
+from bodega.transport.blobs import BlobReader, ByteRange, copy_verified_blob, download_with_cache_fallback
 from bodega.transport.router import Router
 
 _HEADER_PREFIX_BYTES = 2**16
@@ -118,11 +120,25 @@ async def _copy_model(
     write_bytes: Callable[[int, bytes | memoryview, int], None],
 ) -> None:
     """`write_bytes` gets the offset in the file, the bytes and the size of the file."""
+    if version.slices:
+        await download_with_cache_fallback(
+            router, lambda: _copy_slices(router, version, is_exact, write_bytes)
+        )
+    else:  # Format 1 does not record the size, so an HTTP cache could make the download endless.
+        await BlobReader(router, uses_http_cache=False).copy_blob(
+            version.weight_locations[0],
+            lambda offset, chunk: write_bytes(offset, chunk.data, chunk.byte_count),
+        )
+
+
+async def _copy_slices(
+    router: Router,
+    version: ModelVersion,
+    is_exact: bool,
+    write_bytes: Callable[[int, bytes | memoryview, int], None],
+) -> None:
     reader = BlobReader(router)
     locations = version.weight_locations
-    if not version.slices:  # Format 1 does not record the size.
-        await reader.copy_blob(locations[0], lambda at, chunk: write_bytes(at, chunk.data, chunk.byte_count))
-        return
     byte_count = sum(part.byte_count for part in version.slices)
     rounded_slices = [] if is_exact else [part.rounded for part in version.slices if part.rounded]
     byte_counts = [part.byte_count for part in rounded_slices] or [part.byte_count for part in version.slices]
@@ -140,15 +156,20 @@ async def _copy_model(
             append_bytes(chunk.data)
             return
         rounded_data[offset : offset + len(chunk.data)] = chunk.data
-        if offset + len(chunk.data) == chunk.byte_count:
-            random = np.random.default_rng([version.version, file_offset])  # The same for all members.
-            for piece in decode_rounded_slice(rounded_data[: chunk.byte_count], random):
-                append_bytes(piece)
+
+    def decode_slice(data: memoryview) -> None:
+        random = np.random.default_rng([version.version, file_offset])  # The same for all members.
+        for piece in decode_rounded_slice(data, random):
+            append_bytes(piece)
 
     ranges = [ByteRange(location, 0, stop) for location, stop in zip(locations, byte_counts, strict=True)]
     async with contextlib.aclosing(reader.iter_chunks(ranges)) as chunks:
-        for location in locations:
+        for location, _, stop in ranges:
             await copy_verified_blob(chunks, location, write_chunk)
+            if rounded_slices and stop > MAX_BLOB_CHUNK_BYTES:
+                await run_blocking(decode_slice, rounded_data[:stop])
+            elif rounded_slices:
+                decode_slice(rounded_data[:stop])
 
 
 class TensorReader:

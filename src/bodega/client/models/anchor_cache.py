@@ -25,7 +25,7 @@ from bodega.protocol.ledger_messages import GetModelVersion, ModelVersion
 from bodega.protocol.limits import DOWNLOAD_TIMEOUT_SECONDS
 from bodega.protocol.store_messages import BlobChunk
 from bodega.runtime.tasks import cancel_futures, run_blocking, wait_uninterrupted
-from bodega.transport.blobs import BlobReader, ByteRange, copy_verified_blob
+from bodega.transport.blobs import BlobReader, ByteRange, copy_verified_blob, download_with_cache_fallback
 from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)
@@ -69,9 +69,10 @@ class AnchorCache:
         offsets = [0, *itertools.accumulate(part.byte_count for part in version.slices)]
 
         def decode_slice(index: int, anchor_data: memoryview, difference: memoryview) -> None:
+            offset = offsets[index]
             for piece in decode_version(anchor_data, difference):
-                write_bytes(piece, offsets[index])
-                offsets[index] += len(piece)
+                write_bytes(piece, offset)
+                offset += len(piece)
 
         ranges = [_create_range(part, version.version, BlobKind.DIFFERENCE) for part in version.differences]
         await self._download_slices(anchor, ranges, decode_slice)
@@ -104,6 +105,16 @@ class AnchorCache:
         decode_slice: Callable[[int, memoryview, memoryview], None],
     ) -> int:
         """Advance each slice to `anchor`, and decode its difference if any. Return the bytes downloaded."""
+        return await download_with_cache_fallback(
+            self._router, lambda: self._download_slices_once(anchor, differences, decode_slice)
+        )
+
+    async def _download_slices_once(
+        self,
+        anchor: Anchor,
+        differences: list[ByteRange],
+        decode_slice: Callable[[int, memoryview, memoryview], None],
+    ) -> int:
         reader, max_byte_count = BlobReader(self._router), max(part.byte_count for part in anchor.slices)
         buffers = [_allocate_buffer(max_byte_count) for _ in range(_CONCURRENT_SLICE_COUNT)]
 
