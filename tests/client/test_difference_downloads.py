@@ -131,7 +131,9 @@ async def test_a_restarted_member_downloads_only_what_it_lacks(
 @pytest.mark.parametrize("download_option", ["differences", "bf16"], indirect=True)
 @pytest.mark.parametrize("forges_size", [False, True])
 @simulate_mean_run
-async def test_http_cache_that_forges_the_last_slice_does_not_change_the_model(harness, forges_size):
+async def test_http_cache_that_forges_the_last_slice_does_not_change_the_model(
+    harness, monkeypatch, forges_size
+):
     class ForgingCache:
         is_enabled, forged_count = True, 0
 
@@ -145,6 +147,7 @@ async def test_http_cache_that_forges_the_last_slice_does_not_change_the_model(h
             return BlobChunk(chunk.byte_count + forges_size, chunk.data if forges_size else bytes(2**20))
 
     version = await train_rounds(harness, 1)
+    monkeypatch.setattr(model_copy, "MAX_COPIED_BYTES", 0)  # Reused memory could hold the expected bytes.
     last_slice = version.differences[-1] if version.anchor else version.slices[-1].rounded
     expected_data, _ = await download_model(harness, None)
     async with harness.create_client([]) as client:
