@@ -34,7 +34,9 @@ Four more provisions have tests, but no measurement. Several ranks share one ver
 - A summed loss is divided by its tokens. The reference also grows with the later batches' size, since a `Trainer` does not say whether its loss is a sum.
 - In a batch with a float tensor, n counts items instead of tokens: a regression on a text has one term.
 
-## The first batch at the final weights
+## Withdrawn: the first batch at the final weights
+
+The code is `experiments/final_loss_check.patch`.
 
 The steps' losses show nothing of a task of under four steps, or of the last steps of any task. Two loss functions can agree in value and gradient at the initial weights and differ at the final ones,
 so every fix has to call the member's function again.
@@ -44,9 +46,9 @@ so every fix has to call the member's function again.
 | Hold a batch back | A task of one record has none to spare. |
 | Repeat only the model's forward pass | Its output has the loss only in Transformers. |
 | Evaluate before and after, in evaluation mode | Two more calls. Detection models return no loss in that mode. |
-| **Repeat the first call** | Chosen. Its loss at the base is known, and it costs one forward pass per task. |
+| Repeat the first call | Built. Its loss at the base is known, and it costs one forward pass per task. |
 
-`integrations/loss_replay.py` keeps the batch, the modules' modes and the global generators' states, so dropout and sampled noise are the same. The call gets copies of the modules' buffers, tensors and lists.
+The patch keeps the batch, the modules' modes and the global generators' states, so dropout and sampled noise are the same. The call gets copies of the modules' buffers, tensors and lists.
 State outside the modules, or a parameter that the forward pass itself writes, is not restored. A call that fails is repeated with autograd, for gradient penalties; a second failure is logged and refuses nothing.
 
 The limit is a ratio times the larger of the first loss and a floor, times exp(c / n) for n terms. Tasks that this or the first rule refused, with 12 seeds of the small problems and from one step up:
@@ -64,9 +66,22 @@ The limit is a ratio times the larger of the first loss and a floor, times exp(c
 I had expected that the same batch needs no allowance for its size. The last row refutes that: correct training on other records often raises the loss of one or two. For the same reason, n counts items
 if the batch has a tensor with one value per item, such as a text's class. The constants were chosen on these tasks.
 
+An independent test then showed that a second call of the member's function is not harmless, so the check was removed and K43 stays open:
+
+- If the call fails on one rank after a collective, only that rank repeats it, and all ranks hang.
+- It refused correct training. A mean over the positive losses is NaN once the batch is learned, and a `TransformerEncoderLayer` with a float mask returned NaN without autograd.
+- `Embedding(max_norm=1)` writes in its forward pass, which changed the submitted weights. The distilgpt2 example counted the extra call as a repeated window.
+- Accumulation in a `Trainer` multiplied the floor, which hid a rise from 5.2 to 12.5.
+
+Still to try: the same check in the recipe trainer alone, where the library owns the loss function.
+
 ## What it misses
 
-A first batch whose loss stays below 6 or less than doubles, and most divergence with one or two terms per batch. None of six distilgpt2 tasks whose held-out loss rose by a factor of 1.5 to 3 was refused.
+- Every task of under four steps, and a divergence in about the last fifth of the steps or the last three. Losses that are not finite are ignored.
+- A loss that stays below 9, or that falls again without recovering. On the new seeds it refused 5 of 804 ruined classifiers, and in all 1 of 8 distilgpt2 tasks that diverged at 0.01.
+- Most divergence of a regression at batch size 1: it refused 30 of 248, against 163 of 183 at batch size 32.
+
+The withdrawn check still missed a first batch whose loss stays below 6 or less than doubles, and most divergence with one or two terms per batch. None of six distilgpt2 tasks whose held-out loss rose by a factor of 1.5 to 3 was refused.
 Repeating more batches would lower the limit for small batches, but their losses at the base need further calls.
 
 ## What no program can decide
@@ -75,6 +90,7 @@ Repeating more batches would lower the limit for small batches, but their losses
 - **A rise that correct training also causes.** Weight decay, the noise of DP-SGD and a restarted warmup raise the loss on purpose. The same optimizer may be a mistake, so each limit refuses a correct task or admits a harmful one.
   This does not show that the chosen limit is the best one.
 - **The member's own loop.** The library sees batches, gradients and weights, but has no loss function. The two functions above give it identical inputs.
+  A review refuted this for models that return their loss, which a forward hook can read. Nothing moved to the threat model.
 
 ## Rejected: a lower early limit for a pretrained model
 

@@ -1,4 +1,4 @@
-"""Counts the detections and false refusals of the divergence rules on the losses of real training.
+"""Counts the detections and false refusals of `find_divergence` on the losses of real training.
 
 `record PROBLEM...` prints one JSON line per task, and `report FILE...` applies the rule to them. A task
 is *honest* if its held-out loss rose by at most half of its magnitude, and *diverged* if by over twice that.
@@ -17,7 +17,7 @@ import torch
 from torch import nn
 from torch.nn import functional
 
-from bodega.integrations.divergence import compute_replay_limit, find_divergence
+from bodega.integrations.divergence import find_divergence
 
 STEP_COUNTS = (1, 2, 4, 6, 12, 24, 64)
 
@@ -29,13 +29,7 @@ def record_task(name, model, optimizer, compute_loss, batches, held_out, term_co
         with torch.no_grad():
             return compute_loss(model.eval(), held_out).item()
 
-    def repeat_first_batch():
-        with torch.no_grad(), torch.random.fork_rng([]):
-            torch.set_rng_state(generator_state)
-            with torch.autocast("cpu", torch.float16, enabled=scaler.is_enabled()):
-                return compute_loss(model.train(), batches[0]).item()
-
-    initial_loss, losses, generator_state = evaluate_model(), [], torch.get_rng_state()
+    initial_loss, losses = evaluate_model(), []
     scheduler = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: min(1, (step + 1) / warmup_steps))
     scaler = torch.GradScaler("cpu", enabled="fp16" in name)
     for batch in batches:
@@ -48,8 +42,7 @@ def record_task(name, model, optimizer, compute_loss, batches, held_out, term_co
         scheduler.step()
         losses.append(loss.item())
         if len(losses) in STEP_COUNTS and all(tensor.isfinite().all() for tensor in model.parameters()):
-            row = [name, initial_loss, evaluate_model(), term_count, losses, repeat_first_batch()]
-            print(json.dumps(row), flush=True)
+            print(json.dumps([name, initial_loss, evaluate_model(), term_count, losses]), flush=True)
 
 
 def compute_small_loss(name, model, rows):
@@ -105,13 +98,11 @@ def record_language_problem(seed):
 def print_report(paths):
     counts = collections.defaultdict(lambda: np.zeros(2, int))
     for line in (line for path in paths for line in Path(path).read_text().splitlines()):
-        name, initial_loss, final_loss, term_count, losses, replay_loss = json.loads(line)
+        name, initial_loss, final_loss, term_count, losses = json.loads(line)
         rise = (final_loss - initial_loss) / abs(initial_loss)
         kind = "honest" if rise <= 0.5 else "worse" if rise <= 2 else "diverged"
         sizes = np.full(len(losses), term_count)
         is_refused = find_divergence(np.array(losses), sizes, sizes) is not None
-        if np.isfinite(losses[0]) and (np.isfinite(replay_loss) or name != "fp16"):
-            is_refused |= not replay_loss <= compute_replay_limit(losses[0], term_count)
         counts[kind, name if len(losses) > 3 else "under 4 steps"] += (is_refused, 1)
     for (kind, name), (refused_count, task_count) in sorted(counts.items()):
         print(f"{kind}, {name}: {refused_count} of {task_count} refused")

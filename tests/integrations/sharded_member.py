@@ -63,8 +63,7 @@ def train_with_overflows(client):
 
     def compute_loss(model, ids):
         loss = model(ids)["loss"]
-        overflows = torch.is_grad_enabled() and next(call_numbers) in (1, 6)
-        return loss + model(torch.tensor([-1]))["loss"] * (torch.inf if overflows else 0)
+        return loss + model(torch.tensor([-1]))["loss"] * (torch.inf if next(call_numbers) in (1, 6) else 0)
 
     model, scaler, call_numbers = fully_shard(CountingModel()), torch.GradScaler("cpu"), itertools.count()
     for task in iter_uneven_tasks(client):

@@ -239,12 +239,7 @@ def test_every_step_of_a_warmup_changes_the_model(fractional_cluster, create_arg
 
 def test_tasks_have_different_random_draws(counting_run, create_arguments):
     model, draws = LabelledModel(), []
-
-    def record_draw(*_):
-        if torch.is_grad_enabled():  # The divergence check repeats a task's first draw.
-            draws.append(torch.rand(1, dtype=torch.float64).item())
-
-    model.register_forward_pre_hook(record_draw)
+    model.register_forward_pre_hook(lambda *_: draws.append(torch.rand(1, dtype=torch.float64).item()))
     with counting_run.create_client() as client:
         train_remaining_records(client, create_arguments(), model)
     assert len(set(draws)) == len(draws) >= RECORD_COUNT / 4

@@ -4,7 +4,6 @@
 import dataclasses
 import functools
 import itertools
-import random
 
 import pytest
 
@@ -16,7 +15,6 @@ import torch
 
 import bodega
 from bodega.integrations.huggingface import train_task
-from bodega.integrations.loss_replay import LossReplay
 from bodega.integrations.pytorch import train_model
 from tests.integrations.counting import RECORD_COUNT
 from tests.integrations.counting_model import CountingModel
@@ -96,6 +94,7 @@ def test_summed_loss_is_compared_per_token(tasks):
         train_with_pytorch(next(tasks), model, loss_reduction="sum")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K43: no loss follows the last step")
 def test_task_that_diverges_in_its_only_step_is_refused(tasks):
     def compute_loss(model, ids):
         return (model.counts[ids] + 1).square().sum()
@@ -109,56 +108,3 @@ def test_task_that_diverges_in_its_only_step_is_refused(tasks):
             transform=lambda row: row["id"],
             batch_size=16,
         )
-
-
-class OvershootingModel(CountingModel):
-    """It has the gradient of CountingModel. Its loss is 4, plus `slope` after the 8 batches of a task."""
-
-    def __init__(self, slope):
-        super().__init__()
-        self.slope, self.call_count = slope, 0
-        self.register_buffer("item_count", torch.zeros(()), persistent=False)
-
-    def forward(self, input_ids, labels):
-        self.call_count += 1
-        self.item_count += len(input_ids)
-        loss = 2 * super().forward(input_ids[:, 0])["loss"]
-        return {"loss": loss - loss.detach() + 4 + (self.slope if self.call_count > 8 else 0)}
-
-
-def encode_labeled_tokens(row):
-    return {"input_ids": [row["id"]] * 32, "labels": [0] * 32}
-
-
-@pytest.mark.parametrize("slope", [8, float("nan")])
-def test_rise_that_no_step_shows_is_refused(counting_run, tasks, train_records, slope):
-    with pytest.raises(bodega.InputError, match=f"from 4 to {4 + slope} on the task's first batch"):
-        train_records(task := next(tasks), OvershootingModel(slope), transform=encode_labeled_tokens)
-    model = OvershootingModel(1)
-    assert train_records(task, model, transform=encode_labeled_tokens).accepted
-    assert (model.call_count, model.item_count) == (8, 16)
-    assert list(filter(None, counting_run.fetch_counts())) == [1] * 16
-
-
-def test_mislabeled_texts_in_the_first_batch_of_a_classifier_are_accepted(tasks, train_records):
-    assert train_records(next(tasks), OvershootingModel(8)).accepted
-
-
-def test_replay_has_the_same_input_and_random_numbers_and_restores_the_generators():
-    def compute_loss(data):
-        values = data.pop("values").add_(1).detach().requires_grad_()
-        return values.sum() + torch.rand(()) + random.random()
-
-    replay = LossReplay(CountingModel(), compute_loss, data := {"values": torch.ones(2)})
-    expected_loss = compute_loss(data).item()
-    generator_state = torch.manual_seed(1).get_state()
-    assert replay.compute_final_loss() == expected_loss
-    assert torch.equal(torch.get_rng_state(), generator_state)
-
-
-def test_replay_supports_a_gradient_penalty():
-    def compute_loss(data):
-        return torch.autograd.grad((data * model.counts).sum(), model.counts)[0]
-
-    model = CountingModel()
-    assert LossReplay(model, compute_loss, 3).compute_final_loss() == 3

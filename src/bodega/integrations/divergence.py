@@ -1,7 +1,6 @@
 """Decides from the losses of a task's steps whether its training has diverged (journal/diverged-tasks.md).
 
-Each step's loss is of another batch, so a rise counts only if the variation between batches cannot explain
-it. The first batch's loss at the final weights has no such variation, and also covers the last step.
+Each loss is of another batch, so a rise counts only if the variation between batches cannot explain it.
 benchmarks/aggregation_quality/diverged_tasks.py counts the detections and the false refusals.
 """
 
@@ -19,19 +18,12 @@ _MIN_REFERENCE_LOSS = 3.0
 # A mean of n squared errors may be near 0 by chance, so the required ratio grows by exp(this / n).
 _SMALL_SAMPLE_LOG_RATIO = 18.0
 _MIN_STANDARD_DEVIATIONS = 3.0  # Of the log loss between batches, if the reference is a single step.
-_MIN_REPLAY_LOSS_RATIO = 2.0
 
 
 class Divergence(NamedTuple):
     initial_loss: float
     final_loss: float  # The median of the last `final_step_count` steps.
     final_step_count: int
-
-
-def compute_replay_limit(initial_loss: float, term_count: float, previous_loss: float = 0.0) -> float:
-    """Return the largest loss that correct training leaves on a batch whose loss was `initial_loss`."""
-    reference_loss = max(abs(initial_loss), _MIN_REFERENCE_LOSS, previous_loss)
-    return reference_loss * _MIN_REPLAY_LOSS_RATIO * math.exp(_SMALL_SAMPLE_LOG_RATIO / term_count)
 
 
 def find_divergence(

@@ -95,10 +95,9 @@ def train_task(
             with isolate_model(model):
                 trainer = _create_trainer(combined_class, dataset, model, args, trainer_options)
                 step_losses = trainer.train_records(count_tokens)
-                if not allow_rising_loss:
-                    step_losses.check_divergence(model, distributed_task.ranks)
-                step_losses.discard_replay()
                 del trainer  # The submission does not need the optimizer's state.
+            if not allow_rising_loss:
+                step_losses.check_divergence(model, distributed_task.ranks)
     return submit_weights(task, model, wait=wait)
 
 

@@ -239,24 +239,10 @@ class _TaskOptimization(_AutomaticOptimization):
             raise InputError("fit_task does not support an optimizer that calls its closure more than once")
         self._has_run_batch = True
         self._batch_context.enter_context(self.recorder.train_batch(self.batch))
-        strategy = self.trainer.strategy
-        strategy.training_step = functools.partial(self._compute_loss, strategy.training_step)
-        try:
-            result = super()._training_step(kwargs)
-        finally:
-            del strategy.training_step
+        result = super()._training_step(kwargs)
         if result.closure_loss is None:
             self._batch_context.close()  # Raises InputError, because no backward pass follows.
         return result
-
-    def _compute_loss(self, training_step: Callable[..., Any], data: Any, *arguments: Any) -> Any:
-        def compute_batch_loss(data: Any) -> Any:
-            if self.trainer.training:
-                return training_step(data, *arguments)
-            with patch.object(self._module, "log"):  # The divergence check runs after `trainer.fit`.
-                return training_step(data, *arguments)
-
-        return self.recorder.losses.compute_loss(self._module, compute_batch_loss, data, self.batch)
 
     def _make_zero_grad_fn(self, batch_idx: int, optimizer: Any) -> Callable[[], None] | None:
         run_hooks: Any = super()._make_zero_grad_fn(0, optimizer)

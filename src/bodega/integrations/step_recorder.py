@@ -28,7 +28,7 @@ class StepRecorder:
         self, model: torch.nn.Module, loader: StepLoader, scaler: Any, missing_gradient_advice: str
     ) -> None:
         discard_scaler_step(scaler)
-        self.losses = StepLosses(has_scaler=scaler is not None)
+        self.losses = StepLosses()
         self._model = model
         self._is_sharded = is_model_sharded(model)
         self._parameters: list[torch.nn.Parameter] = []

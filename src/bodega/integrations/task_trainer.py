@@ -13,7 +13,7 @@ import torch
 from transformers import Trainer
 
 from bodega.integrations.batch_fields import move_to_device
-from bodega.integrations.collation import CollatedBatch, Collator
+from bodega.integrations.collation import Collator
 from bodega.integrations.distributed import DistributedTask
 from bodega.integrations.optimizer_step import (
     has_learning_rate,
@@ -35,7 +35,6 @@ class TaskTrainer(Trainer):
     callback_handler: Any
     control: Any
     lr_scheduler: Any
-    _training_batch: CollatedBatch | None = None  # Set during `training_step`, until its first loss.
 
     def __init__(self, dataset: TaskDataset, **options: Any) -> None:
         self._task_dataset = dataset
@@ -150,27 +149,15 @@ class TaskTrainer(Trainer):
         if not inputs:
             return torch.zeros((), device=self.args.device)
         self.current_gradient_accumulation_steps = self._step_batch_count
-        self._training_batch = batch = next(self._step_batches)
+        batch = next(self._step_batches)
         self.accelerator.backward = functools.partial(self._recorder.run_backward, self.accelerator.backward)
         try:
             with self._recorder.train_batch(batch):
                 loss = super().training_step(model, inputs, *args, **kwargs)
         finally:
             del self.accelerator.backward
-            self._training_batch = None
         self._recorder.add_batch_loss(loss)
         return torch.zeros_like(loss) if batch.is_filler else loss
-
-    def compute_loss(self, model: torch.nn.Module, inputs: Any, *args: Any, **kwargs: Any) -> Any:
-        compute_own_loss = super().compute_loss
-
-        def compute_batch_loss(data: Any) -> Any:
-            return compute_own_loss(model, data, *args, **kwargs)
-
-        batch, self._training_batch = self._training_batch, None
-        if batch is None:
-            return compute_batch_loss(inputs)
-        return self._recorder.losses.compute_loss(model, compute_batch_loss, inputs, batch)
 
     def _track_num_input_tokens(self, inputs: dict[str, Any]) -> None:
         if inputs:

@@ -84,7 +84,6 @@ def train_model(
     gradient is that of the mean or the sum over all of its batches and ranks. `autocast_dtype=torch.float16`
     implies a GradScaler, unless `scaler` is given. `after_step` may log, evaluate, or call `task.stop()`.
     A task whose loss has diverged raises InputError instead of being submitted, unless `allow_rising_loss`.
-    That check calls `compute_loss` once more, on the first batch and under `torch.no_grad()`.
 
     `transform`, `split_row` and `pack_length` are those of TaskDataset, `wait` is that of `submit_weights`,
     and `loader_options`, such as `num_workers` and `pin_memory`, are passed to DataLoader.
@@ -172,9 +171,7 @@ class _Trainer:
         discard_scaler_step(scaler)
         self._scaler = scaler
         self._statistics = RunningStatistics(model)
-        self.step_losses = StepLosses(
-            has_scaler=scaler is not None, is_summed=options.loss_reduction == "sum"
-        )
+        self.step_losses = StepLosses(is_summed=options.loss_reduction == "sum")
         self._optimizer: Any = None
         self._scheduler: Any = None
         self._step_number = self._scheduled_step_count = 0
@@ -203,7 +200,6 @@ class _Trainer:
         """The gradients and the optimizer's state are not needed to submit, or to retry after an error."""
         reshard_model(self._model)
         self._model.zero_grad()
-        self.step_losses.discard_replay()
         self._optimizer = self._scheduler = None
 
     def _create_optimizer_and_scheduler(self, step_count: int) -> None:
@@ -243,21 +239,17 @@ class _Trainer:
             tensor.grad is not None for group in self._optimizer.param_groups for tensor in group["params"]
         )
 
-    def _compute_loss(self, data: Any) -> torch.Tensor:
-        dtype = self._options.autocast_dtype
-        with torch.autocast(self._device.type, dtype) if dtype else contextlib.nullcontext():
-            return self._options.compute_loss(self._model, move_to_device(data, self._device))
-
     def _run_backward_pass(self, batch: CollatedBatch, step: list[CollatedBatch]) -> torch.Tensor:
         """Add the batch's gradient, and return its term of the step's loss."""
-        had_gradient = batch is not step[0] and self._has_gradient()
+        dtype, had_gradient = self._options.autocast_dtype, batch is not step[0] and self._has_gradient()
         with contextlib.ExitStack() as contexts:
             if self._defers_reduction and batch is not step[-1]:
                 contexts.enter_context(self._model.no_sync())
             if batch.is_filler:
                 contexts.enter_context(zero_new_gradients(self._parameters))
                 contexts.enter_context(self._statistics.exclude_batches())
-            loss = self.step_losses.compute_loss(self._model, self._compute_loss, batch.data, batch)
+            with torch.autocast(self._device.type, dtype) if dtype else contextlib.nullcontext():
+                loss = self._options.compute_loss(self._model, move_to_device(batch.data, self._device))
             if not (isinstance(loss, torch.Tensor) and loss.numel() == 1 and loss.requires_grad):
                 raise InputError(
                     f"compute_loss returned {loss!r:.80}, expected a scalar tensor that requires a gradient; "
