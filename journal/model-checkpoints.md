@@ -46,3 +46,8 @@ So the gain is real for a few members with tasks of seconds, and nothing at the 
 With 36,864 tensors, `init` spent 80% of its 12.8 s on writing and parsing the schema as TOML, and every process parsed it again. A compressed schema gives 4.9 s. A submission spent seconds in the check for weights that are passed as a delta, which now samples 1,024 tensors: 2.2-2.7 s instead of 5.5-8.4. The other 4 s of such a task were not profiled.
 
 With checkpoints, a lone member of 124 million parameters waited 3.4-4.5 s with two slices in progress, and 2.5-3.0 s with four, in one run each. The second run also had another change to the downloads.
+
+## On an idle machine
+
+With 32 cores, the default scenario took 11.6-12.7 CPU-ms before checkpoints and 11.7-12.1 with them, in three alternating runs that counted no third copies.
+After their removal, and with third copies counted, it takes 13.8-14.0, and downloads have grown from 0.68-0.69 to 0.72-0.74 B per parameter. The cause of that growth is not traced.

@@ -153,7 +153,16 @@ def test_tokens_and_labels_equal_those_of_trl(row, is_assistant_only):
 
 
 @pytest.mark.parametrize(
-    ("program_index", "text_field"), [(0, None), (1, None), (0, ["clean"]), (0, ["prompt", "clean"])]
+    ("program_index", "text_field"),
+    [
+        (0, None),
+        (1, None),
+        (0, ["clean"]),
+        (0, ["prompt", "clean"]),
+        pytest.param(
+            1, ["clean"], marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="K270")
+        ),
+    ],
 )
 def test_documented_programs_train_the_selected_fields_whole(program_index, text_field):
     text = f"{program_index} {text_field}" + " word" * 250
