@@ -26,6 +26,7 @@ import transformers  # noqa: E402
 import trl  # noqa: E402
 
 from bodega.integrations.huggingface import train_task  # noqa: E402
+from bodega.integrations.pytorch import TaskDataset  # noqa: E402
 from bodega.integrations.recipes import load_recipe  # noqa: E402
 from bodega.integrations.recipes.encoding import encode_record  # noqa: E402
 from bodega.integrations.recipes.loading import build_recipe, describe_recipe_model  # noqa: E402
@@ -159,9 +160,8 @@ def test_tokens_and_labels_equal_those_of_trl(row, is_assistant_only):
         (1, None),
         (0, ["clean"]),
         (0, ["prompt", "clean"]),
-        pytest.param(
-            1, ["clean"], marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="K270")
-        ),
+        (1, ["clean"]),
+        (1, ["prompt", "clean"]),
     ],
 )
 def test_documented_programs_train_the_selected_fields_whole(program_index, text_field):
@@ -180,6 +180,17 @@ def test_documented_programs_train_the_selected_fields_whole(program_index, text
         exec(program.replace("stop_on_signals=True", f"{text_field=}"), {})
     assert len(expected) == 2
     assert sorted(sequences) == sorted(window["input_ids"] for window in expected)
+
+
+def test_wrapped_split_row_uses_the_tagged_field_and_a_direct_call_must_name_it():
+    loaded, row = load_recipe("member.toml"), {"messages": [QUESTION, ANSWER], "clean": "Wrapped"}
+    expected = encode_record(row, ["clean"], loaded.recipe, loaded.tokenizer)
+    with bodega.Client("member.toml", [row], text_field="clean") as client:
+        dataset = TaskDataset(next(client.iter_tasks()), split_row=lambda row: loaded.split_row(dict(row)))
+        assert list(dataset) == expected
+        with pytest.raises(bodega.InputError, match="text_field is unknown"):
+            loaded.split_row(row)
+    assert loaded.split_row(row, text_field="clean") == expected
 
 
 def test_a_malformed_record_is_refused_or_declined():

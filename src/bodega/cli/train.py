@@ -31,8 +31,7 @@ from bodega.cli.signals import (
 from bodega.cli.training_progress import TrainingProgress
 from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
 from bodega.client.fake_training import run_fake_training
-from bodega.client.recipe import choose_text_field, find_pinned_recipe
-from bodega.client.sources.options import SourceOptions
+from bodega.client.recipe import find_pinned_recipe
 from bodega.client.statistics import StepStatistics
 from bodega.client.stopping import WARNING_SIGNAL, Deadline
 from bodega.client.task import DEFAULT_BATCH_SIZE, Task
@@ -148,7 +147,9 @@ def train_records(
             raise click.UsageError("--base-model applies only to a run that has a recipe")
         trainer = _load_function("--trainer", trainer_name, "weights", "batches") if trainer_name else None
         recipe_trainer = (
-            _create_recipe_trainer(client.credentials, base_model_path, batch_size, client_options)
+            _create_recipe_trainer(
+                client.credentials, base_model_path, batch_size, client_options["skip_invalid"]
+            )
             if pinned
             else None
         )
@@ -225,15 +226,14 @@ def _create_recipe_trainer(
     credentials: Credentials,
     base_model_path: Path | None,
     batch_size: int | None,
-    client_options: dict[str, Any],
+    skip_invalid: bool,
 ) -> "RecipeTrainer":
     with require_huggingface_extra():
         from bodega.integrations.recipes import load_recipe
         from bodega.integrations.recipes.trainer import RecipeTrainer
 
     loaded = load_recipe(credentials, base_model=base_model_path)
-    options = SourceOptions(choose_text_field(client_options["text_field"], credentials.manifest))
-    trainer = RecipeTrainer(loaded, options.field_paths, batch_size, client_options["skip_invalid"])
+    trainer = RecipeTrainer(loaded, batch_size, skip_invalid)
     click.echo(f"Fine-tuning {loaded.recipe.model.name} on {trainer.device}.", err=True)
     return trainer
 

@@ -1,5 +1,6 @@
 """A task's records as the items of a PyTorch dataset, and the marks that follow from the items' states."""
 
+import contextvars
 import hashlib
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any, NamedTuple, TypeAlias
@@ -15,6 +16,9 @@ from bodega.integrations.token_counts import sum_token_counts
 from bodega.protocol.errors import InputError
 
 RowSplitter: TypeAlias = Callable[[dict[str, Any]], Iterable[Any]]
+
+# The `text_field` of the task's client, while a TaskDataset calls `split_row`.
+TAGGED_FIELD_PATHS = contextvars.ContextVar[tuple[str, ...]]("tagged_field_paths", default=())
 
 
 class _TransformedWindow(NamedTuple):
@@ -52,7 +56,10 @@ class TaskDataset(Dataset[Any]):
         self._transform = transform
         self._account = get_account(task)
         self._dataset_number = self._account.open_dataset(task)
-        self._set_windows(*self._task.call_task(lambda task: self._read_windows(task, split_row)))
+        context = contextvars.copy_context()
+        self._set_windows(
+            *self._task.call_task(lambda task: context.run(self._read_windows, task, split_row))
+        )
 
     def __len__(self) -> int:
         return len(self._windows)
@@ -188,6 +195,7 @@ class TaskDataset(Dataset[Any]):
 
     def _read_windows(self, task: Task, split_row: RowSplitter | None) -> tuple[list[Any], list[int]]:
         """Return the windows of the task's untrained records, and the record id of each."""
+        TAGGED_FIELD_PATHS.set(task._state.field_paths)
         windows: list[Any] = []
         record_ids: list[int] = []
         for record_id, row in self._account.iter_rows(task):

@@ -13,7 +13,9 @@ from typing import Any, TypeAlias
 
 from bodega.client.recipe import Recipe
 from bodega.client.sources.identity import InvalidRecordError, select_values
+from bodega.client.sources.options import SourceOptions
 from bodega.integrations.batch_fields import IGNORED_LABEL
+from bodega.integrations.task_dataset import TAGGED_FIELD_PATHS
 from bodega.protocol.errors import InputError
 
 logger = logging.getLogger(__name__)
@@ -44,12 +46,22 @@ class RecordEncoder:
 
     recipe: Recipe
     tokenizer: Any
-    field_paths: Sequence[str]
     skip_invalid: bool = False
 
-    def __call__(self, row: Mapping[str, Any]) -> list[dict[str, list[int]]]:
+    def __call__(
+        self, row: Mapping[str, Any], *, text_field: str | Sequence[str] | None = None
+    ) -> list[dict[str, list[int]]]:
+        """`text_field` defaults to that of the client whose task a connector is reading."""
+        field_paths = (
+            TAGGED_FIELD_PATHS.get() if text_field is None else SourceOptions(text_field).field_paths
+        )
+        if not field_paths:
+            raise InputError(
+                "split_row was called directly, so the client's text_field is unknown; pass it to a "
+                "connector as split_row=..., or call split_row(row, text_field=...)"
+            )
         try:
-            return encode_record(row, self.field_paths, self.recipe, self.tokenizer)
+            return encode_record(row, field_paths, self.recipe, self.tokenizer)
         except InvalidRecordError as error:
             if not self.skip_invalid:
                 raise InputError(

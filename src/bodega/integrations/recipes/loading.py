@@ -38,7 +38,7 @@ class LoadedRecipe(NamedTuple):
     @property
     def split_row(self) -> RecordEncoder:
         """The `split_row` for `train_model` and the other connectors. It does not refer to the model."""
-        return RecordEncoder(self.recipe, self.tokenizer, self.recipe.field_paths)
+        return RecordEncoder(self.recipe, self.tokenizer)
 
 
 def load_recipe(

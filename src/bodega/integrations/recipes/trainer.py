@@ -2,7 +2,6 @@
 
 import functools
 import time
-from collections.abc import Sequence
 from typing import Any
 
 import torch
@@ -27,16 +26,14 @@ def choose_device() -> torch.device:
 class RecipeTrainer:
     """`max_batch_size` bounds the sequences of a forward pass. Accumulation gives the recipe's step size."""
 
-    def __init__(
-        self, loaded: LoadedRecipe, field_paths: Sequence[str], max_batch_size: int | None, skip_invalid: bool
-    ) -> None:
+    def __init__(self, loaded: LoadedRecipe, max_batch_size: int | None, skip_invalid: bool) -> None:
         model, self._tokenizer, self._recipe = loaded
         self.device = choose_device()
         self.statistics: StepStatistics | None = None  # Replaced as a whole, since another thread reads it.
         self._model = model.to(self.device)
         if self._recipe.gradient_checkpointing:
             model.activation_checkpointing_enable()
-        self._encode_row = RecordEncoder(self._recipe, self._tokenizer, field_paths, skip_invalid)
+        self._encode_row = RecordEncoder(self._recipe, self._tokenizer, skip_invalid)
         step_size = self._recipe.optimizer.batch_size
         sizes = range(1, min(step_size, max_batch_size or _DEFAULT_MAX_BATCH_SIZE) + 1)
         self._batch_size = max(size for size in sizes if step_size % size == 0)
