@@ -13,6 +13,7 @@ from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import start_cluster, stop_cluster
 from bodega.node.parameter_record import RECORD_FILE_NAME, read_record
 from bodega.node.supervisor import stop_nodes
+from bodega.protocol.run_settings import LIMIT_SECTIONS
 from tests.cluster.commands import (
     check_model,
     get_status,
@@ -99,7 +100,7 @@ def test_an_edited_cluster_file_issues_no_credentials(cluster, tmp_path):
 
 def test_the_settings_command_needs_finalization_and_the_next_run_inherits_its_change(tmp_path):
     cluster = initialize_cluster(tmp_path / "cluster", dataclasses.replace(OPTIONS, cluster_version=4))
-    change = ["settings", cluster.path, "--lease-seconds", 90, "--json"]
+    change = ["settings", cluster.path, "--lease-seconds", 90, "--max-pending-bytes", 10**9, "--json"]
     try:
         run_command("up", cluster.path, "--detach")
         assert "--lease-seconds 30\n" in run_command("settings", cluster.path).stdout
@@ -108,11 +109,14 @@ def test_the_settings_command_needs_finalization_and_the_next_run_inherits_its_c
         assert json.loads(run_command(*change).stdout) == {
             "lease_seconds": 90,
             "progress_timeout_seconds": 3600,
+            **dict.fromkeys(LIMIT_SECTIONS, 0),
+            "max_pending_bytes": 10**9,
         }
     finally:
         stop_cluster(cluster)
     following = initialize_cluster(tmp_path / "next", ClusterOptions(previous_run_path=cluster.path))
     assert following.read_config().plan.manifest.lease_seconds == 90
+    assert following.read_config().plan.settings["store"] == {"max_pending_bytes": 10**9}
 
 
 def test_confirm_config_adds_a_record_but_replaces_none(cluster):

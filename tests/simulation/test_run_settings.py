@@ -10,6 +10,7 @@ from bodega.protocol.errors import InputError, NoProgressError
 from bodega.protocol.features import SUPPORTED_FEATURES
 from bodega.protocol.ledger_messages import GetLedgerSummary, OpenSession, RenewSession
 from bodega.protocol.run_settings import ChangeRunSettings, RunSettings
+from bodega.protocol.shard_messages import ClaimTags
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.runtime.disk import Disk
 from bodega.runtime.environment import Runtime
@@ -122,3 +123,31 @@ def test_changes_under_load_cost_no_lease_and_invalid_ones_change_nothing():
         assert await change_settings(cluster) == RunSettings(1.0, 3600.0)
 
     check_scenario(change_repeatedly, lease_seconds=10.0)
+
+
+@pytest.mark.parametrize("name", ["max_sessions_per_member", "max_open_tags_per_member"])
+def test_a_quota_applies_without_a_restart_survives_one_and_is_lifted_by_zero(name):
+    async def change_quota(cluster, call_leader, opening):
+        session_id = (await call_leader(opening)).session_id
+        await call_leader(ClaimTags(0, session_id, bytes(15) + b"a"))
+        await change_settings(cluster, **{name: 1})
+        await asyncio.sleep(0.5)
+        request = opening if "sessions" in name else ClaimTags(0, session_id, bytes(15) + b"b")
+        call = asyncio.create_task(call_leader(request))
+        await asyncio.sleep(5)
+        await restart_servers(cluster, get_replicas(cluster, LEDGER_GROUP))
+        await asyncio.sleep(10)
+        assert not call.done()
+        await change_settings(cluster, **{name: 0})
+        await call
+
+    check_with_member(change_quota, lease_seconds=120.0)
+
+
+def test_a_store_quota_below_the_size_of_an_update_is_refused():
+    async def change_quota(cluster):
+        with pytest.raises(InputError, match="member_quota_bytes=8 must hold two updates"):
+            await change_settings(cluster, member_quota_bytes=8)
+        assert (await change_settings(cluster, member_quota_bytes=2**33)).member_quota_bytes == 2**33
+
+    check_scenario(change_quota)

@@ -28,6 +28,7 @@ from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.receipts import is_valid_blob_receipt
 from bodega.protocol.store_messages import ReadBlobs, ReadChunk
 from bodega.protocol.tensors import encode_update
+from bodega.protocol.topology import ControlState
 from bodega.protocol.upload_messages import UploadChunk
 from bodega.runtime.checked_file import write_checked_file
 from bodega.runtime.disk import Disk
@@ -249,6 +250,29 @@ def test_uploads_are_refused_until_aggregation_catches_up(tmp_path, settings, me
         await cluster.submit_update("c")
 
     run_scenario(tmp_path, scenario, store_count=1, **settings)
+
+
+@pytest.mark.parametrize(
+    ("limits", "message"),
+    [
+        ({"member_quota_bytes": 3000}, "quota of 3000"),
+        ({"max_pending_update_count": 2}, "2 updates behind"),
+        ({"max_pending_bytes": 1}, "2 updates behind"),
+    ],
+)
+def test_the_limits_of_the_control_state_replace_the_configured_ones(tmp_path, limits, message):
+    async def scenario(cluster):
+        for update_id in "ab":
+            await cluster.submit_update(update_id)
+        await wait_until(lambda: cluster.get_metric("store-0", "pending_update_count") == 2)
+        context = cluster.services["store-0"]._admission._get_limit.__self__
+        context.control.state = ControlState(context.router.topology, limits=limits)
+        with pytest.raises(RequestRefusedError, match=message):
+            await send_chunks(cluster, "update.1.c", cluster.create_update()[1])
+        context.control.state = ControlState(context.router.topology)
+        await cluster.submit_update("c")
+
+    run_scenario(tmp_path, scenario, store_count=1)
 
 
 def test_update_larger_than_the_quota_fails(tmp_path):

@@ -25,6 +25,7 @@ from bodega.protocol.identity import Peer, Role
 from bodega.protocol.key_messages import EvaluateElements
 from bodega.protocol.limits import MAX_BLINDED_ELEMENTS
 from bodega.protocol.manifest import TagScheme
+from bodega.protocol.topology import ControlState
 from bodega.runtime.checked_file import write_checked_file
 from bodega.runtime.disk import Disk
 from bodega.tagging import libsodium, ristretto255
@@ -269,3 +270,25 @@ def test_unreadable_quota_file_is_refused_and_left_untouched(tmp_path):
     with pytest.raises(CorruptionError, match="delete it to reset"):
         EvaluationQuota(Disk(), path, 10, None)
     assert path.read_bytes() == truncated_content
+
+
+@pytest.mark.parametrize(
+    ("limit", "may_raise", "expected_limit"), [(10, False, 10), (500, False, 100), (500, True, 500)]
+)
+def test_the_ledger_raises_the_quota_only_if_the_key_node_allows_it(
+    tmp_path, limit, may_raise, expected_limit
+):
+    async def run_scenario():
+        cluster = KeyCluster(tmp_path)
+        async with cluster.run_service(
+            max_evaluations_per_member=100, ledger_may_raise_quota=may_raise
+        ) as service:
+            await evaluate_elements(service, MEMBER, 1)
+            control = service._context.control
+            control.state = ControlState(cluster.topology, limits={"max_evaluations_per_member": limit})
+            control.changed.notify_waiters()
+            await evaluate_elements(service, MEMBER, 1)
+            with pytest.raises(QuotaExceededError, match=f"2 of its {expected_limit} evaluations"):
+                await evaluate_elements(service, MEMBER, expected_limit)
+
+    asyncio.run(run_scenario())

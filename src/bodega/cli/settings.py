@@ -12,6 +12,7 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.upgrades.releases import require_cluster_version
 from bodega.protocol.errors import UpgradeNotFinalizedError
 from bodega.protocol.run_settings import (
+    LIMIT_SECTIONS,
     SETTING_METADATA,
     ChangeRunSettings,
     RunSettings,
@@ -39,6 +40,7 @@ def change_settings(cluster: ClusterDirectory, as_json: bool, **options: float |
     """Print or change the settings of the running cluster.
 
     A longer timeout applies at once. A shorter one applies to the sessions that open later.
+    A quota or limit replaces the value in each node's configuration, and 0 restores that value.
     """
     changes = {name: value for name, value in options.items() if value is not None}
 
@@ -58,9 +60,16 @@ def change_settings(cluster: ClusterDirectory, as_json: bool, **options: float |
     settings = asyncio.run(send_changes())
     if changes:
         cluster.save_run_settings(settings)
-        print_progress("Changed. An open session keeps at least the timeouts that it was opened with.")
+        print_progress("Changed.")
+    if changes.keys() & {"lease_seconds", "progress_timeout_seconds"}:
+        print_progress("An open session keeps at least the timeouts that it was opened with.")
+    if changes.get("max_evaluations_per_member"):
+        print_progress(
+            "A key node keeps its own quota if that is lower, unless it sets ledger_may_raise_quota."
+        )
     if as_json:
         print_json(settings)
         return
     for name, value in msgspec.structs.asdict(settings).items():
-        click.echo(f"{_format_option(name)} {value:.15g}")
+        note = "  # Each node's configuration applies." if name in LIMIT_SECTIONS and not value else ""
+        click.echo(f"{_format_option(name)} {value:.15g}{note}")

@@ -62,6 +62,7 @@ from bodega.protocol.manifest import (
 from bodega.protocol.model_metadata import mark_buffers
 from bodega.protocol.run_parameters import compute_run_parameters
 from bodega.protocol.run_settings import (
+    LIMIT_SECTIONS,
     get_initial_settings,
 )
 from bodega.protocol.topology import ProcessRole, Topology
@@ -299,7 +300,10 @@ def _inherit_options(options: ClusterOptions, previous: ClusterPlan) -> ClusterO
             "download_encoding": get_download_option(manifest, previous.enabled_features),
         }
     values = {name: value for name, value in values.items() if getattr(options, name) is None}
-    settings = merge_settings(previous.settings, options.settings)
+    settings = previous.settings
+    for name, limit in run_settings.get_limits().items():
+        settings = merge_settings(settings, {LIMIT_SECTIONS[name]: {name: limit}})
+    settings = merge_settings(settings, options.settings)
     return dataclasses.replace(options, settings=settings, **values)
 
 

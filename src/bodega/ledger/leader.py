@@ -45,6 +45,7 @@ from bodega.protocol.member_messages import MAX_NAMES_PER_MESSAGE, ListMemberNam
 from bodega.protocol.revocations import is_member_revoked
 from bodega.protocol.run_settings import (
     ChangeRunSettings,
+    check_member_quota,
     validate_changes,
 )
 from bodega.protocol.topology import ControlState
@@ -64,6 +65,7 @@ _CONTROL_COMMANDS = (
     commands.TopologyCommand,
     commands.RevokeCommand,
     commands.ClusterVersionCommand,
+    commands.SettingsCommand,
     commands.FeatureCommand,
 )
 
@@ -186,7 +188,8 @@ class LedgerLeader:
         opening = commands.Opening(peer.member_number, peer.name, request.opening_id)
         key = request.opening_id or object()  # Without an id, every request opens a session.
         is_repeated = key in pending or self._state.find_session(opening)
-        if session_count >= self._settings.max_sessions_per_member and not is_repeated:
+        max_count = self._state.settings.max_sessions_per_member or self._settings.max_sessions_per_member
+        if session_count >= max_count and not is_repeated:
             message = f"member {peer.name!r} has {session_count} open sessions, which is its quota"
             raise RequestRefusedError(message, retry_after_seconds=1.0)
         pending[key] += 1
@@ -411,6 +414,7 @@ class LedgerLeader:
 
     async def change_settings(self, peer: Peer, request: ChangeRunSettings) -> Any:
         validate_changes(self._state.settings, request.changes)
+        check_member_quota(self._config, request.changes.get("member_quota_bytes", 0))
         if request.changes:
             return await self._commit_command(commands.SettingsCommand(request.changes))
         await self._leadership.confirm_leadership()

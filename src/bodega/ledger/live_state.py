@@ -137,6 +137,7 @@ class LiveState(msgspec.Struct):
             self.control.revoked_members,
             cluster_version=self.cluster_version,
             enabled_features=self.enabled_features,
+            limits=self.settings.get_limits() if self.settings else {},
         )
 
     def get_topology(self, default: Topology) -> Topology:

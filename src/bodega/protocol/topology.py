@@ -164,6 +164,7 @@ class ControlState(Membership, frozen=True, kw_only=True):
 
     cluster_version: int = CLUSTER_VERSION_4
     enabled_features: tuple[str, ...] = ()  # Required of members in addition to those in the manifest.
+    limits: dict[str, int] = {}  # See `RunSettings.get_limits`.
 
     @property
     def digest(self) -> int:

@@ -358,12 +358,11 @@ class ShardLeader:
         self._check_disk_space()
         if tail.granted_count > _MAX_GRANTED_COUNT:
             raise QuotaExceededError(f"the session has used {tail.granted_count} offsets; open a new session")
-        if (
-            cost := self.claim_table.member_costs[tail.member_number]
-        ) >= self._settings.max_open_tags_per_member:
+        limit = self._context.get_limit("max_open_tags_per_member") or self._settings.max_open_tags_per_member
+        if (cost := self.claim_table.member_costs[tail.member_number]) >= limit:
             raise self._create_refusal(
                 f"the member holds {cost} open claims on shard {self._shard}, and max_open_tags_per_member "
-                f"is {self._settings.max_open_tags_per_member}; submit an update or close a session"
+                f"is {limit}; submit an update or close a session"
             )
 
     def _check_disk_space(self) -> None:

@@ -44,15 +44,25 @@ class Admission:
         self._settings = settings
         self._update_byte_count = update_byte_count
         self._limits = limits
-        self._quota_bytes = settings.member_quota_bytes or max(
-            _MIN_QUOTA_BYTES, _QUOTA_UPDATE_COUNT * update_byte_count
+        self._get_limit = context.get_limit
+
+    @property
+    def _quota_bytes(self) -> int:
+        return (
+            self._get_limit("member_quota_bytes")
+            or self._settings.member_quota_bytes
+            or max(_MIN_QUOTA_BYTES, _QUOTA_UPDATE_COUNT * self._update_byte_count)
         )
-        backlog_bytes = settings.max_pending_bytes or max(
-            _MIN_BACKLOG_BYTES, _BACKLOG_UPDATE_COUNT * update_byte_count
+
+    @property
+    def _max_pending_count(self) -> int:
+        backlog_bytes = (
+            self._get_limit("max_pending_bytes")
+            or self._settings.max_pending_bytes
+            or max(_MIN_BACKLOG_BYTES, _BACKLOG_UPDATE_COUNT * self._update_byte_count)
         )
-        self._max_pending_count = min(
-            settings.max_pending_update_count, -(-backlog_bytes // update_byte_count)
-        )
+        max_count = self._get_limit("max_pending_update_count") or self._settings.max_pending_update_count
+        return min(max_count, -(-backlog_bytes // self._update_byte_count))
 
     @property
     def lacks_update_space(self) -> bool:

@@ -42,6 +42,9 @@ class KeyServiceSettings(msgspec.Struct, frozen=True):
     # Per key node, in equal shares among its processes: with N key nodes, a member gets at most N times
     # this. One node alone lets a member tag 50 million records twice, test records and retries included.
     max_evaluations_per_member: _Positive = 120_000_000
+    # Lets `bodega settings` raise that quota without a restart. It is off because the quota bounds the
+    # registry operator's guesses; turn it on if one operator runs both (journal/run-settings.md).
+    ledger_may_raise_quota: bool = False
     # Of all members, per key node. It bounds what the registry's operator gains by admitting more members.
     max_total_evaluations: _Positive | None = None
     # "libsodium" evaluates with an audited library instead of Bodega's kernel. It is off because it takes
@@ -73,13 +76,13 @@ class KeyService:
             if self._settings.library == "libsodium"
             else {False: suite.evaluate_elements, True: suite.evaluate_coordinates}
         )
-        process_count = len(list_key_processes(context.config))
+        self._process_count = process_count = len(list_key_processes(context.config))
         thread_count = max(1, len(os.sched_getaffinity(0)) // process_count)
         total_limit = self._settings.max_total_evaluations
         self._quota = EvaluationQuota(
             context.runtime.disk,
             context.data_directory / QUOTA_FILE_NAME,
-            self._settings.max_evaluations_per_member // process_count,
+            self._compute_member_limit(),
             None if total_limit is None else total_limit // process_count,
         )
         self._executor = ThreadPoolExecutor(thread_count, "bodega-evaluation")
@@ -107,7 +110,20 @@ class KeyService:
         with self._executor, unwrap_exception_group():
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._release_reservations())
+                tasks.create_task(self._follow_member_limit())
                 raise await self._faults.get()
+
+    def _compute_member_limit(self) -> int:
+        own_limit = self._settings.max_evaluations_per_member
+        limit = self._context.get_limit("max_evaluations_per_member") or own_limit
+        return (
+            limit if self._settings.ledger_may_raise_quota else min(limit, own_limit)
+        ) // self._process_count
+
+    async def _follow_member_limit(self) -> None:
+        while True:
+            self._quota.set_member_limit(limit := self._compute_member_limit())
+            await self._context.control.changed.wait_until(lambda: self._compute_member_limit() != limit)
 
     async def _release_reservations(self) -> None:
         """Keep the quota file exact for members that are not tagging, and for all after a clean stop."""

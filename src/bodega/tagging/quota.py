@@ -66,11 +66,8 @@ class EvaluationQuota:
     def __init__(self, disk: Disk, path: Path, member_limit: int, total_limit: int | None) -> None:
         self._disk = disk
         self._path = path
-        self._member_limit = member_limit
         self._total_limit = total_limit
-        self._reservation_size = min(_MAX_RESERVATION_SIZE, member_limit // 100)
-        if total_limit is not None:
-            self._reservation_size = min(self._reservation_size, total_limit // 100_000)
+        self.set_member_limit(member_limit)
         self._write_lock = asyncio.Lock()
         self._bounds = read_usage(path)  # Never above those in the file.
         self._usage = dict(self._bounds)
@@ -81,6 +78,12 @@ class EvaluationQuota:
     @property
     def member_count(self) -> int:
         return len(self._usage)
+
+    def set_member_limit(self, member_limit: int) -> None:
+        self._member_limit = member_limit
+        self._reservation_size = min(_MAX_RESERVATION_SIZE, member_limit // 100)
+        if self._total_limit is not None:
+            self._reservation_size = min(self._reservation_size, self._total_limit // 100_000)
 
     def get_remaining_count(self, member: Peer) -> int:
         """The collective's remainder would reveal how much the others tag, so only its last batch counts."""

@@ -67,6 +67,10 @@ class ServiceContext:
     def scheduler(self) -> Scheduler:
         return self.credits.scheduler
 
+    def get_limit(self, name: str) -> int:
+        """Return a limit of `bodega settings`, or 0 if it is not set. It may lag behind the ledger."""
+        return self.control.state.limits.get(name, 0) if self.control.state else 0
+
     def requires_feature(self, name: str) -> bool:
         """Like `cluster_version`, this may lag behind the ledger."""
         enabled_features = self.control.state.enabled_features if self.control.state else ()
