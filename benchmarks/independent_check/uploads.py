@@ -18,9 +18,12 @@ def unpack_signs(data: np.ndarray) -> np.ndarray:
 def decode_blocks(data: bytes, bit_count: int, seed: bytes, first_block: int) -> np.ndarray:
     blocks = np.frombuffer(data, [("scale", "<f4"), ("planes", "u1", (bit_count, 32))])
     signs = unpack_signs(np.frombuffer(hashlib.shake_128(seed).digest(1022 * 32), np.uint8)).reshape(-1, 256)
-    levels = sum(-(2**plane) * unpack_signs(blocks["planes"][:, plane]) for plane in range(bit_count))
+    terms = [-(2**plane) * unpack_signs(blocks["planes"][:, plane]) for plane in range(bit_count)]
+    scales = blocks["scale"][:, None]
+    levels = np.where(scales < 0, sum(terms[:-1]), sum(terms))
+    scales = np.where((scales < 0) & (terms[-1] < 0), 0, abs(scales))  # The last plane may be a mask.
     outer_signs = signs[1 + (first_block + np.arange(len(blocks))) % 1021]
-    return levels @ (HADAMARD * signs[0] @ HADAMARD) * outer_signs * blocks["scale"][:, None]
+    return levels @ (HADAMARD * signs[0] @ HADAMARD) * outer_signs * scales
 
 
 def summarize_upload(data: bytes) -> dict[str, bytes]:

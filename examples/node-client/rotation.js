@@ -48,14 +48,18 @@ export function createBlockDecoder(seed) {
   let blockNumber = 0;
   return (block, bitCount) => {
     const values = new Float32Array(BLOCK_SIZE);
-    for (let plane = 0; plane < bitCount; plane++) {
+    const scale = block.readFloatLE(0);
+    const mask = scale < 0 ? block.subarray(4 + (bitCount - 1) * PLANE_BYTES) : null;
+    for (let plane = 0; plane < (mask ? bitCount - 1 : bitCount); plane++) {
       const bits = block.subarray(4 + plane * PLANE_BYTES);
       for (let index = 0; index < BLOCK_SIZE; index++) values[index] -= getSign(bits, index) << plane;
     }
     rotateValues(values);
     rotateValues(values, signs);
-    const [outerSigns, scale] = [getOuterSigns(signs, blockNumber++), block.readFloatLE(0)];
-    return values.map((value, index) => getSign(outerSigns, index) * value * scale + 0);
+    const outerSigns = getOuterSigns(signs, blockNumber++);
+    return values.map((value, index) =>
+      mask && getSign(mask, index) > 0 ? 0 : getSign(outerSigns, index) * value * Math.abs(scale) + 0,
+    );
   };
 }
 
@@ -66,23 +70,27 @@ export function encodeBlocks(name, delta, bitCount, seed) {
   return Array.from({ length: Math.ceil(delta.length / BLOCK_SIZE) }, (_, blockIndex) => {
     const block = Buffer.alloc(4 + bitCount * PLANE_BYTES);
     const values = new Float64Array(BLOCK_SIZE);
-    values.set(delta.subarray(blockIndex * BLOCK_SIZE, (blockIndex + 1) * BLOCK_SIZE));
+    const changes = delta.subarray(blockIndex * BLOCK_SIZE, (blockIndex + 1) * BLOCK_SIZE);
+    const isMasked = bitCount > 1 && changes.includes(0);
+    const codeBitCount = isMasked ? bitCount - 1 : bitCount;
+    values.set(changes);
     const norm = Math.hypot(...values);
     if (norm === 0) return block;
     rotateValues(values, getOuterSigns(signs, firstBlockNumber + blockIndex));
     rotateValues(values, signs);
-    const step = QUANTIZER_STEPS[bitCount] * norm * Math.sqrt(BLOCK_SIZE); // The rotation multiplies norms by 256.
-    const codeCount = 2 ** bitCount;
+    const step = QUANTIZER_STEPS[codeBitCount] * norm * Math.sqrt(BLOCK_SIZE); // The rotation multiplies norms by 256.
+    const codeCount = 2 ** codeBitCount;
     let product = 0;
     for (const [index, value] of values.entries()) {
       const code = Math.min(Math.max(Math.floor(value / step) + codeCount / 2, 0), codeCount - 1);
       product += (2 * code + 1 - codeCount) * value;
+      const bits = isMasked && changes[index] ? code | codeCount : code;
       for (let plane = 0; plane < bitCount; plane++) {
-        block[4 + plane * PLANE_BYTES + (index >> 3)] |= ((code >> plane) & 1) << (index & 7);
+        block[4 + plane * PLANE_BYTES + (index >> 3)] |= ((bits >> plane) & 1) << (index & 7);
       }
     }
     const scale = norm ** 2 / product;
-    block.writeFloatLE(scale < 2 ** -126 ? 0 : scale);
+    block.writeFloatLE(scale < 2 ** -126 ? 0 : isMasked ? -scale : scale);
     return block;
   });
 }

@@ -75,9 +75,9 @@ def test_invalid_rotated_blocks_are_refused():
     ]:
         with pytest.raises(InputError, match=message):
             validate_update(schema, view_update({"a": tensor}, b"", (), seed))
-    for scale in (np.inf, np.nan, 1e34, -1):
+    for scale in (np.inf, np.nan, 1e34, -1e34):
         blocks["scale"][1] = scale
-        with pytest.raises(InputError, match="scale is not between 0 and"):
+        with pytest.raises(InputError, match=r"scale exceeds .* in magnitude"):
             validate_update(schema, view_update({"a": blocks}, b"", (), b"seed"))
 
 

@@ -13,7 +13,7 @@ from bodega.client.models.anchor_cache import AnchorCache
 from bodega.protocol import slices
 from bodega.protocol.anchors import MAX_STEP_COUNT
 from bodega.protocol.errors import InputError
-from bodega.protocol.features import DIFFERENCE_DOWNLOADS
+from bodega.protocol.features import DIFFERENCE_DOWNLOADS, ROTATED_UPLOADS
 from bodega.protocol.ledger_messages import EnableFeature, GetModelVersion, ListModelVersions
 from bodega.protocol.limits import DOWNLOAD_TIMEOUT_SECONDS
 from bodega.protocol.manifest import Aggregation
@@ -111,6 +111,28 @@ def list_services(harness, role):
 
 def list_stored_keys(harness):
     return {key for store in list_services(harness, "store") for key in store._index.models}
+
+
+@pytest.mark.parametrize("argument_name", ["delta", "weights"])
+@simulate_mean_run
+async def test_pruned_and_frozen_weights_keep_their_values(harness, argument_name):
+    """Every second weight is never trained. Those of lora_b are 0."""
+    await harness.cluster.router.call_leader(EnableFeature(ROTATED_UPLOADS))
+    async with harness.create_client(create_texts(3)) as client:
+        async for task in client.iter_tasks(1):
+            weights, delta = await task.load_model(), create_delta(len(harness.requests))
+            assert not weights["lora_b"][::2].any()
+            for name in ENCODED_NAMES:
+                delta[name][::2] = 0
+            await harness.train_task(task)
+            task.add_trained_tokens(128)
+            arguments = {"delta": delta, "weights": {name: weights[name] + delta[name] for name in delta}}
+            result = await task.submit(**{argument_name: arguments[argument_name]})
+    model = await model_copy.fetch_model(harness.cluster.router, None, result.update_number, is_exact=True)
+    for name in ENCODED_NAMES:
+        is_changed = model.tensors[name] != INITIAL[name]
+        assert not is_changed[::2].any(), name
+        assert is_changed[1::2].mean() > 0.9, name
 
 
 @pytest.mark.parametrize("max_copied_bytes", [0, 2**24])

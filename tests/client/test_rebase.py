@@ -79,6 +79,19 @@ def test_rotated_update_is_rebased_with_little_further_error():
     assert np.linalg.norm(rebased - expected) < 0.12 * np.linalg.norm(expected)
 
 
+def test_noise_of_difference_downloads_does_not_change_a_frozen_weight():
+    delta, noise = np.random.default_rng(0).standard_normal((2, 50, 100), np.float32)
+    delta[:, ::2] = 0
+    base, newest = create_model(weight=0 * noise), create_model(weight=noise)
+    base.has_anchor = True
+    blocks = encode_delta("weight", delta, base.schema["weight"], Encoding.ROTATED2, b"seed")
+    data = bytes(rebase_update(view_update({"weight": blocks}, b"", (), b"seed"), base, newest, MANIFEST))
+    seed = parse_header(data, len(data)).rotation_seed
+    rebased = decode_delta("weight", view_tensors(data)["weight"], delta.size, seed)
+    assert not rebased[::2].any()
+    assert np.corrcoef(rebased[1::2], (delta - noise).ravel()[1::2])[0, 1] > 0.9
+
+
 @pytest.mark.parametrize(("server_has_request", "expected_values"), [(True, [1, 0]), (False, [1.5, -0.5])])
 @simulate(aggregation=Aggregation.MEAN, node_count=1)
 async def test_corpus_of_one_long_task_gets_the_federated_average(

@@ -27,9 +27,11 @@ def decode_by_specification(blocks, seed):
     sign_bytes = np.frombuffer(hashlib.shake_128(seed).digest(1022 * 32), np.uint8)
     signs = 1 - 2 * np.unpackbits(sign_bytes, bitorder="little").astype(int).reshape(1022, 256)
     bits = np.unpackbits(blocks["planes"], axis=2, bitorder="little").astype(int)
-    levels = sum((2 * bits[:, plane] - 1) << plane for plane in range(bits.shape[1]))
+    is_masked, terms = blocks["scale"][:, None] < 0, (2 * bits - 1) << np.arange(bits.shape[1])[:, None]
+    levels = np.where(is_masked, terms[:, :-1].sum(1), terms.sum(1))
     integers = (levels @ hadamard * signs[0]) @ hadamard * signs[1 + np.arange(len(blocks)) % 1021]
-    return (integers.astype(np.float32) * blocks["scale"][:, None] + np.float32(0)).reshape(-1)
+    integers[is_masked & (bits[:, -1] == 0)] = 0
+    return (integers.astype(np.float32) * abs(blocks["scale"][:, None]) + np.float32(0)).reshape(-1)
 
 
 @pytest.mark.parametrize("bit_count", ROTATED_DTYPES)
@@ -42,6 +44,28 @@ def test_decoding_and_norm_match_the_specification(bit_count):
     assert decode_values(blocks, expected.size).tobytes() == expected.tobytes()
     assert decode_values(blocks, expected.size, base=base).tobytes() == (base + expected).tobytes()
     assert compute_rotated_norm(blocks) == pytest.approx(np.linalg.norm(expected.astype(float)))
+
+
+@pytest.mark.parametrize("density", [0.1, 0.5, 0.98])
+@pytest.mark.parametrize("bit_count", [2, 3, 4])
+def test_unchanged_values_are_masked(bit_count, density):
+    is_changed, base = np.random.default_rng(2).random(100_000) < density, create_values(100_000, 1)
+    delta = create_values(base.size) * is_changed
+    blocks = encode_blocks(base + delta, bit_count, SEED, is_unbiased=True, base=base)
+    decoded = decode_values(blocks, base.size)
+    assert decoded.tobytes() == decode_by_specification(blocks, SEED)[: base.size].tobytes()
+    assert not decoded[~is_changed].any()
+    unmasked_error = MIN_SQUARED_ERRORS[bit_count - 1] / (1 - MIN_SQUARED_ERRORS[bit_count - 1])
+    assert np.square(decoded - delta).sum() < 1.1 * density * unmasked_error * np.square(delta).sum()
+    assert 1 <= compute_rotated_norm(blocks) / np.linalg.norm(decoded) < 1.26
+
+
+@pytest.mark.parametrize(("masks_only_zeros", "expected_signs"), [(False, [-1, -1, 1]), (True, [1, -1, 1])])
+def test_padding_and_changed_zeros_need_no_mask(masks_only_zeros, expected_signs):
+    values, base = create_values(600), create_values(600, 1)
+    values[0], values[256], base[256], values[512], base[513] = base[0], -0.0, 0, 0, 0
+    blocks = encode_blocks(values, 2, SEED, is_unbiased=True, base=base, masks_only_zeros=masks_only_zeros)
+    assert np.sign(blocks["scale"]).tolist() == expected_signs
 
 
 @pytest.mark.parametrize("magnitude", [1e-30, 1, 1e30])
@@ -57,10 +81,13 @@ def test_error_of_heavy_tails_equals_that_of_a_normal_distribution(bit_count, is
 
 @pytest.mark.parametrize(
     ("bit_count", "nonzero_count", "max_error"),
-    [(1, 256, 0.03), (2, 256, 0.015), (1, 2, 0.07), (2, 2, 0.035)],
+    [(1, 256, 0.03), (2, 256, 0.015), (1, 2, 0.07), (2, 2, 0.07), (3, 2, 0.035)],
 )
 def test_unbiased_errors_average_out_over_seeds(bit_count, nonzero_count, max_error):
-    """Two nearly equal values rotate to points of a coarse lattice, which leaves a small bias."""
+    """Two nearly equal values rotate to points of a coarse lattice, which leaves a small bias.
+
+    Their block is masked, so its levels have one bit less.
+    """
     values = np.zeros(256, np.float32)
     values[:nonzero_count] = create_values(nonzero_count)
     seeds = [index.to_bytes(2) for index in range(1000)]
@@ -98,9 +125,11 @@ def test_scales_of_extreme_blocks(is_unbiased):
     assert np.isfinite(decode_values(blocks, 768)).all()
 
 
-@pytest.mark.parametrize("scale", [np.nan, np.inf, -1, 2 * MAX_SCALE])
-def test_norm_of_an_invalid_scale_is_nan(scale):
-    blocks = np.zeros(3, ROTATED_DTYPES[2])
+@pytest.mark.parametrize(
+    ("bit_count", "scale"), [(2, np.nan), (2, np.inf), (1, -1), (2, 2 * MAX_SCALE), (2, -2 * MAX_SCALE)]
+)
+def test_norm_of_an_invalid_scale_is_nan(bit_count, scale):
+    blocks = np.zeros(3, ROTATED_DTYPES[bit_count])
     blocks["scale"][1] = scale
     assert math.isnan(compute_rotated_norm(blocks))
 

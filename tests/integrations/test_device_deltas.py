@@ -46,9 +46,11 @@ def test_blocks_match_those_of_the_host(caplog, bit_count, dtype, magnitude):
         blocks = DeltaEncoder(SEED).encode_tensor("name", trained, base, bit_count).blocks
     expected = rotate_delta("name", convert_to_array(trained), bit_count, SEED, base)
     assert not caplog.records
-    differences = (blocks["planes"] != expected["planes"])[expected["scale"] > 0]
+    differences = (blocks["planes"] != expected["planes"])[expected["scale"] != 0]
     assert differences.mean() < 1e-3  # A value may lie on a threshold.
     np.testing.assert_allclose(blocks["scale"], expected["scale"], rtol=0.01)
+    is_unchanged = (convert_to_array(trained) == base).ravel()
+    assert decode_delta("name", blocks, base.size, SEED)[is_unchanged].any() == (bit_count == 1)
 
 
 @pytest.mark.parametrize("value", [torch.inf, torch.nan])

@@ -115,9 +115,34 @@ def _apply_inner_rotation(builder: Any, vectors: list[Any], inner_signs: Any) ->
     return _apply_hadamard(builder, _apply_signs(builder, _apply_hadamard(builder, vectors), inner_signs))
 
 
+def _store_mask(
+    builder: Any, differences: list[Any], minuends: list[Any], only_zeros: Any, plane: Any
+) -> Any:
+    """Set the bit of each nonzero difference, and with `only_zeros` of each nonzero minuend. Count them."""
+    minuend_bits = _broadcast_scalar(builder, builder.sext(only_zeros, _INT32))
+    counts = _INTEGERS(0)
+    for index, address in enumerate(_list_pointers(builder, plane, _MASK_WORD)):
+        difference, minuend = (builder.bitcast(part[index], _INTEGERS) for part in (differences, minuends))
+        bits = builder.or_(difference, builder.and_(minuend, minuend_bits))
+        mask = builder.fcmp_unordered("!=", builder.bitcast(bits, _FLOATS), _FLOATS(0))
+        builder.store(builder.bitcast(mask, _MASK_WORD), address, align=1)
+        counts = builder.add(counts, builder.zext(mask, _INTEGERS))
+    return builder.extract_element(_reduce_vectors(builder, builder.add, [counts]), _INT32(0))
+
+
 def _emit_encoding(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-    minuend, subtrahend, block, bit_count, inner_signs, outer_signs, step, is_unbiased = arguments
-    vectors = list(map(builder.fsub, _load_vectors(builder, minuend), _load_vectors(builder, subtrahend)))
+    minuend, subtrahend, value_count, block, bit_count, inner_signs, outer_signs, *options = arguments
+    steps, is_unbiased, masks_only_zeros = options
+    minuends = _load_vectors(builder, minuend)
+    vectors = list(map(builder.fsub, minuends, _load_vectors(builder, subtrahend)))
+    # The levels of an unmasked block overwrite the mask.
+    last_plane = _get_plane(builder, block, builder.sub(bit_count, _INT64(1)))
+    set_count = _store_mask(builder, vectors, minuends, masks_only_zeros, last_plane)
+    is_masked = builder.and_(
+        builder.icmp_signed("<", set_count, value_count), builder.icmp_signed(">", bit_count, _INT64(1))
+    )
+    bit_count = builder.sub(bit_count, builder.zext(is_masked, _INT64))
+    step = builder.load(builder.gep(steps, [bit_count]))
     # Dividing by a power of two near the largest magnitude keeps the squares within the range of F32.
     exponents = [
         builder.and_(builder.bitcast(vector, _INTEGERS), _INTEGERS(_EXPONENT_BITS)) for vector in vectors
@@ -145,7 +170,8 @@ def _emit_encoding(context: Any, builder: Any, signature: Any, arguments: Any) -
     )
     scale = builder.fmul(scale, builder.bitcast(exponent, _FLOATS))
     is_normal = builder.fcmp_ordered(">=", scale, _FLOATS(MIN_SCALE))  # False for the 0 / 0 of a zero block.
-    scale = builder.select(is_normal, _select_extreme(builder, "<", scale, _FLOATS(MAX_SCALE)), _FLOATS(0))
+    scale = _select_extreme(builder, "<", scale, _FLOATS(MAX_SCALE))
+    scale = builder.select(is_normal, builder.select(is_masked, builder.fneg(scale), scale), _FLOATS(0))
     is_finite = builder.icmp_signed("!=", max_exponent, _INTEGERS(_EXPONENT_BITS))
     scale = builder.extract_element(builder.select(is_finite, scale, _FLOATS(float("nan"))), _INT32(0))
     builder.store(scale, builder.bitcast(block, _FLOAT.as_pointer()), align=1)
@@ -187,14 +213,26 @@ def _load_levels(builder: Any, block: Any, bit_count: Any) -> list[Any]:
 
 def _emit_decoding(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
     block, addend, target, bit_count, inner_signs, outer_signs, factor = arguments
+    scale = builder.load(builder.bitcast(block, _FLOAT.as_pointer()), align=1)
+    is_masked = builder.fcmp_ordered("<", scale, _FLOAT(0))
+    bit_count = builder.sub(bit_count, builder.zext(is_masked, _INT64))
     levels = _load_levels(builder, block, bit_count)
     integers = _apply_signs(builder, _apply_inner_rotation(builder, levels, inner_signs), outer_signs)
-    scale = builder.load(builder.bitcast(block, _FLOAT.as_pointer()), align=1)
+    scale = builder.select(is_masked, builder.fneg(scale), scale)
     scale = _broadcast_scalar(builder, builder.fmul(scale, factor))
     sources, targets = (_list_pointers(builder, pointer, _FLOATS) for pointer in (addend, target))
-    for vector, source, address in zip(integers, sources, targets, strict=True):
-        values = builder.fadd(builder.fmul(vector, scale), _FLOATS(0))
-        builder.store(builder.fadd(builder.load(source, align=1), values), address, align=1)
+
+    def store_sums(vectors: list[Any]) -> None:
+        for vector, source, address in zip(vectors, sources, targets, strict=True):
+            values = builder.fadd(builder.fmul(vector, scale), _FLOATS(0))
+            builder.store(builder.fadd(builder.load(source, align=1), values), address, align=1)
+
+    with builder.if_else(is_masked, likely=False) as (masked_branch, unmasked_branch):
+        with masked_branch:
+            masks = _load_masks(builder, _get_plane(builder, block, bit_count))
+            store_sums(list(map(builder.select, masks, integers, [_FLOATS(0)] * _VECTOR_COUNT)))
+        with unmasked_branch:
+            store_sums(integers)
 
 
 @define_intrinsic
@@ -202,16 +240,22 @@ def encode_block(
     typing_context: Any,
     minuend: Any,
     subtrahend: Any,
+    value_count: Any,
     block: Any,
     bit_count: Any,
     inner_signs: Any,
     outer_signs: Any,
-    step: Any,
+    steps: Any,
     is_unbiased: Any,
+    masks_only_zeros: Any,
 ) -> Any:
-    """Write the block of `minuend - subtrahend`. Values, block and signs are pointers."""
+    """Write the block of `minuend - subtrahend`, which have `value_count` values and then zeros.
+
+    Values, block, signs and `steps`, the quantizer's steps by bit count, are pointers.
+    """
+    options = steps, types.boolean, types.boolean
     signature = types.void(
-        minuend, subtrahend, block, types.int64, inner_signs, outer_signs, types.float32, types.boolean
+        minuend, subtrahend, types.int32, block, types.int64, inner_signs, outer_signs, *options
     )
     return signature, _emit_encoding
 

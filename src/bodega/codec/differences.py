@@ -10,6 +10,7 @@ A *difference* turns an anchor slice into the slice of a version, or into that o
 - otherwise the rotated blocks of `count` values. Each is added to the anchor's value in F32, and the sum is
   rounded to the nearest finite value of the type. Blocks are numbered through the whole difference.
 
+A weight that has always been 0 is 0 in every anchor and version.
 The functions block in proportion to a slice's size, and are deterministic.
 """
 
@@ -176,11 +177,12 @@ def _encode_segments(
                 is_unbiased=is_unbiased,
                 base=wide_base,
                 start=start + piece.start,
+                masks_only_zeros=True,  # In dense training, many other values equal their 16-bit anchor.
             )
             for piece, wide_base in _iter_wide_pieces(base)
         ]
         type_index = _SEGMENT_DTYPES.index(values.dtype)
-        if all(blocks["scale"].max() <= _MAX_SAFE_SCALE for blocks in pieces):  # False for a NaN.
+        if all(abs(blocks["scale"]).max() <= _MAX_SAFE_SCALE for blocks in pieces):  # False for a NaN.
             parts.append(_SEGMENT_HEADER.pack(type_index, bit_count, values.size))
             parts += (blocks.view(np.uint8).data for blocks in pieces)
             start += count_rotated_blocks(values.size) * ROTATED_BLOCK_ELEMENTS

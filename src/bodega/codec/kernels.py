@@ -27,23 +27,36 @@ def encode_range(
     bit_count: int,
     sign_bits: NDArray[np.uint8],
     start: int,
-    step: float,
+    steps: NDArray[np.float32],
     is_unbiased: bool,
+    masks_only_zeros: bool,
 ) -> None:
-    zeros, partial_block = allocate_block(), allocate_block()
+    zeros, partial_values, partial_base = allocate_block(), allocate_block(), allocate_block()
     byte_offset = 0
     for offset in range(0, len(values), ROTATED_BLOCK_ELEMENTS):
         minuend, subtrahend = get_pointer(values, offset), get_pointer(base, offset) if len(base) else zeros
         prefetch_ahead(minuend)
         prefetch_ahead(subtrahend)
-        if offset + ROTATED_BLOCK_ELEMENTS > len(values):
-            for index in range(len(values) - offset):
-                partial_block[index] = minuend[index] - subtrahend[index]
-            minuend, subtrahend = partial_block, zeros
+        value_count = min(len(values) - offset, ROTATED_BLOCK_ELEMENTS)
+        if value_count < ROTATED_BLOCK_ELEMENTS:
+            for index in range(value_count):
+                partial_values[index], partial_base[index] = minuend[index], subtrahend[index]
+            minuend, subtrahend = partial_values, partial_base
         sign_row = 1 + (start + offset) // ROTATED_BLOCK_ELEMENTS % SIGN_PERIOD_BLOCKS
         inner_signs, outer_signs = get_pointer(sign_bits, 0), get_pointer(sign_bits, sign_row * PLANE_BYTES)
         block = get_pointer(block_bytes, byte_offset)
-        encode_block(minuend, subtrahend, block, bit_count, inner_signs, outer_signs, step, is_unbiased)
+        encode_block(
+            minuend,
+            subtrahend,
+            value_count,
+            block,
+            bit_count,
+            inner_signs,
+            outer_signs,
+            get_pointer(steps, 0),
+            is_unbiased,
+            masks_only_zeros,
+        )
         byte_offset += SCALE_BYTES + bit_count * PLANE_BYTES
 
 

@@ -24,6 +24,7 @@ from bodega.protocol.rotated_blocks import (
 
 _CONVERTED_PIECE_ELEMENTS = 2**17
 _NO_BASE = np.frombuffer(b"", np.float32)
+_STEPS_BY_BIT_COUNT = np.array([0, *QUANTIZER_STEPS.values()], np.float32)
 
 
 def encode_blocks(
@@ -34,12 +35,16 @@ def encode_blocks(
     is_unbiased: bool,
     base: NDArray[Any] | None = None,
     start: int = 0,
+    masks_only_zeros: bool = False,
 ) -> NDArray[Any]:
     """Return the blocks of `values - base`, flattened, computed in F32 and padded with zeros.
 
     With `is_unbiased`, the error is orthogonal to the input, and nearly vanishes in a mean over seeds.
     Otherwise the scale minimizes the squared error, and shrinks the input. A block with a difference that is
     not finite gets the scale NaN. `start` must be a multiple of ROTATED_BLOCK_ELEMENTS.
+
+    With a `bit_count` above 1, a difference of 0 is masked, and so decodes to 0. `masks_only_zeros` limits
+    that to values that are 0 themselves.
     """
     if start % ROTATED_BLOCK_ELEMENTS:
         raise InvariantError(f"{start=} is not a multiple of {ROTATED_BLOCK_ELEMENTS}")
@@ -56,8 +61,9 @@ def encode_blocks(
             bit_count,
             derive_sign_bits(seed),
             start + offset,
-            QUANTIZER_STEPS[bit_count],
+            _STEPS_BY_BIT_COUNT,
             is_unbiased,
+            masks_only_zeros,
         )
     return blocks
 

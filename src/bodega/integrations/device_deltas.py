@@ -108,10 +108,12 @@ class DeltaEncoder:
             decode_blocks(encoded, self._seed, np.empty_like(expected), start=start) - expected.astype(float)
             for encoded in (blocks, self._encode_on_host(expected, None, start, get_bit_count(blocks)))
         )
-        max_bias = _MAX_SAMPLE_BIAS * np.square(expected, dtype=float).sum()
+        norm = np.linalg.norm(expected.astype(float))
+        # The host's error is nearly 0 if a mask leaves one value.
+        max_error = _MAX_SAMPLE_ERROR_RATIO * np.linalg.norm(host_errors) + _MAX_SAMPLE_BIAS * norm
         if not (
-            abs((errors - host_errors) @ expected) <= max_bias
-            and np.linalg.norm(errors) <= _MAX_SAMPLE_ERROR_RATIO * np.linalg.norm(host_errors)
+            abs((errors - host_errors) @ expected) <= _MAX_SAMPLE_BIAS * norm**2
+            and np.linalg.norm(errors) <= max_error
         ):
             raise RuntimeError("a sample of its blocks does not decode to the difference of the weights")
 
@@ -130,6 +132,10 @@ class _DeviceRotation:
         bit_count, device = get_bit_count(output), values.device
         rows = torch.zeros((len(output), ROTATED_BLOCK_ELEMENTS), dtype=torch.float32, device=device)
         rows.view(-1)[: len(values)].copy_(values).sub_(view_as_tensor(base).to(device))
+        masks = rows != 0
+        is_masked = ~masks.all(1)
+        is_masked[-1] = ~masks[-1, : (len(values) - 1) % ROTATED_BLOCK_ELEMENTS + 1].all()  # Without padding.
+        is_masked &= bit_count > 1
         # With a largest magnitude of 1 in each block, no square overflows or underflows.
         magnitudes = rows.abs().amax(1)
         rows /= magnitudes.clamp(min=MIN_SCALE)[:, None]
@@ -138,12 +144,15 @@ class _DeviceRotation:
             torch.arange(first_row, first_row + len(rows), device=device) % SIGN_PERIOD_BLOCKS
         ]
         square_sums, rotated = rows.square().sum(1), rows @ self._matrix
-        steps = QUANTIZER_STEPS[bit_count] * (ROTATED_BLOCK_ELEMENTS * square_sums.clamp(min=1)).sqrt()
-        max_code = 2**bit_count - 1
-        torch.div(rotated, steps[:, None], out=rows).floor_().add_(2 ** (bit_count - 1)).clamp_(0, max_code)
-        codes, levels = rows.to(torch.uint8), rows.mul_(2).sub_(max_code)
+        steps = (ROTATED_BLOCK_ELEMENTS * square_sums.clamp(min=1)).sqrt()
+        steps *= torch.where(is_masked, QUANTIZER_STEPS[max(1, bit_count - 1)], QUANTIZER_STEPS[bit_count])
+        half_counts = torch.where(is_masked, 2.0 ** (bit_count - 2), 2.0 ** (bit_count - 1)).float()[:, None]
+        torch.div(rotated, steps[:, None], out=rows).floor_().clamp_(-half_counts, half_counts - 1)
+        codes, levels = rows.add_(half_counts).to(torch.uint8), rows.mul_(2).sub_(2 * half_counts - 1)
+        codes |= (masks & is_masked[:, None]).to(torch.uint8) << (bit_count - 1)
         scales = square_sums / levels.mul_(rotated).sum(1) * magnitudes  # NaN if a value is not finite.
-        scales.masked_fill_((magnitudes < MIN_SCALE) | (scales < MIN_SCALE), 0)
+        is_zero = (magnitudes < MIN_SCALE) | (scales < MIN_SCALE)
+        scales = torch.where(is_masked, -scales, scales).masked_fill_(is_zero, 0)
         octets = codes.view(len(codes), -1, 8)
         planes = [
             (((octets >> bit) & 1) << self._bit_offsets).sum(2, dtype=torch.uint8) for bit in range(bit_count)

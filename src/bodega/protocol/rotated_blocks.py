@@ -10,6 +10,9 @@ With H the Hadamard matrix, H[i, j] = (-1)^popcount(i & j), block number n of a 
 
 Every partial sum is an integer below 2^24, so it is exact in F32 in any order. The multiplication is the only
 rounding, and adding zero turns -0 into +0. Decoding therefore gives the same bits on every processor.
+
+A negative scale marks a *masked* block, which has at least two planes. Its last plane is a mask, and a value
+whose bit is clear there is 0. The others decode as above, from the other planes and the scale's magnitude.
 """
 
 import functools
@@ -63,16 +66,26 @@ def derive_sign_bits(seed: bytes) -> NDArray[np.uint8]:
 
 
 def compute_rotated_norm(blocks: NDArray[Any]) -> float:
-    """Return the L2 norm of the decoded blocks, or NaN unless every scale is between 0 and MAX_SCALE.
+    """Return the L2 norm of the decoded blocks, or NaN if a scale is invalid.
 
-    The rotation multiplies norms by 256, and the inner product of two planes follows from their XOR.
+    Masked blocks count without their masks, which gives an upper bound that needs no decoding.
     """
-    scales = blocks["scale"].astype(np.float64)
-    if not 0 <= scales.min(initial=0) <= scales.max(initial=0) <= MAX_SCALE:
+    scales, words = blocks["scale"].astype(np.float64), blocks["planes"].view("<u8").transpose(1, 2, 0)
+    min_scale = scales.min(initial=0)
+    if not (-MAX_SCALE if len(words) > 1 else 0) <= min_scale <= scales.max(initial=0) <= MAX_SCALE:
         return math.nan
-    bit_count, words = get_bit_count(blocks), blocks["planes"].view("<u8").transpose(1, 2, 0)
-    level_squares = np.full(len(blocks), ROTATED_BLOCK_ELEMENTS * (2**bit_count - 1) ** 2, np.int32)
+    level_squares = _sum_level_squares(words)
+    if min_scale < 0:
+        level_squares = np.where(scales < 0, _sum_level_squares(words[:-1]), level_squares)
+    # The rotation multiplies norms by 256.
+    return ROTATED_BLOCK_ELEMENTS * math.sqrt(np.einsum("i,i->", level_squares * scales, scales))
+
+
+def _sum_level_squares(words: NDArray[np.uint64]) -> NDArray[np.int32]:
+    """`words` is indexed by plane, word and block. The inner product of two planes follows from their XOR."""
+    bit_count, _, block_count = words.shape
+    level_squares = np.full(block_count, ROTATED_BLOCK_ELEMENTS * (2**bit_count - 1) ** 2, np.int32)
     for low, high in itertools.combinations(range(bit_count), 2):
         different_bits = np.bitwise_xor(words[low], words[high], order="C")
         level_squares -= np.bitwise_count(different_bits).sum(axis=0, dtype=np.int32) << (low + high + 2)
-    return ROTATED_BLOCK_ELEMENTS * math.sqrt(np.einsum("i,i->", level_squares * scales, scales))
+    return level_squares

@@ -372,7 +372,7 @@ class UpdateValidator:
         if math.isnan(norm) and is_rotated(values.dtype):
             raise InputError(
                 f"tensor {name!r} of the update has a value that is not finite (NaN or infinity), or a block "
-                f"whose scale is not between 0 and {MAX_SCALE:.3g}"
+                f"whose scale exceeds {MAX_SCALE:.3g} in magnitude, or is negative with dtype R1"
             )
         if math.isnan(norm):
             raise InputError(

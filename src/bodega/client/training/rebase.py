@@ -45,7 +45,10 @@ def rebase_update(update: BlobData, base: Model, newest: Model, manifest: RunMan
         delta = decode_delta(name, delta, old.size, old_seed).reshape(old.shape)
         values: npt.NDArray[Any] = np.require(delta, np.float64 if spec.dtype == "F64" else np.float32, "W")
         # The mask leaves out the infinities that the initial model of an early release may have.
-        values -= np.subtract(new, old, out=np.zeros_like(values), where=new != old, dtype=values.dtype)
+        has_progress = new != old
+        if base.has_anchor:  # Two such downloads also differ in weights that no member changes.
+            has_progress &= values != 0
+        values -= np.subtract(new, old, out=np.zeros_like(values), where=has_progress, dtype=values.dtype)
         tensors[name] = encode_delta(
             name, values.astype(get_dtype(spec.dtype), copy=False), spec, encoding, seed
         )
