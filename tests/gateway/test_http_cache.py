@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import os
-import shutil
 import subprocess
 from pathlib import Path
 
@@ -32,6 +31,7 @@ from bodega.transport.certificates import issue_identity
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.router import Router
 from bodega.transport.tls import create_runtime
+from tests.programs import require_program
 from tests.transport.loopback import MEMBER
 from tests.waiting import wait_until
 
@@ -190,7 +190,7 @@ def test_objects_need_a_token_that_members_get_only_for_models(config, monkeypat
     asyncio.run(run_scenario())
 
 
-@pytest.mark.skipif(not shutil.which("nginx"), reason="needs nginx")
+@require_program("nginx")
 def test_nginx_fetches_each_chunk_once(config, monkeypatch, tmp_path):
     async def run_scenario():
         await wait_until((tmp_path / "nginx.pid").exists)

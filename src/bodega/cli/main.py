@@ -23,6 +23,7 @@ _COMMANDS = {
     "status": ("status:show_status", "Print health and progress."),
     "settings": ("settings:change_settings", "Print or change the lease and the progress timeout."),
     "dashboard": ("dashboard:show_dashboard", "Serve a read-only page about the run."),
+    "monitoring": ("monitoring:manage_monitoring", "Let one Prometheus scrape every process."),
     "member": ("member:manage_members", "Admit, list and revoke members."),
     "key": ("key:manage_keys", "Export the keys, or install the tag key."),
     "backup": ("backup:back_up_cluster", "Save a restore point of the running cluster."),

@@ -3,9 +3,12 @@
 import asyncio
 import os
 import pkgutil
+import sys
 import time
 from pathlib import Path
 from typing import TYPE_CHECKING, cast
+
+import psutil
 
 from bodega.node.control import ControlFollower, load_control_state
 from bodega.node.gateway_reports import follow_gateway_reports
@@ -138,7 +141,7 @@ class ServerProcess:
         finally:
             await router.close()
 
-    def get_status(self) -> ProcessStatus:
+    def get_status(self, includes_resource_usage: bool = False) -> ProcessStatus:
         directory = self.context.data_directory
         if not self.has_persistent_state:
             directory = next(filter(Path.exists, [directory, *directory.parents]))
@@ -160,6 +163,7 @@ class ServerProcess:
                 **self._self_check.metrics,
                 **self.context.credits.get_metrics(),
                 **self.service.get_metrics(),
+                **(_measure_resource_usage() if includes_resource_usage else {}),
             },
             groups=self.registry.get_group_statuses() if self.registry else {},
             claim_latency=self.registry.claim_latency if self.registry else None,
@@ -204,4 +208,13 @@ class ServerProcess:
         self.context.router.update_topology(request.topology)
 
     async def _get_status(self, peer: Peer, request: GetProcessStatus) -> ProcessStatus:
-        return self.get_status()
+        return self.get_status(request.includes_resource_usage)
+
+
+def _measure_resource_usage() -> dict[str, float]:
+    process = psutil.Process()
+    return {
+        "resident_memory_bytes": process.memory_info().rss,
+        "allocated_block_count": sys.getallocatedblocks(),
+        "open_file_count": process.num_fds(),
+    }

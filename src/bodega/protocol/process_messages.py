@@ -58,6 +58,7 @@ class ProcessStatus(msgspec.Struct):
 
 class GetProcessStatus(Request[ProcessStatus]):
     roles = NODES | OPERATORS
+    includes_resource_usage: bool = False  # Counting a gateway's descriptors is too slow for every poll.
 
 
 class PinClusterVersion(Request[None]):
