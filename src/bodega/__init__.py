@@ -9,12 +9,14 @@ from typing import TYPE_CHECKING
 if TYPE_CHECKING:
     from bodega.client.async_client import AsyncClient
     from bodega.client.blocking_client import Client, download_model
+    from bodega.client.evaluation import EvaluationResult, evaluate_model, iter_evaluations
     from bodega.client.settings import ClientSettings
     from bodega.client.sources.sequence_source import Texts
     from bodega.client.statistics import Statistics
     from bodega.client.task import AsyncTask, Task
     from bodega.client.training.batch import Batch
     from bodega.client.training.task_state import SubmitResult
+    from bodega.cluster.run_control import RunControl
     from bodega.protocol.errors import (
         AccessDeniedError,
         BodegaError,
@@ -34,17 +36,21 @@ _EXPORT_MODULES = {
     "BodegaError": "bodega.protocol.errors",
     "Client": "bodega.client.blocking_client",
     "ClientSettings": "bodega.client.settings",
+    "EvaluationResult": "bodega.client.evaluation",
     "FormatVersionError": "bodega.protocol.errors",
     "HistoryLostError": "bodega.protocol.errors",
     "InputError": "bodega.protocol.errors",
     "OutcomeUnknownError": "bodega.protocol.errors",
     "QuotaExceededError": "bodega.protocol.errors",
+    "RunControl": "bodega.cluster.run_control",
     "Statistics": "bodega.client.statistics",
     "SubmitResult": "bodega.client.training.task_state",
     "TagKeyMismatchError": "bodega.protocol.errors",
     "Task": "bodega.client.task",
     "Texts": "bodega.client.sources.sequence_source",
     "download_model": "bodega.client.blocking_client",
+    "evaluate_model": "bodega.client.evaluation",
+    "iter_evaluations": "bodega.client.evaluation",
 }
 
 __all__ = [
@@ -55,17 +61,21 @@ __all__ = [
     "BodegaError",
     "Client",
     "ClientSettings",
+    "EvaluationResult",
     "FormatVersionError",
     "HistoryLostError",
     "InputError",
     "OutcomeUnknownError",
     "QuotaExceededError",
+    "RunControl",
     "Statistics",
     "SubmitResult",
     "TagKeyMismatchError",
     "Task",
     "Texts",
     "download_model",
+    "evaluate_model",
+    "iter_evaluations",
 ]
 
 

@@ -62,6 +62,8 @@ def _format_status(status: ClusterStatus) -> str:
     }
     if status.skipped_update_count:
         counts["Skipped updates"] = status.skipped_update_count
+    if status.is_paused:
+        state += "; paused until `bodega resume`"
     lines = [f"Run {status.run_id}: {state}", ""]
     lines += [f"{label:<20}{'unknown' if count is None else f'{count:,}'}" for label, count in counts.items()]
     lines.append(f"{'Last restore point':<20}{_format_age(status.restore_point_unix_time)}")

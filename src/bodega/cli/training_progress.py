@@ -97,6 +97,8 @@ class TrainingProgress:
                 f"and {steps.unsubmitted_record_count:,} in this task",
             }
         rows["time left"] = self._estimate_time_left(statistics, steps)
+        if statistics.is_paused:
+            rows["time left"] = "the operator has paused the run"
         return rows | {"service": f"{statistics.outage}; retrying"} if statistics.outage else rows
 
     def _estimate_time_left(self, statistics: Statistics, steps: StepStatistics | None) -> str:

@@ -29,6 +29,7 @@ from bodega.protocol.ledger_messages import (
 )
 from bodega.protocol.manifest import RunManifest
 from bodega.protocol.shard_messages import ClaimReceipt, ClaimTags
+from bodega.protocol.steering import Directive
 from bodega.protocol.tags import TagArray
 from bodega.protocol.versions import RELEASE
 from bodega.transport.blobs import compute_digest
@@ -65,6 +66,7 @@ class Session:
         on_change: Callable[[], None] = lambda: None,
         history: HistoryVerifier | None = None,
         describe_backlog: Callable[[], BacklogReport | None] = lambda: None,
+        observe_directive: Callable[[Directive | None], None] = lambda _: None,
     ) -> None:
         self._router = router
         self._history = history or HistoryVerifier(router)
@@ -72,6 +74,7 @@ class Session:
         self._is_waiting = is_waiting
         self._on_change = on_change
         self._describe_backlog = describe_backlog
+        self._observe_directive = observe_directive
         self._process = RenewalProcess(renewal_identity, router.topology) if renewal_identity else None
         self._lease = self._process.lease if self._process else LeaseState(asyncio.get_running_loop().time)
         self._receipts: dict[int, ClaimReceipt] = {}
@@ -185,6 +188,7 @@ class Session:
         work: int = 0,
         slack_seconds: float = 0.0,
         rebased_version: int = 0,
+        metrics: dict[str, float] | None = None,
     ) -> Verdict:
         """Upload `update`, which covers `offsets` (shard -> distinct offsets), and retry until a verdict."""
         claims = [
@@ -202,10 +206,12 @@ class Session:
             self._history.get_marks(),
             work,
             features=SUPPORTED_FEATURES,
+            metrics=metrics,
         )
         request.rebased_version = rebased_version
         verdict = await request_verdict(self._router, request, update, slack_seconds)
         self._history.observe_mark(verdict.mark)
+        self._observe_directive(verdict.directive)
         if verdict.rejection == Rejection.SESSION_EXPIRED:
             self._mark_ended(SessionExpiredError(f"session {self.session_id} has expired"))
         self.report_progress()
@@ -245,6 +251,7 @@ class Session:
 
     def _observe_lease(self, lease: Lease) -> None:
         self._history.observe_mark(lease.mark)
+        self._observe_directive(lease.directive)
         # Features are only added, and replies may arrive out of order.
         self.required_features = max(self.required_features, lease.required_features, key=len)
 

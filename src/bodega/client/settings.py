@@ -45,6 +45,9 @@ class ClientSettings(msgspec.Struct, frozen=True, kw_only=True):
     # Closing waits this long for those verdicts.
     close_timeout_seconds: float = 10.0
 
+    # Send each update's mean loss for the run's curves (docs/security.md#reported-losses).
+    report_metrics: bool = True
+
     def __post_init__(self) -> None:
         limits = {
             "claim_tag_count": MAX_CLAIM_TAGS,

@@ -41,6 +41,7 @@ class Statistics(msgspec.Struct, frozen=True, kw_only=True):
     unconfirmed_update_count: int = 0  # The client closed before their verdicts, so they may be accepted.
     session_count: int = 0
     outage: str | None = None  # Why the service, or part of it, is not answering.
+    is_paused: bool = False  # By the operator. No task starts meanwhile.
 
     @property
     def remaining_record_count(self) -> int:

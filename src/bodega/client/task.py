@@ -7,7 +7,7 @@ import os
 import sys
 import traceback
 from collections.abc import AsyncIterator, Collection, Coroutine, Generator, Iterable
-from typing import Any, NoReturn, TypeVar
+from typing import Any, NoReturn, SupportsFloat, TypeVar
 
 from bodega.client.training.batch import (
     Batch,
@@ -125,6 +125,11 @@ class _BaseTask:
         return dict(self._state.manifest.model_metadata)
 
     @property
+    def learning_rate(self) -> float | None:
+        """The value of the run's schedule for this task, or None if the operator has set no schedule."""
+        return self._state.learning_rate
+
+    @property
     def is_lease_valid(self) -> bool:
         """For a trainer that prefetches: whether a training step may start now."""
         return self._state.session.is_lease_valid
@@ -166,6 +171,14 @@ class _BaseTask:
         """
         self._state.records.add_tokens(token_count)
 
+    def add_loss(self, loss: SupportsFloat, weight: SupportsFloat = 1) -> None:
+        """Add a step's mean loss over `weight` tokens or items. The update reports the weighted mean.
+
+        A tensor is read only at `submit`, so the step does not wait for its device. No value affects
+        whether the update is accepted.
+        """
+        self._state.records.metrics.add_loss(loss, weight)
+
     def stop(self) -> None:
         """End `iter_batches` after the current batch, which is covered. Use this instead of `break`."""
         self._state.is_stopped = True
@@ -173,7 +186,7 @@ class _BaseTask:
     def restart_attempt(self) -> None:
         """State that training starts again from the initial weights, as after an error.
 
-        All records become untrained and the token count is reset. Declines stay.
+        All records become untrained and the tokens and losses are reset. Declines stay.
         """
         self._state.records.restart_attempt()
 

@@ -8,12 +8,14 @@ fields of nested structs, such as Opening: their writers must check the cluster 
 import msgspec
 
 from bodega.protocol.backup_messages import BackupRecord
+from bodega.protocol.curves import Evaluation
 from bodega.protocol.errors import check_format_version
 from bodega.protocol.ledger_messages import ModelVersion
 from bodega.protocol.outliers import LimitKind, Outlier
 from bodega.protocol.run_settings import (
     RunSettings,
 )
+from bodega.protocol.steering import Schedule
 from bodega.protocol.topology import Topology
 from bodega.protocol.versions import CLUSTER_VERSION_4, CLUSTER_VERSION_5, LATEST_CLUSTER_VERSION
 from bodega.protocol.weights import WeightDecision
@@ -65,6 +67,9 @@ class AcceptCommand(msgspec.Struct, array_like=True, tag=2):
     receipt_stores: tuple[str, ...] = ()
     work: int = 0
     integer_norm: float = 0.0
+    # These two serve only the curves, from cluster version 5.
+    loss: float | None = None  # NaN if the member's value was invalid.
+    learning_rate: float | None = None  # The schedule's at the proposal.
 
 
 class DecidedAcceptCommand(AcceptCommand, tag=30):
@@ -142,6 +147,19 @@ class FeatureCommand(msgspec.Struct, array_like=True, tag=22):
     name: str
 
 
+class EvaluationCommand(msgspec.Struct, array_like=True, tag=120):
+    member_number: int
+    evaluation: Evaluation
+
+
+class ScheduleCommand(msgspec.Struct, array_like=True, tag=121):
+    schedule: Schedule | None
+
+
+class PauseCommand(msgspec.Struct, array_like=True, tag=122):
+    is_paused: bool
+
+
 Command = (
     TickCommand
     | CloseCommand
@@ -158,6 +176,9 @@ Command = (
     | MemberNamesCommand
     | BackupRecordCommand
     | NormLimitsCommand
+    | EvaluationCommand
+    | ScheduleCommand
+    | PauseCommand
     | SettingsCommand
     | ClusterVersionCommand
     | FeatureCommand

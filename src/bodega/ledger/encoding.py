@@ -32,6 +32,7 @@ async def encode_parts(live: LiveState) -> object:
         "deferred_updates",
         "outliers",
         "refusals",
+        "curves",
         "closed_opening_ids",
     ):
         setattr(state, name, msgspec.Raw(msgspec.msgpack.encode(getattr(live, name))))

@@ -18,18 +18,21 @@ from bodega.ledger.report_batch import ReportBatch
 from bodega.ledger.required_features import RequiredFeatures
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
+from bodega.ledger.steering import create_directive, create_steering_report
 from bodega.ledger.submissions import Submissions
 from bodega.ledger.version_gate import VersionGate
 from bodega.ledger.version_schedule import VersionSchedule
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.backlog_reports import SessionBacklog
 from bodega.protocol.backup_messages import ChangeBackupRecord
+from bodega.protocol.curves import MAX_LOSS, Evaluation, GetCurves, ReportEvaluation, is_valid_loss
 from bodega.protocol.enrollment_messages import CertifyMember
 from bodega.protocol.errors import (
     AccessDeniedError,
     BodegaError,
     ConflictError,
     HistoryLostError,
+    InputError,
     NotLeaderError,
     OutcomeUnknownError,
     RequestRefusedError,
@@ -48,6 +51,7 @@ from bodega.protocol.run_settings import (
     check_member_quota,
     validate_changes,
 )
+from bodega.protocol.steering_messages import GetSteering, SetPaused, SetSchedule, WaitUntilResumed
 from bodega.protocol.topology import ControlState
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.raft.interface import Leadership
@@ -63,6 +67,7 @@ _MAX_QUEUED_REQUESTS_PER_SESSION = 4  # A client repeats its request for as long
 # The commands that change `LiveState.get_control_state`.
 _CONTROL_COMMANDS = (
     commands.TopologyCommand,
+    commands.PauseCommand,
     commands.RevokeCommand,
     commands.ClusterVersionCommand,
     commands.SettingsCommand,
@@ -263,7 +268,10 @@ class LedgerLeader:
         await self._report_batch.release_reports()
         await self._check_marks(request.marks)  # Receipts from a lost history are still validly signed.
         self._check_topology_version(self._router.topology.version)
-        return _raise_if_error(await self._submissions.accept_update(member_number, request))
+        verdict = _raise_if_error(await self._submissions.accept_update(member_number, request))
+        return msgspec.structs.replace(
+            verdict, directive=self._live.steering and create_directive(self._live)
+        )
 
     async def list_updates(self, peer: Peer, request: messages.ListUpdates) -> list[messages.AcceptedUpdate]:
         await self._check_marks([request.mark])
@@ -391,6 +399,37 @@ class LedgerLeader:
             challenge,
             self._live.optional_buffer_names,
         )
+
+    # Curves and steering
+
+    async def get_curves(self, peer: Peer, request: GetCurves) -> Any:
+        await self._leadership.confirm_leadership()
+        return self._state.curves.get_history()
+
+    async def report_evaluation(self, peer: Peer, request: ReportEvaluation) -> Any:
+        self._check_admission(peer, request.certificate)
+        if not is_valid_loss(request.loss):
+            raise InputError(f"loss={request.loss} must be finite, and at most {MAX_LOSS:g} in magnitude")
+        evaluation = Evaluation(request.model_version, request.loss)
+        return await self._commit_command(commands.EvaluationCommand(peer.member_number, evaluation))
+
+    async def get_steering(self, peer: Peer, request: GetSteering) -> Any:
+        await self._leadership.confirm_leadership()
+        return create_steering_report(self._live, self._config.manifest.work_unit)
+
+    async def set_schedule(self, peer: Peer, request: SetSchedule) -> Any:
+        if request.schedule is not None:
+            request.schedule.validate_points()
+        await self._commit_command(commands.ScheduleCommand(request.schedule))
+        return create_steering_report(self._live, self._config.manifest.work_unit)
+
+    async def set_paused(self, peer: Peer, request: SetPaused) -> Any:
+        await self._commit_command(commands.PauseCommand(request.is_paused))
+        return create_steering_report(self._live, self._config.manifest.work_unit)
+
+    async def wait_until_resumed(self, peer: Peer, request: WaitUntilResumed) -> Any:
+        await self._wait_until(self._control_signal, lambda: not self._live.is_paused, request.wait_seconds)
+        return create_directive(self._live)
 
     # The event feed and control
 
@@ -523,6 +562,7 @@ class LedgerLeader:
         lease: messages.Lease = _raise_if_error(await self._enqueue_lease_request(request))
         lease.progress_timeout_seconds = self._state.get_progress_timeout_seconds(lease.session_id)
         lease.required_features = self._features.list_committed()
+        lease.directive = create_directive(self._live) if self._live.steering else None
         self._client_releases.record_report(lease.session_id, release)
         return lease
 

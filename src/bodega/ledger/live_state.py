@@ -2,6 +2,7 @@
 
 import msgspec
 
+from bodega.ledger.curves import Curves
 from bodega.ledger.history import UpdateEntry
 from bodega.ledger.outliers import OutlierState
 from bodega.ledger.ranges import AcceptedRanges
@@ -15,6 +16,7 @@ from bodega.protocol.outliers import Outlier
 from bodega.protocol.run_settings import (
     RunSettings,
 )
+from bodega.protocol.steering import Steering
 from bodega.protocol.topology import ControlState, Membership, Topology
 from bodega.protocol.versions import CLUSTER_VERSION_4
 from bodega.protocol.weights import UpdateWeight
@@ -89,6 +91,8 @@ class LiveState(msgspec.Struct):
     # Earlier settings that open sessions were opened with, each after the last position at which it applied.
     superseded_settings: tuple[tuple[int, RunSettings], ...] = ()
     backup_record: BackupRecord = BackupRecord()
+    curves: Curves = msgspec.field(default_factory=Curves)
+    steering: Steering | None = None  # None until the operator first changes it.
     optional_buffer_names: tuple[str, ...] | None = None  # See RaiseClusterVersion.
     enabled_features: tuple[str, ...] = ()  # See protocol/features.py.
     member_names: dict[int, str] = {}  # By member number. Never mutated.
@@ -97,6 +101,15 @@ class LiveState(msgspec.Struct):
     def cluster_version(self) -> int:
         """It differs from `rule_version` only while the entries of releases before 0.4.0 are replayed."""
         return max(self.rule_version, CLUSTER_VERSION_4)
+
+    @property
+    def is_paused(self) -> bool:
+        return self.steering is not None and self.steering.is_paused
+
+    @property
+    def accepted_work(self) -> int:
+        """In the run's work unit. Tokens count as for the weights, which limits an overstated number."""
+        return self.weighting.total_work or self.record_count
 
     @property
     def final_update_count(self) -> int:
@@ -138,6 +151,7 @@ class LiveState(msgspec.Struct):
             cluster_version=self.cluster_version,
             enabled_features=self.enabled_features,
             limits=self.settings.get_limits() if self.settings else {},
+            is_paused=self.is_paused,
         )
 
     def get_topology(self, default: Topology) -> Topology:

@@ -24,10 +24,12 @@ from bodega.ledger.leader_comparison import LeaderComparison
 from bodega.ledger.live_state import Feed, LiveState
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
+from bodega.ledger.steering import get_steering_metrics
 from bodega.ledger.version_schedule import VersionSchedule
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.backup_messages import ChangeBackupRecord, ReadLedgerCut
 from bodega.protocol.config import NodeConfig
+from bodega.protocol.curves import GetCurves, ReportEvaluation
 from bodega.protocol.enrollment_messages import CertifyMember
 from bodega.protocol.errors import NotLeaderError, RetryableError
 from bodega.protocol.history import HistoryMark
@@ -37,6 +39,7 @@ from bodega.protocol.request import GroupRequest
 from bodega.protocol.run_settings import (
     ChangeRunSettings,
 )
+from bodega.protocol.steering_messages import GetSteering, SetPaused, SetSchedule, WaitUntilResumed
 from bodega.raft.interface import Leadership
 from bodega.runtime.tasks import unwrap_exception_group
 from bodega.transport.service import ServiceContext
@@ -69,6 +72,12 @@ _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awa
     messages.EnableFeature: LedgerLeader.enable_feature,
     messages.RevokeMember: LedgerLeader.revoke_member,
     ChangeRunSettings: LedgerLeader.change_settings,
+    GetCurves: LedgerLeader.get_curves,
+    ReportEvaluation: LedgerLeader.report_evaluation,
+    GetSteering: LedgerLeader.get_steering,
+    SetSchedule: LedgerLeader.set_schedule,
+    SetPaused: LedgerLeader.set_paused,
+    WaitUntilResumed: LedgerLeader.wait_until_resumed,
     CertifyMember: LedgerLeader.certify_member,
     ChangeBackupRecord: LedgerLeader.change_backup_record,
     RecordMemberNames: LedgerLeader.record_member_names,
@@ -248,6 +257,8 @@ class LedgerService:
             "aggregation_lag_seconds": self._schedule.compute_lag_seconds(),
             "timed_out_sessions_total": live.timed_out_session_count,
             "retained_event_count": sum(len(feed.events) for feed in live.feeds),
+            **self._state.curves.get_metrics(),
+            **get_steering_metrics(live),
         }
 
     async def compute_state_digest(self) -> tuple[int, bytes]:

@@ -19,24 +19,29 @@ from bodega.ledger.commands import (
     Command,
     DiscardCommand,
     EnrollCommand,
+    EvaluationCommand,
     FeatureCommand,
     ForgetVersionCommand,
     MemberNamesCommand,
     NormLimitsCommand,
     Opening,
+    PauseCommand,
     PublishCommand,
     Renewal,
     RevokeCommand,
+    ScheduleCommand,
     SettingsCommand,
     TaskCommand,
     TickCommand,
     TimelineCommand,
     TopologyCommand,
 )
+from bodega.ledger.curve_recorder import CurveRecorder
 from bodega.ledger.history import History, UpdateEntry
 from bodega.ledger.live_state import LiveState, Session
 from bodega.ledger.ranges import merge_ranges
 from bodega.ledger.retained_models import add_retained_model
+from bodega.ledger.steering import apply_steering
 from bodega.ledger.update_recorder import MAX_REFUSAL_COUNT, UpdateRecorder, create_update
 from bodega.protocol.contributions import LostLease, MemberTotals
 from bodega.protocol.errors import (
@@ -84,6 +89,7 @@ class LedgerState:
         self.live = live
         self.updates = UpdateRecorder(live, history, element_count, manifest)
         self.member_session_counts = collections.Counter(s.member_number for s in live.sessions.values())
+        self.curves = CurveRecorder(live, self.member_session_counts)
         self._history = history
         self._opened_session_ids = {(s.member_number, s.opening_id): key for key, s in live.sessions.items()}
         self.expiry_position = live.position  # No SessionExpired event has a later position.
@@ -129,6 +135,11 @@ class LedgerState:
                 self.live.timeline_ends = self.live.timeline_ends | {self.live.timeline_id: previous_index}
                 self.live.timeline_id = command.timeline_id
                 self.updates.set_rule_version(command.rule_version)
+                return None
+            case EvaluationCommand():
+                return self.curves.record_evaluation(command)
+            case PauseCommand() | ScheduleCommand():
+                apply_steering(self.live, command)
                 return None
             case SettingsCommand():
                 return self._change_settings(command)
@@ -313,7 +324,7 @@ class LedgerState:
         if renewal.progress != session.progress:
             session.progress = renewal.progress
             session.progress_time_ms = live.time_ms
-        elif live.time_ms - session.progress_time_ms > timeout_seconds * 1000:
+        elif live.time_ms - session.progress_time_ms > timeout_seconds * 1000 and not live.is_paused:
             return NoProgressError(
                 f"session {renewal.session_id} holds claims but has finished no batch "
                 f"for {timeout_seconds:g} s"
@@ -412,6 +423,7 @@ class LedgerState:
                 f"session {command.session_id} had {MAX_REFUSAL_COUNT} updates refused; open another"
             )
         if outlier := self.updates.refuse_outlier(command):
+            self.curves.record_verdict(command, is_accepted=False)
             return self._reject_update(command, Rejection.OUTLIER, outlier)
 
         if session.update_id_bound is not None:
@@ -429,6 +441,7 @@ class LedgerState:
             live.feeds[shard].events.append((live.position, event))
         entry = UpdateEntry(create_update(command, live.update_count), live.position, live.get_mark())
         self.updates.add_update(entry, command)
+        self.curves.record_verdict(command, is_accepted=True)
         return self._create_verdict(entry)
 
     def _reject_update(
@@ -516,6 +529,7 @@ class LedgerState:
         if control is not None and member_number not in control.revoked_members:
             self.live.control = Membership(control.topology, [*control.revoked_members, member_number])
             self.updates.remove_member(member_number)
+            self.curves.remove_member(member_number)
 
 
 def may_be_truncated(batch: EventBatch) -> bool:

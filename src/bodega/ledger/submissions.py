@@ -13,9 +13,11 @@ from bodega.ledger.ranges import contains_ranges
 from bodega.ledger.required_features import RequiredFeatures
 from bodega.ledger.retained_models import MAX_RETAINED_BYTES
 from bodega.ledger.state import LedgerState
+from bodega.ledger.steering import compute_learning_rate
 from bodega.ledger.update_decider import UpdateDecider
 from bodega.ledger.validation import build_accept_command, verify_receipts
 from bodega.protocol.blobs import format_update_blob_name
+from bodega.protocol.curves import read_loss
 from bodega.protocol.errors import ConflictError, InputError
 from bodega.protocol.ledger_messages import (
     AcceptUpdate,
@@ -51,6 +53,9 @@ class Submissions:
 
     async def accept_update(self, member_number: int, request: AcceptUpdate) -> object:
         command = build_accept_command(self._config, member_number, request)
+        if self._state.live.cluster_version >= CLUSTER_VERSION_5:
+            command.loss = read_loss(request.metrics)
+            command.learning_rate = compute_learning_rate(self._state.live)
         verdict = await self._fetch_verdict(command, request)
         if isinstance(verdict, Verdict) and verdict.accepted and self._has_reused_id(command):
             return InputError(

@@ -18,7 +18,13 @@ from bodega.node.surplus_replicas import delete_surplus_replicas
 from bodega.node.topology_controller import TopologyController, TopologyControllerSettings
 from bodega.node.topology_discovery import TopologyDiscovery
 from bodega.node.topology_restore import reconcile_topologies
-from bodega.protocol.errors import AccessDeniedError, CorruptionError, NotLeaderError, OutcomeUnknownError
+from bodega.protocol.errors import (
+    AccessDeniedError,
+    CorruptionError,
+    NotLeaderError,
+    OutcomeUnknownError,
+    RequestRefusedError,
+)
 from bodega.protocol.gateway_messages import WatchGroups
 from bodega.protocol.identity import Peer
 from bodega.protocol.latency import LatencyHistogram
@@ -49,6 +55,7 @@ from bodega.transport.server import Handlers, NotificationHandlers
 from bodega.transport.service import GroupService, ServiceContext
 
 _INITIAL_BULK_BYTES = 2**20  # It grows while registrations commit quickly.
+_PAUSE_RETRY_SECONDS = 3.0
 _RELAY_TIMEOUT_SECONDS = 0.5  # Short, because the caller cannot ask this process again meanwhile.
 
 
@@ -222,6 +229,10 @@ class RegistryService:
 
     async def _claim_tags(self, peer: Peer, request: ClaimTags) -> Any:
         await self._feed.wait_for_batch(get_call_times().needed_time)
+        if (control := self._context.control.state) and control.is_paused:
+            raise RequestRefusedError(
+                "the operator has paused the run", retry_after_seconds=_PAUSE_RETRY_SECONDS
+            )
         loop = asyncio.get_running_loop()
         start_time = loop.time()
         result = await self._call_group(peer, request)

@@ -2,7 +2,7 @@
 
 import enum
 import functools
-from typing import Annotated, TypeAlias
+from typing import Annotated, Any, TypeAlias
 
 import msgspec
 
@@ -35,6 +35,7 @@ from bodega.protocol.request import (
     WaitSeconds,
 )
 from bodega.protocol.shard_messages import ClaimReceipt
+from bodega.protocol.steering import Directive
 from bodega.protocol.store_messages import BlobKey
 from bodega.protocol.topology import LEDGER_GROUP, ControlState, ProcessInfo, Topology
 from bodega.protocol.versions import LATEST_CLUSTER_VERSION, UNREPORTED_RELEASE
@@ -62,6 +63,7 @@ class Lease(msgspec.Struct):
     ledger_time_ms: int = 0  # When the request was applied.
     required_features: tuple[str, ...] = ()  # See features.py.
     progress_timeout_seconds: float = 0.0  # 0 from release 0.4.0, which uses the manifest's.
+    directive: Directive | None = None  # None until the operator first sets a schedule or pauses the run.
 
 
 class OpenSession(LedgerRequest[Lease]):
@@ -150,6 +152,7 @@ class Verdict(msgspec.Struct):
     mark: HistoryMark = START_MARK
     share: float = 0.0  # In a `mean` run, its part of the work in training: 1 for a member alone.
     outlier: Outlier | None = None  # With Rejection.OUTLIER.
+    directive: Directive | None = None  # As in a Lease. It is the current one, even in a repeated verdict.
 
 
 class AcceptUpdate(LedgerRequest[Verdict]):
@@ -172,6 +175,7 @@ class AcceptUpdate(LedgerRequest[Verdict]):
     # Unless it is 0, the float deltas are the trained weights minus this version. See GetRebaseVersion.
     rebased_version: Count = 0
     features: FeatureNames = ()  # Checked as by OpenSession, unless the update already has a verdict.
+    metrics: Any = None  # See `curves.read_loss`. It has no type, so that no value makes the request invalid.
 
 
 class AcceptMemberUpdate(LedgerRequest[Verdict]):

@@ -165,6 +165,7 @@ class ControlState(Membership, frozen=True, kw_only=True):
     cluster_version: int = CLUSTER_VERSION_4
     enabled_features: tuple[str, ...] = ()  # Required of members in addition to those in the manifest.
     limits: dict[str, int] = {}  # See `RunSettings.get_limits`.
+    is_paused: bool = False  # Registries then refuse claims.
 
     @property
     def digest(self) -> int:

@@ -5,6 +5,7 @@ import contextlib
 import logging
 from collections.abc import AsyncIterator, Callable
 
+from bodega.protocol.errors import RequestRefusedError
 from bodega.tagging.tagger import Tagger
 from bodega.transport.router import Router
 
@@ -22,6 +23,7 @@ class OutageMonitor:
         self, router: Router, tagger: Tagger | None, describe_effect: Callable[[], str | None] = lambda: None
     ) -> None:
         self.outage: str | None = None
+        self.is_run_paused = False  # Refused claims are then no outage.
         self._router = router
         self._tagger = tagger
         self._describe_effect = describe_effect
@@ -34,9 +36,10 @@ class OutageMonitor:
         check_count = 0
         while True:
             await asyncio.sleep(_CHECK_SECONDS)
+            error = self._router.last_error
             parts = [
                 self._describe_effect(),
-                self._router.last_error,
+                None if self.is_run_paused and isinstance(error, RequestRefusedError) else error,
                 self._tagger and self._tagger.wait_reason,
             ]
             outage = "; ".join(str(part) for part in parts if part)
@@ -49,7 +52,7 @@ class OutageMonitor:
 
 
 @contextlib.asynccontextmanager
-async def log_outages(router: Router, tagger: Tagger) -> AsyncIterator[None]:
+async def log_outages(router: Router, tagger: Tagger | None) -> AsyncIterator[None]:
     monitoring = asyncio.create_task(OutageMonitor(router, tagger).run())
     try:
         yield

@@ -10,6 +10,7 @@ from typing import Any, TypeVar, cast
 
 import numpy as np
 
+from bodega.client.connection.directives import DirectiveFollower
 from bodega.client.connection.history import HistoryVerifier
 from bodega.client.connection.outage_monitor import OutageMonitor
 from bodega.client.corpus import Corpus
@@ -74,6 +75,7 @@ class Engine:
         self.settings = settings
         self.models = ModelCache(router, state_directory, self.manifest.aggregation)
         self.history = HistoryVerifier(router)
+        self.directives = DirectiveFollower(router, self._apply_pause)
         self._router = router
         self._record_filter = record_filter
         self._slot_id = slot_id
@@ -242,6 +244,7 @@ class Engine:
                 and claimer.hot_queue
                 and claimer.session.is_lease_valid
                 and not self._is_session_closing
+                and not self.directives.current.is_paused
                 and len(self._submissions) <= self.settings.max_pending_submissions
             )
 
@@ -326,6 +329,7 @@ class Engine:
             unconfirmed_update_count=self._unconfirmed_update_count,
             session_count=self._session_count,
             outage=self._outage_monitor.outage,
+            is_paused=self.directives.current.is_paused,
         )
 
     def _describe_backlog(self) -> BacklogReport:
@@ -350,8 +354,13 @@ class Engine:
         """Claim for updates of this size; with 0, claim nothing."""
         self._max_update_records = 0 if self.is_stopping else max_update_records
         if self._claimer:
-            self._claimer.max_update_records = self._max_update_records
+            is_paused = self.directives.current.is_paused
+            self._claimer.max_update_records = 0 if is_paused else self._max_update_records
         self.changed.notify_waiters()
+
+    def _apply_pause(self) -> None:
+        self._outage_monitor.is_run_paused = self.directives.current.is_paused
+        self.set_demand(self._max_update_records)
 
     async def _raise_source_error(self) -> None:
         if self._source_error:
@@ -373,6 +382,7 @@ class Engine:
                 tasks.create_task(self._watcher.run())
                 tasks.create_task(self._run_sessions())
                 tasks.create_task(self.history.run())
+                tasks.create_task(self.directives.run())
                 if self._states:
                     tasks.create_task(self._states.run())
                 tasks.create_task(self._outage_monitor.run())
@@ -436,6 +446,7 @@ class Engine:
                 on_change=self.changed.notify_waiters,
                 history=self.history,
                 describe_backlog=self._describe_backlog,
+                observe_directive=self.directives.observe_directive,
             ) as session:
                 self._session_count += 1
                 self._claimer = claimer = Claimer(
@@ -501,5 +512,7 @@ class Engine:
             return None if self._session_count and self._is_settled() else "cannot open a session"
         if not claimer.session.is_lease_valid and not claimer.session.lacks_progress:
             return "cannot renew the lease"
+        if self.directives.current.is_paused:
+            return None
         stalled_count = max(claimer.calls.stalled_shard_count, self._registrar.calls.stalled_shard_count)
         return f"no answer from {stalled_count} of {self.shard_count} shards" if stalled_count else None

@@ -13,6 +13,7 @@ import numpy.typing as npt
 
 from bodega.client.corpus import RecordBatch
 from bodega.client.pipeline.record_queue import ENTRY_BYTES, UNCLAIMED_OFFSET, Entries, decode_entries
+from bodega.client.training.metrics import TaskMetrics
 from bodega.client.training.step_counter import StepCounter
 from bodega.protocol.errors import InputError
 
@@ -185,6 +186,7 @@ class TaskRecords:
 
     def __init__(self, update_id: str, report_progress: Callable[[], None]) -> None:
         self.steps = StepCounter()
+        self.metrics = TaskMetrics()
         self.is_sealed = False  # True while a submission runs, and once the task is over.
         self.attempt_number = 0
         self.abandon_reason: str | None = None  # Why the current attempt cannot be submitted.
@@ -362,6 +364,7 @@ class TaskRecords:
         self._unfinished_batches = {batch: unfinished[batch] for batch in unfinished if not batch.was_read}
         self._finished_batches.clear()
         self.steps.reset()
+        self.metrics = TaskMetrics()
         self.ignore_reloads()
         self.token_count, self.abandon_reason, self.initial_mark_count = None, None, self.mark_count
         self.attempt_number += 1

@@ -70,6 +70,7 @@ class TaskState:
         self.manifest = engine.manifest
         self.field_paths = engine.field_paths
         self.model: Model | None = None
+        self.learning_rate = engine.directives.current.learning_rate
         self.is_stopped = False
         self.time_limit = TimeLimit(max_seconds, asyncio.get_running_loop().time)
         self._engine = engine
@@ -383,6 +384,7 @@ class TaskState:
                     self._compute_work(),
                     slack_seconds,
                     rebased_version,
+                    self.records.metrics.encode_metrics() if engine.settings.report_metrics else None,
                 )
         except BodegaError as error:
             if isinstance(error, AccessDeniedError) or not isinstance(error, InputError):

@@ -55,6 +55,7 @@ def create_weight_change(state: TaskState, arguments: SubmitArguments, may_chang
         return WeightChange({}, None, may_change)
     for finish_loop in list(state.records.loop_finalizers):
         finish_loop()
+    state.records.metrics.read_values()
     bit_counts, seed = get_rotated_bit_counts(state, buffer_names), b""
     if weights is not None:
         if delta is not None or buffer_values is not None:

@@ -11,6 +11,7 @@ class RunState(enum.StrEnum):
     EMPTY = "empty"  # No record is registered.
     TRAINING = "training"
     WAITING = "waiting"  # Records remain, and no live member will train them.
+    PAUSED = "paused"
     FINISHED = "finished"
 
 

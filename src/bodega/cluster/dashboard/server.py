@@ -1,6 +1,7 @@
 """Samples the cluster with the operator's credentials, and serves the page on loopback."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -9,16 +10,21 @@ import msgspec
 from aiohttp import typedefs, web
 
 from bodega.cluster.access.members import build_member_reports, escape_name
+from bodega.cluster.curves import RunCurves, build_run_curves
 from bodega.cluster.dashboard.takeovers import TakeoverTable
 from bodega.cluster.dashboard.timeline import Snapshot, Timeline
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.health.status import iter_observations
+from bodega.cluster.health.status import Observation, iter_observations
 from bodega.cluster.planning.machines import LOOPBACK_HOST, is_loopback_host
 from bodega.node.http import serve_application
-from bodega.protocol.errors import BodegaError
+from bodega.protocol.curves import GetCurves
+from bodega.protocol.errors import BodegaError, RetryableError
+from bodega.protocol.topology import LEDGER_GROUP
+from bodega.protocol.versions import CLUSTER_VERSION_5
 
 _STATIC_DIRECTORY = Path(__file__).with_name("static")
 _SAMPLE_INTERVAL_SECONDS = 2.0
+_CURVES_TIMEOUT_SECONDS = 2.0
 _DEFAULT_PORTS = range(9200, 10_200)  # Below the ports that `bodega init` picks.
 
 
@@ -37,8 +43,10 @@ async def serve_dashboard(cluster: ClusterDirectory, port: int, announce_url: Ca
     """Serve until cancelled. Port 0 picks a free one."""
     timeline, takeovers = Timeline(), TakeoverTable()
     observations = iter_observations(cluster)
+    curves: RunCurves | None = None  # The last that the ledger has sent.
 
     async def take_snapshot() -> tuple[msgspec.Raw, float]:
+        nonlocal curves
         start_time = time.monotonic()
         observation = await anext(observations)
         members = build_member_reports(cluster.read_roster(), observation.ledger)
@@ -46,7 +54,8 @@ async def serve_dashboard(cluster: ClusterDirectory, port: int, announce_url: Ca
             member.name = escape_name(member.name)
         lost_leases = await takeovers.list_lost_leases(cluster, observation)
         progress = timeline.add_observation(time.time(), observation)
-        snapshot = Snapshot(observation.status, progress, members, lost_leases)
+        curves = await _fetch_curves(cluster, observation) or curves
+        snapshot = Snapshot(observation.status, progress, members, lost_leases, curves)
         return msgspec.Raw(msgspec.json.encode(snapshot)), start_time
 
     async def send_page(request: web.Request) -> web.FileResponse:
@@ -75,6 +84,16 @@ async def serve_dashboard(cluster: ClusterDirectory, port: int, announce_url: Ca
     finally:
         # `asyncio.run` would close this generator and the one inside it concurrently, and log an error.
         await observations.aclose()
+
+
+async def _fetch_curves(cluster: ClusterDirectory, observation: Observation) -> RunCurves | None:
+    upgrade, leader = observation.status.upgrade, observation.poll.find_leader(LEDGER_GROUP)
+    if leader and upgrade and upgrade.cluster_version >= CLUSTER_VERSION_5:
+        async with cluster.connect_as_operator() as router:
+            with contextlib.suppress(RetryableError):
+                history = await router.call_process(leader.process_name, GetCurves(), _CURVES_TIMEOUT_SECONDS)
+                return build_run_curves(cluster, history)
+    return None
 
 
 @web.middleware

@@ -6,7 +6,8 @@ import itertools
 import msgspec
 
 from bodega.cluster.access.members import MemberReport
-from bodega.cluster.dashboard.forecast import Forecast, compute_forecast
+from bodega.cluster.curves import RunCurves
+from bodega.cluster.dashboard.forecast import Forecast, RunState, compute_forecast
 from bodega.cluster.dashboard.member_progress import ProgressTracker
 from bodega.cluster.dashboard.takeovers import LostLeaseRow
 from bodega.cluster.health.status import ClusterStatus, Observation
@@ -37,6 +38,7 @@ class Snapshot(msgspec.Struct):
     progress: Progress
     members: list[MemberReport]
     lost_leases: list[LostLeaseRow] | None
+    curves: RunCurves | None
 
 
 class Timeline:
@@ -54,7 +56,10 @@ class Timeline:
         groups = [group.name for group in status.groups]
         registered_count = poll.sum_current_metric(groups, "registered_tag_count")
         forecast = None
-        if ledger and status.is_serving and registered_count is not None:
+        if status.is_paused:
+            self._tracker.record_outage()  # A pause must not lower the rates either.
+            forecast = Forecast(RunState.PAUSED)
+        elif ledger and status.is_serving and registered_count is not None:
             members = self._tracker.add_summary(time, ledger)
             forecast = compute_forecast(members, registered_count, ledger.accepted_record_count)
         else:

@@ -1,21 +1,21 @@
 // Polls snapshot.json and renders it.
 
-import { createElement, formatCount, formatTime, getElement, renderTable, setChildren } from "./dom.js";
+import { renderCurves } from "./curves.js";
+import { createElement, formatCount, formatQuantity, formatTime, getElement, renderTable, setChildren } from "./dom.js";
 import { renderMembers } from "./members.js";
+import { createPlot } from "./plots.js";
 
 const REFRESH_MILLISECONDS = 2000;
 const FETCH_TIMEOUT_MILLISECONDS = 3000;
 const MAX_AGE_SECONDS = 12; // A sample of a cluster with unreachable machines takes several seconds.
-const PLOT = { width: 300, height: 130, left: 38, right: 296, top: 8, bottom: 112 };
 const SERIES = {
   done_tags_per_second: "Records done per second",
   claim_p99_ms: "Claim latency, p99 (ms)",
   live_member_count: "Live members",
   freed_tag_count: "Records freed for takeover",
 };
-const RUN_STATES = { empty: "no records", waiting: "waiting", finished: "finished" };
+const RUN_STATES = { empty: "no records", waiting: "waiting", paused: "paused", finished: "finished" };
 
-const formatCompact = new Intl.NumberFormat("en", { notation: "compact" }).format;
 const formatRate = (rate) => rate?.toLocaleString("en", { maximumSignificantDigits: 3 }) ?? "unknown";
 
 function formatDuration(seconds) {
@@ -25,42 +25,8 @@ function formatDuration(seconds) {
   return `${Math.round(seconds / size)} ${name}`;
 }
 
-function createShape(name, attributes, ...children) {
-  const shape = document.createElementNS("http://www.w3.org/2000/svg", name);
-  for (const [key, value] of Object.entries(attributes)) shape.setAttribute(key, value);
-  shape.append(...children);
-  return shape;
-}
-
 const createCard = (title, content) => createElement("section", "card", createElement("h2", "", title), content);
 const createState = (isGood, text) => createElement("span", isGood ? "good" : "bad", text);
-
-function createPlot(samples, field) {
-  const start = samples[0].time;
-  const end = Math.max(samples.at(-1).time, start + 1);
-  const peak = Math.max(1, ...samples.map((sample) => sample[field] ?? 0));
-  const step = 10 ** Math.floor(Math.log10(peak));
-  const limit = 2 * step * Math.ceil(peak / step / 2);
-  const scaleX = (time) => PLOT.left + ((PLOT.right - PLOT.left) * (time - start)) / (end - start);
-  const scaleY = (value) => PLOT.bottom - ((PLOT.bottom - PLOT.top) * value) / limit;
-  const segments = samples.map((sample, index) => {
-    if (sample[field] === null) return ""; // Unknown values leave a gap.
-    const point = `${scaleX(sample.time)},${scaleY(sample[field])}`;
-    return samples[index - 1]?.[field] == null ? `M${point}h0` : `L${point}`;
-  });
-  const gridLines = [0, limit / 2, limit].flatMap((value) => [
-    createShape("path", { class: "axis", d: `M${PLOT.left},${scaleY(value)}H${PLOT.right}` }),
-    createShape("text", { x: PLOT.left - 5, y: scaleY(value) + 3, "text-anchor": "end" }, formatCompact(value)),
-  ]);
-  return createShape(
-    "svg",
-    { viewBox: `0 0 ${PLOT.width} ${PLOT.height}`, role: "img", "aria-label": SERIES[field] },
-    ...gridLines,
-    createShape("text", { x: PLOT.left, y: PLOT.height - 3 }, formatTime(start)),
-    createShape("text", { x: PLOT.right, y: PLOT.height - 3, "text-anchor": "end" }, formatTime(end)),
-    createShape("path", { class: "series", d: segments.join("") }),
-  );
-}
 
 function renderHealth(isGood, text) {
   setChildren("health", text);
@@ -102,8 +68,8 @@ function renderProgress(doneCount, registeredCount) {
 }
 
 function describeForecast({ state, unavailable_record_count, unmeasured_member_count, unreported_member_count }) {
-  const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
   const notes = [
+    state === "paused" && "The run is paused: members submit the work in flight, and then wait for bodega resume.",
     state === "finished" && "Every registered record is done. A member can still add more.",
     unavailable_record_count &&
       `The run ${state === "waiting" ? "waits" : "will then wait"} for members that have left: no live member will train ${formatQuantity(unavailable_record_count, "registered record")}, counting any that were declined or removed from a source.`,
@@ -113,7 +79,7 @@ function describeForecast({ state, unavailable_record_count, unmeasured_member_c
   return notes.filter(Boolean).join(" ");
 }
 
-function renderSnapshot({ status, progress, members, lost_leases }) {
+function renderSnapshot({ status, progress, members, lost_leases, curves }) {
   const { samples, forecast } = progress;
   setChildren("run", `run ${status.run_id}, model version ${formatCount(status.model_version)}`);
   const createProblem = ({ description, action }) =>
@@ -130,7 +96,9 @@ function renderSnapshot({ status, progress, members, lost_leases }) {
   };
   setChildren("figures", ...Object.entries(figures).map(([title, text]) => createCard(title, createElement("p", "figure", text))));
   setChildren("forecast-notes", forecast ? describeForecast(forecast) : "");
-  setChildren("plots", ...Object.entries(SERIES).map(([field, title]) => createCard(title, createPlot(samples, field))));
+  renderCurves(curves);
+  const listPoints = (field) => samples.map((sample) => [sample.time, sample[field]]);
+  setChildren("plots", ...Object.entries(SERIES).map(([field, title]) => createCard(title, createPlot(title, listPoints(field)))));
   renderNodes(status.processes);
   renderGroups(status.groups);
   renderLostLeases(lost_leases, members);

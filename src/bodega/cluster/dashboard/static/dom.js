@@ -2,6 +2,7 @@
 
 export const getElement = (id) => document.getElementById(id);
 export const formatCount = (count) => count?.toLocaleString("en") ?? "unknown";
+export const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 const TIME_FORMAT = new Intl.DateTimeFormat("en-GB", { day: "numeric", month: "short", hour: "numeric", minute: "numeric", second: "numeric" });
 export const formatTime = (seconds) => TIME_FORMAT.format(seconds * 1000);
 

@@ -1,0 +1,41 @@
+"""Follows the operator's learning rate and pause, which leases and verdicts carry."""
+
+import logging
+from collections.abc import Callable
+
+from bodega.protocol.limits import MAX_WAIT_SECONDS
+from bodega.protocol.steering import Directive
+from bodega.protocol.steering_messages import WaitUntilResumed
+from bodega.runtime.waiting import ChangeSignal
+from bodega.transport.router import Router
+
+logger = logging.getLogger(__name__)
+
+
+class DirectiveFollower:
+    def __init__(self, router: Router, on_pause_change: Callable[[], None]) -> None:
+        self.current = Directive()
+        self._router = router
+        self._on_pause_change = on_pause_change
+        self._pause_changed = ChangeSignal()
+
+    def observe_directive(self, directive: Directive | None) -> None:
+        """Replies may arrive out of order."""
+        if directive is None or directive.log_index < self.current.log_index:
+            return
+        previous, self.current = self.current, directive
+        if previous.learning_rate is None and directive.learning_rate is not None:
+            logger.info("the run's schedule sets the learning rate, now %.3g", directive.learning_rate)
+        if previous.is_paused != directive.is_paused:
+            if directive.is_paused:
+                logger.warning("the operator has paused the run; the next task waits until it is resumed")
+            else:
+                logger.warning("the operator has resumed the run")
+            self._pause_changed.notify_waiters()
+            self._on_pause_change()
+
+    async def run(self) -> None:
+        """Without this poll, the end of a pause would be known only at the next renewal."""
+        while True:
+            await self._pause_changed.wait_until(lambda: self.current.is_paused)
+            self.observe_directive(await self._router.call_leader(WaitUntilResumed(MAX_WAIT_SECONDS)))

@@ -1,0 +1,66 @@
+"""The operator's Python API for the curves, the schedule and the pause."""
+
+import asyncio
+import concurrent.futures
+import os
+from collections.abc import Iterable
+
+from bodega.cluster.curves import RunCurves, build_run_curves
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.upgrades.releases import require_cluster_version
+from bodega.protocol.curves import GetCurves
+from bodega.protocol.errors import InputError
+from bodega.protocol.ledger_messages import LedgerRequest
+from bodega.protocol.request import ResponseT
+from bodega.protocol.steering import Schedule
+from bodega.protocol.steering_messages import GetSteering, SetPaused, SetSchedule, SteeringReport
+from bodega.protocol.versions import CLUSTER_VERSION_5
+
+_LEDGER_TIMEOUT_SECONDS = 30.0
+
+
+class RunControl:
+    """Steers the running cluster of the operator's directory. Each method blocks until the ledger answers."""
+
+    def __init__(self, cluster: str | os.PathLike[str] | ClusterDirectory) -> None:
+        self._cluster = cluster if isinstance(cluster, ClusterDirectory) else ClusterDirectory(cluster)
+
+    def fetch_curves(self) -> RunCurves:
+        return build_run_curves(self._cluster, self._call_ledger(GetCurves(), "reading the curves"))
+
+    def fetch_steering(self) -> SteeringReport:
+        return self._call_ledger(GetSteering(), "reading the schedule")
+
+    def set_schedule(
+        self, points: Iterable[tuple[float, float]], *, cosine_decay: bool = False
+    ) -> SteeringReport:
+        """`points` are pairs of accepted tokens and learning rate. Later tasks use the new schedule."""
+        try:
+            schedule = Schedule(
+                tuple((round(work), float(rate)) for work, rate in points), bool(cosine_decay)
+            )
+        except (TypeError, ValueError, OverflowError) as error:
+            raise InputError(f"{points=} must be pairs of a token count and a learning rate") from error
+        schedule.validate_points()
+        return self._call_ledger(SetSchedule(schedule), "a schedule")
+
+    def clear_schedule(self) -> SteeringReport:
+        """Let each member use its own learning rate again."""
+        return self._call_ledger(SetSchedule(None), "a schedule")
+
+    def pause_run(self) -> SteeringReport:
+        """Refuse new claims, and suspend the progress timeout. Updates are still accepted."""
+        return self._call_ledger(SetPaused(True), "a pause")
+
+    def resume_run(self) -> SteeringReport:
+        return self._call_ledger(SetPaused(False), "a pause")
+
+    def _call_ledger(self, request: LedgerRequest[ResponseT], operation: str) -> ResponseT:
+        async def send_request() -> ResponseT:
+            async with self._cluster.connect_as_operator() as router:
+                await require_cluster_version(router, CLUSTER_VERSION_5, operation, _LEDGER_TIMEOUT_SECONDS)
+                return await router.call_leader(request, _LEDGER_TIMEOUT_SECONDS)
+
+        self._cluster.check_started()
+        with concurrent.futures.ThreadPoolExecutor(1) as executor:  # A notebook's thread has an event loop.
+            return executor.submit(asyncio.run, send_request()).result()

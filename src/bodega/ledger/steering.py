@@ -1,0 +1,39 @@
+"""Applies the operator's schedule and pause to the ledger, and derives what members are told."""
+
+import msgspec
+
+from bodega.ledger.commands import PauseCommand, ScheduleCommand
+from bodega.ledger.live_state import LiveState
+from bodega.protocol.manifest import WorkUnit
+from bodega.protocol.steering import Directive, Steering
+from bodega.protocol.steering_messages import SteeringReport
+
+
+def apply_steering(live: LiveState, command: PauseCommand | ScheduleCommand) -> None:
+    was_paused = live.is_paused
+    live.steering = msgspec.structs.replace(live.steering or Steering(), **msgspec.structs.asdict(command))
+    if was_paused and not live.is_paused:
+        for session in live.sessions.values():
+            session.progress_time_ms = live.time_ms
+
+
+def compute_learning_rate(live: LiveState) -> float | None:
+    """The result depends on the platform's `cos`, so a replica must never compute it for its state."""
+    schedule = live.steering.schedule if live.steering else None
+    return schedule.compute_learning_rate(live.accepted_work) if schedule else None
+
+
+def create_directive(live: LiveState) -> Directive:
+    return Directive(live.applied_index, compute_learning_rate(live), live.is_paused)
+
+
+def create_steering_report(live: LiveState, work_unit: WorkUnit) -> SteeringReport:
+    schedule = live.steering.schedule if live.steering else None
+    return SteeringReport(
+        live.is_paused, schedule, compute_learning_rate(live), live.accepted_work, work_unit
+    )
+
+
+def get_steering_metrics(live: LiveState) -> dict[str, float]:
+    learning_rate = compute_learning_rate(live)
+    return {"is_paused": float(live.is_paused)} | ({"learning_rate": learning_rate} if learning_rate else {})

@@ -1,0 +1,35 @@
+"""The requests that change and follow the run's Steering."""
+
+import msgspec
+
+from bodega.protocol.ledger_messages import LedgerRequest
+from bodega.protocol.manifest import WorkUnit
+from bodega.protocol.request import MEMBERS, OPERATORS, WaitSeconds
+from bodega.protocol.steering import Directive, Schedule
+
+
+class SteeringReport(msgspec.Struct, frozen=True):
+    is_paused: bool
+    schedule: Schedule | None
+    learning_rate: float | None  # The schedule's value at `accepted_work`.
+    accepted_work: int
+    work_unit: WorkUnit
+
+
+class GetSteering(LedgerRequest[SteeringReport]):
+    roles = OPERATORS
+
+
+class SetSchedule(LedgerRequest[SteeringReport]):
+    roles = OPERATORS
+    schedule: Schedule | None  # With None, each member uses its own learning rate.
+
+
+class SetPaused(LedgerRequest[SteeringReport]):
+    roles = OPERATORS
+    is_paused: bool
+
+
+class WaitUntilResumed(LedgerRequest[Directive]):
+    roles = MEMBERS
+    wait_seconds: WaitSeconds
