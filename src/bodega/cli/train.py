@@ -342,6 +342,11 @@ def _format_summary(summary: dict[str, Any]) -> str:
         f"{summary['record_count']:,} records{distinct}: trained {summary['trained_record_count']:,} in "
         f"{summary['accepted_update_count']:,} updates, skipped {summary['skipped_record_count']:,} that "
         "were done already or duplicates"
+        + (
+            "; {excluded_record_count:,} are excluded".format(**summary)
+            if summary["excluded_record_count"]
+            else ""
+        )
         + (f"; declined {declined_count:,}" if declined_count else "")
         + (f"; left out {invalid_count:,} invalid records" if invalid_count else "")
         + (

@@ -159,7 +159,13 @@ class Session:
         granted_count = self._receipts[shard].granted_count if shard in self._receipts else 0
         try:
             request = ClaimTags(
-                shard, self.session_id, tags.tobytes(), granted_count, skip_disk_reads, report_takeovers
+                shard,
+                self.session_id,
+                tags.tobytes(),
+                granted_count,
+                skip_disk_reads,
+                report_takeovers,
+                report_exclusions=True,
             )
             result = await self._router.call_leader(request, timeout_seconds, slack_seconds=slack_seconds)
         except SessionExpiredError as error:

@@ -15,10 +15,10 @@ class StepStatistics(NamedTuple):
 
 
 class Statistics(msgspec.Struct, frozen=True, kw_only=True):
-    """Counts include local duplicates. At the end, record_count is trained, skipped and declined."""
+    """Counts include duplicates. At the end, record_count is trained, skipped, declined and excluded."""
 
     is_complete: bool = (
-        False  # Every record is declined or in an accepted update, this client's or another's.
+        False  # Every record is declined, excluded or in an accepted update, this client's or another's.
     )
     is_tagging: bool = True
     record_count: int = 0  # Tagged so far.
@@ -33,6 +33,7 @@ class Statistics(msgspec.Struct, frozen=True, kw_only=True):
     trained_record_count: int = 0  # In this client's accepted updates.
     skipped_record_count: int = 0  # Done already, or a duplicate of another local record.
     declined_record_count: int = 0  # By `record_filter` or `mark_declined`; left to other members.
+    excluded_record_count: int = 0  # Not trained, because a member has excluded them from the run.
     taken_over_record_count: int = 0  # Won after the session that held them expired.
     discarded_record_count: int = 0  # Trained for an update that was rejected or abandoned.
     recovered_record_count: int = 0  # Trained before a lost lease, and claimed again for the same task.
@@ -46,4 +47,4 @@ class Statistics(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def remaining_record_count(self) -> int:
         settled_count = self.trained_record_count + self.skipped_record_count + self.declined_record_count
-        return self.record_count - settled_count
+        return self.record_count - settled_count - self.excluded_record_count

@@ -10,6 +10,7 @@ import msgspec
 from bodega.protocol.backup_messages import BackupRecord
 from bodega.protocol.curves import Evaluation
 from bodega.protocol.errors import check_format_version
+from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.protocol.ledger_messages import ModelVersion
 from bodega.protocol.outliers import LimitKind, Outlier
 from bodega.protocol.run_settings import (
@@ -129,6 +130,29 @@ class BackupRecordCommand(msgspec.Struct, array_like=True, tag=77):
     change: BackupRecord
 
 
+class ExclusionCommand(msgspec.Struct, array_like=True):
+    """The base class of the commands that exclusions.py applies."""
+
+
+class ExclusionPoliciesCommand(ExclusionCommand, tag=110):
+    policies: tuple[ExclusionPolicy, ...]
+    is_initial: bool  # Existing policies stay as they are. Otherwise they get the new quota.
+
+
+class LiftCommand(ExclusionCommand, tag=111):
+    member_number: int
+    generation: int
+
+
+class FinishExclusionCommand(ExclusionCommand, tag=112):
+    member_number: int
+    generation: int
+
+
+class SuspendExclusionsCommand(ExclusionCommand, tag=113):
+    is_suspended: bool
+
+
 class NormLimitsCommand(msgspec.Struct, array_like=True, tag=20):
     changes: dict[LimitKind, float]
 
@@ -175,6 +199,10 @@ Command = (
     | EnrollCommand
     | MemberNamesCommand
     | BackupRecordCommand
+    | ExclusionPoliciesCommand
+    | LiftCommand
+    | FinishExclusionCommand
+    | SuspendExclusionsCommand
     | NormLimitsCommand
     | EvaluationCommand
     | ScheduleCommand

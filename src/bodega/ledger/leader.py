@@ -13,6 +13,7 @@ from bodega.ledger.client_reports import ClientReports
 from bodega.ledger.clock import LedgerClock
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.downloads import ModelDownloads
+from bodega.ledger.exclusions import ExclusionServer
 from bodega.ledger.feed import LOST_HISTORY_MESSAGE, FeedServer
 from bodega.ledger.report_batch import ReportBatch
 from bodega.ledger.required_features import RequiredFeatures
@@ -103,6 +104,7 @@ class LedgerLeader:
         self._submissions = Submissions(context, state, leadership, self._features)
         self._report_batch = ReportBatch(settings.tick_seconds)
         self._downloads = ModelDownloads()
+        self._exclusions = ExclusionServer(state.live, leadership, context.config.manifest.tags.test_tag)
         self._backlog = AggregationBacklog(state.live, database)
         self._schedule = schedule
         self._settings = settings
@@ -150,6 +152,7 @@ class LedgerLeader:
         finally:
             self._is_leading = False
             self._feed.end_term()
+            self._exclusions.end_term()
             self._dequeue_lease_requests()
             self._answer_lease_requests(
                 [OutcomeUnknownError("the ledger's leader changed")] * len(self._lease_requests)
@@ -169,6 +172,8 @@ class LedgerLeader:
         elif isinstance(command, commands.PublishCommand):
             self._backlog.record_progress()
             self._model_signal.notify_waiters()
+        elif isinstance(command, commands.LiftCommand):
+            self._exclusions.notify_lift()
         elif isinstance(command, _CONTROL_COMMANDS):
             self._control_signal.notify_waiters()
         self._feed.notify_applied()
@@ -188,6 +193,7 @@ class LedgerLeader:
         if error := self._features.find_error(request.features):
             await self._leadership.confirm_leadership()
             raise error
+        self._exclusions.check_sessions_allowed()
         pending = self._pending_openings[peer.member_number]
         session_count = self._state.member_session_counts[peer.member_number] + len(pending)
         opening = commands.Opening(peer.member_number, peer.name, request.opening_id)
@@ -491,6 +497,9 @@ class LedgerLeader:
             await self._commit_command(commands.MemberNamesCommand({member.member_number: member.name}))
         await self._commit_command(commands.EnrollCommand(member.member_number, public_key))
         return certificate
+
+    async def handle_exclusion_request(self, peer: Peer, request: object) -> Any:
+        return await self._exclusions.handle_request(peer, request)
 
     async def change_backup_record(self, peer: Peer, request: ChangeBackupRecord) -> Any:
         return await self._commit_command(commands.BackupRecordCommand(request.change))

@@ -10,6 +10,7 @@ from bodega.ledger.retained_models import RetainedModels
 from bodega.ledger.weighting import Sample, Weighting
 from bodega.protocol.backup_messages import BackupRecord
 from bodega.protocol.contributions import LostLease, MemberTotals
+from bodega.protocol.exclusions import ExclusionPolicies
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.ledger_messages import AcceptedUpdate, LedgerEvent, ModelVersion
 from bodega.protocol.outliers import Outlier
@@ -93,6 +94,7 @@ class LiveState(msgspec.Struct):
     backup_record: BackupRecord = BackupRecord()
     curves: Curves = msgspec.field(default_factory=Curves)
     steering: Steering | None = None  # None until the operator first changes it.
+    exclusions: ExclusionPolicies = ExclusionPolicies()
     optional_buffer_names: tuple[str, ...] | None = None  # See RaiseClusterVersion.
     enabled_features: tuple[str, ...] = ()  # See protocol/features.py.
     member_names: dict[int, str] = {}  # By member number. Never mutated.

@@ -10,6 +10,7 @@ from typing import Any, Self
 from bodega.ledger.commands import (
     CloseCommand,
     ClusterVersionCommand,
+    ExclusionPoliciesCommand,
     PublishCommand,
     TickCommand,
     TimelineCommand,
@@ -19,6 +20,7 @@ from bodega.ledger.commands import (
 )
 from bodega.ledger.cuts import LedgerCuts
 from bodega.ledger.database import LedgerDatabase
+from bodega.ledger.exclusions import EXCLUSION_REQUEST_TYPES
 from bodega.ledger.leader import LedgerLeader
 from bodega.ledger.leader_comparison import LeaderComparison
 from bodega.ledger.live_state import Feed, LiveState
@@ -78,6 +80,7 @@ _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awa
     SetSchedule: LedgerLeader.set_schedule,
     SetPaused: LedgerLeader.set_paused,
     WaitUntilResumed: LedgerLeader.wait_until_resumed,
+    **dict.fromkeys(EXCLUSION_REQUEST_TYPES, LedgerLeader.handle_exclusion_request),
     CertifyMember: LedgerLeader.certify_member,
     ChangeBackupRecord: LedgerLeader.change_backup_record,
     RecordMemberNames: LedgerLeader.record_member_names,
@@ -211,6 +214,8 @@ class LedgerService:
                 if self._state.live.deferred_updates:  # It adds them to the history, which handlers read.
                     await applied_timeline
                 if self._state.live.control is None:
+                    if policies := self._context.config.exclusion_policies:
+                        leadership.propose_command(encode_command(ExclusionPoliciesCommand(policies, True)))
                     await leadership.propose_command(
                         encode_command(TopologyCommand(self._context.config.topology))
                     )

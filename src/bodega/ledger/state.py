@@ -20,6 +20,7 @@ from bodega.ledger.commands import (
     DiscardCommand,
     EnrollCommand,
     EvaluationCommand,
+    ExclusionCommand,
     FeatureCommand,
     ForgetVersionCommand,
     MemberNamesCommand,
@@ -37,6 +38,7 @@ from bodega.ledger.commands import (
     TopologyCommand,
 )
 from bodega.ledger.curve_recorder import CurveRecorder
+from bodega.ledger.exclusions import apply_exclusion_command
 from bodega.ledger.history import History, UpdateEntry
 from bodega.ledger.live_state import LiveState, Session
 from bodega.ledger.ranges import merge_ranges
@@ -155,6 +157,9 @@ class LedgerState:
                 return self.live.outliers.limits
             case FeatureCommand():
                 self.live.enabled_features = tuple(sorted({*self.live.enabled_features, command.name}))
+                return None
+            case ExclusionCommand():
+                apply_exclusion_command(self.live, command, self._broadcast_event)
                 return None
             case EnrollCommand():
                 return self._enroll_member(command)

@@ -5,6 +5,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from bodega.protocol.errors import InputError
+from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.protocol.identity import TlsIdentity
 from bodega.protocol.manifest import RunManifest, TensorSpec
 from bodega.protocol.topology import Topology
@@ -63,6 +64,7 @@ class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True):
     revoked_members: list[int] = []  # Revoked while the ledger was unreachable; refused like its own.
     is_gateway: bool = False  # Then this is gateway.toml: a gateway's certificate, and no other secret.
     requires_run_id: bool = False  # False for a run from a release whose files did not name their run.
+    exclusion_policies: tuple[ExclusionPolicy, ...] = ()  # The ledger's first leader proposes them.
 
     def __repr__(self) -> str:
         return f"NodeConfig(name={self.name!r})"

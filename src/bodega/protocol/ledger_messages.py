@@ -18,6 +18,7 @@ from bodega.protocol.blobs import (
 )
 from bodega.protocol.contributions import LostLease, MemberTotals
 from bodega.protocol.errors import ErrorBody
+from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.protocol.features import FeatureName, FeatureNames, ReleaseName
 from bodega.protocol.history import START_MARK, HistoryMark
 from bodega.protocol.identity import Role
@@ -458,7 +459,11 @@ class SessionExpired(msgspec.Struct, array_like=True, tag=2):
     session_id: int
 
 
-LedgerEvent = SessionOpened | UpdateAccepted | SessionExpired
+class ExclusionPolicyChanged(msgspec.Struct, array_like=True, tag=110):
+    policy: ExclusionPolicy
+
+
+LedgerEvent = SessionOpened | UpdateAccepted | SessionExpired | ExclusionPolicyChanged
 
 
 class EventBatch(msgspec.Struct, array_like=True):

@@ -21,12 +21,14 @@ class TagState(enum.IntEnum):
     UNREAD = (
         4  # Only with `skip_disk_reads`: probably done, but only the disk can tell. Claim it again without.
     )
+    EXCLUDED = 5  # Unclaimed, and a member has excluded it. Without `report_exclusions`, the answer is DONE.
 
 
 class Sharing(enum.IntEnum):
     UNIQUE = 0  # No other member has registered the tag so far.
     SHARED = 1
     DONE = 3
+    EXCLUDED = 5  # See TagState.
 
 
 class ShardRequest(GroupRequest[ResponseT]):
@@ -62,6 +64,7 @@ class ClaimTags(ShardRequest[ClaimResult]):
     granted_count: Count = 0  # Of the caller's newest receipt. HistoryLostError if the shard has fewer.
     skip_disk_reads: bool = False  # Answer without waiting for the disk.
     report_takeovers: bool = False
+    report_exclusions: bool = False
 
 
 class LookupResult(msgspec.Struct):
@@ -76,11 +79,13 @@ class LookUpTags(ShardRequest[LookupResult]):
     roles = MEMBERS
     is_bulk = True
     tags: bytes
+    report_exclusions: bool = False
 
 
 class RegisterResult(msgspec.Struct):
     sharing: bytes  # One Sharing byte per tag.
     mark: HistoryMark = START_MARK  # As in ClaimResult.
+    ledger_position: int = 0  # EXCLUDED reflects every lift up to here.
 
 
 class RegisterTags(ShardRequest[RegisterResult]):
@@ -89,6 +94,7 @@ class RegisterTags(ShardRequest[RegisterResult]):
     roles = MEMBERS
     is_bulk = True
     tags: bytes
+    report_exclusions: bool = False
 
 
 class FreedTags(msgspec.Struct):

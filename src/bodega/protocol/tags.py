@@ -23,6 +23,14 @@ def decode_tags(data: bytes) -> TagArray:
     return np.frombuffer(data, dtype="<u8").reshape(-1, 2)
 
 
+def select_distinct_tags(tags: TagArray) -> TagArray:
+    """Return each tag once, in an order that depends only on the set."""
+    tags = tags.take(np.lexsort((tags[:, 1], tags[:, 0])), axis=0)
+    is_first = np.ones(len(tags), np.bool_)
+    is_first[1:] = (tags[1:] != tags[:-1]).any(axis=1)
+    return tags.compress(is_first, axis=0)
+
+
 def compute_fingerprints(tags: TagArray) -> npt.NDArray[np.uint32]:
     """Return each tag's bytes 0 to 3 as a little-endian integer."""
     return tags[:, 0].astype(FINGERPRINT_DTYPE)

@@ -16,6 +16,7 @@ from bodega.protocol.errors import BodegaError, RetryableError
 from bodega.protocol.history import START_MARK
 from bodega.protocol.ledger_messages import (
     EventBatch,
+    ExclusionPolicyChanged,
     FeedCursor,
     LedgerEvent,
     SessionExpired,
@@ -94,7 +95,9 @@ class ShardFeed:
                 delay_seconds = min(delay_seconds, LONG_BATCH_INTERVAL_SECONDS - _ACCEPTANCE_DELAY_SECONDS)
             elif isinstance(event, UpdateAccepted):
                 delay_seconds = min(delay_seconds, _ACCEPTANCE_DELAY_SECONDS if expects_round else 0.0)
-            elif isinstance(event, SessionExpired) and self._holds_claims(event.session_id):
+            elif isinstance(event, ExclusionPolicyChanged) or (
+                isinstance(event, SessionExpired) and self._holds_claims(event.session_id)
+            ):
                 delay_seconds = 0.0
         self._events += batch.events
         self._byte_count += batch.estimate_byte_count()

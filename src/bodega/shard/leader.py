@@ -12,6 +12,7 @@ import math
 from typing import Any, cast
 
 import numpy as np
+import numpy.typing as npt
 
 from bodega.index.direct_reader import IntegerArray
 from bodega.index.kernel import WordArray
@@ -179,29 +180,37 @@ class ShardLeader:
             lookup = DoneLookup(await done.lookup_values(decode_tags(request.tags)), done.flushed_chunk_count)
 
     async def lookup_tags(self, request: LookUpTags) -> LookupResult:
-        tags = self._decode_own_tags(request.tags, limits.MAX_CLAIM_TAGS)
+        tags = self.decode_own_tags(request.tags, limits.MAX_CLAIM_TAGS)
         done_values = await self._storage.done.lookup_values(tags, is_bulk=True)
         self._check_term()
-        states = self.claim_table.lookup_states(tags, done_values).tobytes()
+        state_array = self.claim_table.lookup_states(tags, done_values)
+        if self._state.exclusions.entry_count:
+            excluded_state = TagState.EXCLUDED if request.report_exclusions else TagState.DONE
+            state_array[self._find_excluded_indexes(tags, state_array)] = excluded_state.value
+        states = state_array.tobytes()
         await self._leadership.confirm_leadership()
         self._counters["done_answers_total"] += states.count(TagState.DONE)
         return LookupResult(states, self._storage.expiry_log.encode_freed_flags(tags, states))
 
     async def register_tags(self, peer: Peer, request: RegisterTags) -> RegisterResult:
-        tags = self._decode_own_tags(request.tags, limits.MAX_REGISTER_TAGS)
+        tags = self.decode_own_tags(request.tags, limits.MAX_REGISTER_TAGS)
         member_count = self._context.scheduler.count_bulk_members()
         await self._registrations.wait_for_batch(len(tags), get_call_times().needed_time, member_count)
         check_call_expiry()
         done_values = await self._storage.done.lookup_values(tags, is_bulk=True)
         self._check_term()
         states = self.claim_table.lookup_states(tags, done_values)
+        ledger_position, excluded_indexes = self._state.progress.ledger_position, None
+        if self._state.exclusions.entry_count:
+            excluded_indexes = self._find_excluded_indexes(tags, states)
+            states[excluded_indexes] = TagState.DONE.value
         undone_tags = tags.compress(states != TagState.DONE.value, axis=0)
         registrants = await self._storage.registrants.lookup_values(undone_tags, is_bulk=True)
         self.feed.join_round()
         registrant_value = get_registrant_value(peer.member_number)
         sharing, new_tags, previous = classify_tags(states, undone_tags, registrants, registrant_value)
         if len(new_tags):
-            self._check_disk_space()
+            self.check_disk_space()
             shared_rows = (previous != 0).nonzero()[0]
             command = AddRegistrant(
                 peer.member_number, cast(bytes, new_tags.data), len(new_tags) - len(shared_rows)
@@ -217,7 +226,9 @@ class ShardLeader:
             await self._leadership.confirm_leadership()
         self._counters["registered_tags_total"] += len(tags)
         self._counters["done_answers_total"] += len(tags) - len(undone_tags)
-        return RegisterResult(sharing, self.history_mark)
+        if excluded_indexes is not None and request.report_exclusions:
+            sharing = _mark_excluded_tags(sharing, excluded_indexes)
+        return RegisterResult(sharing, self.history_mark, ledger_position)
 
     async def wait_until_saved(self, request: WaitUntilSaved) -> SavedPosition:
         await self._wait_for_position(request.ledger_position, request.wait_seconds)
@@ -292,9 +303,14 @@ class ShardLeader:
                 encode_command(GrantTags(session_id, cast(bytes, new_tags)))
             )
 
+        excluded_indexes = None
+        if self._state.exclusions.entry_count:
+            excluded_indexes = self._block_excluded_tags(tags, known_values)
         decision = self.claim_table.claim_tags(
             tail, claim_id, tags, known_values, skipped_indexes, propose_grant
         )
+        if excluded_indexes is not None and claim.request.report_exclusions:
+            decision.states = _mark_excluded_tags(decision.states, excluded_indexes)
         contested_count = len(decision.claim_ids) // 8
         self._counters["claim_requests_total"] += 1
         self._counters["won_tags_total"] += decision.new_tag_count
@@ -317,6 +333,20 @@ class ShardLeader:
             takeover_offsets=takeover_offsets,
         )
 
+    def _find_excluded_indexes(self, tags: TagArray, states: npt.NDArray[np.uint8]) -> IntegerArray:
+        """An exclusion changes the answer only for an unclaimed tag."""
+        indexes = self._state.exclusions.find_excluded_indexes(tags)
+        return indexes.compress(states[indexes] == TagState.UNCLAIMED.value)
+
+    def _block_excluded_tags(self, tags: TagArray, known_values: WordArray) -> IntegerArray | None:
+        """Make the claim kernel skip the excluded tags that are unclaimed, and return their indexes."""
+        if not len(indexes := self._state.exclusions.find_excluded_indexes(tags)):
+            return None
+        states = self.claim_table.lookup_states(tags[indexes], known_values[indexes])
+        indexes = indexes.compress(states == TagState.UNCLAIMED.value)
+        known_values[indexes] = DONE_VALUE
+        return indexes
+
     async def _wait_for_position(self, ledger_position: int, timeout_seconds: float | None) -> None:
         if self._state.progress.ledger_position < ledger_position:
             with self.feed.suspend_delays():
@@ -337,7 +367,7 @@ class ShardLeader:
                 f"shard {self._shard} is at ledger position {position}, before session {session_id} opened"
             )
 
-    def _decode_own_tags(self, data: bytes, max_tag_count: int) -> TagArray:
+    def decode_own_tags(self, data: bytes, max_tag_count: int) -> TagArray:
         _check_tag_count(data, max_tag_count)
         tags = decode_tags(data)
         self._check_own_tags(tags)
@@ -355,7 +385,7 @@ class ShardLeader:
             raise NotLeaderError(f"this replica no longer leads shard {self._shard}")
 
     def _check_grant_allowed(self, tail: SessionTail) -> None:
-        self._check_disk_space()
+        self.check_disk_space()
         if tail.granted_count > _MAX_GRANTED_COUNT:
             raise QuotaExceededError(f"the session has used {tail.granted_count} offsets; open a new session")
         limit = self._context.get_limit("max_open_tags_per_member") or self._settings.max_open_tags_per_member
@@ -365,7 +395,7 @@ class ShardLeader:
                 f"is {limit}; submit an update or close a session"
             )
 
-    def _check_disk_space(self) -> None:
+    def check_disk_space(self) -> None:
         if (now := asyncio.get_running_loop().time()) - self._disk_check_time >= _DISK_CHECK_SECONDS:
             self._free_disk_bytes, self._disk_check_time = self._storage.get_free_bytes(), now
         if self._free_disk_bytes < self._settings.min_free_disk_bytes:
@@ -383,6 +413,13 @@ def _check_tag_count(data: bytes, max_tag_count: int) -> None:
     if len(data) % TAG_BYTES or len(data) > max_tag_count * TAG_BYTES:
         tag_count = len(decode_tags(data))  # Raises for a truncated tag.
         raise InputError(f"request has {tag_count} tags, which exceeds the limit of {max_tag_count}")
+
+
+def _mark_excluded_tags(answers: bytes, indexes: IntegerArray) -> bytes:
+    """Replace DONE at `indexes`, but not UNREAD. TagState and Sharing have the same values for this."""
+    array = np.frombuffer(answers, np.uint8).copy()
+    array[indexes[array[indexes] == TagState.DONE.value]] = TagState.EXCLUDED.value
+    return array.tobytes()
 
 
 def _answer_claims(

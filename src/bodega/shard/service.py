@@ -5,13 +5,14 @@ import collections
 import contextlib
 from collections.abc import AsyncIterator
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Self, get_args
 
 import msgspec
 
 from bodega.index.tag_index import IndexSettings
 from bodega.protocol.backup_messages import ReadDoneTags
 from bodega.protocol.errors import (
+    BodegaError,
     ConflictError,
     HistoryLostError,
     InputError,
@@ -35,17 +36,18 @@ from bodega.protocol.takeover_messages import CountTakeovers
 from bodega.raft.interface import Leadership
 from bodega.runtime.tasks import unwrap_exception_group
 from bodega.shard.done_export import read_done_tags
+from bodega.shard.exclusion_requests import ExclusionHandler, ExclusionRequest
 from bodega.shard.feed_subscription import FeedSubscription
 from bodega.shard.leader import ShardLeader
 from bodega.shard.settings import ShardSettings
-from bodega.shard.state import decode_command
+from bodega.shard.state import EventEffects, decode_command
 from bodega.shard.storage import ShardStorage, derive_index_seed
 from bodega.shard.successor_cache import SuccessorCache
 from bodega.shard.takeovers import TakeoverSamples
 from bodega.transport.health import CHECK_INTERVAL_SECONDS
 from bodega.transport.service import ServiceContext
 
-REQUEST_TYPES = (
+REQUEST_TYPES: tuple[type[GroupRequest[Any]], ...] = (
     ClaimTags,
     LookUpTags,
     RegisterTags,
@@ -55,6 +57,7 @@ REQUEST_TYPES = (
     CountDoneTags,
     CountTakeovers,
     ReadDoneTags,
+    *get_args(ExclusionRequest),
 )
 
 _WARM_UP_METRIC_NAMES = ("unloaded_filter_count", "pending_prefetch_bytes")
@@ -85,6 +88,7 @@ class ShardService:
         self._storage = storage
         self._subscription = subscription
         self._leader: ShardLeader | None = None
+        self._exclusion_handler: ExclusionHandler | None = None
         self._successor_cache = SuccessorCache(context, shard, storage)
         self._takeovers = TakeoverSamples()
         self._counters = collections.Counter(dict.fromkeys(_COUNTER_NAMES, 0))
@@ -134,9 +138,9 @@ class ShardService:
             return b"", 0
         return self._leader.sharing_hints.read_hints(position), self._leader.sharing_hints.position
 
-    def apply_command(self, index: int, command: bytes) -> None:
+    def apply_command(self, index: int, command: bytes) -> BodegaError | None:
         effects = self._storage.state.apply_command(index, decode_command(command))
-        if effects is not None:
+        if isinstance(effects, EventEffects):
             self._takeovers.record_expiries(effects.expired_sessions)
             self._storage.expiry_log.record_events(
                 list(effects.expired_sessions.values()), self._storage.state.progress.freed_tag_count
@@ -145,6 +149,8 @@ class ShardService:
                 self._leader.apply_effects(effects)
                 if effects.expired_sessions:
                     self._context.groups_changed.notify_waiters()
+            return None
+        return effects
 
     def is_checkpoint_due(self, log_byte_count: int) -> bool:
         return self._storage.is_checkpoint_due(log_byte_count)
@@ -187,13 +193,20 @@ class ShardService:
             self._counters,
             self._subscription,
         )
+        self._exclusion_handler = ExclusionHandler(
+            self._leader,
+            leadership,
+            self._storage.state.exclusions,
+            self._shard,
+            self._context.config.manifest.shard_count,
+        )
         self._leader.claim_table.adopt_table(self._successor_cache.take_table())
         self._context.groups_changed.notify_waiters()
         try:
             with unwrap_exception_group():
                 await self._leader.run()
         finally:
-            self._leader = None
+            self._leader = self._exclusion_handler = None
             self._context.groups_changed.notify_waiters()
 
     async def close(self) -> None:
@@ -235,6 +248,8 @@ class ShardService:
                     return (await leader.lookup_tags(LookUpTags(self._shard, tags))).states
 
                 return await self._takeovers.count_takeovers(request.session_ids, lookup_states)
+        if isinstance(request, ExclusionRequest) and self._exclusion_handler:
+            return await self._exclusion_handler.handle_request(peer, request)
         raise InputError(f"a shard does not handle {type(request).__name__}")
 
     def get_metrics(self) -> dict[str, float]:
@@ -251,6 +266,7 @@ class ShardService:
             "is_ahead_of_ledger": int(isinstance(feed and feed.inconsistency, HistoryLostError)),
             "is_behind_ledger": int(isinstance(feed and feed.inconsistency, ConflictError)),
             "lost_tag_count": state.progress.lost_tag_count,
+            "exclusion_count": state.exclusions.entry_count,
             "open_claim_tag_count": state.open_tag_count,
             "open_claim_count": len(state.claim_owners),
             "session_count": len(state.sessions),

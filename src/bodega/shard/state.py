@@ -6,6 +6,7 @@
 
 A tag is claimed while an open claim holds it, and done once it is in the `done` index. The leader
 decides which tags a GrantTags command contains (claim_table.py), so applying one needs no lookup.
+An unclaimed tag is excluded while it is in a member's set of exclusions, and the leader does not grant it.
 """
 
 import bisect
@@ -14,11 +15,18 @@ from typing import Protocol
 import msgspec
 import numpy as np
 
-from bodega.protocol.errors import InvariantError
+from bodega.protocol.errors import BodegaError, InvariantError
 from bodega.protocol.history import START_MARK, HistoryMark
 from bodega.protocol.identity import get_registrant_value
-from bodega.protocol.ledger_messages import EventBatch, SessionExpired, SessionOpened, UpdateAccepted
+from bodega.protocol.ledger_messages import (
+    EventBatch,
+    ExclusionPolicyChanged,
+    SessionExpired,
+    SessionOpened,
+    UpdateAccepted,
+)
 from bodega.protocol.tags import TAG_BYTES, TagArray, decode_tags
+from bodega.shard.exclusions import ShardExclusions
 
 
 class GrantTags(msgspec.Struct, array_like=True, tag=0):
@@ -36,7 +44,22 @@ class AddRegistrant(msgspec.Struct, array_like=True, tag=2):
     first_seen_count: int = 0  # Of `tags`, those that no member had registered.
 
 
-Command = GrantTags | ApplyEvents | AddRegistrant
+class AddExclusions(msgspec.Struct, array_like=True, tag=110):
+    """It needs the member's policy, which the ledger creates only from cluster version 5."""
+
+    member_number: int
+    generation: int
+    tags: bytes  # Distinct.
+    max_tag_count: int  # Of the member on this shard.
+
+
+class MarkReportedTags(msgspec.Struct, array_like=True, tag=111):
+    member_number: int
+    generation: int
+    tags: bytes
+
+
+Command = GrantTags | ApplyEvents | AddRegistrant | AddExclusions | MarkReportedTags
 
 encode_command = msgspec.msgpack.Encoder().encode
 decode_command = msgspec.msgpack.Decoder(Command).decode
@@ -96,8 +119,14 @@ class TagMap(Protocol):
 
 class ShardState:
     def __init__(
-        self, done: TagMap, registrants: TagMap, progress: Progress, sessions: dict[int, Session]
+        self,
+        done: TagMap,
+        registrants: TagMap,
+        progress: Progress,
+        sessions: dict[int, Session],
+        exclusions: ShardExclusions,
     ) -> None:
+        self.exclusions = exclusions
         self._done = done
         self._registrants = registrants
         self.progress = progress
@@ -114,13 +143,21 @@ class ShardState:
             for session_id, session in self.sessions.items()
         }
 
-    def apply_command(self, index: int, command: Command) -> EventEffects | None:
-        effects = None
+    def apply_command(self, index: int, command: Command) -> EventEffects | BodegaError | None:
+        effects: EventEffects | BodegaError | None = None
         if isinstance(command, GrantTags):
             self._grant_tags(index, command)
         elif isinstance(command, AddRegistrant):
             self._registrants.add_tags(decode_tags(command.tags), get_registrant_value(command.member_number))
             self.progress.registered_tag_count += command.first_seen_count
+        elif isinstance(command, AddExclusions):
+            effects = self.exclusions.exclude_tags(
+                command.member_number, command.generation, decode_tags(command.tags), command.max_tag_count
+            )
+        elif isinstance(command, MarkReportedTags):
+            self.exclusions.mark_reported_tags(
+                command.member_number, command.generation, decode_tags(command.tags)
+            )
         else:
             effects = self._apply_events(command.batch)
         self.progress.applied_index = index
@@ -150,6 +187,8 @@ class ShardState:
                 self._accept_update(event, effects)
             elif isinstance(event, SessionOpened):
                 self.sessions[event.session_id] = Session(event.member_number)
+            elif isinstance(event, ExclusionPolicyChanged):
+                self.exclusions.set_policy(event.policy)
             else:
                 self._expire_session(event, effects)
         self.progress.ledger_position, self.progress.mark = batch.ledger_position, batch.mark

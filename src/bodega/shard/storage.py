@@ -27,6 +27,7 @@ from bodega.runtime.checked_file import (
 from bodega.runtime.disk import Disk, link_or_copy_file
 from bodega.runtime.scheduler import Scheduler
 from bodega.runtime.tasks import run_blocking
+from bodega.shard.exclusions import SavedExclusions, ShardExclusions
 from bodega.shard.freed_tags import Expiry, ExpiryLog
 from bodega.shard.settings import ShardSettings
 from bodega.shard.state import Progress, Session, ShardState
@@ -47,6 +48,7 @@ class Checkpoint(msgspec.Struct):
     sessions: dict[int, Session]
     done: IndexManifest | None
     registrants: IndexManifest | None = msgspec.field(name="holders")
+    exclusions: list[SavedExclusions] = []  # Omitted while it is empty, as at cluster version 4.
 
 
 class ShardStorage:
@@ -59,13 +61,15 @@ class ShardStorage:
         done: TagIndex,
         registrants: TagIndex,
         expiries: list[Expiry],
+        seed: int,
     ) -> None:
         self._directory = directory
         self._disk = disk
         self._settings = settings
         self.done = done
         self.registrants = registrants
-        self.state = ShardState(done, registrants, checkpoint.progress, checkpoint.sessions)
+        exclusions = ShardExclusions(seed, checkpoint.exclusions)
+        self.state = ShardState(done, registrants, checkpoint.progress, checkpoint.sessions, exclusions)
         self.expiry_log = ExpiryLog(settings, expiries)
         self._saved_expiry_positions = (self.expiry_log.start_position, self.expiry_log.stop_position)
         self._record_checkpoint(checkpoint, self.state.open_tag_count)
@@ -90,7 +94,7 @@ class ShardStorage:
         registrants = await TagIndex.open(
             directory, IndexKind.REGISTRANTS, checkpoint.registrants, disk, index_settings, seed, scheduler
         )
-        return cls(directory, disk, settings, checkpoint, done, registrants, expiries)
+        return cls(directory, disk, settings, checkpoint, done, registrants, expiries, seed)
 
     def get_free_bytes(self) -> int:
         return self._disk.get_free_bytes(self._directory)
@@ -110,12 +114,13 @@ class ShardStorage:
     async def save_checkpoint(self) -> int:
         progress = msgspec.structs.replace(self.state.progress)
         sessions, open_tag_count = self.state.copy_sessions(), self.state.open_tag_count
+        exclusions = self.state.exclusions.copy_members()
         with (
             contextlib.closing(self.done.flush_memtable()) as done_flush,
             contextlib.closing(self.registrants.flush_memtable()) as registrants_flush,
         ):
             done_manifest, registrants_manifest = await done_flush, await registrants_flush
-        checkpoint = Checkpoint(progress, sessions, done_manifest, registrants_manifest)
+        checkpoint = Checkpoint(progress, sessions, done_manifest, registrants_manifest, exclusions)
         await self._save_expiries()
         await self._write_file(CHECKPOINT_FILE_NAME, _iter_checkpoint_items(checkpoint), FORMAT_VERSION)
         self._record_checkpoint(checkpoint, open_tag_count)
@@ -140,7 +145,7 @@ class ShardStorage:
 
     async def compute_state_digest(self) -> tuple[int, bytes]:
         progress = msgspec.structs.replace(self.state.progress)
-        sessions = self.state.copy_sessions()
+        sessions, exclusions = self.state.copy_sessions(), self.state.exclusions.copy_members()
         with (
             contextlib.closing(self.done.compute_digest()) as done_digest,
             contextlib.closing(self.registrants.compute_digest()) as registrants_digest,
@@ -148,7 +153,7 @@ class ShardStorage:
             digest = xxhash.xxh3_128(
                 msgspec.msgpack.encode((progress, await done_digest, await registrants_digest))
             )
-        for item in sessions.items():  # In ledger order on every replica.
+        for item in (*sessions.items(), *exclusions):  # In ledger order on every replica.
             digest.update(msgspec.msgpack.encode(item))
             await asyncio.sleep(0)
         return progress.applied_index, digest.digest()
@@ -186,7 +191,7 @@ class ShardStorage:
     def _record_checkpoint(self, checkpoint: Checkpoint, open_tag_count: int) -> None:
         self._saved_index = checkpoint.progress.applied_index
         self._saved_manifests = (checkpoint.done, checkpoint.registrants)
-        self._saved_claim_bytes = TAG_BYTES * open_tag_count
+        self._saved_claim_bytes = TAG_BYTES * open_tag_count + sum(len(m.tags) for m in checkpoint.exclusions)
         self._change_time = asyncio.get_running_loop().time()
 
 
@@ -195,6 +200,8 @@ def _iter_checkpoint_items(checkpoint: Checkpoint) -> Iterator[bytes]:
     encode = msgspec.msgpack.Encoder().encode
     fields = {f.encode_name: getattr(checkpoint, f.name) for f in msgspec.structs.fields(checkpoint)}
     sessions = fields.pop("sessions")
+    if not checkpoint.exclusions:
+        del fields["exclusions"]
     # A container that is the last item of its parent can be encoded as its header, and continued later.
     yield encode(fields | {"sessions": msgspec.Raw(_CONTAINER_HEADER.pack(_MAP_TYPE, len(sessions)))})
     for session_id in list(sessions):

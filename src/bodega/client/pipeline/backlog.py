@@ -16,6 +16,7 @@ from bodega.protocol.tags import TagArray, compute_shards
 from bodega.runtime.waiting import ChangeSignal
 
 _MAX_RECORD_COUNT = 2**32
+_REQUEUE_RECORD_COUNT = 2**16  # Bounds the memory of moving a queue that is on the disk.
 
 
 class Stage(enum.IntEnum):
@@ -23,6 +24,7 @@ class Stage(enum.IntEnum):
     UNIQUE = 1
     SHARED = 2
     FREED = 3  # The claim that held them has ended.
+    EXCLUDED = 4  # They wait here in case the operator lifts the exclusion.
 
 
 UNASKED_STAGES = (Stage.UNIQUE, Stage.SHARED)
@@ -80,9 +82,11 @@ class Backlog:
         self.declined_record_count = 0  # Not done, but this client will not train them.
         self.taken_over_record_count = 0
         self.saved_positions = [0] * shard_count  # The highest ledger position seen from each shard.
+        # For each shard with EXCLUDED entries, the lowest ledger position of those answers.
+        self.exclusion_positions: dict[int, int] = {}
         # Counts the starts and ends of each shard's searches for freed tags, so it is odd during one.
         self.search_counts = np.zeros(shard_count, np.int64)
-        self._excluded_record_count = 0
+        self._filtered_record_count = 0
         # Called with the shard and entries of records that reach an unasked stage for the first time.
         self.on_entries_loaded: Callable[[int, Entries], None] = lambda shard, entries: None
         self._search_lock = asyncio.Lock()  # A search would miss the entries that another one moves.
@@ -90,6 +94,7 @@ class Backlog:
         self._queues = {
             Stage.UNREGISTERED: [RecordQueue(store, shuffle_generator) for _ in range(shard_count)],
             Stage.FREED: [RecordQueue(store) for _ in range(shard_count)],
+            Stage.EXCLUDED: [RecordQueue(store) for _ in range(shard_count)],
         }
 
     def add_tags(self, tags: TagArray, states: StateArray, is_kept: npt.NDArray[np.bool_]) -> None:
@@ -101,14 +106,14 @@ class Backlog:
         self.count_registered_records(kept_states := states[is_kept])
         self.record_count += len(tags)
         self.declined_record_count += len(tags) - len(kept_states)
-        self._excluded_record_count += len(tags) - len(kept_states)
+        self._filtered_record_count += len(tags) - len(kept_states)
         self.changed.notify_waiters()
 
     @property
     def is_loading(self) -> bool:
         """Whether some records have yet to reach the stages that a search for freed tags reads."""
         return (
-            self.is_tagging or self.registered_record_count + self._excluded_record_count < self.record_count
+            self.is_tagging or self.registered_record_count + self._filtered_record_count < self.record_count
         )
 
     def append_new_entries(self, stage: Stage, shard: int, entries: Entries) -> None:
@@ -124,6 +129,21 @@ class Backlog:
     def count_registered_records(self, states: StateArray) -> None:
         self.registered_record_count += int(np.count_nonzero(states))
         self.skipped_record_count += int(np.count_nonzero(states == RecordState.DONE.value))
+
+    def add_excluded_entries(self, shard: int, entries: Entries, ledger_position: int) -> None:
+        """An exclusion is not final, so the client asks about these records again at its next start."""
+        if len(entries):
+            position = self.exclusion_positions.get(shard, ledger_position)
+            self.exclusion_positions[shard] = min(position, ledger_position)
+            self.set_states(entries, RecordState.UNREGISTERED)
+            self.append_entries(Stage.EXCLUDED, shard, entries)
+
+    def requeue_excluded_entries(self, shards: list[int]) -> None:
+        for shard in shards:
+            self.exclusion_positions.pop(shard, None)
+            while len(entries := self.pop_entries(Stage.EXCLUDED, shard, _REQUEUE_RECORD_COUNT)):
+                self.registered_record_count -= len(entries)
+                self.append_entries(Stage.UNREGISTERED, shard, entries)
 
     def distribute_entries(self, stage: Stage, entries: Entries) -> None:
         for shard, shard_entries in split_by_shard(entries, self.shard_count):

@@ -371,6 +371,9 @@ class Claimer:
                 has_missed_search = backlog.search_counts[shard] != search_count or search_count % 2
                 backlog.append_entries(Stage.FREED if has_missed_search else Stage.SHARED, shard, unread)
             done = entries.compress(outcome.states == TagState.DONE)
+            if len(outcome.offsets) + len(outcome.claim_ids) + len(unread) + len(done) < len(entries):
+                excluded = entries.compress(outcome.states == TagState.EXCLUDED)
+                backlog.add_excluded_entries(shard, excluded, outcome.ledger_position)
             backlog.set_states(done, RecordState.DONE)
             backlog.skipped_record_count += len(done) + len(outcome.offsets) - len(won)
 

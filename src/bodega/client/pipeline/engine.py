@@ -18,6 +18,7 @@ from bodega.client.model_cache import ModelCache
 from bodega.client.models.model_copy import Model
 from bodega.client.pipeline.backlog import Backlog, Stage
 from bodega.client.pipeline.claimer import Claimer
+from bodega.client.pipeline.lift_watcher import LiftWatcher, wait_for_saved_position
 from bodega.client.pipeline.record_queue import BlockStore, decode_entries
 from bodega.client.pipeline.record_states import RecordStates
 from bodega.client.pipeline.registrar import Registrar
@@ -38,7 +39,6 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.ledger_messages import ReportTask
 from bodega.protocol.manifest import Aggregation
-from bodega.protocol.shard_messages import WaitUntilSaved
 from bodega.protocol.tags import TagArray, decode_tags
 from bodega.runtime.tasks import cancel_tasks, list_leaf_errors
 from bodega.tagging.tagger import Tagger
@@ -99,6 +99,7 @@ class Engine:
         self.changed = self._backlog.changed
         self._registrar = Registrar(router, self._backlog, settings, self.history)
         self._watcher = ClaimWatcher(router, self._backlog, settings.unique_first)
+        self._lift_watcher = LiftWatcher(router, self._backlog, self._is_settled)
         self._claimer: Claimer | None = None
         self._required_positions = [0] * shard_count  # Of this client's last update on each shard.
         self._max_update_records = 0
@@ -270,6 +271,8 @@ class Engine:
         await self.check_running()
         if not self.is_stopping:
             await self.call_service(self._wait_until_saved())
+            if not (self._is_settled() or self.is_stopping):  # An exclusion has been lifted.
+                return await self.wait_for_work(max_update_records)
             self._source_error = self._quota_error
             await self._raise_source_error()
         return None
@@ -321,6 +324,7 @@ class Engine:
             trained_record_count=self._trained_record_count,
             skipped_record_count=backlog.skipped_record_count,
             declined_record_count=backlog.declined_record_count,
+            excluded_record_count=backlog.total_counts[Stage.EXCLUDED],
             taken_over_record_count=backlog.taken_over_record_count,
             discarded_record_count=self.discarded_record_count,
             recovered_record_count=self.recovered_record_count,
@@ -346,7 +350,10 @@ class Engine:
     def _is_settled(self) -> bool:
         backlog = self._backlog
         settled_count = (
-            self._trained_record_count + backlog.skipped_record_count + backlog.declined_record_count
+            self._trained_record_count
+            + backlog.skipped_record_count
+            + backlog.declined_record_count
+            + backlog.total_counts[Stage.EXCLUDED]
         )
         return not backlog.is_tagging and settled_count == backlog.record_count
 
@@ -370,16 +377,16 @@ class Engine:
     async def _wait_until_saved(self) -> None:
         # All shards are saving already, so asking one after another adds only round trips.
         for shard, position in enumerate(self._required_positions):
-            while self._backlog.saved_positions[shard] < position:
-                saved = await self._router.call_leader(WaitUntilSaved(shard, position, _SAVE_POLL_SECONDS))
-                self._backlog.record_saved_position(shard, saved.ledger_position)
+            await wait_for_saved_position(self._router, self._backlog, shard, position)
         await self.history.verify_marks()
+        await self._lift_watcher.requeue_lifted_records()
 
     async def _run_pipeline(self) -> None:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._read_tags())
                 tasks.create_task(self._watcher.run())
+                tasks.create_task(self._lift_watcher.run())
                 tasks.create_task(self._run_sessions())
                 tasks.create_task(self.history.run())
                 tasks.create_task(self.directives.run())

@@ -58,6 +58,7 @@ class _SavedStates(msgspec.Struct):
     blocks: list[_Block]
     low_bits: bytes
     high_bits: bytes
+    is_done_final: bool = False  # Release 0.4.0 also saved excluded records as DONE.
 
 
 class RecordStates:
@@ -131,7 +132,7 @@ class RecordStates:
 
         def write_states() -> None:
             low_bits, high_bits = (np.packbits(states & mask).tobytes() for mask in (1, 2))
-            saved = _SavedStates(self._owner, marks, blocks, low_bits, high_bits)
+            saved = _SavedStates(self._owner, marks, blocks, low_bits, high_bits, is_done_final=True)
             write_checked_file(self._disk, path, saved, FORMAT_VERSION)
 
         try:
@@ -161,4 +162,6 @@ def _unpack_states(saved: _SavedStates) -> bytearray:
     states = np.unpackbits(np.frombuffer(saved.high_bits, np.uint8))
     states *= 2
     states += np.unpackbits(np.frombuffer(saved.low_bits, np.uint8))
+    if not saved.is_done_final:
+        states[states == RecordState.DONE.value] = RecordState.UNREGISTERED
     return bytearray(states.data)

@@ -122,7 +122,7 @@ class Registrar:
     async def _register_entries(self, call: ShardCall, slack_seconds: float) -> None:
         backlog, shard, entries = self._backlog, call.shard, call.entries
         order = sort_by_tag(entries)
-        request = RegisterTags(shard, entries["tag"].take(order, axis=0).tobytes())
+        request = RegisterTags(shard, entries["tag"].take(order, axis=0).tobytes(), report_exclusions=True)
         result = await self._router.call_leader(request, slack_seconds=slack_seconds)
         self._history.observe_mark(result.mark)
         self.calls.remove_call(call)
@@ -134,6 +134,10 @@ class Registrar:
         states[sharing == Sharing.DONE] = RecordState.DONE
         backlog.set_states(entries, states)
         backlog.count_registered_records(states)
+        if Sharing.EXCLUDED in result.sharing:
+            is_excluded = sharing == Sharing.EXCLUDED
+            backlog.add_excluded_entries(shard, entries.compress(is_excluded), result.ledger_position)
+            states[is_excluded] = RecordState.UNREGISTERED
         backlog.append_new_entries(Stage.UNIQUE, shard, entries.compress(states == RecordState.UNIQUE))
         backlog.append_new_entries(Stage.SHARED, shard, entries.compress(states == RecordState.SHARED))
 

@@ -13,6 +13,7 @@ from bodega.protocol.config import (
     NodeConfig,
 )
 from bodega.protocol.errors import InputError
+from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.protocol.identity import Peer, Role, TlsIdentity
 from bodega.protocol.manifest import RunManifest, TensorSpec
 from bodega.protocol.run_settings import (
@@ -38,6 +39,7 @@ class ClusterPlan(msgspec.Struct, frozen=True, omit_defaults=True):
     run_settings: RunSettings | None = None  # After this directory's last change; the next run inherits them.
     pinned_cluster_version: int = 0  # Set when the finalization of an upgrade starts.
     enabled_features: tuple[str, ...] = ()  # Through this directory; the next run inherits their encodings.
+    exclusion_policies: tuple[ExclusionPolicy, ...] = ()  # Inherited from the previous run.
 
     @property
     def config_format_version(self) -> int:
@@ -97,6 +99,7 @@ def plan_node_config(plan: ClusterPlan, machine: Machine, tls: TlsIdentity, tag_
         listen_host=machine.listen_host,
         settings=plan.settings,
         requires_run_id=plan.requires_run_id,
+        exclusion_policies=plan.exclusion_policies if ProcessRole.REGISTRY in roles else (),
     )
 
 
