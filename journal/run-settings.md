@@ -23,3 +23,9 @@ The log entry holds only the changed names and values, so two operators who chan
 field of `RunSettings`; the options and bounds come from the struct.
 
 A client uses the progress timeout to limit how long it waits for the service, and claims a task again. It took the manifest's value at first. Every lease now carries the session's.
+
+## Quotas and limits
+
+Shards, stores and key nodes get them in the control state, which they already follow and save. All of them are checked at admission, before an entry is proposed, so a process that lags cannot diverge.
+
+The evaluation quota is the key operator's protection against the registry's operator, who runs `bodega settings`. So the log can only lower it, unless the key node sets `ledger_may_raise_quota`.

@@ -188,7 +188,9 @@ def test_pause_during_the_start_of_the_renewal_process_is_no_timeout(create_clus
     monkeypatch.setattr(
         renewal_process, "time", SimpleNamespace(monotonic=itertools.count(step=125).__next__)
     )
-    process = renewal_process.RenewalProcess(credentials.tls, credentials.topology)
+    process = renewal_process.RenewalProcess(
+        credentials.tls, credentials.topology, lambda: credentials.tls.certificate
+    )
     try:
         asyncio.run(process.start())
         assert process._process.poll() is None

@@ -110,7 +110,7 @@ def test_a_token_enrols_once_and_the_credentials_serve_a_second_run(start_new_cl
         result = run_command("refresh", "--credentials", tmp_path / "revoked.toml", expected_exit_code=2)
         assert "revoked" in result.stderr
         result = run_command("enroll", late_token, "--output", tmp_path / "late.toml", expected_exit_code=2)
-        assert "earlier run; ask the operator to revoke the member and invite it again" in result.stderr
+        assert "earlier run; ask the operator for `bodega member reissue --token`" in result.stderr
         run_command("member", "revoke", second.path, "late")
         run_command("enroll", invite_members(second, "late")["late"], "--output", tmp_path / "late.toml")
         with pytest.raises(AccessDeniedError, match="is not server-1"):

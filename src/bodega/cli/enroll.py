@@ -1,4 +1,4 @@
-"""`bodega enroll` and `bodega refresh`."""
+"""`bodega enroll`, `bodega refresh` and `bodega replace-key`."""
 
 import asyncio
 import re
@@ -51,15 +51,33 @@ def _select_token(text: str, name: str | None) -> EnrollmentToken:
     return matches[0]
 
 
-@click.command()
-@click.option("--credentials", "path", required=True, type=PATH, metavar="FILE", help="Rewritten in place.")
-@click.option(
+_credentials_option = click.option(
+    "--credentials", "path", required=True, type=PATH, metavar="FILE", help="Rewritten in place."
+)
+_state_directory_option = click.option(
     "--state-directory",
     type=PATH,
     help="That of `bodega train`, which has the addresses of machines added since FILE was written.",
 )
+
+
+@click.command()
+@_credentials_option
+@_state_directory_option
 @click.option("--address", metavar="HOST:PORT", help="A gateway to ask instead, if the servers have moved.")
 def refresh_credentials(path: Path, state_directory: Path | None, address: str | None) -> None:
     """Point a credentials file at the run that the cluster now serves, and at its current addresses."""
     credentials = asyncio.run(enrollment.refresh_credentials(path, state_directory, address))
     print_progress(f"{path} is now for run {credentials.manifest.run_id}.")
+
+
+@click.command()
+@_credentials_option
+@_state_directory_option
+def replace_key(path: Path, state_directory: Path | None) -> None:
+    """Replace a leaked private key. The member keeps its name, totals, quota and tag cache.
+
+    Every other copy of FILE is refused from then on, so restart your clients with the new one.
+    """
+    asyncio.run(enrollment.replace_key(path, state_directory))
+    print_progress(f"{path} has a new key, and the old one is revoked. Restart your clients with this file.")

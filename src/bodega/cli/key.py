@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from bodega.cli.operator_options import cluster_argument
+from bodega.cli.operator_options import directory_argument
 from bodega.cli.options import PATH, json_option, output_option, print_json, print_progress
 from bodega.cluster.access import key_usage, tag_keys
 from bodega.cluster.access.members import escape_name
@@ -26,7 +26,7 @@ def manage_keys() -> None:
 
 
 @manage_keys.command("export")
-@cluster_argument
+@directory_argument
 @output_option
 def export_key(cluster: ClusterDirectory, output_path: Path) -> None:
     """Copy a cluster's tag key, as a backup or for `bodega init --tag-key`."""
@@ -35,7 +35,7 @@ def export_key(cluster: ClusterDirectory, output_path: Path) -> None:
 
 
 @manage_keys.command("export-authority")
-@cluster_argument
+@directory_argument
 @output_option
 def export_authority(cluster: ClusterDirectory, output_path: Path) -> None:
     """Copy a cluster's certificate authority, for `bodega restore --authority`."""

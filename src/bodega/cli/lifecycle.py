@@ -5,7 +5,7 @@ from pathlib import Path
 
 import click
 
-from bodega.cli.operator_options import cluster_argument
+from bodega.cli.operator_options import directory_argument
 from bodega.cli.options import PATH, enable_progress_log, print_progress, without_initial_model_option
 from bodega.cluster import launcher
 from bodega.cluster.directory import ClusterDirectory
@@ -20,7 +20,7 @@ from bodega.protocol.versions import LATEST_CLUSTER_VERSION
 
 
 @click.command("up")
-@cluster_argument
+@directory_argument
 @click.option(
     "--detach", is_flag=True, help="Return once the cluster serves, and restart nothing afterwards."
 )
@@ -64,7 +64,7 @@ def start_cluster(cluster: ClusterDirectory, detach: bool, timeout_seconds: floa
 
 
 @click.command("down")
-@cluster_argument
+@directory_argument
 def stop_cluster(cluster: ClusterDirectory) -> None:
     """Stop every local process. The data stays."""
     launcher.stop_cluster(cluster)
@@ -72,7 +72,7 @@ def stop_cluster(cluster: ClusterDirectory) -> None:
 
 
 @click.command("upgrade")
-@cluster_argument
+@directory_argument
 @click.option(
     "--finalize", is_flag=True, help="Start this release's cluster version. No server can go back afterwards."
 )

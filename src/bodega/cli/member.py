@@ -9,20 +9,23 @@ from pathlib import Path
 
 import click
 
-from bodega.cli.operator_options import cluster_argument
+from bodega.cli.operator_options import check_current_run, cluster_argument, this_run_only_option
 from bodega.cli.options import PATH, json_option, output_option, print_json, print_progress
-from bodega.cluster.access import invitations, revocation
+from bodega.cluster.access import invitations, operators, revocation
 from bodega.cluster.access.members import escape_name, fetch_member_reports
-from bodega.cluster.access.roster_exchange import LEDGER_UNAVAILABLE_ERRORS, exchange_roster
-from bodega.cluster.backup.successors import find_successor_run_ids
+from bodega.cluster.access.roster_exchange import (
+    exchange_roster,
+    get_tolerated_errors,
+)
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.history_check import check_ledger_history
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import ConflictError, InputError
 from bodega.runtime.config_file import read_config_file
+from bodega.transport.member_issuer import TOKEN_VALIDITY
 
 _ADMISSION_TIMEOUT_SECONDS = 2.0  # Members may be added while the cluster is down, so the wait is short.
-_ROW_FORMAT = "{:>12}  {:<15}  {:>13}  {:>9}  {:>7}  {:>11}  {:<16}  {}"
+_ROW_FORMAT = "{:>12}  {:<15}  {:<8}  {:>13}  {:>9}  {:>7}  {:>11}  {:<16}  {}"
 
 
 @click.group("member")
@@ -37,7 +40,7 @@ def _exchange_roster_if_serving(cluster: ClusterDirectory) -> Iterator[None]:
     def try_exchange() -> bool:
         try:
             asyncio.run(exchange_roster(cluster, _ADMISSION_TIMEOUT_SECONDS))
-        except LEDGER_UNAVAILABLE_ERRORS:
+        except get_tolerated_errors(cluster):
             return False
         return True
 
@@ -80,7 +83,7 @@ def invite_members(
         invitations.invite_members(cluster, all_names, output_path)
     print_progress(
         f"Wrote {len(all_names):,} tokens to {output_path}. "
-        f"Each works once, within {invitations.TOKEN_VALIDITY.days} days."
+        f"Each works once, within {TOKEN_VALIDITY.days} days."
     )
 
 
@@ -93,6 +96,34 @@ def renew_member(cluster: ClusterDirectory, name: str, output_path: Path) -> Non
     with _exchange_roster_if_serving(cluster):
         cluster.renew_member(name, output_path)
     print_progress(f"Wrote {output_path}.")
+
+
+@manage_members.command("reissue")
+@cluster_argument
+@click.argument("name")
+@click.option(
+    "--token", "as_token", is_flag=True, help="Write a token, as `invite` does, instead of credentials."
+)
+@output_option
+@this_run_only_option
+def reissue_member(
+    cluster: ClusterDirectory, name: str, as_token: bool, output_path: Path, this_run_only: bool
+) -> None:
+    """Refuse every key and token that NAME has had, and write new credentials or a new token.
+
+    The member keeps its number, totals and quota. Use it after a leak, or for a lost or expired token.
+    """
+    operators.check_output_path(output_path)
+    asyncio.run(operators.revoke_member_keys(cluster, name))
+    check_current_run(cluster, this_run_only)
+    asyncio.run(check_ledger_history(cluster))
+    with _exchange_roster_if_serving(cluster):
+        if as_token:
+            with cluster.lock_files():
+                invitations.write_tokens(cluster, [cluster.get_member(name)], output_path)
+        else:
+            cluster.renew_member(name, output_path)
+    print_progress(f"Wrote {output_path}. The earlier keys and tokens of {name!r} are refused.")
 
 
 @manage_members.command("revoke")
@@ -108,7 +139,7 @@ def renew_member(cluster: ClusterDirectory, name: str, output_path: Path) -> Non
     metavar="FILE",
     help="Instead of NAME: the member with this file, which an old members.toml may lack.",
 )
-@click.option("--this-run-only", is_flag=True, help="Succeed although a restore has replaced this run.")
+@this_run_only_option
 def revoke_member(
     cluster: ClusterDirectory,
     name: str | None,
@@ -130,12 +161,7 @@ def revoke_member(
     else:
         asyncio.run(exchange_roster(cluster))
         result = revocation.RevocationResult.COMPLETE
-    if not this_run_only and (run_ids := asyncio.run(find_successor_run_ids(cluster))):
-        raise InputError(
-            f"the revocation does not reach run {', '.join(sorted(run_ids))}, which `bodega restore` has "
-            f"created in place of the run in {cluster.path}; repeat the command on the restored directory. "
-            "It applies only to the replaced run; if that one is still in use, pass --this-run-only"
-        )
+    check_current_run(cluster, this_run_only)
     if resend:
         _check_revocation_delivery(cluster)
         print_progress("The ledger has every revocation.")
@@ -174,7 +200,7 @@ def list_members(cluster: ClusterDirectory, as_json: bool) -> None:
         return
     click.echo(
         _ROW_FORMAT.format(
-            "NUMBER", "STATE", "RECORDS", "UPDATES", "REFUSED", "LEASES LOST", "LAST SEEN", "NAME"
+            "NUMBER", "STATE", "TOKEN", "RECORDS", "UPDATES", "REFUSED", "LEASES LOST", "LAST SEEN", "NAME"
         )
     )
     for report in reports:
@@ -189,6 +215,7 @@ def list_members(cluster: ClusterDirectory, as_json: bool) -> None:
             _ROW_FORMAT.format(
                 report.number,
                 report.state,
+                report.token or "-",
                 *("unknown" if count is None else f"{count:,}" for count in counts),
                 time.strftime("%Y-%m-%d %H:%M", time.localtime(seen_time)) if seen_time else "-",
                 escape_name(report.name),

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import click
 
-from bodega.cli.operator_options import cluster_argument
+from bodega.cli.operator_options import cluster_argument, directory_argument
 from bodega.cli.options import PATH, print_progress
 from bodega.cluster.access import renewal
 from bodega.cluster.access.tag_keys import find_tag_key
@@ -34,7 +34,7 @@ def manage_nodes() -> None:
 
 
 @manage_nodes.command("add")
-@cluster_argument
+@directory_argument
 @click.option(
     "--count",
     "node_count",
@@ -58,7 +58,7 @@ def add_nodes(
 
 
 @manage_nodes.command("remove")
-@cluster_argument
+@directory_argument
 @click.argument("node_names", metavar="NODE...", nargs=-1, required=True)
 @_timeout_option
 def remove_nodes(cluster: ClusterDirectory, node_names: tuple[str, ...], timeout_seconds: float) -> None:
@@ -70,7 +70,7 @@ def remove_nodes(cluster: ClusterDirectory, node_names: tuple[str, ...], timeout
 
 
 @manage_nodes.command("replace")
-@cluster_argument
+@directory_argument
 @click.argument("node")
 @_timeout_option
 def replace_node(cluster: ClusterDirectory, node: str, timeout_seconds: float) -> None:
@@ -149,7 +149,7 @@ def confirm_config(node_directory: Path) -> None:
 
 
 @manage_nodes.command("force-recovery")
-@cluster_argument
+@directory_argument
 @click.option("--group", "groups", multiple=True, help="Such as shard-3.  [default: each waiting group]")
 @click.option("--accept-data-loss", is_flag=True, help="Do it. Without this, only print what would be done.")
 def force_recovery(cluster: ClusterDirectory, groups: tuple[str, ...], accept_data_loss: bool) -> None:
@@ -183,7 +183,7 @@ def force_recovery(cluster: ClusterDirectory, groups: tuple[str, ...], accept_da
 
 
 @manage_nodes.command("renew")
-@cluster_argument
+@directory_argument
 def renew_certificates(cluster: ClusterDirectory) -> None:
     """Issue new certificates to the operator and every node, without downtime."""
     for path in renewal.renew_certificates(cluster):

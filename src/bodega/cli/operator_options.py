@@ -1,10 +1,42 @@
 """Options that the commands of the operator share."""
 
+import asyncio
+from pathlib import Path
+
 import click
 
 from bodega.cli.options import PATH
+from bodega.cluster.access.operator_file import open_cluster
+from bodega.cluster.backup.successors import find_successor_run_ids
 from bodega.cluster.directory import ClusterDirectory
+from bodega.protocol.errors import InputError
 
+
+def _open_directory(context: click.Context, parameter: click.Parameter, path: Path) -> ClusterDirectory:
+    if path.is_file():
+        raise click.BadParameter(
+            f"{path} is a file, and this command needs the cluster directory; "
+            "`bodega operator recover` rebuilds a lost one"
+        )
+    return ClusterDirectory(path)
+
+
+# The cluster directory, or a named operator's credentials file.
 cluster_argument = click.argument(
-    "cluster", metavar="DIR", type=PATH, callback=lambda context, parameter, path: ClusterDirectory(path)
+    "cluster", metavar="DIR", type=PATH, callback=lambda context, parameter, path: open_cluster(path)
 )
+# For a command that needs the authority's key or the node directories.
+directory_argument = click.argument("cluster", metavar="DIR", type=PATH, callback=_open_directory)
+this_run_only_option = click.option(
+    "--this-run-only", is_flag=True, help="Succeed although a restore has replaced this run."
+)
+
+
+def check_current_run(cluster: ClusterDirectory, this_run_only: bool) -> None:
+    """Call it after a revocation."""
+    if not this_run_only and (run_ids := asyncio.run(find_successor_run_ids(cluster))):
+        raise InputError(
+            f"the revocation does not reach run {', '.join(sorted(run_ids))}, which `bodega restore` has "
+            f"created in place of the run in {cluster.path}; repeat the command on the restored directory. "
+            "It applies only to the replaced run; if that one is still in use, pass --this-run-only"
+        )

@@ -70,6 +70,13 @@ from bodega.runtime.config_file import read_config_file
     help="Revoke this member too, even if it was added after the last backup. Repeatable.",
 )
 @click.option(
+    "--revoke-operator",
+    "revoked_operator_names",
+    multiple=True,
+    metavar="NAME",
+    help="The same for a named operator.",
+)
+@click.option(
     "--trial",
     "is_trial",
     is_flag=True,

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from bodega.client.connection.outage_monitor import log_outages
-from bodega.client.opening import MemberCorpus, load_credentials, open_member_corpus
+from bodega.client.opening import MemberCorpus, get_credentials_path, load_credentials, open_member_corpus
 from bodega.client.recipe import choose_text_field
 from bodega.client.sources.options import SourceOptions
 from bodega.client.tag_cache.cached_corpus import CachedCorpus
@@ -31,10 +31,12 @@ async def open_tagged_corpus(
 ) -> AsyncIterator[tuple[MemberCorpus, AsyncIterator[TagArray]]]:
     """Take the values of `add_source_options`, and yield the corpus and the windows of its tags."""
     logging.basicConfig(level=logging.INFO, format="%(message)s")
-    credentials = load_credentials(credentials)
+    path, credentials = get_credentials_path(credentials), load_credentials(credentials)
     options = SourceOptions(choose_text_field(text_field, credentials.manifest), **format_options)
     async with (
-        open_member_corpus(credentials, list(data), options, state_directory, tagging_worker_count) as member,
+        open_member_corpus(
+            credentials, list(data), options, state_directory, tagging_worker_count, path
+        ) as member,
         contextlib.aclosing(_iter_tags_with_progress(member.corpus)) as windows,
         log_outages(member.router, member.tagger),
     ):

@@ -15,7 +15,7 @@ import msgspec
 from bodega.client.connection.saved_topology import add_saved_addresses
 from bodega.client.corpus import Corpus
 from bodega.client.models.model_export import ExportedModel, export_model
-from bodega.client.opening import PathArgument, load_credentials, open_member_corpus
+from bodega.client.opening import PathArgument, get_credentials_path, load_credentials, open_member_corpus
 from bodega.client.pipeline.engine import Engine
 from bodega.client.pipeline.record_queue import decode_entries
 from bodega.client.recipe import choose_text_field
@@ -90,6 +90,7 @@ class AsyncClient:
         if record_filter is not None and not callable(record_filter):
             raise InputError(f"{record_filter=} must be a function of a record's fields")
         self.credentials = load_credentials(credentials)
+        credentials_path = get_credentials_path(credentials)
         self._state_root = None if state_directory is None else Path(state_directory).absolute()
         self._cached_corpus: CachedCorpus | None = None
         text_field = choose_text_field(text_field, self.credentials.manifest)
@@ -99,7 +100,9 @@ class AsyncClient:
 
         async def create_engine(resources: contextlib.AsyncExitStack) -> Engine:
             member = await resources.enter_async_context(
-                open_member_corpus(self.credentials, source, options, state_directory, tagging_worker_count)
+                open_member_corpus(
+                    self.credentials, source, options, state_directory, tagging_worker_count, credentials_path
+                )
             )
             self._cached_corpus = member.corpus
             return Engine(

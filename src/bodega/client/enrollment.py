@@ -1,18 +1,19 @@
-"""Creates a member's credentials file from a token, or points one at the cluster's current run."""
+"""Creates a member's credentials file from a token, points one at the current run, or replaces its key."""
 
 import asyncio
+import contextlib
 import hashlib
 import os
-from collections.abc import Iterable
+from collections.abc import AsyncIterator, Iterable
 from pathlib import Path
 
 import msgspec
-from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from bodega.client.connection.saved_topology import add_saved_addresses
 from bodega.client.opening import load_credentials
 from bodega.client.state_directory import get_default_state_directory
+from bodega.protocol.access_messages import CertifyNewKey, RevokeOldKeys
 from bodega.protocol.config import CONFIG_FORMAT_VERSION, Credentials
 from bodega.protocol.enrollment_messages import DescribeRun, EnrollMember, RunDescription
 from bodega.protocol.enrollment_token import EnrollmentToken
@@ -20,16 +21,27 @@ from bodega.protocol.errors import (
     AccessDeniedError,
     InputError,
     OutcomeUnknownError,
+    RetryableError,
     TagKeyMismatchError,
+    UpgradeNotFinalizedError,
 )
 from bodega.protocol.identity import TlsIdentity
 from bodega.protocol.request import Request, ResponseT
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 from bodega.runtime.config_file import create_config_file, create_private_file, write_config_file
 from bodega.runtime.disk import Disk
-from bodega.transport.certificates import check_identity, encode_private_key, load_private_key
+from bodega.transport.certificate_renewal import renew_if_due
+from bodega.transport.certificates import (
+    check_identity,
+    encode_private_key,
+    encode_public_key,
+    generate_key,
+    has_replaced_key,
+    load_private_key,
+)
 from bodega.transport.member_router import MemberRouter
-from bodega.transport.tls import create_runtime
+from bodega.transport.sealed_issuer import sign_new_key
+from bodega.transport.tls import bind_to_run, create_runtime
 
 _TIMEOUT_SECONDS = 30.0
 
@@ -47,25 +59,23 @@ async def enroll_member(token: EnrollmentToken, output_path: Path) -> Credential
             return credentials
     if os.path.lexists(output_path):
         raise InputError(f"{output_path} already exists; it was not overwritten, and the token was not used")
-    run = await _fetch_run(token.tls, token.gateways + token.key_services, token.tag_public_key)
-    if not key_path.exists():
-        create_private_file(key_path, encode_private_key(ec.generate_private_key(ec.SECP256R1())).encode())
-    key = load_private_key(private_key := key_path.read_text(errors="replace"), str(key_path))
-    point = key.public_key().public_bytes(
-        serialization.Encoding.X962, serialization.PublicFormat.CompressedPoint
+    run = await fetch_run(token.tls, token.gateways + token.key_services, token.tag_public_key)
+    key = _load_or_create_key(key_path)
+    request = EnrollMember(
+        token.secret, encode_public_key(key), token.tls.certificate, token.build_issuer(token.enrollment_key)
     )
-    certificate = await _call_any_gateway(
-        token.tls,
-        run.topology.list_member_gateways(),
-        EnrollMember(token.secret, point, token.tls.certificate),
+    certificate = await _call_any_gateway(token.tls, run.topology.list_member_gateways(), request)
+    tls = TlsIdentity(
+        token.tls.ca_certificate,
+        certificate + token.issuer_certificate,
+        encode_private_key(key),
+        issuer=token.build_issuer(token.renewal_key),
     )
-    tls = TlsIdentity(token.tls.ca_certificate, certificate + token.issuer_certificate, private_key)
     try:
         check_identity(tls)
     except AccessDeniedError as error:
         raise AccessDeniedError(
-            "the token was issued for an earlier run; ask the operator "
-            "to revoke the member and invite it again"
+            "the token was issued for an earlier run; ask the operator for `bodega member reissue --token`"
         ) from error
     credentials = Credentials(
         CONFIG_FORMAT_VERSION,
@@ -94,17 +104,72 @@ async def refresh_credentials(
     processes = topology.list_member_gateways()
     processes += [topology.processes[name] for name in topology.get_process_names(ProcessRole.KEY_SERVICE)]
     if address is not None:
-        host, _, port = address.rpartition(":")
-        if not host or "/" in host or not port.isdecimal() or not 0 < int(port) < 2**16:
-            raise InputError(f"{address=} must have the form HOST:PORT")
-        processes = [ProcessInfo(address, address, ProcessRole.GATEWAY, address)]
-    run = await _fetch_run(credentials.tls, processes, credentials.manifest.tags.public_key)
+        processes = [describe_gateway(address)]
+    run = await fetch_run(credentials.tls, processes, credentials.manifest.tags.public_key)
     credentials = msgspec.structs.replace(credentials, manifest=run.manifest, topology=run.topology)
     write_config_file(path, credentials)
+    with contextlib.suppress(UpgradeNotFinalizedError):
+        async with _connect_as_member(credentials) as router:
+            if has_replaced_key(credentials.tls):  # A restored ledger may lack the replacement.
+                await router.call_leader(RevokeOldKeys(credentials.tls.certificate), _TIMEOUT_SECONDS)
+            if tls := await renew_if_due(router, credentials.tls):
+                write_config_file(path, credentials := msgspec.structs.replace(credentials, tls=tls))
     return credentials
 
 
-async def _fetch_run(
+async def replace_key(path: Path, state_directory: Path | None = None) -> None:
+    """The old key is revoked only once the file has the new one, so an interrupted call can be repeated."""
+    credentials = await refresh_credentials(path, state_directory)
+    if (issuer := credentials.tls.issuer) is None:
+        raise InputError(f"{path} is from an earlier release; ask the operator for `bodega member reissue`")
+    old_key = load_private_key(credentials.tls.private_key, f"private_key in {path}")
+    key_path = path.with_name(f"{path.name}.{encode_public_key(old_key).hex()[:16]}.key")
+    key = _load_or_create_key(key_path)
+    public_key = encode_public_key(key)
+    async with _connect_as_member(credentials) as router:
+        request = CertifyNewKey(
+            credentials.tls.certificate, issuer, public_key, sign_new_key(old_key, public_key)
+        )
+        certificate = await router.call_leader(request, _TIMEOUT_SECONDS)
+    tls = msgspec.structs.replace(
+        credentials.tls, certificate=certificate, private_key=encode_private_key(key)
+    )
+    check_identity(tls)
+    credentials = msgspec.structs.replace(credentials, tls=tls)
+    async with _connect_as_member(credentials) as router:  # Fails unless the certificate fits the key.
+        write_config_file(path, credentials)
+        key_path.unlink()
+        try:
+            await router.call_leader(RevokeOldKeys(certificate), _TIMEOUT_SECONDS)
+        except RetryableError as error:
+            raise OutcomeUnknownError(
+                f"the old key may still be valid, so repeat this command: {error}"
+            ) from error
+
+
+def describe_gateway(address: str) -> ProcessInfo:
+    host, _, port = address.rpartition(":")
+    if not host or "/" in host or not port.isdecimal() or not 0 < int(port) < 2**16:
+        raise InputError(f"{address=} must have the form HOST:PORT")
+    return ProcessInfo(address, address, ProcessRole.GATEWAY, address)
+
+
+def _load_or_create_key(key_path: Path) -> ec.EllipticCurvePrivateKey:
+    if not key_path.exists():
+        create_private_file(key_path, encode_private_key(generate_key()).encode())
+    return load_private_key(key_path.read_text(errors="replace"), str(key_path))
+
+
+@contextlib.asynccontextmanager
+async def _connect_as_member(credentials: Credentials) -> AsyncIterator[MemberRouter]:
+    router = MemberRouter(create_runtime(bind_to_run(credentials)), credentials.topology)
+    try:
+        yield router
+    finally:
+        await router.close()
+
+
+async def fetch_run(
     tls: TlsIdentity, processes: Iterable[ProcessInfo], tag_public_key: bytes
 ) -> RunDescription:
     run = await _call_any_gateway(tls, processes, DescribeRun())

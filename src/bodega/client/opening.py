@@ -10,6 +10,7 @@ from typing import TypeAlias
 
 import numpy as np
 
+from bodega.client.connection.member_certificate import renew_member_certificate
 from bodega.client.connection.saved_topology import add_saved_addresses, save_topology_changes
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.source import Source
@@ -55,6 +56,10 @@ def load_credentials(credentials: PathArgument | Credentials) -> Credentials:
     return loaded
 
 
+def get_credentials_path(credentials: PathArgument | Credentials) -> Path | None:
+    return None if isinstance(credentials, Credentials) else Path(credentials).absolute()
+
+
 def _raise_mmap_threshold() -> None:
     """Make glibc reuse the buffers of scanning and tagging, which saves two thirds of the page faults.
 
@@ -88,6 +93,7 @@ async def open_member_corpus(
     options: SourceOptions,
     state_directory: PathArgument | None,
     tagging_worker_count: int | None,
+    credentials_path: Path | None = None,
 ) -> AsyncIterator[MemberCorpus]:
     root = get_default_state_directory(credentials) if state_directory is None else Path(state_directory)
     root = root.absolute()  # The trainer may change the working directory.
@@ -99,8 +105,11 @@ async def open_member_corpus(
             )
             with contextlib.closing(corpus):
                 saving = asyncio.create_task(save_topology_changes(router, credentials, directory))
+                renewal = asyncio.create_task(
+                    renew_member_certificate(router, credentials.tls, credentials_path)
+                )
                 try:
                     yield MemberCorpus(router, tagger, corpus, directory)
                 finally:
-                    await cancel_tasks([saving])
+                    await cancel_tasks([saving, renewal])
                 await run_in_thread(corpus.warn_of_unread_data)

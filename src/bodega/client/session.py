@@ -75,7 +75,11 @@ class Session:
         self._on_change = on_change
         self._describe_backlog = describe_backlog
         self._observe_directive = observe_directive
-        self._process = RenewalProcess(renewal_identity, router.topology) if renewal_identity else None
+        self._process = (
+            RenewalProcess(renewal_identity, router.topology, router.runtime.network.get_certificate)
+            if renewal_identity
+            else None
+        )
         self._lease = self._process.lease if self._process else LeaseState(asyncio.get_running_loop().time)
         self._receipts: dict[int, ClaimReceipt] = {}
         self._tasks: list[asyncio.Task[None]] = []

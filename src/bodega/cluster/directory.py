@@ -11,6 +11,7 @@ nodes/<node>/              One machine's share; see bodega.node.layout.
 import contextlib
 import fcntl
 import os
+import time
 from collections.abc import AsyncIterator, Callable, Collection, Iterator, Mapping
 from pathlib import Path
 
@@ -31,8 +32,14 @@ from bodega.protocol.run_settings import (
 )
 from bodega.protocol.topology import ProcessInfo, Topology
 from bodega.runtime.config_file import create_config_file, read_config_file, write_config_file
-from bodega.transport.certificates import CertificateAuthority, issue_identity
+from bodega.transport.certificates import (
+    CertificateAuthority,
+    get_validity_seconds,
+    issue_identity,
+    read_expiry_time,
+)
 from bodega.transport.router import Router
+from bodega.transport.sealed_issuer import issue_renewable_identity
 from bodega.transport.tls import TlsNetwork, bind_to_run, create_network_runtime, split_address
 
 
@@ -47,6 +54,8 @@ class ClusterConfig(msgspec.Struct, frozen=True):
 class ClusterDirectory:
     """Holds no absolute path in its files, so it may be moved. Safe for concurrent commands."""
 
+    is_directory = True  # False for access/operator_file.py.
+
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self.path = Path(path).resolve()
         self.config_path = self.path / layout.CLUSTER_CONFIG_FILE_NAME
@@ -59,6 +68,9 @@ class ClusterDirectory:
             parameters = compute_run_parameters(config.plan)
             check_run_parameters(self.config_path, parameters, record, str(self.path / RECORD_FILE_NAME))
         return config
+
+    def write_config(self, config: ClusterConfig) -> None:
+        write_config_file(self.config_path, config)
 
     def read_topology(self) -> Topology:
         return self.read_config().plan.topology
@@ -73,26 +85,26 @@ class ClusterDirectory:
             config = self.read_config()
             if topology.version > config.plan.topology.version:
                 plan = msgspec.structs.replace(config.plan, topology=topology)
-                write_config_file(self.config_path, msgspec.structs.replace(config, plan=plan))
+                self.write_config(msgspec.structs.replace(config, plan=plan))
 
     def save_run_settings(self, settings: RunSettings) -> None:
         with self.lock_files():
             config = self.read_config()
             plan = msgspec.structs.replace(config.plan, run_settings=settings)
-            write_config_file(self.config_path, msgspec.structs.replace(config, plan=plan))
+            self.write_config(msgspec.structs.replace(config, plan=plan))
 
     def save_enabled_feature(self, name: str) -> None:
         with self.lock_files():
             config = self.read_config()
             features = tuple(sorted({*config.plan.enabled_features, name}))
             plan = msgspec.structs.replace(config.plan, enabled_features=features)
-            write_config_file(self.config_path, msgspec.structs.replace(config, plan=plan))
+            self.write_config(msgspec.structs.replace(config, plan=plan))
 
     def save_machines(self, machines: list[Machine]) -> None:
         with self.lock_files():
             config = self.read_config()
             all_machines = config.machines | {machine.name: machine for machine in machines}
-            write_config_file(self.config_path, msgspec.structs.replace(config, machines=all_machines))
+            self.write_config(msgspec.structs.replace(config, machines=all_machines))
 
     @property
     def nodes_path(self) -> Path:
@@ -159,6 +171,8 @@ class ClusterDirectory:
     @contextlib.asynccontextmanager
     async def connect_as_operator(self) -> AsyncIterator[Router]:
         """Yield a router, and afterwards remember any newer topology that it has learned."""
+        with contextlib.suppress(InputError):  # The directory may be a read-only copy.
+            self._renew_own_certificate()
         credentials = self.read_operator_credentials()
         network = TlsNetwork(bind_to_run(credentials), Role.OPERATOR)
         # The timeouts of the commands are shorter than the failover to a second name server.
@@ -237,6 +251,17 @@ class ClusterDirectory:
             raise InputError(f"the cluster in {self.path} has no member {name!r}")
         return member
 
+    def issue_member_identity(self, member: Peer) -> TlsIdentity:
+        return issue_renewable_identity(self.read_config().authority, member)
+
+    def _renew_own_certificate(self) -> None:
+        remaining_seconds = read_expiry_time(self.read_config().operator_tls).timestamp() - time.time()
+        if self.is_directory and remaining_seconds < get_validity_seconds() / 2:
+            with self.lock_files():
+                config = self.read_config()
+                tls = issue_identity(config.authority, OPERATOR)
+                self.write_config(msgspec.structs.replace(config, operator_tls=tls))
+
     def _check_initialized(self) -> None:
         if not self.config_path.exists():
             raise InputError(
@@ -245,8 +270,7 @@ class ClusterDirectory:
             )
 
     def _write_credentials(self, member: Member, output_path: Path) -> Credentials:
-        config = self.read_config()
-        tls = issue_identity(config.authority, Peer(Role.MEMBER, member.name, member.number))
-        credentials = plan_credentials(config.plan, member.name, tls)
+        tls = self.issue_member_identity(self.read_roster().find_current_key(member, Role.MEMBER))
+        credentials = plan_credentials(self.read_config().plan, member.name, tls)
         create_config_file(output_path, credentials)
         return credentials

@@ -14,6 +14,7 @@ import msgspec
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME
 from bodega.client.models.model_files import map_file, write_model_file
 from bodega.cluster.access.key_usage import inherit_usage
+from bodega.cluster.access.renewal import issue_node_identity
 from bodega.cluster.access.revocation import write_revocations_to_nodes
 from bodega.cluster.access.roster import Roster
 from bodega.cluster.access.tag_keys import TagKeyFile, find_tag_key, generate_key_file, read_tag_manifest
@@ -25,7 +26,6 @@ from bodega.cluster.planning.next_run import plan_next_topology
 from bodega.cluster.planning.plan import (
     OPERATOR,
     ClusterPlan,
-    describe_node_peer,
     has_gateway,
     plan_gateway_config,
     plan_node_config,
@@ -71,7 +71,13 @@ from bodega.raft.storage import bootstrap_replica
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.runtime.disk import Disk
 from bodega.tagging.keys import create_tag_manifest
-from bodega.transport.certificates import CertificateAuthority, create_authority, issue_identity
+from bodega.transport.certificates import (
+    CertificateAuthority,
+    create_authority,
+    find_node_name_suffix,
+    issue_identity,
+)
+from bodega.transport.sealed_issuer import issue_renewable_identity
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME
 
 MAX_LOCAL_NODE_COUNT = 256
@@ -211,7 +217,8 @@ def create_cluster_config(
     if previous_authority is None:
         authority = create_authority(run_id)
     else:  # A node of the previous run that still runs must not join this one's groups.
-        authority = msgspec.structs.replace(previous_authority, node_name_suffix=f".run-{run_id}")
+        suffix = find_node_name_suffix(previous_authority.certificate, run_id)
+        authority = msgspec.structs.replace(previous_authority, node_name_suffix=suffix)
     config = ClusterConfig(
         plan.config_format_version,
         plan,
@@ -242,7 +249,7 @@ def write_node_directory(
     if ProcessRole.AGGREGATOR in machine.roles and (cluster.path / INITIAL_MODEL_FILE_NAME).exists():
         model_data = map_file(cluster.path / INITIAL_MODEL_FILE_NAME)
         write_model_file(directory / INITIAL_MODEL_FILE_NAME, BufferList([model_data]))
-    tls = issue_identity(config.authority, describe_node_peer(config.plan.topology, machine.name))
+    tls = issue_node_identity(config, machine.name)
     write_config_file(layout.get_config_path(directory), plan_node_config(config.plan, machine, tls, tag_key))
     if has_gateway(config.plan.topology, machine.name):
         write_gateway_config(cluster, config, machine)
@@ -250,7 +257,7 @@ def write_node_directory(
 
 
 def write_gateway_config(cluster: ClusterDirectory, config: ClusterConfig, machine: Machine) -> None:
-    tls = issue_identity(config.authority, Peer(Role.GATEWAY, machine.name))
+    tls = issue_renewable_identity(config.authority, Peer(Role.GATEWAY, machine.name))
     path = layout.get_gateway_config_path(cluster.get_node_directory(machine.name))
     write_config_file(path, plan_gateway_config(config.plan, machine, tls))
 

@@ -154,7 +154,7 @@ async def launch_cluster(
         )
     if has_readmitted_node():
         return pids | await launch_cluster(cluster, timeout_seconds, nodes, cpus)
-    if cluster.read_roster().list_revocation_ids():
+    if (roster := cluster.read_roster()).list_revocation_ids() or roster.access.operators:
         await exchange_roster(cluster)
     if needs_gateways(cluster):
         await add_gateways(cluster)

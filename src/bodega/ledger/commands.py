@@ -7,6 +7,7 @@ fields of nested structs, such as Opening: their writers must check the cluster 
 
 import msgspec
 
+from bodega.protocol.access_messages import AccessRecords, Change
 from bodega.protocol.backup_messages import BackupRecord
 from bodega.protocol.curves import Evaluation
 from bodega.protocol.errors import check_format_version
@@ -126,6 +127,17 @@ class MemberNamesCommand(msgspec.Struct, array_like=True, tag=18):
     names: dict[int, str]  # By member number.
 
 
+class LoggedCommand(msgspec.Struct, array_like=True, tag=100):
+    """Applies the encoded `command`, and adds `change` to the change log unless it is refused."""
+
+    change: Change  # Its number is assigned when it is applied.
+    command: bytes
+
+
+class AccessRecordsCommand(msgspec.Struct, array_like=True, tag=101):
+    records: AccessRecords
+
+
 class BackupRecordCommand(msgspec.Struct, array_like=True, tag=77):
     change: BackupRecord
 
@@ -198,6 +210,8 @@ Command = (
     | TimelineCommand
     | EnrollCommand
     | MemberNamesCommand
+    | LoggedCommand
+    | AccessRecordsCommand
     | BackupRecordCommand
     | ExclusionPoliciesCommand
     | LiftCommand

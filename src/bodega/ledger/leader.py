@@ -27,7 +27,6 @@ from bodega.protocol import ledger_messages as messages
 from bodega.protocol.backlog_reports import SessionBacklog
 from bodega.protocol.backup_messages import ChangeBackupRecord
 from bodega.protocol.curves import MAX_LOSS, Evaluation, GetCurves, ReportEvaluation, is_valid_loss
-from bodega.protocol.enrollment_messages import CertifyMember
 from bodega.protocol.errors import (
     AccessDeniedError,
     BodegaError,
@@ -46,7 +45,7 @@ from bodega.protocol.identity import Peer, Role
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.member_messages import MAX_NAMES_PER_MESSAGE, ListMemberNames, RecordMemberNames
-from bodega.protocol.revocations import is_member_revoked
+from bodega.protocol.revocations import describe_revocation
 from bodega.protocol.run_settings import (
     ChangeRunSettings,
     check_member_quota,
@@ -54,11 +53,9 @@ from bodega.protocol.run_settings import (
 )
 from bodega.protocol.steering_messages import GetSteering, SetPaused, SetSchedule, WaitUntilResumed
 from bodega.protocol.topology import ControlState
-from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.raft.interface import Leadership
 from bodega.raft.settings import MAX_COMMAND_BYTES
 from bodega.runtime.waiting import ChangeSignal
-from bodega.transport.member_issuer import certify_member
 from bodega.transport.service import ServiceContext
 
 _MAX_LISTED_ROWS = 16_384  # Updates, or slices of model versions, so that a reply fits a frame.
@@ -485,19 +482,6 @@ class LedgerLeader:
     async def enable_feature(self, peer: Peer, request: messages.EnableFeature) -> None:
         await self._features.enable_feature(request.name)
 
-    async def certify_member(self, peer: Peer, request: CertifyMember) -> str:
-        member, secret, public_key = (
-            request.applicant,
-            request.enrollment.secret,
-            request.enrollment.public_key,
-        )
-        self._check_admission(member, request.enrollment.certificate)
-        certificate = certify_member(member, self._config.receipt_key, secret, public_key)
-        if self._live.cluster_version >= CLUSTER_VERSION_5:
-            await self._commit_command(commands.MemberNamesCommand({member.member_number: member.name}))
-        await self._commit_command(commands.EnrollCommand(member.member_number, public_key))
-        return certificate
-
     async def handle_exclusion_request(self, peer: Peer, request: object) -> Any:
         return await self._exclusions.handle_request(peer, request)
 
@@ -551,8 +535,8 @@ class LedgerLeader:
         """A gateway states who a request is from, but its word does not make anyone a member."""
         self._network.check_certificate(certificate, peer)
         control = self._live.control
-        if control is not None and is_member_revoked(peer.member_number, peer.name, control.revoked_members):
-            raise AccessDeniedError(f"member {peer.name!r} has been revoked")
+        if control is not None and (message := describe_revocation(peer, control.revoked_members)):
+            raise AccessDeniedError(message)
 
     def _read_models(self, versions: list[int], first_version: int) -> list[messages.ModelVersion]:
         return [

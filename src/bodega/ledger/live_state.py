@@ -8,6 +8,7 @@ from bodega.ledger.outliers import OutlierState
 from bodega.ledger.ranges import AcceptedRanges
 from bodega.ledger.retained_models import RetainedModels
 from bodega.ledger.weighting import Sample, Weighting
+from bodega.protocol.access_messages import AccessRecords, Change
 from bodega.protocol.backup_messages import BackupRecord
 from bodega.protocol.contributions import LostLease, MemberTotals
 from bodega.protocol.exclusions import ExclusionPolicies
@@ -95,6 +96,8 @@ class LiveState(msgspec.Struct):
     curves: Curves = msgspec.field(default_factory=Curves)
     steering: Steering | None = None  # None until the operator first changes it.
     exclusions: ExclusionPolicies = ExclusionPolicies()
+    access_records: AccessRecords = AccessRecords()
+    changes: tuple[Change, ...] = ()  # See change_log.py.
     optional_buffer_names: tuple[str, ...] | None = None  # See RaiseClusterVersion.
     enabled_features: tuple[str, ...] = ()  # See protocol/features.py.
     member_names: dict[int, str] = {}  # By member number. Never mutated.

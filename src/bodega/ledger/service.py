@@ -7,10 +7,13 @@ from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
 from typing import Any, Self
 
+from bodega.ledger import access
+from bodega.ledger.change_log import LoggingLeadership, attribute_request
 from bodega.ledger.commands import (
     CloseCommand,
     ClusterVersionCommand,
     ExclusionPoliciesCommand,
+    LoggedCommand,
     PublishCommand,
     TickCommand,
     TimelineCommand,
@@ -32,7 +35,6 @@ from bodega.protocol import ledger_messages as messages
 from bodega.protocol.backup_messages import ChangeBackupRecord, ReadLedgerCut
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.curves import GetCurves, ReportEvaluation
-from bodega.protocol.enrollment_messages import CertifyMember
 from bodega.protocol.errors import NotLeaderError, RetryableError
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.identity import Peer, Role
@@ -81,13 +83,12 @@ _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awa
     SetPaused: LedgerLeader.set_paused,
     WaitUntilResumed: LedgerLeader.wait_until_resumed,
     **dict.fromkeys(EXCLUSION_REQUEST_TYPES, LedgerLeader.handle_exclusion_request),
-    CertifyMember: LedgerLeader.certify_member,
     ChangeBackupRecord: LedgerLeader.change_backup_record,
     RecordMemberNames: LedgerLeader.record_member_names,
     ListMemberNames: LedgerLeader.list_member_names,
     messages.GetLedgerSummary: LedgerLeader.get_summary,
 }
-REQUEST_TYPES: tuple[type[GroupRequest[Any]], ...] = (*_HANDLERS, ReadLedgerCut)
+REQUEST_TYPES: tuple[type[GroupRequest[Any]], ...] = (*_HANDLERS, *access.HANDLERS, ReadLedgerCut)
 _SCRUB_BYTES_PER_SECOND = 128 * 2**20
 # Checkpoints are this much rarer beside release 0.4.0, since one would keep the effects of an edited lease.
 _UPGRADE_CHECKPOINT_FACTOR = 16
@@ -111,6 +112,7 @@ class LedgerService:
         self._leader: LedgerLeader | None = None
         self._comparison: LeaderComparison | None = None
         self._cuts: LedgerCuts | None = None  # While it leads.
+        self._access: access.AccessControl | None = None  # Of the last term that it has led.
         self._schedule = VersionSchedule(self._state.live, context.config.manifest.aggregation)
         self._has_new_checkpoint = asyncio.Event()
         self._is_scrub_due = asyncio.Event()
@@ -147,6 +149,8 @@ class LedgerService:
     def apply_command(self, index: int, command: bytes) -> object:
         decoded_command = decode_command(command)
         result = self._state.apply_command(index, decoded_command)
+        if isinstance(decoded_command, LoggedCommand):
+            decoded_command = decode_command(decoded_command.command)
         self._schedule.record_state()
         if self._leader is not None:
             self._leader.notify_applied(decoded_command)
@@ -222,6 +226,8 @@ class LedgerService:
                 break
             except RetryableError:
                 await asyncio.sleep(self._settings.tick_seconds)
+        leadership = LoggingLeadership(leadership, self._state.live, self._context.runtime.get_unix_time)
+        self._access = access.AccessControl(self._context, self._state, leadership)
         self._leader = LedgerLeader(
             self._context, self._settings, self._state, self._database, leadership, self._schedule
         )
@@ -237,6 +243,12 @@ class LedgerService:
         self._database.close()
 
     async def handle_request(self, peer: Peer, request: GroupRequest[Any]) -> Any:
+        with attribute_request(peer, request, self._state.live):
+            if self._leader and self._access and type(request) in access.HANDLERS:
+                return await self._access.handle_request(peer, request)
+            return await self._call_handler(peer, request)
+
+    async def _call_handler(self, peer: Peer, request: GroupRequest[Any]) -> Any:
         leader, cuts = self._leader, self._cuts
         if leader is None or cuts is None:
             raise NotLeaderError("this replica does not lead the ledger")

@@ -11,8 +11,10 @@ import operator
 
 import msgspec
 
+from bodega.ledger.change_log import append_change
 from bodega.ledger.commands import (
     AcceptCommand,
+    AccessRecordsCommand,
     BackupRecordCommand,
     CloseCommand,
     ClusterVersionCommand,
@@ -23,6 +25,7 @@ from bodega.ledger.commands import (
     ExclusionCommand,
     FeatureCommand,
     ForgetVersionCommand,
+    LoggedCommand,
     MemberNamesCommand,
     NormLimitsCommand,
     Opening,
@@ -36,6 +39,7 @@ from bodega.ledger.commands import (
     TickCommand,
     TimelineCommand,
     TopologyCommand,
+    decode_command,
 )
 from bodega.ledger.curve_recorder import CurveRecorder
 from bodega.ledger.exclusions import apply_exclusion_command
@@ -163,6 +167,14 @@ class LedgerState:
                 return None
             case EnrollCommand():
                 return self._enroll_member(command)
+            case LoggedCommand():
+                result = self.apply_command(index, decode_command(command.command))
+                if not isinstance(result, BodegaError):
+                    self.live.changes = append_change(self.live.changes, command.change)
+                return result
+            case AccessRecordsCommand():
+                self.live.access_records = self.live.access_records.merge_records(command.records)
+                return None
             case BackupRecordCommand():
                 self.live.backup_record = self.live.backup_record.merge_change(command.change)
                 return self.live.backup_record

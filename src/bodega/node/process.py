@@ -23,6 +23,7 @@ from bodega.node.layout import get_audit_directory, get_control_path, get_pid_pa
 from bodega.node.monitoring import serve_monitoring
 from bodega.node.pid_file import lock_pid_file
 from bodega.node.process_config import read_process_config
+from bodega.node.process_identity import read_identity, save_certificate
 from bodega.node.server import ServerProcess
 from bodega.node.start_refusals import publish_refusal
 from bodega.protocol.errors import BodegaError, InputError
@@ -30,9 +31,10 @@ from bodega.protocol.identity import Role, TlsIdentity
 from bodega.protocol.run_parameters import ConfigMismatchError
 from bodega.runtime.loop_executor import LoopExecutor
 from bodega.runtime.tasks import list_leaf_errors
+from bodega.transport.certificate_renewal import run_renewals
 from bodega.transport.certificates import read_expiry_time
 from bodega.transport.router import Router
-from bodega.transport.tls import TlsNetwork, bind_to_run, create_network_runtime
+from bodega.transport.tls import TlsNetwork, create_network_runtime
 
 logger = logging.getLogger("bodega.node.process")
 
@@ -49,16 +51,27 @@ def exit_on_pipe_close(descriptor: int) -> None:
 async def serve_until_terminated(
     node_directory: Path, process_name: str, audit_directory: Path | None = None
 ) -> None:
-    def record_expiry_time(identity: TlsIdentity) -> None:
+    identity: TlsIdentity
+    identity_changed = asyncio.Event()
+
+    def use_identity(new_identity: TlsIdentity) -> None:
+        nonlocal identity
+        network.load_identity(new_identity)
+        identity = new_identity
+        identity_changed.set()
         server.certificate_metrics["certificate_expiry_unix_time"] = read_expiry_time(identity).timestamp()
+
+    async def save_identity(renewed: TlsIdentity) -> None:
+        await save_certificate(node_directory, process_name, renewed.certificate)
+        if renewed.private_key == identity.private_key:  # Otherwise `node renew` has replaced it meanwhile.
+            use_identity(renewed)
 
     def reload_config() -> None:
         """Take over a renewed certificate and further revocations. Other changes need a restart."""
         try:
             new_config = read_process_config(node_directory, process_name)
             server.rpc_server.revoke_members(new_config.revoked_members)
-            network.load_identity(bind_to_run(new_config))
-            record_expiry_time(new_config.tls)
+            use_identity(read_identity(node_directory, process_name, new_config))
         except BodegaError as error:
             logger.error("cannot reload the configuration in %s: %s", node_directory, error)
         else:
@@ -67,14 +80,15 @@ async def serve_until_terminated(
     asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, reload_config)
     asyncio.get_running_loop().set_default_executor(LoopExecutor(_MAX_THREAD_COUNT))
     config = read_process_config(node_directory, process_name)
-    network = TlsNetwork(bind_to_run(config), Role.NODE)
+    identity = read_identity(node_directory, process_name, config)
+    network = TlsNetwork(identity, Role.NODE)
     server = ServerProcess(
         node_directory, config, process_name, create_network_runtime(network), audit_directory
     )
     server.rpc_server.requires_alpn = bool(config.tls.node_name_suffix)
     if config.requires_run_id:  # A run that release 0.3.0 created has certificates without the qualifier.
         server.rpc_server.required_run_qualifier = config.tls.node_name_suffix
-    record_expiry_time(config.tls)
+    use_identity(identity)
     if server.registry:
         # Otherwise the first claim would wait for them, with the event loop blocked.
         pkgutil.resolve_name("bodega.shard.warmup:compile_kernels")()
@@ -85,6 +99,9 @@ async def serve_until_terminated(
     async with serve_monitoring(server), asyncio.TaskGroup() as tasks:
         collector_task = tasks.create_task(run_garbage_collector())
         server_task = tasks.create_task(server.run())
+        renewal_task = tasks.create_task(
+            run_renewals(server.context.router, lambda: identity, save_identity, identity_changed)
+        )
         logger.info("starting %s on %s", process_name, server.info.address)
         await terminated.wait()
         if server.registry:
@@ -92,6 +109,7 @@ async def serve_until_terminated(
                 await asyncio.wait_for(server.registry.host.hand_over_leadership(), _HANDOVER_TIMEOUT_SECONDS)
         server_task.cancel()
         collector_task.cancel()
+        renewal_task.cancel()
     logger.info("stopped %s", process_name)
 
 
@@ -99,7 +117,9 @@ async def report_refusal(node_directory: Path, process_name: str, error: ConfigM
     config = read_process_config(node_directory, process_name)
     run_id = config.manifest.run_id if config.requires_run_id else ""
     control = load_control_state(get_control_path(node_directory, process_name), config.topology, run_id)
-    runtime = create_network_runtime(TlsNetwork(bind_to_run(config), Role.NODE))
+    runtime = create_network_runtime(
+        TlsNetwork(read_identity(node_directory, process_name, config), Role.NODE)
+    )
     router = Router(runtime, control.topology, is_server=True)
     try:
         await publish_refusal(router, node_directory, process_name, str(error))

@@ -4,10 +4,10 @@ from typing import Annotated, TypeAlias
 
 import msgspec
 
-from bodega.protocol.identity import Peer, Role
+from bodega.protocol.identity import Peer, Role, SealedIssuer
 from bodega.protocol.ledger_messages import CertificateChain, LedgerRequest
 from bodega.protocol.manifest import RunManifest
-from bodega.protocol.request import GATEWAYS, MEMBERS, Digest, Request
+from bodega.protocol.request import GATEWAYS, MEMBERS, OPERATORS, Digest, Request
 from bodega.protocol.topology import Topology
 
 PublicKey: TypeAlias = Annotated[bytes, msgspec.Meta(min_length=33, max_length=33)]  # P-256, compressed.
@@ -24,7 +24,7 @@ class RunDescription(msgspec.Struct):
 class DescribeRun(Request[RunDescription]):
     """Answered by a gateway."""
 
-    roles = MEMBERS | _APPLICANTS
+    roles = MEMBERS | _APPLICANTS | OPERATORS
 
 
 class EnrollMember(Request[str]):
@@ -37,6 +37,7 @@ class EnrollMember(Request[str]):
     secret: Digest
     public_key: PublicKey
     certificate: CertificateChain = ""  # The token's, whose subject and expiry the ledger checks.
+    issuer: SealedIssuer | None = None  # Replaces `secret` in a named operator's token.
 
 
 class CertifyMember(LedgerRequest[str]):

@@ -46,5 +46,11 @@ class Network(Protocol):
     def get_certificate(self) -> str:
         """Return this side's certificate, followed by its issuer's unless that is the authority."""
 
+    def load_certificate(self, certificate: str) -> None:
+        """Use a renewed certificate of the same key for new connections."""
+
+    def get_sealing_key(self) -> bytes:
+        """Return `TlsIdentity.sealing_key` of the identity that was loaded last."""
+
     def check_certificate(self, certificate: str, peer: Peer) -> None:
         """Raise AccessDeniedError unless the cluster's authority has issued `certificate` to `peer`."""

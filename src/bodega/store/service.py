@@ -40,6 +40,7 @@ from bodega.transport.server import Handlers
 from bodega.transport.service import ServiceContext
 
 _BUSY_RETRY_SECONDS = 0.1
+_MODEL_READER_ROLES = (Role.MEMBER, Role.READ_ONLY_OPERATOR)
 _MAX_READS_PER_MEMBER = 64
 
 
@@ -125,8 +126,8 @@ class StoreService:
         """Check that `peer` may read now, and keep the blob's version for its download."""
         self._check_loaded()
         name = parse_blob_name(request.blob_name, request.digest)
-        if name.kind in (BlobKind.UPDATE, BlobKind.STATE) and peer.role == Role.MEMBER:
-            raise AccessDeniedError(f"a member may download only models, not {request.blob_name}")
+        if name.kind in (BlobKind.UPDATE, BlobKind.STATE) and peer.role in _MODEL_READER_ROLES:
+            raise AccessDeniedError(f"a {peer.role} may download only models, not {request.blob_name}")
         blob = self._index.blobs.get((request.blob_name, request.digest))
         if blob is None:
             raise NotFoundError(f"{self._name} does not hold {request.blob_name}")

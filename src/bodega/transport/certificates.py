@@ -43,9 +43,36 @@ class CertificateAuthority(msgspec.Struct, frozen=True, omit_defaults=True):
         return "CertificateAuthority(...)"
 
 
+def generate_key() -> ec.EllipticCurvePrivateKey:
+    return ec.generate_private_key(ec.SECP256R1())
+
+
+def encode_public_key(key: ec.EllipticCurvePrivateKey) -> bytes:
+    return key.public_key().public_bytes(
+        serialization.Encoding.X962, serialization.PublicFormat.CompressedPoint
+    )
+
+
+def decode_public_key(encoded_public_key: bytes) -> ec.EllipticCurvePublicKey:
+    try:
+        return ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), encoded_public_key)
+    except ValueError as error:
+        raise InputError("public_key is not a point of P-256") from error
+
+
+def find_node_name_suffix(ca_certificate: str, run_id: str) -> str:
+    """Only the run that created the authority has no suffix."""
+    subject = x509.load_pem_x509_certificate(ca_certificate.encode()).subject
+    return "" if subject == _build_authority_name(run_id) else f".run-{run_id}"
+
+
+def _build_authority_name(run_id: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, f"Bodega {run_id}")])
+
+
 def create_authority(run_id: str) -> CertificateAuthority:
-    key = ec.generate_private_key(ec.SECP256R1())
-    name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, f"Bodega {run_id}")])
+    key = generate_key()
+    name = _build_authority_name(run_id)
     builder = (
         start_certificate(name, name, key.public_key(), _AUTHORITY_VALIDITY)
         .add_extension(x509.BasicConstraints(ca=True, path_length=1), critical=True)  # See member_issuer.py.
@@ -55,10 +82,13 @@ def create_authority(run_id: str) -> CertificateAuthority:
 
 
 def issue_identity(
-    authority: CertificateAuthority, peer: Peer, validity: datetime.timedelta | None = None
+    authority: CertificateAuthority,
+    peer: Peer,
+    validity: datetime.timedelta | None = None,
+    key: ec.EllipticCurvePrivateKey | None = None,
 ) -> TlsIdentity:
     """Only servers get certificates that are valid for a server. A gateway's does not name its node."""
-    key = ec.generate_private_key(ec.SECP256R1())
+    key = key or generate_key()
     issuer = x509.load_pem_x509_certificate(authority.certificate.encode()).subject
     subject = build_subject(peer)
     if authority.node_name_suffix and peer.role in SERVER_ROLES:  # See RpcServer.required_run_qualifier.
@@ -93,7 +123,7 @@ def check_identity(identity: TlsIdentity) -> None:
 def check_peer_certificate(
     ca_certificate: str, certificate: str, peer: Peer, allow_expired: bool = False
 ) -> None:
-    """Raise AccessDeniedError unless `certificate` is from the authority, or from `peer`'s own issuer."""
+    """Raise AccessDeniedError unless `certificate` is from the authority, or an issuer that covers `peer`."""
     subject, is_own = build_subject(peer), False
     with contextlib.suppress(
         ValueError, x509.ExtensionNotFound, x509.DuplicateExtension, x509.InvalidVersion
@@ -102,9 +132,10 @@ def check_peer_certificate(
         constraints = [
             issuer.extensions.get_extension_for_class(x509.NameConstraints) for issuer in chain[1:]
         ]
-        is_own = chain[0].subject == subject and all(
-            x509.DirectoryName(subject) in (constraint.value.permitted_subtrees or ())
-            for constraint in constraints
+        attributes = [attribute for attribute in chain[0].subject if attribute.oid != NameOID.DN_QUALIFIER]
+        prefixes = {x509.DirectoryName(x509.Name(chain[0].subject.rdns[:length])) for length in range(1, 5)}
+        is_own = attributes == list(subject) and all(
+            prefixes.intersection(constraint.value.permitted_subtrees or ()) for constraint in constraints
         )
     if not is_own:
         raise AccessDeniedError(f"the request has no certificate of {peer.role} {peer.name!r}")
@@ -129,23 +160,48 @@ def _check_chain(ca_certificate: str, chain: list[x509.Certificate], allow_expir
 def read_member_number(ca_certificate: str, certificate: str) -> int:
     """Raise InputError unless `certificate` is a member's, from that authority. It may have expired."""
     with contextlib.suppress(ValueError, AccessDeniedError):
-        _, name, number = x509.load_pem_x509_certificate(certificate.encode()).subject
-        member = Peer(Role.MEMBER, str(name.value), int(number.value))
+        _, name, number, *versions = x509.load_pem_x509_certificate(certificate.encode()).subject
+        member = Peer(
+            Role.MEMBER, str(name.value), int(number.value), int(versions[0].value) if versions else 0
+        )
         check_peer_certificate(ca_certificate, certificate, member, allow_expired=True)
         return member.member_number
     raise InputError("the credentials are not those of a member of this cluster")
+
+
+def get_validity_seconds() -> int:
+    return int(_CERTIFICATE_VALIDITY.total_seconds())
+
+
+def has_replaced_key(identity: TlsIdentity) -> bool:
+    subject = x509.load_pem_x509_certificate(identity.certificate.encode()).subject
+    return bool(subject.get_attributes_for_oid(NameOID.GENERATION_QUALIFIER))
 
 
 def read_expiry_time(identity: TlsIdentity) -> datetime.datetime:
     return x509.load_pem_x509_certificate(identity.certificate.encode()).not_valid_after_utc
 
 
+def is_renewal(certificate: str, old_certificate: str) -> bool:
+    """Tell whether `certificate` has the subject and key of `old_certificate`, and expires later."""
+    try:
+        new, old = (
+            x509.load_pem_x509_certificates(text.encode())[0] for text in (certificate, old_certificate)
+        )
+    except ValueError:
+        return False
+    is_same_holder = new.subject == old.subject and new.public_key() == old.public_key()
+    return is_same_holder and new.not_valid_after_utc > old.not_valid_after_utc
+
+
 def build_subject(peer: Peer) -> x509.Name:
+    key_version = x509.NameAttribute(NameOID.GENERATION_QUALIFIER, str(peer.key_version))
     return x509.Name(
         [
             x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, peer.role.value),
             x509.NameAttribute(NameOID.GIVEN_NAME, peer.name),  # A common name holds only 64 bytes.
             x509.NameAttribute(NameOID.SERIAL_NUMBER, str(peer.member_number)),
+            *([key_version] if peer.key_version else []),
         ]
     )
 

@@ -8,60 +8,40 @@ signs one public key per member. The ledger lacks the second until then.
 import datetime
 import hashlib
 
+import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
-from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+from cryptography.x509.oid import NameOID
 
 from bodega.protocol.errors import InputError
 from bodega.protocol.identity import Peer, Role
-from bodega.transport import certificates
+from bodega.transport import certificates, sealed_issuer
 from bodega.transport.certificates import CertificateAuthority
 
-_CLIENT_USAGE = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.CLIENT_AUTH])
-# The ledger's wall clock may be ahead. The issuer's certificate limits the start of the chain's validity.
-_MEMBER_NOT_VALID_BEFORE = datetime.datetime(2000, 1, 1, tzinfo=datetime.UTC)
+TOKEN_VALIDITY = datetime.timedelta(days=30)
 _SCALAR_BYTES = 31  # Always below the order of P-256.
 
 
-def certify_issuer(authority: CertificateAuthority, member: Peer, receipt_key: bytes, secret: bytes) -> str:
-    root = x509.load_pem_x509_certificate(authority.certificate.encode())
-    if root.extensions.get_extension_for_class(x509.BasicConstraints).value.path_length == 0:
+def certify_issuer(
+    authority: CertificateAuthority, member: Peer, receipt_key: bytes, secret: bytes
+) -> sealed_issuer.Issuer:
+    if not sealed_issuer.can_certify_issuers(authority):
         raise InputError(
             "the certificate authority of a version 0.1.0 cluster cannot enrol; use `member add`"
         )
-    public_key = _derive_issuer_key(member, receipt_key, secret).public_key()
-    permitted_names: list[x509.GeneralName] = [
-        x509.DirectoryName(_build_subject(member)),
-        x509.DNSName("invalid"),
-    ]
-    validity = root.not_valid_after_utc - datetime.datetime.now(datetime.UTC)
-    builder = (
-        certificates.start_certificate(_build_issuer_name(member), root.subject, public_key, validity)
-        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
-        .add_extension(x509.NameConstraints(permitted_names, None), critical=True)
-        .add_extension(certificates.AUTHORITY_KEY_USAGE, critical=True)
-        .add_extension(_CLIENT_USAGE, critical=False)
-    )
-    return certificates.sign_certificate(builder, authority.load_key())
+    subject = certificates.build_subject(Peer(Role.MEMBER, member.name, member.member_number))
+    key = _derive_issuer_key(member, receipt_key, secret)
+    return sealed_issuer.create_issuer(authority, _build_issuer_name(member), key, [subject])
 
 
 def certify_member(member: Peer, receipt_key: bytes, secret: bytes, encoded_public_key: bytes) -> str:
-    try:
-        public_key = ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), encoded_public_key)
-    except ValueError as error:
-        raise InputError("public_key is not a point of P-256") from error
-    builder = certificates.start_certificate(
-        _build_subject(member),
+    return sealed_issuer.sign_leaf(
         _build_issuer_name(member),
-        public_key,
-        not_valid_before=_MEMBER_NOT_VALID_BEFORE,
+        _derive_issuer_key(member, receipt_key, secret),
+        certificates.build_subject(msgspec.structs.replace(member, role=Role.MEMBER)),
+        certificates.decode_public_key(encoded_public_key),
+        [sealed_issuer.CLIENT_USAGE],
     )
-    issuer_key = _derive_issuer_key(member, receipt_key, secret)
-    return certificates.sign_certificate(builder.add_extension(_CLIENT_USAGE, critical=False), issuer_key)
-
-
-def _build_subject(member: Peer) -> x509.Name:
-    return certificates.build_subject(Peer(Role.MEMBER, member.name, member.member_number))
 
 
 def _build_issuer_name(member: Peer) -> x509.Name:

@@ -26,9 +26,10 @@ from bodega.protocol.errors import (
 from bodega.protocol.health_messages import HealthReport, Ping
 from bodega.protocol.identity import SERVER_ROLES, Peer, Role
 from bodega.protocol.ledger_messages import WatchControlState
+from bodega.protocol.operator_access import is_permitted_read
 from bodega.protocol.process_messages import GetTopology, RequestCredit
 from bodega.protocol.request import Request
-from bodega.protocol.revocations import is_member_revoked
+from bodega.protocol.revocations import describe_revocation
 from bodega.protocol.versions import CLUSTER_VERSION_4, read_peer_version
 from bodega.runtime.network import Network
 from bodega.runtime.tasks import cancel_tasks
@@ -153,11 +154,6 @@ class RpcServer:
                 connection.abort_connection()
                 connection.credits.cancel_connection(connection)
             await cancel_tasks(self.tasks)
-
-    def is_revoked(self, peer: Peer) -> bool:
-        return peer.member_number > 0 and is_member_revoked(
-            peer.member_number, peer.name, self.revoked_members
-        )
 
     def revoke_members(self, revocation_ids: Collection[int]) -> None:
         self.revoked_members |= frozenset(revocation_ids)
@@ -300,8 +296,8 @@ class ServerConnection(FramedConnection):
             self._server.members_with_unread_replies.discard(self.peer.member_number)
 
     def close_if_revoked(self) -> None:
-        if self._server.is_revoked(self.peer):
-            self.fail_connection(AccessDeniedError(f"member {self.peer.name!r} has been revoked"))
+        if message := describe_revocation(self.peer, self._server.revoked_members):
+            self.fail_connection(AccessDeniedError(message))
 
     def close_if_idle(self) -> None:
         self._was_idle = not (self._has_sent_frame or self.call_count)
@@ -376,7 +372,7 @@ class ServerConnection(FramedConnection):
             request = server.decode_request(encoded_request)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise InputError(f"malformed request: {str(error)[:200]}") from error
-        if peer.role not in request.roles:
+        if peer.role not in request.roles and not is_permitted_read(peer, request):
             raise AccessDeniedError(f"role {peer.role} may not send {type(request).__name__}")
         self._check_node(request)
         if isinstance(request, IssueBulkTicket):
@@ -430,8 +426,8 @@ class ServerConnection(FramedConnection):
             raise AccessDeniedError("this process serves members only directly")
         if member.role != Role.MEMBER:
             raise AccessDeniedError(f"a gateway may not speak for role {member.role}")
-        if self._server.is_revoked(member):
-            raise AccessDeniedError(f"member {member.name!r} has been revoked")
+        if message := describe_revocation(member, self._server.revoked_members):
+            raise AccessDeniedError(message)
         return member
 
     def _check_node(self, request: Request[Any]) -> None:

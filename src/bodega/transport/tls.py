@@ -124,6 +124,9 @@ class TlsNetwork:
                     f"the credentials' certificate or private key is damaged: {error}"
                 ) from error
 
+    def load_certificate(self, certificate: str) -> None:
+        self.load_identity(msgspec.structs.replace(self._identity, certificate=certificate))
+
     async def connect(self, process: ProcessInfo, protocol_factory: ProtocolFactory) -> None:
         if self._role == Role.MEMBER and process.address in self._dialed_addresses:
             # The earlier connection may have ended because the certificate has expired since. The import
@@ -212,6 +215,9 @@ class TlsNetwork:
     def get_certificate(self) -> str:
         return self._identity.certificate
 
+    def get_sealing_key(self) -> bytes:
+        return self._identity.sealing_key
+
     def check_certificate(self, certificate: str, peer: Peer) -> None:
         # Imported here because only the ledger needs it, and the lease renewal process must start quickly.
         from bodega.transport.certificates import check_peer_certificate
@@ -225,7 +231,10 @@ class TlsNetwork:
         # The first of each attribute counts: a member's issuer is constrained only in how subjects begin.
         subject = dict(name[0] for name in reversed(certificate["subject"]))
         return Peer(
-            Role(subject["organizationalUnitName"]), subject["givenName"], int(subject["serialNumber"])
+            Role(subject["organizationalUnitName"]),
+            subject["givenName"],
+            int(subject["serialNumber"]),
+            int(subject.get("generationQualifier", 0)),
         )
 
     def _get_bulk_endpoint(self) -> "BulkEndpoint":

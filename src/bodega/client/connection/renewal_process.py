@@ -1,11 +1,12 @@
 """A subprocess that renews the lease while a training step holds the GIL or blocks the event loop.
 
-It shares one unlinked file with its parent: the LeaseState, a ready flag and its configuration. It does
-not renew while the parent is stopped, and exits when the parent has exited or called `exec`. This module
-must not import NumPy.
+It shares one unlinked file with its parent: the LeaseState, a ready flag, its configuration, and each renewed
+certificate followed by a zero byte. It does not renew while the parent is stopped, and exits when the parent
+has exited or called `exec`. This module must not import NumPy.
 """
 
 import asyncio
+import contextlib
 import fcntl
 import logging
 import mmap
@@ -15,6 +16,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 
 import msgspec
 import psutil
@@ -42,7 +44,9 @@ _START_POLL_SECONDS = 0.02
 _LIVENESS_POLL_SECONDS = 0.25
 
 _READY_OFFSET = LEASE_STATE_BYTES
-_CONFIG_OFFSET = _READY_OFFSET + 1
+_LENGTH_OFFSET = _READY_OFFSET + 1
+_LENGTH_BYTES = 4  # Of the configuration's length.
+_CONFIG_OFFSET = _LENGTH_OFFSET + _LENGTH_BYTES
 
 
 def _get_boot_time() -> float:
@@ -63,11 +67,13 @@ class RenewalProcess:
     while the parent is blocked.
     """
 
-    def __init__(self, tls: TlsIdentity, topology: Topology) -> None:
+    def __init__(self, tls: TlsIdentity, topology: Topology, get_certificate: Callable[[], str]) -> None:
+        self._get_certificate, self._certificate = get_certificate, get_certificate()
+        tls = msgspec.structs.replace(tls, certificate=self._certificate)
         config = msgspec.msgpack.encode(_RenewalConfig(os.getpid(), tls, topology))
         with explain_temporary_file_errors():
             self._file = tempfile.TemporaryFile()  # noqa: SIM115 - closed by `close`.
-            self._file.write(bytes(_CONFIG_OFFSET) + config)
+            self._file.write(bytes(_LENGTH_OFFSET) + len(config).to_bytes(_LENGTH_BYTES) + config)
             self._file.flush()
             fcntl.lockf(self._file, fcntl.LOCK_EX)
         self._shared_memory = mmap.mmap(self._file.fileno(), 0)
@@ -93,6 +99,11 @@ class RenewalProcess:
         """Restart the process whenever it exits. The event loop renews alone in the meantime."""
         while self._process is not None:
             await asyncio.sleep(_LIVENESS_POLL_SECONDS)
+            if (certificate := self._get_certificate()) != self._certificate:
+                self._file.write(certificate.encode() + b"\0")
+                self._certificate = certificate
+            with contextlib.suppress(OSError):  # On a full disk, the next iteration writes the rest.
+                self._file.flush()
             if (exit_code := self._process.poll()) is not None:
                 logger.warning("the lease renewal process exited with code %d; restarting it", exit_code)
                 try:
@@ -120,7 +131,9 @@ def _is_client_alive() -> bool:
     return False
 
 
-async def _renew_for_parent(config: _RenewalConfig, shared_memory: mmap.mmap) -> None:
+async def _renew_for_parent(shared_memory: mmap.mmap) -> None:
+    read_offset = _CONFIG_OFFSET + int.from_bytes(shared_memory[_LENGTH_OFFSET:_CONFIG_OFFSET])
+    config = msgspec.msgpack.decode(shared_memory[_CONFIG_OFFSET:read_offset], type=_RenewalConfig)
     lease = LeaseState(_get_boot_time, shared_memory)
     parent = psutil.Process(config.parent_pid)
     router = MemberRouter(create_runtime(config.tls), config.topology)
@@ -137,6 +150,10 @@ async def _renew_for_parent(config: _RenewalConfig, shared_memory: mmap.mmap) ->
     async with asyncio.TaskGroup() as tasks:
         renewal = tasks.create_task(renew_session())
         while _is_client_alive():
+            appended = os.pread(sys.stdin.fileno(), shared_memory.size() - read_offset, read_offset)
+            for certificate in appended.split(b"\0")[:-1]:
+                router.runtime.network.load_certificate(certificate.decode())
+                read_offset += len(certificate) + 1
             await asyncio.sleep(_LIVENESS_POLL_SECONDS)
         renewal.cancel()
     await router.close()
@@ -146,9 +163,8 @@ def main() -> None:
     for signal_number in (signal.SIGINT, *STOP_SIGNALS):  # The parent still needs its lease to submit.
         signal.signal(signal_number, signal.SIG_IGN)
     shared_memory = mmap.mmap(sys.stdin.fileno(), 0)
-    config = msgspec.msgpack.decode(shared_memory[_CONFIG_OFFSET:], type=_RenewalConfig)
     try:
-        asyncio.run(_renew_for_parent(config, shared_memory))
+        asyncio.run(_renew_for_parent(shared_memory))
     except* psutil.NoSuchProcess:
         pass  # The parent has exited.
 

@@ -1,30 +1,57 @@
 """Issues enrolment tokens. The members' private keys never exist at the operator."""
 
+import asyncio
 import csv
-import datetime
 import io
 import secrets
+import time
 from pathlib import Path
 
+import msgspec
+
+from bodega.cluster.access.operator_file import OperatorFile
 from bodega.cluster.access.roster import Member
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
+from bodega.cluster.planning.plan import ClusterPlan
+from bodega.protocol.access_messages import AccessRecords, TokenRecord
 from bodega.protocol.enrollment_token import EnrollmentToken, encode_token
-from bodega.protocol.identity import Peer, Role
+from bodega.protocol.errors import InvariantError
+from bodega.protocol.identity import Peer, Role, TlsIdentity
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 from bodega.runtime.config_file import create_private_file
 from bodega.transport.certificates import issue_identity
-from bodega.transport.member_issuer import certify_issuer
+from bodega.transport.member_issuer import TOKEN_VALIDITY, certify_issuer
+from bodega.transport.sealed_issuer import derive_sealing_key
 
-TOKEN_VALIDITY = datetime.timedelta(days=30)
+_SECRET_BYTES = 32
 _MAX_PROCESS_COUNT = 4  # Per role. Enough to find a running one, and the token stays short.
 
 
 def invite_members(cluster: ClusterDirectory, names: list[str], output_path: Path) -> None:
     """Add the members, and write a CSV file with the columns name and token."""
     with cluster.record_new_members(names) as members:
-        config, text = cluster.read_config(), io.StringIO()
-        csv.writer(text).writerows([("name", "token"), *((m.name, _issue_token(config, m)) for m in members)])
-        create_private_file(output_path, text.getvalue().encode())
+        write_tokens(cluster, members, output_path)
+
+
+def write_tokens(cluster: ClusterDirectory, members: list[Member], output_path: Path) -> None:
+    """The caller holds `cluster.lock_files`."""
+    config, roster, text = cluster.read_config(), cluster.read_roster(), io.StringIO()
+    applicants = [roster.find_current_key(member, Role.APPLICANT) for member in members]
+    if isinstance(cluster, OperatorFile):
+        identities = asyncio.run(cluster.request_identities(applicants))
+        tokens = [
+            _build_token(config.plan, issued.subject, tls, bytes(_SECRET_BYTES), issued.enrollment_key)
+            for tls, issued in identities
+        ]
+    else:
+        tokens = [_issue_token(config, applicant) for applicant in applicants]
+    csv.writer(text).writerows([("name", "token"), *((token.name, encode_token(token)) for token in tokens)])
+    create_private_file(output_path, text.getvalue().encode())
+    expiry_time, run_id = int(time.time() + TOKEN_VALIDITY.total_seconds()), config.plan.manifest.run_id
+    records = (
+        TokenRecord(peer.member_number, peer.key_version, False, expiry_time, run_id) for peer in applicants
+    )
+    cluster.write_roster(roster.merge_access(AccessRecords(tokens=tuple(records))))
 
 
 def _sample_processes(topology: Topology, role: ProcessRole) -> list[ProcessInfo]:
@@ -33,21 +60,32 @@ def _sample_processes(topology: Topology, role: ProcessRole) -> list[ProcessInfo
     return [topology.processes[name].describe_for_members() for name in names]
 
 
-def _issue_token(config: ClusterConfig, member: Member) -> str:
-    plan, applicant, secret = (
-        config.plan,
-        Peer(Role.APPLICANT, member.name, member.number),
-        secrets.token_bytes(32),
+def _issue_token(config: ClusterConfig, applicant: Peer) -> EnrollmentToken:
+    secret, member = secrets.token_bytes(_SECRET_BYTES), msgspec.structs.replace(applicant, role=Role.MEMBER)
+    issuer = certify_issuer(config.authority, applicant, config.plan.receipt_key, secret)
+    tls = msgspec.structs.replace(
+        issue_identity(config.authority, applicant, TOKEN_VALIDITY),
+        issuer=issuer.seal_key(derive_sealing_key(config.authority), member),
     )
-    token = EnrollmentToken(
-        name=member.name,
+    return _build_token(config.plan, applicant, tls, secret)
+
+
+def _build_token(
+    plan: ClusterPlan, applicant: Peer, tls: TlsIdentity, secret: bytes, enrollment_key: bytes = b""
+) -> EnrollmentToken:
+    if tls.issuer is None:
+        raise InvariantError(f"the identity of {applicant=} has no issuer")
+    return EnrollmentToken(
+        name=applicant.name,
         gateways=_sample_processes(plan.topology, ProcessRole.GATEWAY),
-        tls=issue_identity(config.authority, applicant, TOKEN_VALIDITY),
+        tls=msgspec.structs.replace(tls, issuer=None),
         tag_public_key=plan.manifest.tags.public_key,
-        issuer_certificate=certify_issuer(config.authority, applicant, plan.receipt_key, secret),
+        issuer_certificate=tls.issuer.certificate,
         secret=secret,
         fake_trainer_seed=plan.fake_trainer_seed,
         shared_tag_key=plan.shared_tag_key,
         key_services=_sample_processes(plan.topology, ProcessRole.KEY_SERVICE),
+        validity_seconds=tls.issuer.validity_seconds,
+        renewal_key=tls.issuer.sealed_key,
+        enrollment_key=enrollment_key,
     )
-    return encode_token(token)

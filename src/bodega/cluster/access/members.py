@@ -2,6 +2,7 @@
 
 import contextlib
 import enum
+import time
 import unicodedata
 
 import msgspec
@@ -9,13 +10,14 @@ import msgspec
 from bodega.cluster.access.roster import Roster
 from bodega.cluster.access.roster_exchange import (
     LEDGER_TIMEOUT_SECONDS,
-    LEDGER_UNAVAILABLE_ERRORS,
     fetch_ledger_roster,
+    get_tolerated_errors,
 )
 from bodega.cluster.directory import ClusterDirectory
 from bodega.protocol.contributions import MemberTotals
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import GetLedgerSummary, LedgerSummary
+from bodega.protocol.revocations import is_key_revoked
 
 
 class MemberState(enum.StrEnum):
@@ -24,6 +26,12 @@ class MemberState(enum.StrEnum):
     NEVER_CONNECTED = "never connected"
     REVOKED = "revoked"
     UNKNOWN = "unknown"
+
+
+class TokenState(enum.StrEnum):
+    UNUSED = "unused"
+    EXPIRED = "expired"  # Unused, and too old or from an earlier run.
+    ENROLLED = "enrolled"
 
 
 class MemberReport(msgspec.Struct):
@@ -40,20 +48,42 @@ class MemberReport(msgspec.Struct):
     lost_lease_count: int | None = None
     last_seen_time: int | None = None  # Unix time; also None if it was never seen.
     norm_ratio: float | None = None  # Its largest norm over the others' median; also None below 4.
+    token: TokenState | None = None  # Also None if the operator has issued its credentials.
 
 
 async def fetch_member_reports(cluster: ClusterDirectory) -> list[MemberReport]:
     try:
         cluster.check_started()
         async with cluster.connect_as_operator() as router:
-            revocation_ids, names = await fetch_ledger_roster(router)
+            revocation_ids, names, access = await fetch_ledger_roster(router)
             summary = await router.call_leader(GetLedgerSummary(), LEDGER_TIMEOUT_SECONDS)
-    except LEDGER_UNAVAILABLE_ERRORS:
+    except get_tolerated_errors(cluster):
         return build_member_reports(cluster.read_roster(), None)
     names = summary.get_member_names() | (names or {})
     with contextlib.suppress(InputError):  # A report also works on a read-only copy of the directory.
         cluster.merge_roster(names, revocation_ids)
-    return build_member_reports(cluster.read_roster().merge_members(names, revocation_ids), summary)
+    roster = (
+        cluster.read_roster()
+        .merge_members(names, revocation_ids)
+        .merge_access(access, summary.enrolled_members)
+    )
+    token_states = dict.fromkeys(summary.enrolled_members, TokenState.ENROLLED)
+    token_states |= _list_token_states(roster, cluster.read_config().plan.manifest.run_id)
+    reports = build_member_reports(roster, summary)
+    for report in reports:
+        report.token = token_states.get(report.number)
+    return reports
+
+
+def _list_token_states(roster: Roster, run_id: str) -> dict[int, TokenState]:
+    states, revocation_ids = {}, set(roster.revoked_name_ids)
+    for token in roster.access.tokens:
+        if token.is_used:
+            states[token.member_number] = TokenState.ENROLLED
+        elif not is_key_revoked(token.peer, revocation_ids):
+            is_valid = token.run_id == run_id and token.expiry_unix_time > time.time()
+            states[token.member_number] = TokenState.UNUSED if is_valid else TokenState.EXPIRED
+    return states
 
 
 def build_member_reports(roster: Roster, summary: LedgerSummary | None) -> list[MemberReport]:

@@ -4,14 +4,16 @@ from pathlib import Path
 
 import msgspec
 
-from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.directory import ClusterConfig, ClusterDirectory
 from bodega.cluster.planning.plan import OPERATOR, describe_node_peer, has_gateway
 from bodega.node.supervisor import update_node_config
 from bodega.protocol.config import CONFIG_FORMAT_VERSION, NodeConfig
 from bodega.protocol.errors import InputError
 from bodega.protocol.identity import Peer, Role, TlsIdentity
+from bodega.protocol.topology import ProcessRole
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.transport.certificates import issue_identity
+from bodega.transport.sealed_issuer import derive_sealing_key, issue_renewable_identity
 
 
 class NodeCertificateFile(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -21,6 +23,16 @@ class NodeCertificateFile(msgspec.Struct, frozen=True, omit_defaults=True):
     gateway_tls: TlsIdentity | None = None
 
 
+def issue_node_identity(config: ClusterConfig, node: str) -> TlsIdentity:
+    topology = config.plan.topology
+    tls = issue_renewable_identity(config.authority, describe_node_peer(topology, node))
+    if any(
+        topology.processes[name].node == node for name in topology.get_process_names(ProcessRole.REGISTRY)
+    ):
+        return msgspec.structs.replace(tls, sealing_key=derive_sealing_key(config.authority))
+    return tls
+
+
 def renew_certificates(cluster: ClusterDirectory) -> list[Path]:
     """Install new certificates on the local nodes; return the files to install on the others."""
     remaining_paths = []
@@ -28,9 +40,9 @@ def renew_certificates(cluster: ClusterDirectory) -> list[Path]:
         config = cluster.read_config()
         topology = config.plan.topology
         for node, process in {process.node: process for process in topology.processes.values()}.items():
-            tls = issue_identity(config.authority, describe_node_peer(topology, node))
+            tls = issue_node_identity(config, node)
             gateway_tls = (
-                issue_identity(config.authority, Peer(Role.GATEWAY, node))
+                issue_renewable_identity(config.authority, Peer(Role.GATEWAY, node))
                 if has_gateway(topology, node)
                 else None
             )

@@ -11,6 +11,7 @@ from bodega.cluster.access.roster_exchange import (
     LEDGER_TIMEOUT_SECONDS,
     LEDGER_UNAVAILABLE_ERRORS,
     exchange_roster,
+    get_tolerated_errors,
     pull_roster,
 )
 from bodega.cluster.directory import ClusterDirectory
@@ -49,7 +50,7 @@ async def revoke_member(cluster: ClusterDirectory, name: str) -> RevocationResul
         cluster.get_member(name)  # Raises InputError for a name that the ledger does not know either.
         cluster.update_roster(lambda roster: roster.start_revocation(name))
         await exchange_roster(cluster)
-    except LEDGER_UNAVAILABLE_ERRORS as error:
+    except get_tolerated_errors(cluster) as error:
         await _defer_revocation(cluster, cluster.get_member(name).name, error)
         return RevocationResult.DEFERRED
     if ledger_roster.names is not None or cluster.get_member(name).is_unnamed:
@@ -69,7 +70,7 @@ async def revoke_credentials(cluster: ClusterDirectory, credentials: Credentials
     cluster.merge_roster({}, [number])
     try:
         await exchange_roster(cluster)
-    except LEDGER_UNAVAILABLE_ERRORS as error:
+    except get_tolerated_errors(cluster) as error:
         await _defer_revocation(cluster, credentials.name, error)
         return RevocationResult.DEFERRED
     return RevocationResult.COMPLETE

@@ -9,15 +9,20 @@ from collections.abc import Iterable, Mapping
 
 import msgspec
 
+from bodega.protocol.access_messages import AccessRecords, TokenRecord
 from bodega.protocol.config import CONFIG_FORMAT_VERSION
 from bodega.protocol.errors import InputError, QuotaExceededError
-from bodega.protocol.identity import get_registrant_value
+from bodega.protocol.identity import Peer, Role, get_registrant_value
 from bodega.protocol.limits import MAX_MEMBER_COUNT, MAX_MEMBER_NAME_LENGTH
 from bodega.protocol.revocations import (
+    KEY_VERSIONS_PER_EPOCH,
     MAX_GENERATION_COUNT,
     MIN_NAME_ID,
     NUMBERS_PER_GENERATION,
+    compute_enrollment_id,
+    compute_key_id,
     compute_name_id,
+    find_current_key,
     is_member_revoked,
     normalize_member_name,
 )
@@ -46,9 +51,31 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True):
     revoked_name_ids: list[int] = []  # See protocol/revocations.py.
     pending_revocations: dict[str, PendingRevocation] = {}  # By name.
     members: list[Member]
+    access: AccessRecords = AccessRecords()
 
     def list_revocation_ids(self) -> list[int]:
         return [*self.revoked_name_ids, *(member.number for member in self.members if member.revoked)]
+
+    def find_current_key(self, member: Member, role: Role) -> Peer:
+        return find_current_key(Peer(role, member.name, member.number), self.revoked_name_ids)
+
+    def merge_access(self, records: AccessRecords, enrollment_ids: Iterable[int] = ()) -> "Roster":
+        """`enrollment_ids` are those of the tokens that have been used."""
+        access, used_ids = self.access.merge_records(records), set(enrollment_ids)
+        used_tokens = tuple(
+            TokenRecord(token.member_number, token.key_version, is_used=True)
+            for token in access.tokens
+            if compute_enrollment_id(token.peer) in used_ids
+        )
+        return msgspec.structs.replace(self, access=access.merge_records(AccessRecords(tokens=used_tokens)))
+
+    def revoke_operator(self, name: str) -> "Roster":
+        """Also revoke the next key versions, which a lost ledger may have issued."""
+        first_version = find_current_key(Peer(Role.OPERATOR, name), self.revoked_name_ids).key_version
+        versions = range(first_version, first_version + KEY_VERSIONS_PER_EPOCH)
+        return self.merge_members(
+            {}, [compute_key_id(Peer(Role.OPERATOR, name, 0, version)) for version in versions]
+        )
 
     def find_member(self, name: str) -> Member | None:
         """Return the last member with `name` that is not revoked, or else the last revoked one."""
@@ -72,7 +99,7 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True):
     def merge_roster(self, other: "Roster") -> "Roster":
         """Only the `pending_revocations` of this roster are kept."""
         names = {member.number: "" if member.is_unnamed else member.name for member in other.members}
-        return self.merge_members(names, other.list_revocation_ids())
+        return self.merge_members(names, other.list_revocation_ids()).merge_access(other.access)
 
     def add_members(self, names: list[str]) -> "Roster":
         """Append new members. The name of a revoked member may be used again."""

@@ -3,7 +3,8 @@
 from typing import NamedTuple
 
 from bodega.cluster.directory import ClusterDirectory
-from bodega.protocol.errors import AccessDeniedError, RetryableError
+from bodega.protocol.access_messages import AccessRecords, GetAccessRecords, MergeAccessRecords
+from bodega.protocol.errors import AccessDeniedError, BodegaError, RetryableError
 from bodega.protocol.ledger_messages import GetLedgerSummary, RevokeMember, WatchControlState
 from bodega.protocol.member_messages import MAX_NAMES_PER_MESSAGE, ListMemberNames, RecordMemberNames
 from bodega.protocol.versions import CLUSTER_VERSION_5
@@ -16,6 +17,12 @@ LEDGER_UNAVAILABLE_ERRORS = (RetryableError, AccessDeniedError)  # Another run m
 class LedgerRoster(NamedTuple):
     revocation_ids: list[int]
     names: dict[int, str] | None  # By member number. None if the cluster version keeps none.
+    access: AccessRecords = AccessRecords()
+
+
+def get_tolerated_errors(cluster: ClusterDirectory) -> tuple[type[BodegaError], ...]:
+    """Return the errors after which members.toml stands in for the ledger. An operator's file has none."""
+    return LEDGER_UNAVAILABLE_ERRORS if cluster.is_directory else ()
 
 
 async def fetch_ledger_roster(
@@ -27,7 +34,8 @@ async def fetch_ledger_roster(
     names: dict[int, str] = {}
     while page := await router.call_leader(ListMemberNames(max(names, default=0)), timeout_seconds):
         names |= page
-    return LedgerRoster(control.revoked_members, names)
+    access = await router.call_leader(GetAccessRecords(), timeout_seconds)
+    return LedgerRoster(control.revoked_members, names, access)
 
 
 async def pull_roster(
@@ -39,6 +47,7 @@ async def pull_roster(
     cluster.merge_roster(
         summary.get_member_names() | (ledger_roster.names or {}), ledger_roster.revocation_ids
     )
+    cluster.update_roster(lambda roster: roster.merge_access(ledger_roster.access, summary.enrolled_members))
     return ledger_roster
 
 
@@ -60,3 +69,13 @@ async def exchange_roster(cluster: ClusterDirectory, timeout_seconds: float = LE
             for start in range(0, len(names), MAX_NAMES_PER_MESSAGE):
                 request = RecordMemberNames(dict(names[start : start + MAX_NAMES_PER_MESSAGE]))
                 await router.call_leader(request, timeout_seconds)
+            known = {
+                *ledger_roster.access.tokens,
+                *(record.peer for record in ledger_roster.access.operators),
+            }
+            records = AccessRecords(
+                tuple(record for record in roster.access.operators if record.peer not in known),
+                tuple(token for token in roster.access.tokens if token not in known),
+            )
+            if records != AccessRecords():
+                await router.call_leader(MergeAccessRecords(records), timeout_seconds)

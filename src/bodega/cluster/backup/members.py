@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator
 
 import msgspec
 
+from bodega.cluster.access.operators import fetch_changes
 from bodega.cluster.access.roster import Roster
 from bodega.cluster.access.roster_exchange import (
     LEDGER_TIMEOUT_SECONDS,
@@ -16,6 +17,7 @@ from bodega.cluster.backup.restore_point import RestorePoint
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.history_check import describe_stale_ledger
 from bodega.cluster.planning.plan import OPERATOR
+from bodega.protocol.access_messages import Change
 from bodega.protocol.backup_messages import BackupRecord, ChangeBackupRecord
 from bodega.protocol.identity import Role
 from bodega.transport.certificates import CertificateAuthority, issue_identity
@@ -39,8 +41,16 @@ async def fetch_old_roster(point: RestorePoint, authority: CertificateAuthority)
     async with _connect_to_old_run(point, authority) as router:
         ledger_roster = await fetch_ledger_roster(router)
         if not await describe_stale_ledger(router):
-            return Roster(members=[]).merge_members(ledger_roster.names or {}, ledger_roster.revocation_ids)
+            roster = Roster(members=[], access=ledger_roster.access)
+            return roster.merge_members(ledger_roster.names or {}, ledger_roster.revocation_ids)
     return None
+
+
+async def fetch_old_changes(point: RestorePoint, authority: CertificateAuthority) -> tuple[Change, ...]:
+    """Return the change log of the run that wrote `point`, or () if its ledger does not answer."""
+    async with _connect_to_old_run(point, authority) as router:
+        return tuple(await fetch_changes(router))
+    return ()
 
 
 async def report_restored_run(point: RestorePoint, authority: CertificateAuthority, run_id: str) -> None:

@@ -28,6 +28,7 @@ from bodega.ledger.service import create_ledger_state
 from bodega.ledger.settings import LedgerSettings
 from bodega.node import layout
 from bodega.node.run_identity import write_store_run_id
+from bodega.protocol.access_messages import Change
 from bodega.protocol.anchors import Anchor, StoredSlice
 from bodega.protocol.backup_messages import DONE_ENTRY_BYTES, DONE_ENTRY_WORD_COUNT, BackupRecord
 from bodega.protocol.blobs import BlobKind, BlobLocation
@@ -69,7 +70,8 @@ class NodeDataWriter:
         self._disk = Disk()
         self._shard_slots = asyncio.Semaphore(_MAX_CONCURRENT_SHARD_COUNT)
 
-    async def write_data(self, roster: Roster) -> None:
+    async def write_data(self, roster: Roster, changes: tuple[Change, ...] = ()) -> None:
+        self._state.changes = changes or self._state.changes
         self._write_blobs()
         await self._write_ledger(roster)
         tag_count = sum(
@@ -110,6 +112,7 @@ class NodeDataWriter:
             timeline_id=0,
             backup_record=BackupRecord(self._point.unix_time),
             timeline_ends={},
+            access_records=roster.access,
             model=self._model,
             retained_models=add_retained_model((), self._model),
             control=Membership(self._topology, old.control.revoked_members if old.control else []),

@@ -5,6 +5,7 @@ import dataclasses
 import logging
 import os
 import secrets
+import time
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -16,7 +17,12 @@ from bodega.cluster.access.revocation import collect_revocations
 from bodega.cluster.access.roster import Roster
 from bodega.cluster.access.tag_keys import TagKeyFile, TagManifestFile
 from bodega.cluster.backup.authority import AuthorityFile, read_authority_file
-from bodega.cluster.backup.members import fetch_old_roster, has_successor, report_restored_run
+from bodega.cluster.backup.members import (
+    fetch_old_changes,
+    fetch_old_roster,
+    has_successor,
+    report_restored_run,
+)
 from bodega.cluster.backup.node_data import NodeDataWriter
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import RestorePoint
@@ -24,8 +30,10 @@ from bodega.cluster.backup.successors import add_backup_location
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions
 from bodega.cluster.planning.machines import Machine
-from bodega.cluster.planning.plan import ClusterPlan
+from bodega.cluster.planning.plan import OPERATOR, ClusterPlan
+from bodega.ledger.change_log import append_change
 from bodega.ledger.live_state import LiveState
+from bodega.protocol.access_messages import Change
 from bodega.protocol.errors import CorruptionError, InputError, TagKeyMismatchError
 from bodega.protocol.manifest import TagManifest, TagScheme
 from bodega.protocol.tensors import count_tensor_bytes
@@ -51,6 +59,7 @@ class RestoreOptions:
     settings: dict[str, dict[str, Any]] = dataclasses.field(default_factory=dict)
     previous_run_path: Path | None = None  # The replaced cluster's directory, for its revocations.
     revoked_names: tuple[str, ...] = ()  # Further members to revoke, which the backup may not know.
+    revoked_operator_names: tuple[str, ...] = ()
     trusts_backup_members: bool = False  # The operator confirms that no later revocation is missing.
     is_trial: bool = False  # It replaces no run, so neither the backup nor the old ledger records it.
 
@@ -84,9 +93,17 @@ def restore_cluster(
     restored_run_ids = set(repository.read_restored_runs())
     roster = _merge_rosters(newest, old_roster, restored_run_ids, options)
     previous_run = ClusterDirectory(options.previous_run_path) if options.previous_run_path else None
+    changes = asyncio.run(fetch_old_changes(newest, authority_file.authority)) if old_roster else ()
+    details = f"point_number={point.number} run_id={config.plan.manifest.run_id}"
+    changes = append_change(  # Like the revocations, the change log is never rolled back.
+        changes or _read_newest_changes(repository, newest, state),
+        Change(0, int(time.time()), OPERATOR.role, OPERATOR.name, "Restore", details),
+    )
 
     def write_data() -> None:
-        asyncio.run(NodeDataWriter(repository, point, cluster, config.plan).write_data(roster))
+        asyncio.run(
+            NodeDataWriter(repository, point, cluster, config.plan).write_data(roster, changes=changes)
+        )
         if previous_run and previous_run.is_stopped():
             _inherit_readable_usage(previous_run, cluster, config.plan)
 
@@ -105,6 +122,17 @@ def restore_cluster(
         if old_roster is not None:
             asyncio.run(report_restored_run(newest, authority_file.authority, run_id))
     return RestoreResult(cluster, point, old_roster is not None)
+
+
+def _read_newest_changes(
+    repository: BackupRepository, newest: RestorePoint, state: LiveState
+) -> tuple[Change, ...]:
+    """Damage in the newest restore point is a reason to restore an earlier one, whose state is `state`."""
+    try:
+        return repository.read_value(newest.ledger_state, LiveState).changes
+    except (InputError, CorruptionError) as error:
+        logger.warning("the change log lacks the entries after the chosen restore point: %s", error)
+        return state.changes
 
 
 def _inherit_readable_usage(
@@ -147,13 +175,15 @@ def _merge_rosters(
             f"the ledger of run {newest.manifest.run_id} does not answer, so a member that was revoked "
             f"after {newest.format_time()} would be admitted again. Pass --previous-run with the directory "
             "of the cluster that served last, which may be an earlier restore. If that is lost or does not "
-            "suffice, pass --trust-backup-members, and --revoke NAME for each such member"
+            "suffice, pass --trust-backup-members, and --revoke NAME for each such member, or "
+            "--revoke-operator NAME for a named operator"
         )
     if unknown_run_ids and not options.trusts_backup_members:
         raise InputError(
             f"the runs {sorted(unknown_run_ids)} were restored from this backup and never backed up, so a "
             "member that one of them revoked would be admitted again. Pass --previous-run with the one that "
             "served last; for any other, pass --trust-backup-members, and --revoke NAME for each such member"
+            ", or --revoke-operator NAME for a named operator"
         )
     for name in options.revoked_names:
         if roster.find_member(name) is None:
@@ -163,6 +193,8 @@ def _merge_rosters(
     roster = roster.finish_revocations(uses_name_ids=True)
     for name in options.revoked_names:
         roster = roster.revoke_generations(name, _MAX_READMISSION_COUNT)
+    for name in options.revoked_operator_names:
+        roster = roster.revoke_operator(name)
     return roster
 
 

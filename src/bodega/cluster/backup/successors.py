@@ -23,6 +23,8 @@ _LOCATIONS_FILE_NAME = "backup-locations"  # One per line.
 
 
 def add_backup_location(cluster: ClusterDirectory, location: str) -> None:
+    if not cluster.is_directory:
+        return
     try:
         with cluster.lock_files():
             if location not in (locations := _read_locations(cluster)):

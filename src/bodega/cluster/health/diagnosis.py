@@ -460,8 +460,8 @@ class Diagnosis:
         expiry_time = read_expiry_time(self._cluster.read_config().operator_tls)
         if expiry_time < notice_time:
             yield Problem(
-                f"The cluster's certificates expire on {expiry_time:%Y-%m-%d}.",
-                "Run `bodega node renew`, and `bodega member renew` for each member.",
+                f"The operator's certificate expires on {expiry_time:%Y-%m-%d}.",
+                f"Make {self._cluster.config_path} writable, so that it can be renewed.",
             )
         elif expiry_times := {
             name: unix_time
@@ -472,7 +472,9 @@ class Diagnosis:
             expiry_time = datetime.datetime.fromtimestamp(min(expiry_times.values()), datetime.UTC)
             yield Problem(
                 f"Certificates expire from {expiry_time:%Y-%m-%d}: {_format_names(list(expiry_times))}.",
-                "Run `bodega node renew`, then `bodega node install-certificate` on their machines.",
+                "They have not renewed themselves. Run `bodega node renew`, then "
+                "`bodega node install-certificate` on their machines. Members whose credentials are from "
+                "release 0.4.0 or earlier need `bodega member renew`.",
             )
 
 

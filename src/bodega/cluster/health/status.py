@@ -339,8 +339,9 @@ def _report_process(
     status = poll.statuses.get(process.name)
     node_directory = cluster.get_node_directory(process.node)
     data_directory = layout.get_data_directory(node_directory, process.name)
-    pid = cluster.get_local_process(process).read_pid()
-    if not cluster.is_local(process):
+    if cluster.is_local(process):
+        pid = cluster.get_local_process(process).read_pid()
+    else:
         data_directory = data_directory.relative_to(node_directory)
         pid = status.pid if status else None
     hosted_groups = [group.name for group in groups if process.name in group.replicas]

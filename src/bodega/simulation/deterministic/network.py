@@ -148,6 +148,12 @@ class Endpoint:
     def get_certificate(self) -> str:
         return repr(self.peer)
 
+    def load_certificate(self, certificate: str) -> None:
+        """A simulated certificate never expires, so there is nothing to replace."""
+
+    def get_sealing_key(self) -> bytes:
+        return b""
+
     def check_certificate(self, certificate: str, peer: Peer) -> None:
         if certificate != repr(peer):
             raise AccessDeniedError(f"{certificate=} is not that of {peer}")

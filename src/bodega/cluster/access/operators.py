@@ -1,0 +1,181 @@
+"""Adds, lists, revokes and refreshes named operators, and reads the change log."""
+
+import os
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from bodega.client.enrollment import describe_gateway, fetch_run
+from bodega.cluster.access.operator_file import (
+    CHANGE_TIMEOUT_SECONDS,
+    OperatorCredentials,
+    OperatorFile,
+    build_identity,
+)
+from bodega.cluster.access.roster_exchange import exchange_roster, pull_roster
+from bodega.cluster.backup.authority import read_authority_file
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.initialize import check_empty
+from bodega.cluster.planning.plan import OPERATOR, ClusterPlan
+from bodega.cluster.upgrades.releases import require_cluster_version
+from bodega.protocol import access_messages as messages
+from bodega.protocol.config import LATEST_CONFIG_FORMAT_VERSION
+from bodega.protocol.errors import InputError
+from bodega.protocol.identity import Role
+from bodega.protocol.manifest import TagScheme
+from bodega.protocol.revocations import is_key_revoked
+from bodega.protocol.versions import CLUSTER_VERSION_5
+from bodega.runtime.config_file import create_config_file, read_config_file, write_config_file
+from bodega.transport import certificates, sealed_issuer
+from bodega.transport.router import Router
+from bodega.transport.tls import create_runtime
+
+
+class OperatorReport(msgspec.Struct):
+    name: str
+    is_read_only: bool
+    revoked: bool
+
+
+async def prepare_access_change(cluster: ClusterDirectory, purpose: str) -> None:
+    """Raise unless the ledger serves at cluster version 5. It then has all that the roster has."""
+    cluster.check_started()
+    async with cluster.connect_as_operator() as router:
+        await require_cluster_version(router, CLUSTER_VERSION_5, purpose, CHANGE_TIMEOUT_SECONDS)
+    await exchange_roster(cluster, CHANGE_TIMEOUT_SECONDS)
+
+
+def check_output_path(path: Path) -> None:
+    """Call it before a change in the ledger whose result goes to `path`."""
+    if os.path.lexists(path):
+        raise InputError(f"{path} already exists; nothing was changed")
+    if not os.access(path.parent, os.W_OK):
+        raise InputError(f"{path.parent} is not a writable directory; nothing was changed")
+
+
+async def add_operator(cluster: ClusterDirectory, name: str, is_read_only: bool, output_path: Path) -> None:
+    check_output_path(output_path)
+    await prepare_access_change(cluster, "a named operator")
+    config, key = cluster.read_config(), certificates.generate_key()
+    if not cluster.is_directory and config.operator_tls.issuer is None:
+        raise InputError("with the authority of a version 0.1.0 cluster, only its directory adds operators")
+    request = messages.AddOperator(
+        name, is_read_only, certificates.encode_public_key(key), config.operator_tls.issuer
+    )
+    async with cluster.connect_as_operator() as router:
+        issued = await router.call_leader(request, CHANGE_TIMEOUT_SECONDS)
+        if cluster.is_directory:
+            tls = sealed_issuer.issue_renewable_identity(config.authority, issued.subject, key)
+        else:
+            tls = build_identity(config.operator_tls, issued, key)
+        plan = replace(config.plan, receipt_key=b"")
+        if is_read_only:
+            plan = replace(plan, fake_trainer_seed=b"", shared_tag_key=b"")
+        create_config_file(
+            output_path, OperatorCredentials(LATEST_CONFIG_FORMAT_VERSION, tls, plan, config.machines)
+        )
+        await pull_roster(cluster, router, CHANGE_TIMEOUT_SECONDS)
+
+
+async def revoke_operator(cluster: ClusterDirectory, name: str, is_unlisted: bool) -> None:
+    await prepare_access_change(cluster, "a named operator")
+    async with cluster.connect_as_operator() as router:
+        await router.call_leader(messages.RevokeOperator(name, is_unlisted), CHANGE_TIMEOUT_SECONDS)
+        await pull_roster(cluster, router, CHANGE_TIMEOUT_SECONDS)
+
+
+async def list_operators(cluster: ClusterDirectory) -> list[OperatorReport]:
+    await prepare_access_change(cluster, "a named operator")
+    roster = cluster.read_roster()
+    return [
+        OperatorReport(record.name, record.is_read_only, is_key_revoked(record.peer, roster.revoked_name_ids))
+        for record in roster.access.operators
+    ]
+
+
+async def revoke_member_keys(cluster: ClusterDirectory, name: str) -> None:
+    """Revoke every key and token of the member. The roster then yields a key version that nobody has."""
+    await prepare_access_change(cluster, "a reissue")
+    if (member := cluster.get_member(name)).revoked:
+        raise InputError(f"member {name!r} has been revoked; `bodega member add` admits it again")
+    request = messages.RevokeMemberKeys(cluster.read_roster().find_current_key(member, Role.MEMBER))
+    async with cluster.connect_as_operator() as router:
+        await router.call_leader(request, CHANGE_TIMEOUT_SECONDS)
+        await pull_roster(cluster, router, CHANGE_TIMEOUT_SECONDS)
+
+
+async def fetch_changes(router: Router, after_number: int = 0) -> list[messages.Change]:
+    changes: list[messages.Change] = []
+    while page := await router.call_leader(messages.ListChanges(after_number), CHANGE_TIMEOUT_SECONDS):
+        changes += page
+        after_number = page[-1].number
+    return changes
+
+
+async def refresh_operator(path: Path, address: str | None) -> str:
+    """Point the file at the run that is now served, and return its id."""
+    file = read_config_file(path, OperatorCredentials)
+    tls, manifest = file.tls, file.plan.manifest
+    gateways = [describe_gateway(address)] if address else file.plan.topology.list_member_gateways()
+    run = await fetch_run(tls, gateways, manifest.tags.public_key)
+    if run.manifest.run_id != manifest.run_id:
+        tls = replace(
+            tls, node_name_suffix=certificates.find_node_name_suffix(tls.ca_certificate, run.manifest.run_id)
+        )
+    router = Router(create_runtime(replace(tls, run_id=run.manifest.run_id), Role.OPERATOR), run.topology)
+    try:
+        description = await router.call_leader(messages.DescribeCluster(), CHANGE_TIMEOUT_SECONDS)
+    finally:
+        await router.close()
+    plan = _update_plan(replace(file.plan, manifest=run.manifest, topology=run.topology), description)
+    write_config_file(path, replace(file, tls=tls, plan=plan))
+    async with OperatorFile(path).connect_as_operator():  # It renews the certificate if that is due.
+        return run.manifest.run_id
+
+
+async def recover_directory(
+    operator: OperatorFile, authority_path: Path, directory: Path
+) -> ClusterDirectory:
+    """Write cluster.toml and members.toml of the running cluster into the empty or missing `directory`."""
+    cluster, config = ClusterDirectory(directory), operator.read_config()
+    check_empty(cluster.path)
+    file = read_authority_file(authority_path, config.authority.certificate, str(operator.path))
+    authority = replace(file.authority, node_name_suffix=config.authority.node_name_suffix)
+    if config.plan.manifest.tags.scheme == TagScheme.SHARED_KEY and not config.plan.shared_tag_key:
+        raise InputError(
+            f"{operator.path} is read-only, so it lacks the shared tag key; use another operator's"
+        )
+    async with operator.connect_as_operator() as router:
+        description = await router.call_leader(messages.DescribeCluster(), CHANGE_TIMEOUT_SECONDS)
+        await pull_roster(operator, router, CHANGE_TIMEOUT_SECONDS)
+        await router.refresh_topology()
+    receipt_key = sealed_issuer.open_secret(
+        sealed_issuer.derive_sealing_key(authority),
+        description.sealed_receipt_key,
+        sealed_issuer.RECEIPT_KEY_PURPOSE,
+    )
+    plan = replace(
+        _update_plan(config.plan, description),
+        topology=router.topology,
+        receipt_key=receipt_key,
+        fake_trainer_seed=file.fake_trainer_seed,
+        pinned_cluster_version=CLUSTER_VERSION_5,
+    )
+    cluster.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+    cluster.nodes_path.mkdir(mode=0o700)
+    cluster.write_roster(operator.read_roster())
+    tls = certificates.issue_identity(authority, OPERATOR)
+    cluster.write_config(replace(config, plan=plan, authority=authority, operator_tls=tls))
+    return cluster
+
+
+def _update_plan(plan: ClusterPlan, description: messages.ClusterDescription) -> ClusterPlan:
+    return replace(
+        plan,
+        model_schema=description.model_schema,
+        settings=description.settings,
+        run_settings=description.run_settings,
+        enabled_features=description.enabled_features,
+        requires_run_id=description.requires_run_id,
+    )

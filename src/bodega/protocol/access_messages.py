@@ -1,0 +1,168 @@
+"""Named operators, tokens, the change log and the ledger's certificates. All need cluster version 5."""
+
+from typing import Annotated, Any, TypeAlias
+
+import msgspec
+
+from bodega.protocol.enrollment_messages import PublicKey
+from bodega.protocol.identity import Peer, Role, SealedIssuer
+from bodega.protocol.ledger_messages import CertificateChain, LedgerRequest
+from bodega.protocol.manifest import TensorSpec
+from bodega.protocol.request import EVERYONE, MEMBERS, OPERATORS, Count
+from bodega.protocol.run_settings import RunSettings
+
+OPERATOR_NAME_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}\Z"
+OperatorName: TypeAlias = Annotated[str, msgspec.Meta(pattern=OPERATOR_NAME_PATTERN)]
+
+
+class OperatorRecord(msgspec.Struct, frozen=True):
+    """It only lists the operator. Access depends on the certificate and the revocation ids."""
+
+    name: OperatorName
+    is_read_only: bool
+    key_version: Count  # Rises when the name is used again after a revocation.
+    public_key: bytes = b""  # Identifies a repeated AddOperator.
+
+    @property
+    def peer(self) -> Peer:
+        role = Role.READ_ONLY_OPERATOR if self.is_read_only else Role.OPERATOR
+        return Peer(role, self.name, key_version=self.key_version)
+
+
+class TokenRecord(msgspec.Struct, frozen=True, order=True):
+    """A member's enrolment token. Of two records of one member, the greater one is newer."""
+
+    member_number: Count
+    key_version: Count
+    is_used: bool
+    expiry_unix_time: Count = 0  # Like `run_id`, only of an unused token.
+    run_id: str = ""
+
+    @property
+    def peer(self) -> Peer:
+        """It lacks the name, on which no key id of a member depends."""
+        return Peer(Role.APPLICANT, "", self.member_number, self.key_version)
+
+
+class AccessRecords(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The newest record per operator and per member. Any two values merge without a conflict."""
+
+    operators: tuple[OperatorRecord, ...] = ()
+    tokens: tuple[TokenRecord, ...] = ()
+
+    def find_operator(self, name: str) -> OperatorRecord | None:
+        return next((record for record in self.operators if record.name == name), None)
+
+    def merge_records(self, other: "AccessRecords") -> "AccessRecords":
+        operators = {record.name: record for record in self.operators}
+        for record in other.operators:
+            if record.key_version > operators.setdefault(record.name, record).key_version:
+                operators[record.name] = record
+        tokens = {token.member_number: token for token in self.tokens}
+        for token in other.tokens:
+            tokens[token.member_number] = max(token, tokens.get(token.member_number, token))
+        return AccessRecords(tuple(operators.values()), tuple(tokens.values()))
+
+
+class Change(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    number: int  # Consecutive from 1, so a reader can tell that older entries have been dropped.
+    unix_time: int  # Of the leader's clock.
+    role: Role
+    name: str
+    action: str  # Usually the type of the request.
+    details: str
+
+
+class ListChanges(LedgerRequest[list[Change]]):
+    """Return the next page of the change log. It is empty at the log's end."""
+
+    roles = OPERATORS
+    after_number: Count = 0
+
+
+class GetAccessRecords(LedgerRequest[AccessRecords]):
+    roles = OPERATORS
+
+
+class MergeAccessRecords(LedgerRequest[None]):
+    roles = OPERATORS
+    records: AccessRecords
+
+
+class IssuedCertificate(msgspec.Struct):
+    subject: Peer
+    certificate: str = ""  # Followed by its issuer's.
+    issuer: SealedIssuer | None = None  # For its renewal. For an applicant, that of the later member.
+    enrollment_key: bytes = b""  # For an applicant: the `sealed_key` of `EnrollMember.issuer`.
+
+
+class AddOperator(LedgerRequest[IssuedCertificate]):
+    """Without `issuer`, only the subject is returned, and the caller signs with the cluster's authority."""
+
+    roles = OPERATORS
+    name: OperatorName
+    is_read_only: bool
+    public_key: PublicKey
+    issuer: SealedIssuer | None = None
+
+
+class RevokeOperator(LedgerRequest[None]):
+    roles = OPERATORS
+    name: OperatorName
+    is_unlisted: bool = False  # Also cover credentials that were issued after a restored backup.
+
+
+class RevokeMemberKeys(LedgerRequest[None]):
+    """Revoke the epoch of `member.key_version`."""
+
+    roles = OPERATORS
+    member: Peer
+
+
+class IssueCertificate(LedgerRequest[IssuedCertificate]):
+    """Certify a member or an applicant for a named operator, which lacks the authority's key."""
+
+    roles = OPERATORS
+    subject: Peer
+    public_key: PublicKey
+    issuer: SealedIssuer
+
+
+class RenewCertificate(LedgerRequest[str]):
+    """Return the caller's certificate with a later expiry and the same key, followed by its issuer's."""
+
+    roles = EVERYONE
+    certificate: CertificateChain
+    issuer: SealedIssuer
+
+
+class CertifyNewKey(LedgerRequest[str]):
+    """Return a certificate with the caller's next key version. Only one key gets each version."""
+
+    roles = MEMBERS
+    certificate: CertificateChain
+    issuer: SealedIssuer
+    public_key: PublicKey
+    signature: Annotated[bytes, msgspec.Meta(max_length=128)]  # Of `public_key`, by the key of `certificate`.
+
+
+class RevokeOldKeys(LedgerRequest[None]):
+    """Revoke the key versions below the caller's."""
+
+    roles = MEMBERS
+    certificate: CertificateChain
+
+
+class ClusterDescription(msgspec.Struct):
+    model_schema: dict[str, TensorSpec]
+    settings: dict[str, dict[str, Any]]  # Of the leader's node.
+    run_settings: RunSettings
+    enabled_features: tuple[str, ...]
+    requires_run_id: bool
+    sealed_receipt_key: bytes  # Only a holder of the authority's key can open it.
+
+
+class DescribeCluster(LedgerRequest[ClusterDescription]):
+    """It also lists the calling operator, whom a ledger from an older backup lacks."""
+
+    roles = OPERATORS

@@ -1,0 +1,296 @@
+"""Named operators, the change log and the replacement of members' keys, on real processes."""
+
+import asyncio
+import json
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from bodega.client import enrollment
+from bodega.client.opening import load_credentials
+from bodega.cluster.access.operator_file import OperatorFile
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.initialize import ClusterOptions, initialize_cluster
+from bodega.cluster.launcher import launch_cluster, stop_cluster
+from bodega.protocol.access_messages import CertifyNewKey, IssueCertificate, RenewCertificate
+from bodega.protocol.bulk_messages import IssueBulkTicket
+from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError
+from bodega.protocol.identity import Peer, Role
+from bodega.protocol.process_messages import GetTopology
+from bodega.protocol.store_messages import ReadChunk
+from bodega.transport.certificates import encode_public_key, generate_key
+from bodega.transport.sealed_issuer import issue_renewable_identity, sign_new_key
+from tests.cluster.commands import run_command, train_texts, wait_until
+from tests.cluster.test_enrollment import call_process
+
+REGISTRY, GATEWAY = "server-1-registry-1", "server-1-gateway"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    options = ClusterOptions(node_count=1, registry_process_count=1, key_process_count=1)
+    cluster = initialize_cluster(tmp_path_factory.mktemp("operators") / "cluster", options)
+    try:
+        asyncio.run(launch_cluster(cluster))
+        yield cluster
+    finally:
+        stop_cluster(cluster)
+
+
+@pytest.fixture
+def add_holder(tmp_path):
+    def run_add_command(kind, source_path, name, *options):
+        path = tmp_path / f"{name}-{len(list(tmp_path.iterdir()))}.toml"
+        run_command(kind, "add", source_path, name, *options, "--output", path)
+        return path
+
+    return run_add_command
+
+
+def read_json(*arguments):
+    return json.loads(run_command(*arguments, "--json").stdout)
+
+
+def read_refusal(*arguments):
+    return run_command(*arguments, expected_exit_code=2).stderr
+
+
+def read_member(path, name):
+    return next(member for member in read_json("member", "list", path) if member["name"] == name)
+
+
+def wait_until_refused_everywhere(cluster, tls, message):
+    def is_refused(name):
+        try:
+            call_process(cluster, tls, name, GetTopology())
+        except BodegaError as error:
+            return isinstance(error, AccessDeniedError) and message in str(error)
+        return False
+
+    wait_until(lambda: all(map(is_refused, cluster.read_topology().processes)), timeout_seconds=30)
+
+
+def test_an_administrative_file_runs_the_online_commands_until_it_is_revoked(cluster, add_holder, tmp_path):
+    path = add_holder("operator", cluster.path, "admin")
+    config = OperatorFile(path).read_config()
+    assert not any([config.authority.private_key, config.plan.receipt_key, config.operator_tls.sealing_key])
+    member_path = add_holder("member", path, "library")
+    train_texts(cluster, "library", ["a", "b"], member_path)
+    assert read_member(cluster.path, "library")["trained_record_count"] == 2
+    assert read_json("status", path, "--wait-until-healthy", 30)["problems"] == []
+    assert len(read_json("model", "updates", path, "--member", "library")) == 1
+    run_command("settings", path, "--lease-seconds", 45)
+    run_command("audit", path)
+    add_holder("member", path, "temporary")
+    run_command("member", "revoke", path, "temporary")
+    assert "needs the cluster directory" in read_refusal(
+        "key", "export-authority", path, "--output", tmp_path / "a"
+    )
+    assert "cannot revoke itself" in read_refusal("operator", "revoke", path, "admin")
+    assert "has no operator 'typo'" in read_refusal("operator", "revoke", path, "typo")
+    second_path = add_holder("operator", path, "second")
+    for name, message in [
+        ("second", "already exists"),
+        ("operator", "that of the cluster"),
+        ("a b", "ASCII"),
+    ]:
+        assert message in read_refusal("operator", "add", path, name, "--output", tmp_path / "a")
+    for subject in (
+        Peer(Role.OPERATOR, "second"),
+        Peer(Role.NODE, "server-1", 1),
+        Peer(Role.MEMBER, "a", 1, 16),
+    ):
+        request = IssueCertificate(subject, encode_public_key(generate_key()), config.operator_tls.issuer)
+        with pytest.raises(InputError, match="is not a member"):
+            call_process(cluster, config.operator_tls, REGISTRY, request)
+
+    run_command("operator", "revoke", second_path, "admin")
+    new_path = add_holder("operator", second_path, "admin")
+    wait_until_refused_everywhere(cluster, config.operator_tls, "operator 'admin' has been revoked")
+    for arguments in (["status", path], ["member", "list", path], ["member", "revoke", path, "library"]):
+        assert "has been revoked" in read_refusal(*arguments)
+    run_command("refresh", "--credentials", member_path)
+    changes = [
+        (item["name"], item["action"], item["details"].split()[0])
+        for item in read_json("operator", "log", new_path)
+    ]
+    assert {
+        ("operator", "AddOperator", "name='admin'"),
+        ("admin", "IssueCertificate", "member='library'"),
+        ("admin", "ChangeRunSettings", "lease_seconds=45.0"),
+        ("admin", "RevokeMember", "member='temporary'"),
+        ("second", "RevokeOperator", "name='admin'"),
+    } <= set(changes)
+
+
+def test_a_read_only_file_reads_the_run_and_changes_nothing(cluster, add_holder, tmp_path):
+    add_holder("member", cluster.path, "archive")
+    path = add_holder("operator", cluster.path, "viewer", "--read-only")
+    changes, output = read_json("operator", "log", path), ["--output", tmp_path / "output"]
+    for command in (
+        "status",
+        "settings",
+        "curves",
+        "schedule",
+        "member list",
+        "model list",
+        "model updates",
+        "operator list",
+    ):
+        run_command(*command.split(), path)
+    run_command("model", "export", path, "--output", tmp_path / "model.safetensors")
+    for arguments in (
+        ["settings", path, "--lease-seconds", 5],
+        ["member", "add", path, "new", *output],
+        ["member", "invite", path, "new", *output],
+        ["member", "reissue", path, "archive", *output],
+        ["member", "revoke", path, "archive"],
+        ["operator", "add", path, "new", *output],
+        ["feature", "enable", path, "rotated-uploads"],
+        ["backup", path, "--output", tmp_path / "backup"],
+    ):
+        assert "role read-only-operator may not send" in read_refusal(*arguments)
+    tls = OperatorFile(path).read_config().operator_tls
+    with pytest.raises(AccessDeniedError, match="only models"):
+        call_process(cluster, tls, "server-1-store", ReadChunk("update.1.a", bytes(32), 0))
+    assert read_json("operator", "log", path) == changes
+    assert not (tmp_path / "output").exists()
+
+
+@pytest.mark.parametrize("is_delegated", [False, True])
+def test_a_reissued_token_replaces_the_unused_one(cluster, add_holder, tmp_path, is_delegated):
+    name = f"invited-{is_delegated}"
+    other_path, path = sorted(
+        [add_holder("operator", cluster.path, name), cluster.path], key=lambda p: p.is_file() == is_delegated
+    )
+    run_command("member", "invite", path, name, "--output", tmp_path / "old.csv")
+    invited = read_member(other_path, name)
+    run_command("member", "reissue", path, name, "--token", "--output", tmp_path / "new.csv")
+    assert invited["token"] == read_member(other_path, name)["token"] == "unused"
+    assert "has been replaced" in read_refusal(
+        "enroll", tmp_path / "old.csv", "--output", tmp_path / "a.toml"
+    )
+    run_command("enroll", tmp_path / "new.csv", "--output", tmp_path / "b.toml")
+    assert "already been used" in read_refusal(
+        "enroll", tmp_path / "new.csv", "--output", tmp_path / "c.toml"
+    )
+    assert read_member(other_path, name) == invited | {"token": "enrolled"}
+    run_command("replace-key", "--credentials", tmp_path / "b.toml")
+
+
+def test_a_member_replaces_its_key_after_an_interruption_and_keeps_its_totals(
+    cluster, add_holder, monkeypatch
+):
+    path = add_holder("member", cluster.path, "leaky")
+    old_tls = load_credentials(path).tls
+    train_texts(cluster, "before", ["c"], path)
+
+    def fail_for_new_key(path, credentials):
+        if credentials.tls != old_tls:
+            raise OSError("interrupted")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(enrollment, "write_config_file", fail_for_new_key)
+        run_command("replace-key", "--credentials", path, expected_exit_code=1)
+    run_command("replace-key", "--credentials", path)
+    assert list(path.parent.glob("*.key")) == []
+    wait_until_refused_everywhere(cluster, old_tls, "has been replaced")
+    for request in (IssueBulkTicket(), RenewCertificate(old_tls.certificate, old_tls.issuer)):
+        with pytest.raises(AccessDeniedError, match="has been replaced"):
+            call_process(cluster, old_tls, GATEWAY, request)
+    train_texts(cluster, "after", ["d"], path)
+    assert read_member(cluster.path, "leaky")["trained_record_count"] == 2
+    run_command(
+        "member", "renew", cluster.path, "leaky", "--output", renewed_path := path.with_name("renewed")
+    )
+    run_command("refresh", "--credentials", renewed_path)
+    run_command("member", "revoke", cluster.path, "--credentials", path)
+    wait_until_refused_everywhere(cluster, load_credentials(path).tls, "has been revoked")
+
+
+def test_a_reissue_locks_out_a_thief_who_replaced_the_key_first(cluster, add_holder, tmp_path):
+    path, new_path = add_holder("member", cluster.path, "victim"), tmp_path / "new.toml"
+    number, stolen_path = cluster.get_member("victim").number, shutil.copy(path, tmp_path / "stolen.toml")
+    for _ in range(15):
+        run_command("replace-key", "--credentials", stolen_path)
+    assert "replaced 15 times" in read_refusal("replace-key", "--credentials", stolen_path)
+    assert "bodega member reissue" in read_refusal("replace-key", "--credentials", path)
+    run_command("member", "reissue", cluster.path, "victim", "--output", new_path)
+    wait_until_refused_everywhere(cluster, load_credentials(stolen_path).tls, "has been replaced")
+    run_command("replace-key", "--credentials", new_path)
+    assert read_member(cluster.path, "victim")["number"] == number
+
+
+def test_the_ledger_signs_only_for_the_holder_of_the_issuer_and_the_key(cluster, add_holder):
+    own, other = (load_credentials(add_holder("member", cluster.path, name)).tls for name in ("own", "other"))
+    public_key = encode_public_key(key := generate_key())
+    for request, message in [
+        (RenewCertificate(other.certificate, other.issuer), "no certificate of member 'own'"),
+        (RenewCertificate(own.certificate, other.issuer), "another holder"),
+        (RenewCertificate(own.certificate, replace(own.issuer, validity_seconds=10**9)), "damaged"),
+        (RenewCertificate(own.certificate, replace(own.issuer, sealed_key=b"")), "damaged"),
+        (CertifyNewKey(own.certificate, own.issuer, public_key, sign_new_key(key, public_key)), "not signed"),
+    ]:
+        with pytest.raises(AccessDeniedError, match=message):
+            call_process(cluster, own, GATEWAY, request)
+
+
+def test_a_node_outside_of_the_topology_does_not_renew(cluster):
+    tls = issue_renewable_identity(cluster.read_config().authority, Peer(Role.KEY_SERVICE, "key-9"))
+    with pytest.raises(AccessDeniedError, match="key-9 is not in the topology"):
+        call_process(cluster, tls, REGISTRY, RenewCertificate(tls.certificate, tls.issuer))
+
+
+def test_a_lost_directory_is_rebuilt_from_a_file_and_the_authority(cluster, add_holder, tmp_path):
+    path, authority_path = add_holder("operator", cluster.path, "spare"), tmp_path / "authority.toml"
+    run_command("key", "export-authority", cluster.path, "--output", authority_path)
+    add_holder("member", cluster.path, "later")
+    run_command("operator", "recover", path, tmp_path / "recovered", "--authority", authority_path)
+    recovered, expected = ClusterDirectory(tmp_path / "recovered"), cluster.read_config()
+    config = recovered.read_config()
+    assert (config.authority, config.machines) == (expected.authority, expected.machines)
+    assert config.plan.receipt_key == expected.plan.receipt_key
+    assert recovered.get_member("later") == cluster.get_member("later")
+    assert read_json("status", recovered.path, "--wait-until-healthy", 30)["problems"] == []
+
+
+def test_operators_revocations_and_the_log_survive_the_restore_of_an_earlier_point(
+    start_new_cluster, add_holder, tmp_path
+):
+    cluster, backup_path = start_new_cluster(node_count=1, tag_scheme="shared-key"), tmp_path / "backup"
+    run_command("key", "export", cluster.path, "--output", tmp_path / "key")
+    run_command("key", "export-authority", cluster.path, "--output", tmp_path / "authority")
+    paths = {name: add_holder("operator", cluster.path, name) for name in ("kept", "revoked", "revoked-late")}
+    member_path = add_holder("member", paths["kept"], "library")
+    run_command("backup", paths["kept"], "--output", backup_path)
+    run_command("operator", "revoke", paths["kept"], "revoked")
+    run_command("backup", paths["kept"], "--output", backup_path)
+    expected_changes = read_json("operator", "log", cluster.path)
+    paths["late"] = add_holder("operator", cluster.path, "late", "--read-only")
+    old_tls = load_credentials(member_path).tls
+    run_command("replace-key", "--credentials", member_path)
+    stop_cluster(cluster)
+
+    restored = ClusterDirectory(tmp_path / "restored")
+    keys = ["--tag-key", tmp_path / "key", "--authority", tmp_path / "authority"]
+    options = ["--restore-point", 1, "--trust-backup-members", "--revoke-operator", "revoked-late"]
+    run_command("restore", backup_path, restored.path, *keys, *options)
+    try:
+        run_command("up", restored.path, "--detach")
+        assert "bodega operator refresh" in read_refusal("status", paths["kept"])
+        for name, path in paths.items():
+            result = run_command("operator", "refresh", path, expected_exit_code=2 * ("revoked" in name))
+            assert ("has been revoked" in result.stderr) == ("revoked" in name)
+        reports = read_json("operator", "list", paths["kept"])
+        assert {item["name"]: item["revoked"] for item in reports} == {
+            name: "revoked" in name for name in paths
+        }
+        *changes, restoration, _ = read_json("operator", "log", paths["late"])
+        assert (changes, restoration["action"]) == (expected_changes, "Restore")
+        run_command("replace-key", "--credentials", member_path)
+        old_tls = replace(old_tls, node_name_suffix=restored.read_config().authority.node_name_suffix)
+        wait_until_refused_everywhere(restored, old_tls, "has been replaced")
+        train_texts(restored, "new", ["a"], add_holder("member", paths["kept"], "new"))
+    finally:
+        stop_cluster(restored)
