@@ -10,6 +10,7 @@ if TYPE_CHECKING:
     from bodega.client.async_client import AsyncClient
     from bodega.client.blocking_client import Client, download_model
     from bodega.client.evaluation import EvaluationResult, evaluate_model, iter_evaluations
+    from bodega.client.exclusion import ExclusionReport, exclude_records, exclude_records_async
     from bodega.client.settings import ClientSettings
     from bodega.client.sources.sequence_source import Texts
     from bodega.client.statistics import Statistics
@@ -37,6 +38,7 @@ _EXPORT_MODULES = {
     "Client": "bodega.client.blocking_client",
     "ClientSettings": "bodega.client.settings",
     "EvaluationResult": "bodega.client.evaluation",
+    "ExclusionReport": "bodega.client.exclusion",
     "FormatVersionError": "bodega.protocol.errors",
     "HistoryLostError": "bodega.protocol.errors",
     "InputError": "bodega.protocol.errors",
@@ -51,6 +53,8 @@ _EXPORT_MODULES = {
     "download_model": "bodega.client.blocking_client",
     "evaluate_model": "bodega.client.evaluation",
     "iter_evaluations": "bodega.client.evaluation",
+    "exclude_records": "bodega.client.exclusion",
+    "exclude_records_async": "bodega.client.exclusion",
 }
 
 __all__ = [
@@ -62,6 +66,7 @@ __all__ = [
     "Client",
     "ClientSettings",
     "EvaluationResult",
+    "ExclusionReport",
     "FormatVersionError",
     "HistoryLostError",
     "InputError",
@@ -75,6 +80,8 @@ __all__ = [
     "Texts",
     "download_model",
     "evaluate_model",
+    "exclude_records",
+    "exclude_records_async",
     "iter_evaluations",
 ]
 

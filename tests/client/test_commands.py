@@ -187,6 +187,7 @@ def test_overlap_and_lookup_report_each_state(create_member, tmp_path):
         "distinct_record_count": 5,
         "unique_record_count": 3,
         "shared_record_count": 1,
+        "excluded_record_count": 0,
         "done_record_count": 2,
         "invalid_record_count": 0,
         "records": [

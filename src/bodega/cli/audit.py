@@ -25,6 +25,7 @@ def run_audit(cluster: ClusterDirectory, as_json: bool) -> None:
     else:
         click.echo(
             f"Checked {report.replica_count:,} replicas, {report.done_tag_count:,} done tags, "
+            f"{report.exclusion_count:,} exclusions, "
             f"{report.accepted_update_count:,} accepted updates and "
             f"{report.model_version_count:,} model versions."
         )

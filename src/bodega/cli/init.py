@@ -176,6 +176,11 @@ def init_cluster(
         print_progress("The key's operator must run `bodega key install` on each key service node.")
     if "previous_run_path" in arguments:
         print_progress("Members keep their credentials files, and run `bodega refresh` once this run serves.")
+    if count := sum(bool(policy.awaited_record_count) for policy in plan.exclusion_policies):
+        print_progress(
+            f"Training waits for {count} of the members to repeat `bodega exclude`. `bodega exclusions list` "
+            "names them, and `bodega exclusions lift` ends the wait for one."
+        )
     print_start_command(cluster, directory)
 
 

@@ -23,7 +23,12 @@ from bodega.protocol.shard_messages import TagState
 from bodega.tagging.keys import derive_tags
 
 # Most advanced first.
-_STATE_NAMES = {TagState.DONE: "done", TagState.CONTESTED: "claimed", TagState.UNCLAIMED: "unclaimed"}
+_STATE_NAMES = {
+    TagState.DONE: "done",
+    TagState.CONTESTED: "claimed",
+    TagState.EXCLUDED: "excluded",
+    TagState.UNCLAIMED: "unclaimed",
+}
 _PREVIEW_LENGTH = 60
 
 
@@ -52,7 +57,7 @@ def look_up_records(
     field_paths: tuple[str, ...],
     as_json: bool,
 ) -> None:
-    """Tell whether each TEXT is done (in an accepted update), claimed or unclaimed.
+    """Tell whether each TEXT is done (in an accepted update), claimed, excluded or unclaimed.
 
     A TEXT is a whole record, compared after the run's normalization. `-` reads one from standard input as
     UTF-8. Nothing is registered or claimed. To check whole files, use `bodega overlap --list done`.

@@ -45,6 +45,8 @@ _COMMANDS = {
     "doctor": ("doctor:check_member", "Check that this member's machine can train."),
     "tag": ("tag:tag_records", "Tag records ahead of training."),
     "overlap": ("overlap:report_overlap", "Count unique, shared and done records."),
+    "exclude": ("exclude:exclude_records", "Keep records out of every member's training."),
+    "exclusions": ("exclusions:manage_exclusions", "Permit, list and lift members' exclusions."),
     "lookup": ("lookup:look_up_records", "Tell whether a record has been trained."),
     "simulate": ("simulate:run_simulation", "Run a workload and check every promise."),
     "workload": ("simulate:write_workload", "Generate a workload for simulate."),

@@ -14,13 +14,19 @@ from bodega.cli.options import PATH, json_option, output_option, print_json, pri
 from bodega.cluster.access import invitations, operators, revocation
 from bodega.cluster.access.members import escape_name, fetch_member_reports
 from bodega.cluster.access.roster_exchange import (
+    LEDGER_TIMEOUT_SECONDS,
+    LEDGER_UNAVAILABLE_ERRORS,
     exchange_roster,
     get_tolerated_errors,
 )
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.exclusions.initial_quotas import deliver_initial_quotas, save_initial_quota
+from bodega.cluster.exclusions.policies import set_member_quota
 from bodega.cluster.health.history_check import check_ledger_history
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import ConflictError, InputError
+from bodega.protocol.exclusions import DEFAULT_EXCLUSION_QUOTA, MAX_EXCLUSION_QUOTA
+from bodega.protocol.versions import CLUSTER_VERSION_5, check_cluster_version
 from bodega.runtime.config_file import read_config_file
 from bodega.transport.member_issuer import TOKEN_VALIDITY
 
@@ -50,13 +56,59 @@ def _exchange_roster_if_serving(cluster: ClusterDirectory) -> Iterator[None]:
         try_exchange()
 
 
+_may_exclude_option = click.option(
+    "--may-exclude", is_flag=True, help="Permit `bodega exclude`, which keeps records out of all training."
+)
+_exclusion_quota_option = click.option(
+    "--exclusion-quota",
+    type=click.IntRange(1, MAX_EXCLUSION_QUOTA),
+    help=f"In distinct records, with --may-exclude.  [default: {DEFAULT_EXCLUSION_QUOTA:,}]",
+)
+
+
+@contextlib.contextmanager
+def _permit_exclusions(
+    cluster: ClusterDirectory, names: list[str], may_exclude: bool, quota: int | None
+) -> Iterator[None]:
+    """With `may_exclude`, give the quota to the members that the block adds."""
+    if not may_exclude:
+        if quota is not None:
+            raise InputError("--exclusion-quota has no effect without --may-exclude")
+        yield
+        return
+    if not cluster.is_directory:
+        yield
+        for name in names:
+            asyncio.run(set_member_quota(cluster, name, quota))
+        return
+    plan = cluster.read_config().plan
+    cluster_version = max(plan.manifest.initial_cluster_version, plan.pinned_cluster_version)
+    check_cluster_version(cluster_version, CLUSTER_VERSION_5, "--may-exclude")
+    yield
+    save_initial_quota(cluster, names, quota or DEFAULT_EXCLUSION_QUOTA)
+    try:
+        asyncio.run(deliver_initial_quotas(cluster, LEDGER_TIMEOUT_SECONDS))
+    except LEDGER_UNAVAILABLE_ERRORS:
+        print_progress(
+            "The ledger does not answer. --may-exclude takes effect with the next `bodega up`, or with "
+            "`bodega exclusions allow` once the cluster serves."
+        )
+
+
 @manage_members.command("add")
 @cluster_argument
 @click.argument("name")
 @output_option
-def add_member(cluster: ClusterDirectory, name: str, output_path: Path) -> None:
+@_may_exclude_option
+@_exclusion_quota_option
+def add_member(
+    cluster: ClusterDirectory, name: str, output_path: Path, may_exclude: bool, exclusion_quota: int | None
+) -> None:
     """Write the credentials file of a new member. The cluster need not be running."""
-    with _exchange_roster_if_serving(cluster):
+    with (
+        _permit_exclusions(cluster, [name], may_exclude, exclusion_quota),
+        _exchange_roster_if_serving(cluster),
+    ):
         cluster.add_member(name, output_path)
     print_progress(f"Wrote {output_path}. It holds a private key: send it to the member securely.")
 
@@ -68,8 +120,15 @@ def add_member(cluster: ClusterDirectory, name: str, output_path: Path) -> None:
     "--names-file", "names_path", type=PATH, metavar="FILE", help="UTF-8 text with one name per line."
 )
 @output_option
+@_may_exclude_option
+@_exclusion_quota_option
 def invite_members(
-    cluster: ClusterDirectory, names: tuple[str, ...], names_path: Path | None, output_path: Path
+    cluster: ClusterDirectory,
+    names: tuple[str, ...],
+    names_path: Path | None,
+    output_path: Path,
+    may_exclude: bool,
+    exclusion_quota: int | None,
 ) -> None:
     """Add members, and write a CSV file with a single-use token for each one's `bodega enroll`."""
     try:
@@ -79,7 +138,10 @@ def invite_members(
     all_names = [*names, *filter(None, map(str.strip, lines))]
     if not all_names:
         raise InputError("give at least one NAME, or a --names-file with one")
-    with _exchange_roster_if_serving(cluster):
+    with (
+        _permit_exclusions(cluster, all_names, may_exclude, exclusion_quota),
+        _exchange_roster_if_serving(cluster),
+    ):
         invitations.invite_members(cluster, all_names, output_path)
     print_progress(
         f"Wrote {len(all_names):,} tokens to {output_path}. "

@@ -1,35 +1,27 @@
 """`bodega overlap`: which of a member's records are unique, shared or done."""
 
 import asyncio
-import functools
-import json
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import click
-import msgspec
 import numpy as np
-import numpy.typing as npt
 
 from bodega.cli.member_options import add_source_options, credentials_option
 from bodega.cli.options import json_option
+from bodega.cli.record_listing import iter_listed_records, print_json_report, print_text_report
 from bodega.cli.tagging import open_tagged_corpus
 from bodega.client.opening import load_credentials
 from bodega.client.queries import register_tags
-from bodega.client.tag_cache.cached_corpus import CachedCorpus
 from bodega.protocol.shard_messages import Sharing
 from bodega.protocol.tags import TAG_BYTES, decode_tags
 
 _STATE_NAMES = {state.value: state.name.lower() for state in Sharing}
-_LISTING_RECORD_COUNT = 65_536
+_SUMMARY_FORMAT = (
+    "{record_count:,} records ({distinct_record_count:,} distinct): {unique_record_count:,} unique, "
+    "{shared_record_count:,} shared, {done_record_count:,} done"
+)
 _SORTED_RECORD_COUNT = 2**20  # These are registered together, which hides their order from the registry.
-
-
-class _ListedRecord(msgspec.Struct, gc=False):
-    file: str
-    line: int
-    state: str
 
 
 @click.command(name="overlap")
@@ -49,7 +41,7 @@ def report_overlap(
     as_json: bool,
     **source_options: Any,
 ) -> None:
-    """Count the records in DATA that are unique, shared with another member, or done.
+    """Count the records in DATA that are unique, shared with another member, done or excluded.
 
     This registers the records, as training does, so other members then see them as shared. It claims
     nothing. Records that repeat within DATA are counted each time.
@@ -74,47 +66,17 @@ def report_overlap(
                 **{f"{name}_record_count": states.count(value) for value, name in _STATE_NAMES.items()},
                 "invalid_record_count": member.corpus.invalid_record_count,
             }
-            records = _iter_listed_records(member.corpus, np.frombuffer(states, np.uint8), listed_states)
-            (_print_json_report if as_json else _print_text_report)(
-                counts, records if listed_states else None
+            records = (
+                iter_listed_records(
+                    member.corpus, np.frombuffer(states, np.uint8), _STATE_NAMES, listed_states
+                )
+                if listed_states
+                else None
             )
+            if as_json:
+                print_json_report(counts, records)
+            else:
+                suffix = ", {excluded_record_count:,} excluded" if counts["excluded_record_count"] else ""
+                print_text_report(_SUMMARY_FORMAT + suffix, counts, records)
 
     asyncio.run(run_report())
-
-
-def _iter_listed_records(
-    corpus: CachedCorpus, states: npt.NDArray[np.uint8], listed_states: tuple[str, ...]
-) -> Iterator[list[_ListedRecord]]:
-    """Yield non-empty chunks, because the whole list may be huge."""
-    listed_values = [value for value, name in _STATE_NAMES.items() if name in listed_states]
-    for start in range(0, len(states), _LISTING_RECORD_COUNT):
-        indexes = start + np.flatnonzero(
-            np.isin(states[start : start + _LISTING_RECORD_COUNT], listed_values)
-        )
-        if len(indexes):
-            rows = zip(corpus.locate_records(indexes), states[indexes].tolist(), strict=True)
-            yield [_ListedRecord(file, line, _STATE_NAMES[state]) for (file, line), state in rows]
-
-
-def _print_json_report(counts: dict[str, int], chunks: Iterator[list[_ListedRecord]] | None) -> None:
-    if chunks is None:
-        print(json.dumps(counts))
-        return
-    print(json.dumps(counts).removesuffix("}") + ', "records": [')
-    quote_name = functools.cache(json.dumps)
-    for index, records in enumerate(chunks):
-        lines = [f'{{"file": {quote_name(r.file)}, "line": {r.line}, "state": "{r.state}"}}' for r in records]
-        print("," if index else " ", "\n, ".join(lines))
-    print("]}")
-
-
-def _print_text_report(counts: dict[str, int], chunks: Iterator[list[_ListedRecord]] | None) -> None:
-    for records in chunks or ():
-        print("\n".join([f"{record.file}:{record.line}\t{record.state}" for record in records]))
-    summary = (
-        "{record_count:,} records ({distinct_record_count:,} distinct): {unique_record_count:,} unique, "
-        "{shared_record_count:,} shared, {done_record_count:,} done"
-    ).format(**counts)
-    if counts["invalid_record_count"]:
-        summary += f"; skipped {counts['invalid_record_count']:,} invalid records"
-    click.echo(summary, err=chunks is not None)

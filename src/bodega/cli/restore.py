@@ -54,13 +54,19 @@ from bodega.runtime.config_file import read_config_file
     "previous_run_path",
     type=PATH,
     metavar="DIR",
-    help="The directory of the cluster that is replaced, which has the revocations since the last backup.",
+    help="The directory of the cluster that is replaced, for its later revocations and exclusions.",
 )
 @click.option(
     "--trust-backup-members",
     "trusts_backup_members",
     is_flag=True,
-    help="Restore although the revocations since the last backup are unknown.",
+    help="Restore although the revocations and exclusions since the last backup are unknown.",
+)
+@click.option(
+    "--await-exclusions",
+    "awaits_exclusions",
+    is_flag=True,
+    help="Train nothing until each member that may exclude has run `bodega exclude --complete`.",
 )
 @click.option(
     "--revoke",

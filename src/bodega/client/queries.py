@@ -21,26 +21,27 @@ async def register_tags(router: Router, shard_count: int, tags: TagArray) -> npt
     """Register `tags` for this member, and return each one's Sharing."""
 
     async def call_shard(shard: int, data: bytes) -> bytes:
-        return (await router.call_leader(RegisterTags(shard, data))).sharing
+        return (await router.call_leader(RegisterTags(shard, data, report_exclusions=True))).sharing
 
-    return await _ask_shards(shard_count, tags, MAX_REGISTER_TAGS, call_shard)
+    return await ask_shards(shard_count, tags, MAX_REGISTER_TAGS, call_shard)
 
 
 async def look_up_tags(router: Router, shard_count: int, tags: TagArray) -> npt.NDArray[np.uint8]:
     """Return each tag's TagState, and change nothing."""
 
     async def call_shard(shard: int, data: bytes) -> bytes:
-        return (await router.call_leader(LookUpTags(shard, data))).states
+        return (await router.call_leader(LookUpTags(shard, data, report_exclusions=True))).states
 
-    return await _ask_shards(shard_count, tags, MAX_CLAIM_TAGS, call_shard)
+    return await ask_shards(shard_count, tags, MAX_CLAIM_TAGS, call_shard)
 
 
-async def _ask_shards(
+async def ask_shards(
     shard_count: int,
     tags: TagArray,
     max_tag_count: int,
     call_shard: Callable[[int, bytes], Awaitable[bytes]],
 ) -> npt.NDArray[np.uint8]:
+    """Return one byte per tag. `call_shard` gets a shard and some of its tags, and returns their bytes."""
     answers = np.empty(len(tags), np.uint8)
     slots = asyncio.Semaphore(_MAX_CALLS_IN_FLIGHT)
 

@@ -19,6 +19,7 @@ from bodega.cluster.access.revocation import write_revocations_to_nodes
 from bodega.cluster.access.roster import Roster
 from bodega.cluster.access.tag_keys import TagKeyFile, find_tag_key, generate_key_file, read_tag_manifest
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
+from bodega.cluster.exclusions.inheritance import ExclusionCollector, plan_next_policies
 from bodega.cluster.planning import machines as machine_model
 from bodega.cluster.planning.initial_model import load_initial_model
 from bodega.cluster.planning.machines import Machine
@@ -171,7 +172,13 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
             inherit_usage(previous_run, cluster, plan)
 
     roster = previous_run.read_roster() if previous_run else Roster(members=[])
-    write_cluster(cluster, config, tag_key, model_data, roster, write_key_usage)
+    with ExclusionCollector() as collector:
+        if previous_run is not None:
+            policies = plan_next_policies(collector.collect_from_directory(previous_run))
+            config = msgspec.structs.replace(
+                config, plan=msgspec.structs.replace(plan, exclusion_policies=policies)
+            )
+        write_cluster(cluster, config, tag_key, model_data, roster, write_key_usage)
     return cluster
 
 

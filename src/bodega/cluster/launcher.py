@@ -10,6 +10,7 @@ from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator,
 from bodega.cluster.access.roster_exchange import exchange_roster
 from bodega.cluster.audit.temporary_copy import delete_audit_copies
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.exclusions.initial_quotas import deliver_initial_quotas
 from bodega.cluster.health.status import Observation, iter_observations
 from bodega.cluster.operations.recovery import accept_local_restore, reconcile_topology
 from bodega.cluster.upgrades.gateways import add_gateways, configure_gateways, needs_gateways
@@ -156,6 +157,7 @@ async def launch_cluster(
         return pids | await launch_cluster(cluster, timeout_seconds, nodes, cpus)
     if (roster := cluster.read_roster()).list_revocation_ids() or roster.access.operators:
         await exchange_roster(cluster)
+    await deliver_initial_quotas(cluster)
     if needs_gateways(cluster):
         await add_gateways(cluster)
         pids |= await launch_cluster(cluster, timeout_seconds, nodes, cpus)
@@ -190,6 +192,7 @@ async def supervise_cluster(cluster: ClusterDirectory) -> None:
             try:
                 await wait_until_serving(cluster, process_names=[process.name for process in processes])
                 await exchange_roster(cluster)
+                await deliver_initial_quotas(cluster)
             except OutcomeUnknownError as error:
                 logger.warning("%s", error)
             else:

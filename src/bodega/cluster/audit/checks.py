@@ -14,6 +14,7 @@ import numpy as np
 from bodega.cluster.audit.startup import run_for_audit
 from bodega.cluster.audit.temporary_copy import AuditCopy
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.exclusions.snapshot import fetch_policies, fetch_shard_counts
 from bodega.cluster.health.forks import describe_forks
 from bodega.cluster.health.status import poll_cluster
 from bodega.cluster.upgrades.initial_version import check_initial_version
@@ -51,6 +52,7 @@ class AuditReport(msgspec.Struct):
     done_tag_count: int = 0
     accepted_update_count: int = 0
     model_version_count: int = 0
+    exclusion_count: int = 0  # A record counts once for each member that excludes it.
 
 
 async def audit_cluster(cluster: ClusterDirectory) -> AuditReport:
@@ -118,6 +120,25 @@ def find_version_errors(versions: list[ModelVersion], accepted_update_count: int
     return errors
 
 
+async def check_exclusions(router: Router, report: AuditReport) -> None:
+    """A shard must have the ledger's policies, and must not have granted a tag reported as excluded."""
+    policies = await fetch_policies(router)
+    for shard, counts in enumerate(await fetch_shard_counts(router, policies, verifies_tags=True)):
+        group = format_shard_group(shard)
+        shard_policies = {count.policy.member_number: count.policy for count in counts}
+        for number, expected in policies.by_member.items():
+            policy = shard_policies.get(number)
+            if policy is None or (policy != expected and policy.ledger_position <= expected.ledger_position):
+                report.findings.append(f"{group} has the exclusion policy {policy}, expected {expected}")
+        for count in counts:
+            report.exclusion_count += count.tag_count
+            if count.violation_count:
+                report.findings.append(
+                    f"{count.violation_count} tags on {group} were claimed or trained after they were "
+                    f"reported as excluded to member {count.policy.member_number}"
+                )
+
+
 class _Audit:
     def __init__(self, router: Router, report: AuditReport) -> None:
         self._router = router
@@ -133,6 +154,7 @@ class _Audit:
             await self._check_versions(summary)
             await self._check_blobs(summary)
             await self._check_done_counts(summary)
+            await check_exclusions(self._router, self._report)
         except BodegaError as error:
             self._report.findings.append(f"the audit is incomplete: {error}")
         last_poll = await poll_cluster(self._router, CALL_TIMEOUT_SECONDS)

@@ -9,6 +9,7 @@ from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import RestorePoint
 from bodega.cluster.backup.successors import add_backup_location
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
+from bodega.cluster.exclusions.snapshot import fetch_exclusions
 from bodega.cluster.health.history_check import check_ledger_history
 from bodega.cluster.health.status import poll_cluster
 from bodega.cluster.planning.run_parameters import compare_cluster_file
@@ -57,6 +58,7 @@ async def add_restore_point(
     is_incremental = await run_blocking(_can_extend, repository, previous, config, cut, reads_history)
     download = HistoryDownload(router, repository, cut, previous if is_incremental else None, scan_rate)
     history = await download.download_objects()
+    exclusions = await fetch_exclusions(router)
     await pull_roster(cluster, router, STALL_TIMEOUT_SECONDS)
     roster, run_ids = cluster.read_roster(), frozenset[str]()
     if previous is not None:
@@ -80,6 +82,7 @@ async def add_restore_point(
         model_blobs=model_blobs,
         ledger_state=repository.write_value(cut.state),
         history=history,
+        exclusions=await run_blocking(repository.write_value, exclusions) if exclusions else None,
     )
     await run_blocking(repository.write_point, point)
     add_backup_location(cluster, repository.location)

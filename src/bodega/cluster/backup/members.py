@@ -38,7 +38,7 @@ def has_successor(cluster: ClusterDirectory) -> bool:
 
 async def fetch_old_roster(point: RestorePoint, authority: CertificateAuthority) -> Roster | None:
     """Ask the ledger of the run that wrote `point`. Return None unless it gives a current answer."""
-    async with _connect_to_old_run(point, authority) as router:
+    async with connect_to_old_run(point, authority) as router:
         ledger_roster = await fetch_ledger_roster(router)
         if not await describe_stale_ledger(router):
             roster = Roster(members=[], access=ledger_roster.access)
@@ -48,20 +48,20 @@ async def fetch_old_roster(point: RestorePoint, authority: CertificateAuthority)
 
 async def fetch_old_changes(point: RestorePoint, authority: CertificateAuthority) -> tuple[Change, ...]:
     """Return the change log of the run that wrote `point`, or () if its ledger does not answer."""
-    async with _connect_to_old_run(point, authority) as router:
+    async with connect_to_old_run(point, authority) as router:
         return tuple(await fetch_changes(router))
     return ()
 
 
 async def report_restored_run(point: RestorePoint, authority: CertificateAuthority, run_id: str) -> None:
     """Tell the ledger of the run that wrote `point`, if it answers, that `run_id` replaces it."""
-    async with _connect_to_old_run(point, authority) as router:
+    async with connect_to_old_run(point, authority) as router:
         request = ChangeBackupRecord(BackupRecord(restored_run_ids=(run_id,)))
         await router.call_leader(request, LEDGER_TIMEOUT_SECONDS)
 
 
 @contextlib.asynccontextmanager
-async def _connect_to_old_run(point: RestorePoint, authority: CertificateAuthority) -> AsyncIterator[Router]:
+async def connect_to_old_run(point: RestorePoint, authority: CertificateAuthority) -> AsyncIterator[Router]:
     """The block ends without an error if that run's ledger is unavailable."""
     authority = msgspec.structs.replace(authority, node_name_suffix=point.node_name_suffix)
     identity = msgspec.structs.replace(issue_identity(authority, OPERATOR), run_id=point.manifest.run_id)

@@ -34,14 +34,16 @@ from bodega.protocol.backup_messages import DONE_ENTRY_BYTES, DONE_ENTRY_WORD_CO
 from bodega.protocol.blobs import BlobKind, BlobLocation
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InvariantError
+from bodega.protocol.exclusions import ExclusionPolicies, MemberExclusions
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
-from bodega.protocol.tags import compute_shards
+from bodega.protocol.tags import compute_shards, decode_tags
 from bodega.protocol.topology import LEDGER_GROUP, Membership, Topology, format_shard_group
 from bodega.raft.storage import ReplicaDirectory
 from bodega.runtime.config_file import read_config_file
 from bodega.runtime.disk import Disk
 from bodega.runtime.tasks import run_blocking
+from bodega.shard.exclusions import SavedExclusions
 from bodega.shard.settings import ShardSettings
 from bodega.shard.storage import ShardStorage, derive_index_seed
 from bodega.store.blob_format import BlobInfo
@@ -57,7 +59,12 @@ class NodeDataWriter:
     """Each group's state is written for its first replica, and copied to the others as their snapshot."""
 
     def __init__(
-        self, repository: BackupRepository, point: RestorePoint, cluster: ClusterDirectory, plan: ClusterPlan
+        self,
+        repository: BackupRepository,
+        point: RestorePoint,
+        cluster: ClusterDirectory,
+        plan: ClusterPlan,
+        exclusions: list[MemberExclusions],
     ) -> None:
         self._repository = repository
         self._point = point
@@ -66,6 +73,12 @@ class NodeDataWriter:
         ledger_node = self._get_node_directory(topology.replicas[LEDGER_GROUP][0])
         self._config = read_config_file(layout.get_config_path(ledger_node), NodeConfig)
         self._state = repository.read_value(point.ledger_state, LiveState)
+        self._exclusions = [
+            MemberExclusions(
+                msgspec.structs.replace(member.policy, ledger_position=self._state.position), member.tags
+            )
+            for member in exclusions
+        ]
         self._model = _assign_stores(point.model, topology)
         self._disk = Disk()
         self._shard_slots = asyncio.Semaphore(_MAX_CONCURRENT_SHARD_COUNT)
@@ -113,6 +126,7 @@ class NodeDataWriter:
             backup_record=BackupRecord(self._point.unix_time),
             timeline_ends={},
             access_records=roster.access,
+            exclusions=ExclusionPolicies({m.policy.member_number: m.policy for m in self._exclusions}),
             model=self._model,
             retained_models=add_retained_model((), self._model),
             control=Membership(self._topology, old.control.revoked_members if old.control else []),
@@ -150,7 +164,14 @@ class NodeDataWriter:
             )
             try:
                 progress, batches = storage.state.progress, self._iter_row_batches(shard)
+                exclusions = storage.state.exclusions
+                for member in self._exclusions:
+                    tags = decode_tags(member.tags)
+                    tags = tags[compute_shards(tags, self._config.manifest.shard_count) == shard]
+                    exclusions.load_member(SavedExclusions(member.policy, tags.tobytes(), b"\1" * len(tags)))
                 while row_arrays := await run_blocking(next, batches, None):
+                    for rows, tag_set in itertools.product(row_arrays, exclusions.members.values()):
+                        tag_set.set_reported_flags(rows[:, :2], False)
                     await storage.done.import_rows(row_arrays)
                 progress.done_tag_count = storage.done.tag_count
                 progress.applied_index, progress.ledger_position = SNAPSHOT_INDEX, self._state.position

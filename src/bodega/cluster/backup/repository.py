@@ -25,6 +25,7 @@ from bodega.cluster.backup.restore_point import BackupObject, RestorePoint
 from bodega.cluster.backup.storage import BackupStorage
 from bodega.protocol.digests import BlobHasher
 from bodega.protocol.errors import ConflictError, CorruptionError, InputError
+from bodega.protocol.exclusions import MemberExclusions
 from bodega.runtime.checked_file import decode_checked_value, encode_checked_value
 from bodega.runtime.temporary_files import explain_temporary_file_errors
 
@@ -174,6 +175,9 @@ class BackupRepository:
 
     def read_value(self, item: BackupObject, value_type: type[ValueT]) -> ValueT:
         return msgspec.msgpack.decode(b"".join(self.iter_chunks(item)), type=value_type)
+
+    def read_exclusions(self, point: RestorePoint) -> list[MemberExclusions]:
+        return self.read_value(point.exclusions, list[MemberExclusions]) if point.exclusions else []
 
     def iter_chunks(self, item: BackupObject, chunk_bytes: int = _READ_BYTES) -> Iterator[bytes]:
         """Yield chunks of `chunk_bytes`. Damage raises CorruptionError, at the latest for the last chunk."""

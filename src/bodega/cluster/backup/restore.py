@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import functools
 import logging
 import os
 import secrets
@@ -18,6 +19,7 @@ from bodega.cluster.access.roster import Roster
 from bodega.cluster.access.tag_keys import TagKeyFile, TagManifestFile
 from bodega.cluster.backup.authority import AuthorityFile, read_authority_file
 from bodega.cluster.backup.members import (
+    connect_to_old_run,
     fetch_old_changes,
     fetch_old_roster,
     has_successor,
@@ -28,6 +30,9 @@ from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import RestorePoint
 from bodega.cluster.backup.successors import add_backup_location
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
+from bodega.cluster.exclusions.inheritance import CollectedExclusions, ExclusionCollector
+from bodega.cluster.exclusions.initial_quotas import write_initial_policies
+from bodega.cluster.exclusions.snapshot import merge_exclusions
 from bodega.cluster.initialize import ClusterOptions
 from bodega.cluster.planning.machines import Machine
 from bodega.cluster.planning.plan import OPERATOR, ClusterPlan
@@ -35,6 +40,7 @@ from bodega.ledger.change_log import append_change
 from bodega.ledger.live_state import LiveState
 from bodega.protocol.access_messages import Change
 from bodega.protocol.errors import CorruptionError, InputError, TagKeyMismatchError
+from bodega.protocol.exclusions import ExclusionPolicy, MemberExclusions
 from bodega.protocol.manifest import TagManifest, TagScheme
 from bodega.protocol.tensors import count_tensor_bytes
 from bodega.runtime.config_file import read_config_file
@@ -60,7 +66,8 @@ class RestoreOptions:
     previous_run_path: Path | None = None  # The replaced cluster's directory, for its revocations.
     revoked_names: tuple[str, ...] = ()  # Further members to revoke, which the backup may not know.
     revoked_operator_names: tuple[str, ...] = ()
-    trusts_backup_members: bool = False  # The operator confirms that no later revocation is missing.
+    trusts_backup_members: bool = False  # The operator confirms that later changes may be lost.
+    awaits_exclusions: bool = False  # The run waits until the members have repeated their exclusions.
     is_trial: bool = False  # It replaces no run, so neither the backup nor the old ledger records it.
 
 
@@ -102,12 +109,25 @@ def restore_cluster(
 
     def write_data() -> None:
         asyncio.run(
-            NodeDataWriter(repository, point, cluster, config.plan).write_data(roster, changes=changes)
+            NodeDataWriter(repository, point, cluster, config.plan, exclusions).write_data(
+                roster, changes=changes
+            )
+        )
+        write_initial_policies(
+            cluster, [ExclusionPolicy(m.policy.member_number, m.policy.quota) for m in exclusions]
         )
         if previous_run and previous_run.is_stopped():
             _inherit_readable_usage(previous_run, cluster, config.plan)
 
-    initialize.write_cluster(cluster, config, tag_key, None, roster, write_data)
+    with ExclusionCollector(suspends_runs=not options.is_trial) as collector:
+        sources: dict[str, CollectedExclusions] = {}  # By run id.
+        if old_roster is not None:
+            connect = functools.partial(connect_to_old_run, newest, authority_file.authority)
+            sources[newest.manifest.run_id] = collector.collect_from_servers(connect)
+        if previous_run and (previous_id := previous_run.read_config().plan.manifest.run_id) not in sources:
+            sources[previous_id] = collector.collect_from_directory(previous_run)
+        exclusions = _merge_exclusion_sources(repository, point, newest, sources, roster, options)
+        initialize.write_cluster(cluster, config, tag_key, None, roster, write_data)
     if not options.is_trial:
         run_id = config.plan.manifest.run_id
         for known_cluster in filter(None, (cluster, previous_run)):
@@ -196,6 +216,51 @@ def _merge_rosters(
     for name in options.revoked_operator_names:
         roster = roster.revoke_operator(name)
     return roster
+
+
+def _merge_exclusion_sources(
+    repository: BackupRepository,
+    point: RestorePoint,
+    newest: RestorePoint,
+    sources: dict[str, CollectedExclusions],
+    roster: Roster,
+    options: RestoreOptions,
+) -> list[MemberExclusions]:
+    """Raise InputError if an exclusion may be missing, unless the operator has accepted that."""
+    # A run that `newest` does not know was restored from it later, so that run's lifts count first.
+    run_ids = sorted(sources.keys() - newest.superseded_run_ids, key=newest.manifest.run_id.__eq__)
+    parts = [member for run_id in run_ids for member in sources[run_id].members]
+    is_complete = bool(run_ids) and sources[run_ids[0]].is_complete
+    try:
+        parts += repository.read_exclusions(newest)
+        may_have_exclusions = bool(parts)
+    except CorruptionError as error:  # Damage in `newest` is a reason to restore an earlier point.
+        logger.warning("cannot read the exclusions of restore point %d: %s", newest.number, error)
+        parts += repository.read_exclusions(point)
+        may_have_exclusions, newest = True, point
+    exclusions = merge_exclusions(parts)
+    if options.awaits_exclusions:
+        return [_mark_awaited(member) for member in exclusions]
+    if may_have_exclusions and not is_complete:
+        numbers = {member.policy.member_number for member in exclusions}
+        names = [member.name for member in roster.members if member.number in numbers]
+        problem = (
+            f"the old cluster's shards cannot be read, so the records that members such as {names} have "
+            f"excluded after {newest.format_time()} can be trained until they repeat `bodega exclude`"
+        )
+        if not options.trusts_backup_members:
+            raise InputError(
+                f"{problem}. Pass --await-exclusions to train nothing until then, or --trust-backup-members "
+                "to accept that"
+            )
+        logger.warning("%s; with --await-exclusions, the restored run would wait for that", problem)
+    return exclusions
+
+
+def _mark_awaited(member: MemberExclusions) -> MemberExclusions:
+    """The count is unknown, so only the whole quota or `bodega exclude --complete` ends the wait."""
+    policy = msgspec.structs.replace(member.policy, awaited_record_count=max(1, member.policy.quota))
+    return MemberExclusions(policy, member.tags)
 
 
 def _read_tag_key(options: RestoreOptions, tags: TagManifest) -> bytes:

@@ -59,9 +59,15 @@ class RestorePoint(msgspec.Struct, frozen=True, kw_only=True):
     model_blobs: list[BackupObject]  # One for each of `model.blob_locations`.
     ledger_state: BackupObject  # A LiveState without sessions. Its `model` may be older than the cut's.
     history: HistoryObjects
+    exclusions: BackupObject | None = None  # A list of MemberExclusions, read after the cut. None if empty.
 
     def list_objects(self) -> list[BackupObject]:
-        return [self.ledger_state, *self.model_blobs, *self.history.list_objects()]
+        return [
+            self.ledger_state,
+            *filter(None, [self.exclusions]),
+            *self.model_blobs,
+            *self.history.list_objects(),
+        ]
 
     def format_time(self) -> str:
         return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(self.unix_time))

@@ -12,6 +12,7 @@ from typing import Any
 import msgspec
 
 from bodega.client.fake_trainer import create_fake_model
+from bodega.cluster.audit.checks import AuditReport, check_exclusions
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.model import download_newest_model
@@ -24,10 +25,17 @@ from bodega.node.registry import RegistryService
 from bodega.node.server import ServerProcess
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.identity import Peer, Role
-from bodega.protocol.ledger_messages import GetLedgerSummary, GetModelVersion, ListModelVersions, ListUpdates
+from bodega.protocol.ledger_messages import (
+    AcceptUpdate,
+    GetLedgerSummary,
+    GetModelVersion,
+    ListModelVersions,
+    ListUpdates,
+)
 from bodega.protocol.manifest import Aggregation, TagScheme
 from bodega.protocol.process_messages import GetStateDigest
 from bodega.protocol.run_parameters import compute_run_parameters
+from bodega.protocol.shard_messages import ClaimTags, RegisterTags
 from bodega.protocol.tensors import decode_tensors, encode_tensors
 from bodega.protocol.versions import LATEST_CLUSTER_VERSION
 from bodega.raft.interface import StateMachine
@@ -42,10 +50,12 @@ from bodega.simulation.deterministic.processes import (
     SimulatedProber,
     SimulatedProcess,
     SimulatedServer,
+    compute_simulated_tags,
 )
 from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler
 from bodega.simulation.history.calls import Call
 from bodega.simulation.history.checker import check_history, check_training
+from bodega.simulation.history.exclusions import list_excludable_tags
 from bodega.simulation.history.mean_model import check_weights
 from bodega.simulation.history.report import CheckReport
 from bodega.simulation.history.restores import RestoredPrefix
@@ -87,6 +97,7 @@ class ClusterShape(msgspec.Struct, frozen=True):
     settings: dict[str, dict[str, Any]] = msgspec.field(default_factory=lambda: SMALL_SETTINGS)
     cluster_version: int = LATEST_CLUSTER_VERSION
     varies_settings: bool = False  # Between processes, and between the starts of one process.
+    has_exclusions: bool = False  # In a random scenario.
 
 
 class SimulatedCluster:
@@ -109,6 +120,7 @@ class SimulatedCluster:
         self.outages: list[tuple[float, float]] = []  # Excluded from takeover time.
         self.counters: collections.Counter[str] = self.network.counters
         self.clients: list[SimulatedClient] = []
+        self.excluders: list[SimulatedClient] = []
         self.servers: dict[str, SimulatedServer] = {}
         self._probers: list[SimulatedProber] = []
         self._applied_commands: dict[tuple[str, int], bytes] = {}
@@ -157,7 +169,7 @@ class SimulatedCluster:
 
     @property
     def processes(self) -> list[SimulatedProcess]:
-        return [*self.servers.values(), *self.clients, *self._probers]
+        return [*self.servers.values(), *self.clients, *self.excluders, *self._probers]
 
     def get_node_servers(self, node: str) -> list[SimulatedServer]:
         return [server for server in self.servers.values() if server.peer.name == node]
@@ -211,11 +223,12 @@ class SimulatedCluster:
     async def settle_and_check(self) -> CheckReport:
         """Liveness: every running client settles and the replicas converge. Then check the history."""
         live_clients = [client for client in self.clients if client.endpoint is not None]
+        members = live_clients + self.excluders
         with contextlib.suppress(TimeoutError):
-            await self.wait_until(lambda: all(client.has_settled for client in live_clients))
-        if unsettled_names := [client.name for client in live_clients if not client.has_settled]:
+            await self.wait_until(lambda: all(member.has_settled for member in members))
+        if unsettled_names := [member.name for member in members if not member.has_settled]:
             self.scheduler.failures.append(f"{unsettled_names} did not settle: {self.describe_replicas()}")
-        for process in [*self.clients, *self._probers]:
+        for process in [*self.clients, *self.excluders, *self._probers]:
             process.kill()
         await asyncio.sleep(self.network.conditions.max_reorder_seconds)  # Frames that are still in flight.
 
@@ -235,7 +248,7 @@ class SimulatedCluster:
         )
         await self.router.refresh_topology()
         _, model_data = await download_newest_model(self.router, SETTLE_TIMEOUT_SECONDS)
-        required_texts = {text for client in live_clients for text in client.profile.texts}
+        required_texts = {text for client in live_clients for text in self._list_required_texts(client)}
         model = decode_tensors(model_data)
         versions = []
         if self.shape.aggregation == Aggregation.MEAN:
@@ -246,7 +259,24 @@ class SimulatedCluster:
         )
         for group in self.router.topology.replicas:
             await self._check_replicas_agree(group)
+        if self.shape.has_exclusions or self.excluders:
+            await check_exclusions(self.router, audit := AuditReport())
+            self.scheduler.failures += audit.findings
         return report
+
+    def _list_required_texts(self, client: SimulatedClient) -> list[str]:
+        """A client must train the records of every lift that had ended before its last claim or update."""
+        history, texts = self.recording.history, client.profile.texts
+        work_times = (
+            call.start
+            for call in history
+            if call.client == client.name
+            and isinstance(call.request, RegisterTags | ClaimTags | AcceptUpdate)
+        )
+        restored_calls = self.restored_prefix.exclusion_calls if self.restored_prefix else ()
+        excluded_tags = list_excludable_tags([*restored_calls, *history], max(work_times, default=0.0))
+        tags = compute_simulated_tags(texts)
+        return [text for text, tag in zip(texts, tags, strict=True) if tag.tobytes() not in excluded_tags]
 
     def describe_replicas(self) -> str:
         registries = [

@@ -10,8 +10,10 @@ import msgspec
 
 from bodega.client.settings import ClientSettings
 from bodega.protocol.manifest import Aggregation
+from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.simulation.deterministic.cluster import ClusterShape, SimulatedCluster
 from bodega.simulation.deterministic.disk import damage_file
+from bodega.simulation.deterministic.exclusions import run_random_exclusions
 from bodega.simulation.deterministic.network import NetworkConditions
 from bodega.simulation.deterministic.outages import record_outages
 from bodega.simulation.deterministic.processes import ClientProfile, SimulatedServer
@@ -33,6 +35,7 @@ def choose_shape(seed: int) -> ClusterShape:
         lease_seconds=generator.choice((2.0, 4.0, 8.0)),
         aggregation=Aggregation.MEAN if seed // 16 % 3 == 2 else Aggregation.SUM,
         varies_settings=seed % 3 == 2,
+        has_exclusions=seed % 5 in (1, 3),
     )
     if generator.random() < 0.5:
         return shape
@@ -74,6 +77,8 @@ async def run_random_scenario(cluster: SimulatedCluster) -> None:
     mean_gap_seconds = generator.choice((4.0, 8.0) if is_long else (1.0, 2.0, 4.0))
     outage_recorder = asyncio.create_task(record_outages(cluster))
     async with asyncio.TaskGroup() as tasks:
+        if cluster.shape.has_exclusions and cluster.shape.cluster_version >= CLUSTER_VERSION_5:
+            tasks.create_task(run_random_exclusions(cluster, phase_seconds))
         if is_long:
             tasks.create_task(faults.lose_clients_and_node())
         while cluster.scheduler.now < phase_seconds:

@@ -24,6 +24,7 @@ from bodega.simulation.deterministic.cluster import RECEIPT_KEY, SETTLE_TIMEOUT_
 from bodega.simulation.deterministic.faults import choose_shape, run_random_scenario
 from bodega.simulation.deterministic.processes import compute_simulated_tags
 from bodega.simulation.deterministic.runner import RunResult, run_scenario
+from bodega.simulation.history.exclusions import carry_exclusion_calls
 from bodega.simulation.history.restores import RestoredPrefix
 
 _MAX_BACKUP_INTERVAL_SECONDS = 6.0
@@ -75,6 +76,10 @@ class _RestoreScenario:
                             cluster.operator_directory, cluster.router, self._repository, _KEEP_COUNT
                         )
                     cluster.counters["restore point added"] += 1
+        if cluster.excluders:  # Any restore point gets the exclusions of the newest one.
+            await cluster.wait_until(lambda: all(excluder.has_settled for excluder in cluster.excluders))
+            await add_restore_point(cluster.operator_directory, cluster.router, self._repository, _KEEP_COUNT)
+        self._exclusion_calls = carry_exclusion_calls(cluster.recording.history)
         self._updates = await cluster.router.call_leader(ListUpdates(0, 2**20), SETTLE_TIMEOUT_SECONDS)
         self._trained_texts = cluster.recording.trained_texts
         self._authority_file = create_authority_file(cluster.operator_directory)
@@ -96,7 +101,10 @@ class _RestoreScenario:
         config = replace(config, plan=replace(config.plan, receipt_key=RECEIPT_KEY))
 
         def write_data() -> None:
-            asyncio.run(NodeDataWriter(repository, point, cluster, config.plan).write_data(newest.roster))
+            writer = NodeDataWriter(
+                repository, point, cluster, config.plan, repository.read_exclusions(newest)
+            )
+            asyncio.run(writer.write_data(newest.roster))
 
         write_cluster(cluster, config, self._tag_key, None, newest.roster, write_data)
         return cluster
@@ -105,6 +113,6 @@ class _RestoreScenario:
         updates = tuple(self._updates[: self._point.model.last_update_number])
         trained_texts = {update.update_id: self._trained_texts[update.update_id] for update in updates}
         tags = compute_simulated_tags([text for texts in trained_texts.values() for text in texts])
-        cluster.restored_prefix = RestoredPrefix(updates, tags.tobytes())
+        cluster.restored_prefix = RestoredPrefix(updates, tags.tobytes(), self._exclusion_calls)
         cluster.recording.trained_texts.update(trained_texts)
         await run_random_scenario(cluster)

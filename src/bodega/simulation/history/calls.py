@@ -13,7 +13,7 @@ from typing import Any
 
 import msgspec
 
-from bodega.protocol import ledger_messages, shard_messages
+from bodega.protocol import exclusion_messages, ledger_messages, shard_messages
 from bodega.protocol.errors import BodegaError, ErrorBody, OutcomeUnknownError, decode_error, encode_error
 from bodega.protocol.request import Request, get_response_type
 
@@ -27,6 +27,8 @@ RecordedRequest = (
     | shard_messages.LookUpTags
     | shard_messages.RegisterTags
     | shard_messages.WaitUntilSaved
+    | exclusion_messages.ExcludeTags
+    | exclusion_messages.LiftExclusions
 )
 
 

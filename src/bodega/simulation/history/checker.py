@@ -28,7 +28,7 @@ def check_history(
     max_clock_skew_seconds: float = 0.0,
     restored: RestoredPrefix | None = None,
 ) -> CheckReport:
-    """Check P1, P2, P4, P5 and P6.
+    """Check P1, P2, P4, P5, P6 and P8.
 
     `history` must include ListUpdates calls that list every accepted update. `outages` are disjoint
     intervals in which some group may have had no majority. `max_clock_skew_seconds` bounds the difference
@@ -37,7 +37,7 @@ def check_history(
     history = sorted(history, key=lambda call: call.start)
     report = CheckReport()
     if restored:
-        history = check_restored_updates(history, restored, report)
+        history = [*restored.exclusion_calls, *check_restored_updates(history, restored, report)]
     check_resubmissions(history, report)  # It compares only times of one client.
     if max_clock_skew_seconds:
         history = [call.widen_interval(max_clock_skew_seconds / 2) for call in history]

@@ -8,6 +8,7 @@ from typing import Any, Self, TypeAlias
 import numpy as np
 import numpy.typing as npt
 
+from bodega.protocol.exclusion_messages import ExcludeTags
 from bodega.protocol.shard_messages import ClaimTags, LookUpTags, RegisterTags, Sharing, TagState
 from bodega.protocol.tags import decode_tags
 from bodega.simulation.history.calls import Call
@@ -15,8 +16,9 @@ from bodega.simulation.history.calls import Call
 Column: TypeAlias = npt.NDArray[Any]
 
 # Beside the values of TagState:
-MAYBE_WON = 5  # A claim with an unknown outcome.
-NOT_DONE = 6  # From a registration.
+MAYBE_WON = 100  # A claim with an unknown outcome.
+NOT_DONE = 101  # From a registration.
+MAYBE_EXCLUDED = 102  # An exclusion without a successful answer.
 
 
 @dataclasses.dataclass
@@ -28,6 +30,7 @@ class Operations:
     offset: Column  # Only meaningful where state is WON.
     start: Column
     end: Column
+    call: Column  # The index in the history.
 
     def select_rows(self, rows: Column) -> Self:
         return type(self)(**{name: column[rows] for name, column in vars(self).items()})
@@ -44,18 +47,24 @@ def flatten_operations(
     `find_registrant` returns a session id.
     """
     tag_chunks, state_chunks, won_offset_chunks = [], [], []
-    call_rows: list[tuple[int, int, float, float]] = []
-    for call in history:
+    call_rows: list[tuple[int, int, float, float, int]] = []
+    for call_index, call in enumerate(history):
         request = call.request
-        if not isinstance(request, ClaimTags | LookUpTags | RegisterTags):
+        if not isinstance(request, ClaimTags | LookUpTags | RegisterTags | ExcludeTags):
             continue
         if isinstance(request, ClaimTags) and call.is_unknown:
             states = bytes([MAYBE_WON]) * len(decode_tags(request.tags))
+        elif isinstance(request, ExcludeTags) and not call.has_succeeded:
+            states = bytes([MAYBE_EXCLUDED]) * len(decode_tags(request.tags))
         elif not call.has_succeeded:
             continue
         elif isinstance(request, RegisterTags):
-            is_done = np.frombuffer(call.response.sharing, np.uint8) == Sharing.DONE
-            states = np.where(is_done, TagState.DONE, NOT_DONE).astype(np.uint8).tobytes()
+            sharing = np.frombuffer(call.response.sharing, np.uint8)
+            states = (
+                np.where(np.isin(sharing, [Sharing.DONE, Sharing.EXCLUDED]), sharing, NOT_DONE)
+                .astype(np.uint8)
+                .tobytes()
+            )
         else:
             states = call.response.states
             if isinstance(request, ClaimTags):
@@ -65,19 +74,19 @@ def flatten_operations(
         session_id = request.session_id if isinstance(request, ClaimTags) else 0
         if isinstance(request, RegisterTags):
             session_id = find_registrant(call)
-        call_rows.append((session_id, request.shard, call.start, call.effect_deadline))
+        call_rows.append((session_id, request.shard, call.start, call.effect_deadline, call_index))
 
     state = np.frombuffer(b"".join(state_chunks), np.uint8)
     offset = np.zeros(len(state), np.int64)
     offset[state == TagState.WON] = np.frombuffer(b"".join(won_offset_chunks), "<u4")
     call_table = np.array(
-        call_rows, dtype=[("session", "i8"), ("shard", "i4"), ("start", "f8"), ("end", "f8")]
+        call_rows, dtype=[("session", "i8"), ("shard", "i4"), ("start", "f8"), ("end", "f8"), ("call", "i4")]
     )
     lengths = np.array([len(chunk) for chunk in state_chunks], dtype=np.int64)
     words = decode_tags(b"".join([*tag_chunks, other_tags]))
     tag, tag_count = number_groups(words[:, 0], words[:, 1])
     call_columns = {
-        name: np.repeat(call_table[name], lengths) for name in ("session", "shard", "start", "end")
+        name: np.repeat(call_table[name], lengths) for name in ("session", "shard", "start", "end", "call")
     }
     operations = Operations(tag=tag[: len(state)], state=state, offset=offset, **call_columns)
     operations = operations.select_rows(state != TagState.UNREAD)  # That answer states nothing.

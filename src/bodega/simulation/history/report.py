@@ -15,6 +15,7 @@ class Promise(enum.StrEnum):
     P5 = "P5"  # Each tag's state changes are linearizable.
     P6 = "P6"  # No tag is held by two unexpired sessions.
     P7 = "P7"  # Servers see only keyed tags.
+    P8 = "P8"  # A record that was reported as excluded enters no later update.
 
 
 class PromiseVerdict(msgspec.Struct):

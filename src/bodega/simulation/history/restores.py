@@ -15,6 +15,7 @@ class RestoredPrefix(NamedTuple):
 
     updates: tuple[AcceptedUpdate, ...] = ()
     tags: bytes = b""
+    exclusion_calls: tuple[Call, ...] = ()  # From `carry_exclusion_calls`. They include those after the cut.
 
 
 def check_restored_updates(history: list[Call], prefix: RestoredPrefix, report: CheckReport) -> list[Call]:

@@ -13,6 +13,7 @@ import numpy as np
 
 from bodega.protocol.shard_messages import ClaimTags, TagState, WaitUntilSaved
 from bodega.simulation.history.calls import Call
+from bodega.simulation.history.exclusions import ExclusionChecker
 from bodega.simulation.history.operations import (
     MAYBE_WON,
     NOT_DONE,
@@ -44,6 +45,8 @@ class TagChecker:
             history, _index_registrants(sessions), restored_tags
         )
         report.tag_operation_count = len(operations.tag)
+        self._exclusions = ExclusionChecker(history, operations, self._tag_count)
+        operations = self._exclusions.definite_operations
         self._operations = (
             self._check_restored_tags(operations, restored_numbers) if restored_tags else operations
         )
@@ -60,6 +63,7 @@ class TagChecker:
         self._check_exclusive_holds()
         self._check_done_answers()
         self._check_contested_answers()
+        self._exclusions.check_holds(self._holds, self._hold_until, self._add_result)
 
     def check_takeovers(self, outages: Sequence[tuple[float, float]]) -> None:
         """Time during `outages`, which must be disjoint, does not count against the limit."""
@@ -76,6 +80,7 @@ class TagChecker:
             claim_time >= earliest_expiry[lost_rows]
         )
         takeover_time = find_group_minimums(lost_rows[is_later], win_time[is_later], len(lost.tag))
+        takeover_time = np.minimum(takeover_time, self._exclusions.exclusion_start[lost.tag])
 
         # A client waits for a tag that it found contested, or registered before another client's expiry.
         waits = self._select_sorted(TagState.CONTESTED, NOT_DONE)
@@ -187,10 +192,10 @@ class TagChecker:
         )
         self._add_result(Promise.P6, overlaps, holds.select_rows(first), "two unexpired sessions held a tag")
 
-        answers = self._select_sorted(TagState.UNCLAIMED, TagState.CONTESTED)
+        answers = self._select_sorted(TagState.UNCLAIMED, TagState.EXCLUDED, TagState.CONTESTED)
         answer_rows, hold_rows = join_rows(answers.tag, holds.tag)
         answers = answers.select_rows(answer_rows)
-        denies_hold = (answers.state == TagState.UNCLAIMED) | (answers.session == holds.session[hold_rows])
+        denies_hold = (answers.state != TagState.CONTESTED) | (answers.session == holds.session[hold_rows])
         is_confined = (answers.start > holds.end[hold_rows]) & (answers.end < hold_until[hold_rows])
         self._add_result(
             Promise.P5, denies_hold & is_confined, answers, "an answer denied a claim before its expiry"

@@ -1,0 +1,74 @@
+"""`bodega exclude`: a member keeps records out of training."""
+
+import asyncio
+from pathlib import Path
+from typing import Any
+
+import click
+import numpy as np
+
+from bodega.cli.member_options import add_source_options, credentials_option
+from bodega.cli.options import json_option, print_progress
+from bodega.cli.record_listing import iter_listed_records, print_json_report, print_text_report
+from bodega.cli.tagging import open_tagged_corpus
+from bodega.client.exclusion import exclude_tags
+from bodega.client.opening import load_credentials
+
+_STATE_NAMES = {0: "excluded", 1: "already-trained"}
+_SUMMARY_FORMAT = (
+    "{record_count:,} records ({distinct_record_count:,} distinct): {excluded_record_count:,} excluded, "
+    "{already_trained_record_count:,} already trained"
+)
+
+
+@click.command(name="exclude")
+@credentials_option
+@add_source_options
+@click.option(
+    "--list",
+    "listed_states",
+    multiple=True,
+    type=click.Choice(list(_STATE_NAMES.values())),
+    help="List the records in this state by file and line. May be repeated.",
+)
+@click.option(
+    "--complete",
+    "is_complete",
+    is_flag=True,
+    help="Let a run that waits for this member start, although it excludes fewer records than before.",
+)
+@json_option
+def exclude_records(
+    credentials: Path, listed_states: tuple[str, ...], is_complete: bool, as_json: bool, **source_options: Any
+) -> None:
+    """Keep the records in DATA out of every member's training, until the operator lifts the exclusion.
+
+    Only equal records match, after the run's normalization: an excerpt, an edited copy or a longer text that
+    contains one is still trained. The servers see only tags. A record that is claimed is reported once its
+    claim has ended. The command is safe to repeat. Keep DATA: the next run needs it again.
+    """
+    member_credentials = load_credentials(credentials)
+
+    async def run_exclusion() -> None:
+        async with open_tagged_corpus(member_credentials, **source_options) as (member, windows):
+            report = await exclude_tags(member.router, member_credentials.manifest, windows, is_complete)
+            counts = vars(report) | {"invalid_record_count": member.corpus.invalid_record_count}
+            states = np.zeros(report.record_count, np.uint8)
+            states[counts.pop("already_trained_indexes")] = 1
+            chunks = (
+                iter_listed_records(member.corpus, states, _STATE_NAMES, listed_states)
+                if listed_states
+                else None
+            )
+            if as_json:
+                print_json_report(counts, chunks)
+            else:
+                print_text_report(_SUMMARY_FORMAT, counts, chunks)
+        print_progress("Only equal records match; excerpts and edited copies are still trained.")
+        if report.missing_record_count:
+            print_progress(
+                f"The run still waits for up to {report.missing_record_count:,} exclusions of this member. "
+                "Exclude its other lists, or repeat this command with --complete."
+            )
+
+    asyncio.run(run_exclusion())

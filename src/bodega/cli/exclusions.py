@@ -1,0 +1,71 @@
+"""`bodega exclusions`: the operator's view of members' exclusions."""
+
+import asyncio
+
+import click
+
+from bodega.cli.operator_options import cluster_argument
+from bodega.cli.options import json_option, print_json, print_progress
+from bodega.cluster.access.members import escape_name
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.exclusions import policies
+from bodega.protocol.exclusions import DEFAULT_EXCLUSION_QUOTA, MAX_EXCLUSION_QUOTA
+
+_ROW_FORMAT = "{:>12}  {:>11}  {:>11}  {:>11}  {:>11}  {}"
+
+
+@click.group("exclusions")
+def manage_exclusions() -> None:
+    """Permit, list and lift members' exclusions."""
+
+
+@manage_exclusions.command("allow")
+@cluster_argument
+@click.argument("name")
+@click.option(
+    "--quota",
+    type=click.IntRange(0, MAX_EXCLUSION_QUOTA),
+    help=f"In distinct records. 0 permits no more.  [default: unchanged, or {DEFAULT_EXCLUSION_QUOTA:,}]",
+)
+def allow_exclusions(cluster: ClusterDirectory, name: str, quota: int | None) -> None:
+    """Let the member NAME exclude records, or change its quota. Its existing exclusions stay."""
+    quota = asyncio.run(policies.set_member_quota(cluster, name, quota))
+    print_progress(f"{name!r} may exclude {quota:,} records.")
+
+
+@manage_exclusions.command("list")
+@cluster_argument
+@json_option
+def list_exclusions(cluster: ClusterDirectory, as_json: bool) -> None:
+    """Print how many records each member excludes, and for how many of them the run still waits."""
+    reports = asyncio.run(policies.fetch_exclusion_reports(cluster))
+    if as_json:
+        print_json(reports)
+        return
+    click.echo(_ROW_FORMAT.format("NUMBER", "RECORDS", "UNTRAINED", "QUOTA", "AWAITED", "NAME"))
+    for report in reports:
+        counts = (
+            report.record_count,
+            report.excluded_record_count,
+            report.quota,
+            report.awaited_record_count,
+        )
+        click.echo(
+            _ROW_FORMAT.format(report.number, *(f"{count:,}" for count in counts), escape_name(report.name))
+        )
+
+
+@manage_exclusions.command("lift")
+@cluster_argument
+@click.argument("name")
+@click.option("--number", type=int, help="From `bodega exclusions list`, if several members have had NAME.")
+def lift_exclusions(cluster: ClusterDirectory, name: str, number: int | None) -> None:
+    """End all exclusions of the member NAME, and a run's wait for them.
+
+    A record becomes trainable unless another member excludes it too. NAME may exclude records again.
+    """
+    report = asyncio.run(policies.lift_member_exclusions(cluster, name, number))
+    print_progress(
+        f"Lifted {report.record_count:,} exclusions of {name!r}."
+        + (" The run no longer waits for that member." if report.awaited_record_count else "")
+    )

@@ -1,0 +1,96 @@
+"""Sets quotas, and lists and lifts exclusions."""
+
+import msgspec
+
+from bodega.cluster.access.roster import Roster
+from bodega.cluster.access.roster_exchange import fetch_ledger_roster
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.exclusions.initial_quotas import save_initial_quota
+from bodega.cluster.exclusions.snapshot import CALL_TIMEOUT_SECONDS, fetch_policies, fetch_shard_counts
+from bodega.cluster.upgrades.releases import require_cluster_version
+from bodega.protocol.errors import InputError
+from bodega.protocol.exclusion_messages import LiftExclusions, SetExclusionQuota
+from bodega.protocol.exclusions import DEFAULT_EXCLUSION_QUOTA
+from bodega.protocol.revocations import normalize_member_name
+from bodega.protocol.versions import CLUSTER_VERSION_5
+from bodega.transport.router import Router
+
+
+class MemberExclusionReport(msgspec.Struct):
+    number: int
+    name: str
+    quota: int
+    lift_count: int
+    awaited_record_count: int  # Unless it is 0, the run waits until the member has excluded this many.
+    record_count: int = 0  # Distinct, with those that were already trained.
+    excluded_record_count: int = 0  # Those that were reported as excluded.
+
+
+async def set_member_quota(cluster: ClusterDirectory, name: str, quota: int | None) -> int:
+    """Return the new quota. None keeps a positive one, and otherwise selects the default."""
+    cluster.check_started()
+    async with cluster.connect_as_operator() as router:
+        await require_cluster_version(router, CLUSTER_VERSION_5, "excluding records", CALL_TIMEOUT_SECONDS)
+        member = (await _fetch_roster(cluster, router)).find_member(name)
+        if member is None or member.revoked:
+            raise InputError(f"the cluster has no member {name!r}, or has revoked it")
+        if quota is None:
+            policy = (await fetch_policies(router)).by_member.get(member.number)
+            quota = policy.quota if policy and policy.quota else DEFAULT_EXCLUSION_QUOTA
+        if cluster.is_directory:
+            cluster.merge_roster({member.number: member.name}, ())
+            save_initial_quota(cluster, [name], quota)
+        await router.call_leader(SetExclusionQuota(member.number, quota), CALL_TIMEOUT_SECONDS)
+    return quota
+
+
+async def fetch_exclusion_reports(cluster: ClusterDirectory) -> list[MemberExclusionReport]:
+    cluster.check_started()
+    async with cluster.connect_as_operator() as router:
+        policies = await fetch_policies(router)
+        roster = (await _fetch_roster(cluster, router)).merge_members(dict.fromkeys(policies.by_member, ""))
+        shard_counts = await fetch_shard_counts(router, policies)
+    names = {member.number: member.name for member in roster.members}
+    reports = {
+        number: MemberExclusionReport(
+            number, names[number], policy.quota, policy.generation, policy.awaited_record_count
+        )
+        for number, policy in policies.by_member.items()
+    }
+    for counts in shard_counts:
+        for count in counts:
+            if report := reports.get(count.policy.member_number):
+                report.record_count += count.tag_count
+                report.excluded_record_count += count.untrained_tag_count
+    return list(reports.values())
+
+
+async def lift_member_exclusions(
+    cluster: ClusterDirectory, name: str, number: int | None = None
+) -> MemberExclusionReport:
+    """Return the member's report from before the lift, once every shard has applied the lift."""
+    reports = [
+        report
+        for report in await fetch_exclusion_reports(cluster)
+        if normalize_member_name(report.name) == normalize_member_name(name)
+        and number in (None, report.number)
+    ]
+    if not reports:
+        raise InputError(
+            f"`bodega exclusions list` has no member {name!r}" + (f" with {number=}" if number else "")
+        )
+    if len(reports) > 1:
+        raise InputError(
+            f"the members {[report.number for report in reports]} have had the name {name!r}; pass --number"
+        )
+    async with cluster.connect_as_operator() as router:
+        await router.call_leader(
+            LiftExclusions(reports[0].number, reports[0].lift_count), CALL_TIMEOUT_SECONDS
+        )
+        await fetch_shard_counts(router, await fetch_policies(router))
+    return reports[0]
+
+
+async def _fetch_roster(cluster: ClusterDirectory, router: Router) -> Roster:
+    ledger_roster = await fetch_ledger_roster(router, CALL_TIMEOUT_SECONDS)
+    return cluster.read_roster().merge_members(ledger_roster.names or {}, ledger_roster.revocation_ids)
