@@ -24,7 +24,7 @@ The alternatives below were compared by arithmetic, and not built.
 | No block spans two tensors | Blocks over the whole slice | LoRA's zero matrices and constant tensors would get their neighbors' noise. |
 | A step aims at the weights rounded to 16 bits, and all versions share a seed | The exact weights; a seed each | A constant tensor then decodes to the same bits in every version. A rebase subtracts two downloads, and would otherwise add noise to it. |
 
-Anchors can be recomputed, so their loss blocks nothing: the Python client downloads exact weights, and the aggregator starts a new chain.
+Anchors can be recomputed, so their loss blocks nothing: a client downloads exact weights, and the aggregator starts a new chain.
 
 ## Cost
 

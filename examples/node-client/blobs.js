@@ -15,11 +15,20 @@ export function computeDigest(data, length = 32) {
 
 /** Return the version that a task starts from as `{ version, data }`, where `data` is a safetensors file. */
 export function downloadNewestModel(router) {
+  let missingVersion;
   return router.retryCall(async () => {
     const request = { type: "GetModelVersion", starts_task: true, wait_seconds: 30 };
     const model = await router.callGateway(request);
     if (model === null) throw new CallError({ code: "not_found", message: "the aggregator has not published the version that a task needs" });
-    if (model.anchor) return { version: model.version, data: await anchors.downloadVersion(router, model) };
+    try {
+      if (model.anchor) return { version: model.version, data: await anchors.downloadVersion(router, model) };
+    } catch (error) {
+      if (error.code !== "not_found") throw error;
+      // A newer version may have superseded it. If not, the exact weights substitute for the lost blob.
+      const isLost = missingVersion === model.version;
+      missingVersion = model.version;
+      if (!isLost) throw error;
+    }
     const slices = [];
     for (const slice of model.slices ?? [[model.digest, 0, []]]) {
       slices.push(await downloadSlice(router, "model", model.version, slice));
@@ -55,6 +64,7 @@ async function downloadSlice(router, kind, version, [digest, , receiptStores]) {
   const blobName = `${kind}.${version}.${Buffer.from(digest).toString("hex")}`;
   const stores = [...new Set([...receiptStores, ...router.listProcesses("store")])];
   const chunks = [];
+  let notFoundError;
   for (let offset = 0, byteCount = 1; offset < byteCount; ) {
     try {
       const chunk = await router.callProcess(stores[0], { type: "ReadChunk", blob_name: blobName, digest, offset });
@@ -63,7 +73,8 @@ async function downloadSlice(router, kind, version, [digest, , receiptStores]) {
       byteCount = chunk.byte_count;
     } catch (error) {
       stores.shift(); // The next store continues at the same offset.
-      if (stores.length === 0) throw error;
+      if (error.code === "not_found") notFoundError = error;
+      if (stores.length === 0) throw notFoundError ?? error;
     }
   }
   const data = Buffer.concat(chunks);

@@ -12,19 +12,25 @@ from tests.integrations.extras import REPOSITORY_PATH, require_node_client
 require_node_client()
 
 # For each line of input, it prints the digest of the newest version and the kinds of blobs that it has read.
+# The line may name a kind that the stores have lost.
 SCRIPT = """
 import { createInterface } from "node:readline";
 import { readFileSync } from "node:fs";
 import { parse } from "smol-toml";
 import { computeDigest, downloadNewestModel } from "./blobs.js";
+import { CallError } from "./connection.js";
 import { Router } from "./router.js";
 const router = new Router(parse(readFileSync(process.argv[1], "utf-8")));
 const [callProcess, kinds] = [router.callProcess.bind(router), new Set()];
+let lostKind;
 router.callProcess = (name, request) => {
-  kinds.add(request.blob_name.split(".")[0]);
+  const [kind] = request.blob_name.split(".");
+  kinds.add(kind);
+  if (kind === lostKind) return Promise.reject(new CallError({ code: "not_found", message: "lost" }));
   return callProcess(name, request);
 };
-for await (const _ of createInterface(process.stdin)) {
+setTimeout(() => process.exit(1), 120_000);
+for await (lostKind of createInterface(process.stdin)) {
   console.log(computeDigest((await downloadNewestModel(router)).data).toString("hex"), ...kinds);
   kinds.clear();
 }
@@ -51,9 +57,15 @@ def test_node_client_follows_the_anchors_of_every_dtype(tmp_path, start_new_clus
         subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, **options) as process,
         bodega.Client(credentials, bodega.Texts(["a", "b", "c"]), tmp_path / "state") as client,
     ):
+        initial_digest = hashlib.sha256(model_path.read_bytes()).hexdigest()
+        print("anchor", file=process.stdin, flush=True)
+        assert process.stdout.readline().split() == [initial_digest, "difference", "anchor", "model"]
         for task, kind in zip(client.iter_tasks(1), ["anchor", "step", "step"], strict=True):
             expected_digest = hashlib.sha256(encode_tensors(task.load_model())).hexdigest()
             print(file=process.stdin, flush=True)
             assert process.stdout.readline().split() == [expected_digest, "difference", kind]
+            if task.model_version == 0:
+                print("difference", file=process.stdin, flush=True)
+                assert process.stdout.readline().split() == [initial_digest, "difference", "model"]
             list(task.iter_batches())
             assert task.submit(create_tensors()).accepted
