@@ -27,3 +27,18 @@ With two objects swapped, and with the cache stopped, the download was still cor
 The whole download is repeated, because one pipeline of reads spans its blobs. A signature per chunk would avoid that, but costs every honest download a second hash.
 An object's size field can be forged too. It used to trigger the decoding of a rounded slice, so correct bytes with a wrong size passed the digest check and left the last slice undecoded.
 A slice is now decoded after its check, with the size in the ledger. A version of format 1 has no size there, and bypasses the cache.
+
+## Memory of unauthenticated connections (K271)
+
+aiohttp's limits on headers did not bound a connection's memory. The event loop reads up to 256 KB at a time, and goes on reading after a parse error. Each error keeps its read, and a `repr` of it in the message.
+Valid pipelined requests are queued by count, whatever their size. A protocol in front of aiohttp now reads 4 KiB at a time, and aborts a connection with more than 16 KiB of requests whose handling has not begun.
+Resetting a counter at each request would have been shorter, but lets a pipeline fill that queue.
+
+Growth of the peak RSS in MiB, of a process with only the origin, when 100 connections each offer about 1 MiB at once; one run each:
+
+| | Long value | Long name | Invalid bytes | Long URL | Many headers | Pipelined |
+|---|---|---|---|---|---|---|
+| Before | 189 | 190 | 540 | 190 | 108 | 104 |
+| After | 5.4 | 4.2 | 4.2 | 4.8 | 3.0 | 4.7 |
+
+As for TLS handshakes, only the descriptor limit and the handshake timeout bound the number of such connections.

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import re
+from typing import cast
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
@@ -18,6 +19,8 @@ logger = logging.getLogger(__name__)
 logger.addFilter(lambda record: not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError)))
 
 _MAX_HEADER_COUNT, _MAX_HEADER_BYTES = 48, 1024
+_MAX_QUEUED_BYTES = 16 * 1024  # Of a connection's requests whose handling has not begun.
+_READ_BYTES = 4096  # aiohttp keeps several copies of a read that it cannot parse.
 _MAX_RESPONSE_COUNT = 256  # In progress. Each holds about one chunk.
 _RESPONSE_TIMEOUT_SECONDS = 60.0
 _CACHEABLE_HEADERS = {"Cache-Control": "public, max-age=31536000, immutable"}
@@ -28,12 +31,48 @@ _match_path = re.compile(
 ).fullmatch
 
 
+class _BoundedConnection(asyncio.BufferedProtocol):
+    """Limits the bytes that aiohttp holds for a peer, and the time until its first request."""
+
+    def __init__(self, handler: web.RequestHandler) -> None:
+        self._handler = handler
+        self._buffer, self._queued_bytes = bytearray(_READ_BYTES), bytearray()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._timer = asyncio.get_running_loop().call_later(HANDSHAKE_TIMEOUT_SECONDS, self._transport.abort)
+        self._handler.connection_made(transport)
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self._timer.cancel()
+        self._handler.connection_lost(error)
+
+    def get_buffer(self, size_hint: int) -> bytearray:
+        return self._buffer
+
+    def buffer_updated(self, byte_count: int) -> None:
+        if len(self._queued_bytes) + byte_count > _MAX_QUEUED_BYTES:
+            self._transport.abort()
+            return
+        self._queued_bytes += (data := bytes(self._buffer[:byte_count]))
+        self._handler.data_received(data)
+
+    def pause_writing(self) -> None:
+        self._handler.pause_writing()
+
+    def resume_writing(self) -> None:
+        self._handler.resume_writing()
+
+    def start_request(self) -> None:
+        self._timer.cancel()
+        del self._queued_bytes[: self._queued_bytes.find(b"\r\n\r\n") + 4]
+
+
 class CacheOrigin:
     def __init__(self, router: Router) -> None:
         self.object_count = 0
         self._router = router
         self._response_slots = asyncio.Semaphore(_MAX_RESPONSE_COUNT)
-        self._first_request_timers: dict[web.RequestHandler, asyncio.TimerHandle] = {}
         self._server = web.Server(
             self._answer_request,
             access_log=None,
@@ -46,19 +85,14 @@ class CacheOrigin:
         )
 
     def create_protocol(self) -> asyncio.Protocol:
-        def close_silent_connection() -> None:
-            del self._first_request_timers[handler]
-            handler.force_close()
-
-        handler, loop = self._server(), asyncio.get_running_loop()
-        self._first_request_timers[handler] = loop.call_later(
-            HANDSHAKE_TIMEOUT_SECONDS, close_silent_connection
-        )
-        return handler
+        # uvloop ignores `get_buffer` in a subclass of asyncio.Protocol.
+        return cast(asyncio.Protocol, _BoundedConnection(self._server()))
 
     async def _answer_request(self, request: web.BaseRequest) -> web.Response:
-        if timer := self._first_request_timers.pop(request.protocol, None):
-            timer.cancel()
+        if request.transport and isinstance(
+            connection := request.transport.get_protocol(), _BoundedConnection
+        ):
+            connection.start_request()
         match, store = _match_path(request.path), request.headers.get(STORE_HEADER, "")
         if request.method != "GET" or match is None:
             return _create_error(404, f"expected GET {CACHE_PATH_PREFIX}/BLOB_NAME/TOKEN/CHUNK_INDEX")
