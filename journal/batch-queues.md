@@ -8,7 +8,9 @@ A task of 4,096 short chats takes about 40 minutes with a 135M model on two CPU 
 ## One way to stop
 
 Every connector already asks `task.is_over` before a step, and finishes the records that it has split. Signals, the deadline and the time limit only make that true. No connector has its own handler or timer.
-On ranks other than 0 the signals do nothing, and rank 0 stops all ranks at one step.
+On ranks other than 0 a signal sets a flag, which the next collective delivers, and rank 0 stops all ranks at one step.
+Python runs no handler within a collective, so one long broadcast hid the signal while rank 0 waited for records or for the service (K272). During those waits a thread of rank 0 now starts a collective every 0.2 s.
+`signal.set_wakeup_fd` would need no polling, but a process has only one such descriptor, and asyncio uses it.
 
 | Decision | Alternative | Why |
 |---|---|---|

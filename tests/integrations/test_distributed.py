@@ -7,6 +7,7 @@ import sys
 
 import pytest
 
+import bodega
 from tests.integrations.counting import RECORD_COUNT
 from tests.integrations.extras import REPOSITORY_PATH, require_modules
 
@@ -61,6 +62,16 @@ def test_statistics_do_not_count_the_substitute_for_an_empty_batch(counting_clus
 def test_sigterm_to_rank_1_stops_all_ranks_after_the_step(counting_cluster, counting_run, tmp_path):
     run_ranks("signaled_member", get_credentials_path(counting_cluster), tmp_path)
     assert sum(map(bool, counting_run.fetch_counts())) == 2
+
+
+def test_sigterm_to_rank_1_interrupts_the_waits_of_rank_0(counting_cluster, tmp_path):
+    (records_path := tmp_path / "records.jsonl").write_text('{"text": "claimed by another client"}\n')
+    with bodega.Client(counting_cluster.credentials, [records_path], tmp_path / "other") as client:
+        task = next(client.iter_tasks())
+        assert list(task.iter_batches(auto_mark=False))
+        output = run_ranks("waiting_member", get_credentials_path(counting_cluster), records_path, tmp_path)
+    assert "rank 0 stopped" in output
+    assert "rank 1 stopped" in output
 
 
 def test_random_tasks_are_exact_on_three_ranks(counting_cluster, counting_run, tmp_path):

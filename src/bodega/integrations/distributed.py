@@ -7,7 +7,9 @@ runs it, and all get its result or its error.
 import contextlib
 import datetime
 import pickle
+import threading
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Self, TypeAlias, TypeVar
 
 import torch.distributed
@@ -22,6 +24,7 @@ ResultT = TypeVar("ResultT")
 
 # Rank 0 may wait for ever for the service or for contested records. A rank that dies closes its sockets.
 _COLLECTIVE_TIMEOUT = datetime.timedelta(days=365)
+_STOP_POLL_SECONDS = 0.2
 
 
 class Ranks:
@@ -61,6 +64,32 @@ class Ranks:
         if error is not None:
             raise error
         return _decode_outcome(messages[0])
+
+    def wait_on_first(self, function: Callable[[], ResultT]) -> ResultT:
+        """Like `call_on_first`, but stop requests reach rank 0 during `function`, which has no collective.
+
+        Python runs no signal handler within a collective, so the other ranks wait in a series of short ones.
+        """
+        if self.count == 1:
+            return function()
+        has_returned = threading.Event()
+
+        def poll_stop_requests() -> None:
+            while not self.gather_values(self.index == 0 and has_returned.wait(_STOP_POLL_SECONDS))[0]:
+                pass
+
+        def call_while_polling() -> ResultT:
+            with ThreadPoolExecutor(1, "bodega-stop-requests") as executor:
+                polling = executor.submit(poll_stop_requests)
+                try:
+                    return function()
+                finally:
+                    has_returned.set()
+                    polling.result()
+
+        if self.index:
+            poll_stop_requests()
+        return self.call_on_first(call_while_polling)
 
     def call_on_all(self, function: Callable[[], ResultT]) -> list[ResultT]:
         """Run `function` on every rank, and return all results. If it raises on one, every rank raises."""
@@ -139,6 +168,10 @@ class DistributedTask:
         """Return `function(task)` of rank 0 on every rank."""
         return self.ranks.call_on_first(lambda: function(self.local_task))
 
+    def wait_on_task(self, function: Callable[[Task], ResultT]) -> ResultT:
+        """Like `call_task`, for a `function` whose wait ends when the client is stopped."""
+        return self.ranks.wait_on_first(lambda: function(self.local_task))
+
     def stop(self) -> None:
         """See `Task.stop`. It takes effect when rank 0 calls it."""
         if self.local_task is not None:
@@ -172,13 +205,14 @@ class DistributedClient:
 
     def __enter__(self) -> Self:
         def open_client() -> None:
-            self.client = self._resources.enter_context(self._create_client())
-            self._ranks.stop_client = self.client.stop
+            client = self._create_client()
+            self._ranks.stop_client = client.stop
+            self.client = self._resources.enter_context(client)
 
         with contextlib.ExitStack() as handlers:
             if self._stop_on_signals and self._ranks.index:  # Rank 0 stops all ranks at the same step.
                 handlers.enter_context(handle_stop_signals(self._ranks.request_stop))
-            self._ranks.call_on_first(open_client)
+            self._ranks.wait_on_first(open_client)
             self._resources.push(handlers.pop_all())
         return self
 
@@ -198,6 +232,6 @@ class DistributedClient:
             local_task = next(tasks, None)
             return local_task.update_id if local_task else None
 
-        while update_id := self._ranks.call_on_first(start_task):
+        while update_id := self._ranks.wait_on_first(start_task):
             yield DistributedTask(self._ranks, update_id, local_task)
             self._ranks.gather_values(None)  # Delivers a stop request that followed the task's last step.

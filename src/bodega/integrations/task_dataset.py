@@ -58,7 +58,7 @@ class TaskDataset(Dataset[Any]):
         self._dataset_number = self._account.open_dataset(task)
         context = contextvars.copy_context()
         self._set_windows(
-            *self._task.call_task(lambda task: context.run(self._read_windows, task, split_row))
+            *self._task.wait_on_task(lambda task: context.run(self._read_windows, task, split_row))
         )
 
     def __len__(self) -> int:
