@@ -19,7 +19,7 @@ from torch.nn import functional
 
 from bodega.integrations.divergence import find_divergence
 
-STEP_COUNTS = (1, 2, 4, 6, 12, 24, 64)
+STEP_COUNTS = (1, 2, 3, 4, 6, 12, 24, 64)
 
 
 def record_task(name, model, optimizer, compute_loss, batches, held_out, term_count, warmup_steps=1):
@@ -102,7 +102,7 @@ def print_report(paths):
         rise = (final_loss - initial_loss) / abs(initial_loss)
         kind = "honest" if rise <= 0.5 else "worse" if rise <= 2 else "diverged"
         sizes = np.full(len(losses), term_count)
-        is_refused = find_divergence(np.array(losses), sizes, sizes) is not None
+        is_refused = find_divergence(np.array(losses), sizes, sizes, is_token_loss="gpt2" in name) is not None
         counts[kind, name if len(losses) > 3 else "under 4 steps"] += (is_refused, 1)
     for (kind, name), (refused_count, task_count) in sorted(counts.items()):
         print(f"{kind}, {name}: {refused_count} of {task_count} refused")

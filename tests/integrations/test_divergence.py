@@ -8,9 +8,9 @@ import pytest
 from bodega.integrations.divergence import find_divergence
 
 
-def is_refused(losses, sizes):
+def is_refused(losses, sizes, is_token_loss=True):
     sizes = np.broadcast_to(sizes, len(losses))
-    return find_divergence(np.array(losses, float), sizes, sizes) is not None
+    return find_divergence(np.array(losses, float), sizes, sizes, is_token_loss=is_token_loss) is not None
 
 
 @pytest.mark.parametrize(
@@ -18,6 +18,8 @@ def is_refused(losses, sizes):
     [
         pytest.param([1.0, 9.3, 14.9, 43.8, 15.7, 44.4], 64, id="distilgpt2 with AdamW at 0.03"),
         pytest.param([4.59, 323, 1030, 235], 32, id="distilgpt2 with SGD at 0.3"),
+        pytest.param([4.59, 323], 32, id="two steps"),
+        pytest.param([4.59, 323, 1030], 32, id="three steps"),
         pytest.param([4.0] * 70 + [30.0] * 30, 512, id="late divergence"),
         pytest.param([4, 40, math.inf, 40, math.nan, 40], 512, id="with overflows"),
         pytest.param([10.0**exponent for exponent in range(12)], 1, id="exponential, one item per step"),
@@ -32,6 +34,10 @@ def test_diverged_task_is_refused(losses, sizes):
     [
         pytest.param([], 1, id="no step"),
         pytest.param([1e9], 512, id="one step"),
+        pytest.param([0.05, 12], 512, id="two steps, memorized first batch"),
+        pytest.param([4, 400], [32, 1], id="two steps, outlier in a last batch of one item"),
+        pytest.param([40, 2000], [10, 500], id="two steps, sum over more tokens"),
+        pytest.param([4, 400, 4], 512, id="three steps, spike that ends"),
         pytest.param([0.0] * 8, 8, id="zero"),
         pytest.param([0.05, 5, 6, 5, 7, 6], 512, id="memorized first batch"),
         pytest.param([4, 40, 90, 30, 9, 5, 4, 4], 512, id="spike that ends"),
@@ -44,6 +50,10 @@ def test_diverged_task_is_refused(losses, sizes):
 )
 def test_honest_task_is_not_refused(losses, sizes):
     assert not is_refused(losses, sizes)
+
+
+def test_outlier_in_a_regression_of_two_steps_is_not_refused():
+    assert not is_refused([554, 59945], 32, is_token_loss=False)
 
 
 @pytest.mark.parametrize("batch_size", [1, 2, 8])

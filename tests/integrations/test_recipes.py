@@ -6,6 +6,7 @@ import shutil
 from pathlib import Path
 
 import msgspec
+import numpy as np
 import pytest
 
 import bodega
@@ -30,6 +31,8 @@ from bodega.integrations.pytorch import TaskDataset  # noqa: E402
 from bodega.integrations.recipes import load_recipe  # noqa: E402
 from bodega.integrations.recipes.encoding import encode_record  # noqa: E402
 from bodega.integrations.recipes.loading import build_recipe, describe_recipe_model  # noqa: E402
+from bodega.integrations.recipes.sample_losses import has_loss_risen  # noqa: E402
+from bodega.integrations.recipes.trainer import RecipeTrainer  # noqa: E402
 from tests.integrations.chat_model import create_chat_model, create_tokenizer  # noqa: E402
 
 NAME, COMMIT = "HuggingFaceTB/SmolLM2-135M-Instruct", "1" * 40
@@ -191,6 +194,48 @@ def test_wrapped_split_row_uses_the_tagged_field_and_a_direct_call_must_name_it(
         with pytest.raises(bodega.InputError, match="text_field is unknown"):
             loaded.split_row(row)
     assert loaded.split_row(row, text_field="clean") == expected
+
+
+@pytest.mark.parametrize("record_count", [1, 40])
+def test_diverged_recipe_task_is_refused_with_advice_for_recipes(monkeypatch, record_count):
+    write_chats(f"{index} of {record_count}" for index in range(record_count))
+    create_optimizer = RecipeTrainer._create_optimizer
+
+    def create_ascending_optimizer(trainer, parameters):
+        optimizer = create_optimizer(trainer, parameters)
+        optimizer.param_groups[0].update(lr=0.03, maximize=True)
+        return optimizer
+
+    def scale_logits(module, _, output):
+        """The random base model's logits are too small for an adapter to raise its loss by much."""
+        is_head = isinstance(module, torch.nn.Linear) and module.out_features == vocabulary_size
+        return 30 * output if is_head else None
+
+    vocabulary_size = create_chat_model().config.vocab_size
+    with torch.nn.modules.module.register_module_forward_hook(scale_logits):
+        with monkeypatch.context() as patch:
+            patch.setattr(RecipeTrainer, "_create_optimizer", create_ascending_optimizer)
+            error = train_rows(expected_exit_code=2)["error"]
+        assert re.search(r"has diverged.*optimizer\.learning_rate below 0\.001", error)
+        assert "allow_rising_loss" not in error
+        assert train_rows()["trained_record_count"] == record_count
+
+
+@pytest.mark.parametrize(
+    ("rises", "label_count", "is_refused"),
+    [
+        ([], 30, False),
+        ([1], 30, True),
+        ([float("nan")], 30, True),
+        ([2, 2, 2, -1], 30, True),
+        ([2, 2, 2, -1], 1, False),
+        ([9, 9, 0, 0], 30, False),
+        ([1, 1, 1, -4], 30, False),
+    ],
+)
+def test_most_sequences_and_their_mean_must_rise(rises, label_count, is_refused):
+    sample, losses = [{"labels": [-100] * 9 + [1] * label_count}] * len(rises), np.full(len(rises), 5.0)
+    assert has_loss_risen(sample, losses, losses + rises) is is_refused
 
 
 def test_a_malformed_record_is_refused_or_declined():

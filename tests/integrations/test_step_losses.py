@@ -1,5 +1,5 @@
 # ruff: noqa: E402
-"""`train_model` and `train_task` refuse a task whose training has diverged."""
+"""`train_model`, `train_task` and `submit_weights` refuse a task whose training has diverged."""
 
 import dataclasses
 import functools
@@ -15,7 +15,14 @@ import torch
 
 import bodega
 from bodega.integrations.huggingface import train_task
-from bodega.integrations.pytorch import train_model
+from bodega.integrations.pytorch import (
+    PaddingCollator,
+    TaskDataset,
+    iter_steps,
+    load_weights,
+    submit_weights,
+    train_model,
+)
 from tests.integrations.counting import RECORD_COUNT
 from tests.integrations.counting_model import CountingModel
 from tests.integrations.distributed_member import create_arguments
@@ -49,8 +56,23 @@ def train_with_pytorch(task, model, transform=encode_row, **options):
     )
 
 
-@pytest.fixture(params=["train_model", "train_task"])
+def train_with_own_loop(task, model, transform=encode_row, **options):
+    load_weights(task, model)
+    dataset, optimizer = TaskDataset(task, transform), torch.optim.SGD(model.parameters(), lr=1)
+    options |= {"batch_size": 2, "accumulation_steps": 2, "collate_fn": PaddingCollator()}
+    for batches in iter_steps(dataset, optimizer, **options):
+        for batch in batches:
+            loss = model(batch["input_ids"], batch["labels"])["loss"]
+            loss /= len(batches)
+            loss.backward()
+        optimizer.step()
+    return submit_weights(task, model)
+
+
+@pytest.fixture(params=["train_model", "train_task", "iter_steps"])
 def train_records(request, tmp_path):
+    if request.param == "iter_steps":
+        return train_with_own_loop
     if request.param == "train_model":
         return train_with_pytorch
     args = dataclasses.replace(create_arguments(tmp_path), eval_strategy="no")
@@ -68,10 +90,18 @@ def test_diverged_task_is_refused_and_can_be_trained_again(counting_run, tasks, 
     model.set_losses(4, 40)
     with pytest.raises(bodega.InputError, match=r"from 4 to a median of 40 .* Lower the learning rate"):
         train_records(task, model)
+    with pytest.raises(bodega.InputError, match="has diverged"):
+        submit_weights(task, model)
     assert counting_run.fetch_counts() == [0] * RECORD_COUNT
     model.set_losses(4, 40)
     assert train_records(task, model, allow_rising_loss=True).record_count == 16
     assert list(filter(None, counting_run.fetch_counts())) == [1] * 16
+
+
+def test_diverged_task_of_two_steps_is_refused(counting_run, train_records):
+    (model := ScriptedLossModel()).set_losses(4, 400)
+    with counting_run.create_client() as client, pytest.raises(bodega.InputError, match="last 1 of 2 steps"):
+        train_records(next(client.iter_tasks(8)), model)
 
 
 def test_return_to_the_loss_of_the_previous_task_is_accepted(tasks, train_records):

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 _MIN_FINAL_STEP_COUNT = 3
 _MIN_LOSS_RATIO = 3.0
+_MIN_SHORT_TASK_LOSS_RATIO = 10.0  # Two or three steps give no estimate of the variation between batches.
 # A reference loss counts as at least this. A batch of memorized text has a cross-entropy near 0, and the next
 # batch may have 7 at the same weights.
 _MIN_REFERENCE_LOSS = 3.0
@@ -31,6 +32,8 @@ def find_divergence(
     sizes: NDArray[np.float64],
     term_counts: NDArray[np.float64],
     previous_loss: float = 0.0,
+    *,
+    is_token_loss: bool = False,
 ) -> Divergence | None:
     """Compare the last quarter of the steps with the first 1, 2, 4, ... steps.
 
@@ -42,7 +45,8 @@ def find_divergence(
     losses, sizes, term_counts = losses[is_finite], sizes[is_finite], term_counts[is_finite]
     final_step_count = max(_MIN_FINAL_STEP_COUNT, len(losses) // 4)
     if len(losses) <= final_step_count:
-        return None
+        # One outlier can multiply a regression's loss by any factor, unlike a cross-entropy over tokens.
+        return _find_short_divergence(losses, sizes, term_counts, previous_loss) if is_token_loss else None
     lower_quartile, final_loss = np.quantile(losses[-final_step_count:], [0.25, 0.5], method="lower")
     magnitudes = np.maximum(np.abs(losses), _MIN_REFERENCE_LOSS)
     # A loss that is declared as a mean may still be a sum over tokens, which grows with the batch.
@@ -61,3 +65,19 @@ def find_divergence(
         if math.log(final_loss / reference_loss) > min_log_ratio:
             return Divergence(float(losses[0]), float(final_loss), final_step_count)
     return None
+
+
+def _find_short_divergence(
+    losses: NDArray[np.float64],
+    sizes: NDArray[np.float64],
+    term_counts: NDArray[np.float64],
+    previous_loss: float,
+) -> Divergence | None:
+    """Compare the smallest loss after the first step with that step's, which is of the initial weights."""
+    if len(losses) < 2:
+        return None
+    reference_loss = max(max(abs(losses[0]), _MIN_REFERENCE_LOSS) * sizes.max() / sizes[0], previous_loss)
+    min_ratio = _MIN_SHORT_TASK_LOSS_RATIO * math.exp(_SMALL_SAMPLE_LOG_RATIO / term_counts.min())
+    if losses[1:].min() <= min_ratio * reference_loss:
+        return None
+    return Divergence(float(losses[0]), float(np.median(losses[1:])), len(losses) - 1)

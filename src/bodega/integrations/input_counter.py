@@ -1,8 +1,11 @@
-"""Counts the rows that a member's own loop passes to its model. It reads shapes, never values."""
+"""Counts the rows that a member's own loop passes to its model, and keeps the losses that the model returns.
+
+It reads no value from the device.
+"""
 
 import contextlib
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 import torch
@@ -13,32 +16,23 @@ _HOOK_ID = -1  # With a new id from `register_forward_pre_hook`, each iteration 
 
 
 class InputCounter:
-    """`shapes` has the shape of the first input of each call of the model that records gradients."""
+    """`shapes` has the shape of the first input of each call of the model that records gradients.
+
+    `losses` has the scalar under the key "loss" of each such call that returns one, as Transformers does.
+    """
 
     def __init__(self, before_call: Callable[[], None]) -> None:
         self._before_call = weakref.WeakMethod(before_call)  # Its owner refers to this counter.
         self.shapes: list[tuple[int, ...]] = []
+        self.losses: list[torch.Tensor] = []
 
     @contextlib.contextmanager
     def observe_model(self, model: torch.nn.Module) -> Iterator[None]:
-        hooks = model._forward_pre_hooks
-
-        def get_other_hooks() -> dict[int, Any]:
-            return {hook_id: hook for hook_id, hook in hooks.items() if hook_id != _HOOK_ID}
-
-        # A call of the model uses `items`. TorchScript, copies and pickles do not get the hook.
-        vars(hooks).update(
-            values=lambda: get_other_hooks().values(),
-            __reduce_ex__=lambda _: (type(hooks), (get_other_hooks(),)),
-        )
-        model._forward_pre_hooks_with_kwargs[_HOOK_ID] = True
-        hooks[_HOOK_ID] = self._record_call
-        try:
+        with (
+            _install_hook(self._record_call, model._forward_pre_hooks, model._forward_pre_hooks_with_kwargs),
+            _install_hook(self._record_loss, model._forward_hooks, model._forward_hooks_with_kwargs),
+        ):
             yield
-        finally:
-            if hooks.get(_HOOK_ID) == self._record_call:  # Otherwise a later loop has replaced it.
-                del hooks[_HOOK_ID], model._forward_pre_hooks_with_kwargs[_HOOK_ID]
-                vars(hooks).clear()
 
     def _record_call(self, _: object, arguments: tuple[Any, ...], options: dict[str, Any]) -> None:
         if not torch.compiler.is_compiling() and torch.is_grad_enabled():
@@ -46,3 +40,31 @@ class InputCounter:
                 before_call()
             shape = find_first_shape(arguments) or find_first_shape(options)
             self.shapes += [shape] if shape else []
+
+    def _record_loss(self, _model: object, _arguments: object, _options: object, output: object) -> None:
+        if not torch.compiler.is_compiling() and isinstance(output, Mapping):
+            loss = output.get("loss")
+            if type(loss) is torch.Tensor and loss.numel() == 1 and loss.requires_grad:
+                # The loop may scale the original in place.
+                self.losses.append(loss.detach().reshape(()).to(torch.float32, copy=True))
+
+
+@contextlib.contextmanager
+def _install_hook(
+    hook: Callable[..., None], hooks: dict[int, Any], kwargs_flags: dict[int, bool]
+) -> Iterator[None]:
+    def get_other_hooks() -> dict[int, Any]:
+        return {hook_id: other_hook for hook_id, other_hook in hooks.items() if hook_id != _HOOK_ID}
+
+    # A call of the model uses `items`. TorchScript, copies and pickles do not get the hook.
+    vars(hooks).update(
+        values=lambda: get_other_hooks().values(),
+        __reduce_ex__=lambda _: (type(hooks), (get_other_hooks(),)),
+    )
+    kwargs_flags[_HOOK_ID], hooks[_HOOK_ID] = True, hook
+    try:
+        yield
+    finally:
+        if hooks.get(_HOOK_ID) == hook:  # Otherwise a later loop has replaced it.
+            del hooks[_HOOK_ID], kwargs_flags[_HOOK_ID]
+            vars(hooks).clear()

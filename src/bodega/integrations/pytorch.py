@@ -48,6 +48,7 @@ def iter_steps(
     drop_last: bool = False,
     collate_fn: Collator | None = None,
     count_tokens: TokenCounter | None = None,
+    allow_rising_loss: bool = False,
     **loader_options: Any,
 ) -> Generator[StepBatches, None, None]:
     """Yield the batches of each optimizer step as a list, with the gradients cleared.
@@ -59,6 +60,7 @@ def iter_steps(
     `drop_last` is ignored if it would drop every record. The last steps finish the records that span several
     steps, even after the task is stopped. With a `batch_sampler`, `batch_size` applies only to those steps.
     `count_tokens(batch)` replaces the items' own token counts. `loader_options` are passed to DataLoader.
+    If the model returns a "loss" that has diverged, `submit_weights` raises, unless `allow_rising_loss`.
     """
     if bool(shuffle) + (sampler is not None) + (batch_sampler is not None) > 1:
         raise InputError("pass only one of shuffle, sampler and batch_sampler")
@@ -79,7 +81,7 @@ def iter_steps(
         separates_fillers=True,  # Only a whole iteration's gradients can be set to 0.
         **loader_options,
     )
-    tracker = StepTracker(dataset.task, loader, optimizer)
+    tracker = StepTracker(dataset.task, loader, optimizer, allow_rising_loss)
     if not dataset:
         return
     if batch_sampler is None:

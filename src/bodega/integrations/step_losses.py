@@ -21,26 +21,38 @@ class StepLosses:
 
     def __init__(self, *, is_summed: bool = False) -> None:
         self._is_summed = is_summed
-        self._losses: list[torch.Tensor] = []
-        self._sizes: list[int] = []
-        self._term_counts: list[int] = []
+        # The loss, the size, the term count, and whether the terms are tokens.
+        self._steps: list[tuple[torch.Tensor | None, int, int, bool]] = []
 
-    def add_step(self, batches: Sequence[CollatedBatch], loss: torch.Tensor) -> None:
-        """The mean of `loss` over the ranks is the step's loss. A step that a GradScaler skips counts too."""
-        self._losses.append(loss.detach().reshape(()).to(torch.float32, copy=True))
-        self._sizes.append(size := sum(batch.token_count or len(batch.indexes) for batch in batches))
+    def add_step(self, batches: Sequence[CollatedBatch], loss: torch.Tensor | None) -> None:
+        """The mean of `loss` over the ranks is the step's loss. A step that a GradScaler skips counts too.
+
+        A step whose `loss` is None on any rank is ignored.
+        """
+        if loss is not None:
+            loss = loss.detach().reshape(()).to(torch.float32, copy=True)
+        size = sum(batch.token_count or len(batch.indexes) for batch in batches)
         # A float beside the tokens may be a regression target, whose loss has one term per item.
         has_floats = any(has_float_tensor(batch.data) for batch in batches)
-        self._term_counts.append(sum(len(batch.indexes) for batch in batches) if has_floats else size)
+        item_count = sum(len(batch.indexes) for batch in batches)
+        term_count = item_count if has_floats else size
+        self._steps.append((loss, size, term_count, term_count > item_count))
 
     def check_divergence(self, model: torch.nn.Module, ranks: Ranks) -> None:
         """Raise InputError on every rank if the training has diverged. It reads the device once."""
-        own_losses = torch.stack(self._losses).tolist() if self._losses else []
-        rank_values = ranks.gather_values((own_losses, self._sizes, self._term_counts))
+        own_values = np.array([(np.nan, *counts) for _, *counts in self._steps]).reshape(-1, 4).T
+        if tensors := {index: loss for index, (loss, *_) in enumerate(self._steps) if loss is not None}:
+            own_values[0, list(tensors)] = torch.stack(list(tensors.values())).tolist()
+        rank_values = ranks.gather_values(own_values)
+        step_count = min(values.shape[1] for values in rank_values)
         with np.errstate(invalid="ignore"):  # The ranks may have infinities of both signs.
-            losses, sizes, term_counts = np.array(rank_values, np.float64).sum(axis=0)
+            losses, sizes, term_counts, token_flags = np.sum(
+                [values[:, :step_count] for values in rank_values], axis=0
+            )
         losses /= ranks.count * (sizes if self._is_summed else 1)
-        if divergence := find_divergence(losses, sizes, term_counts, _previous_losses.get(model, 0.0)):
+        previous_loss, is_token_loss = _previous_losses.get(model, 0.0), bool(token_flags.all())
+        divergence = find_divergence(losses, sizes, term_counts, previous_loss, is_token_loss=is_token_loss)
+        if divergence:
             raise InputError(
                 f"the training has diverged: its loss{' per token or item' if self._is_summed else ''} rose "
                 f"from {divergence.initial_loss:.3g} to a median of {divergence.final_loss:.3g} in the last "

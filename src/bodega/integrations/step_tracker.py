@@ -45,7 +45,10 @@ skips batches on purpose, say so in their iteration:
 class StepTracker:
     """Its step hooks are never removed, so that a step outside the loop, or in a later task, is refused."""
 
-    def __init__(self, task: AnyTask, loader: StepLoader, optimizer: torch.optim.Optimizer) -> None:
+    def __init__(
+        self, task: AnyTask, loader: StepLoader, optimizer: torch.optim.Optimizer, allow_rising_loss: bool
+    ) -> None:
+        self._allow_rising_loss = allow_rising_loss
         self._task = as_distributed_task(task)
         self._loader = loader
         self._account = get_account(task)
@@ -183,6 +186,15 @@ class StepTracker:
         if (was_zeroed := _read_host_flag(was_zeroed)) is True:
             raise InputError(_ZEROED_MESSAGE)
         self._has_zeroed_gradients = self._has_zeroed_gradients | was_zeroed
+        if not self._allow_rising_loss:
+            self._record_loss(iteration)
+
+    def _record_loss(self, iteration: Iteration) -> None:
+        """The loss is unknown if the model returns none, or if a call may be of an untrained batch."""
+        losses = iteration.inputs.losses
+        is_known = losses and len(iteration.list_trained_positions()) == len(iteration.batches)
+        batches, loss = (iteration.batches, torch.stack(losses).mean()) if is_known else ([], None)
+        self._account.step_losses[self._attempt_number].add_step(batches, loss)
 
     def _finish_step(self, optimizer: torch.optim.Optimizer, *_: object) -> None:
         if self._step_depth == 1 and (iteration := self._iteration) is not None:

@@ -4,6 +4,7 @@ An attempt starts at a load, and an update covers only the marks of the current 
 the attempt if it was loaded before the attempt's first mark, and no checkpoint has overwritten it since.
 """
 
+import collections
 import contextlib
 import dataclasses
 import functools
@@ -17,6 +18,7 @@ from bodega.client.task import Task
 from bodega.client.training.batch import TaskRecords
 from bodega.integrations.distributed import AnyTask, as_distributed_task
 from bodega.integrations.model_tensors import list_trainable_parameters, unwrap_model
+from bodega.integrations.step_losses import StepLosses
 from bodega.protocol.errors import InputError
 
 _READ_BATCH_SIZE = 256
@@ -44,6 +46,9 @@ class TaskAccount:
     def __init__(self, records: TaskRecords | None) -> None:
         self.dataset_number = 0  # Of the only dataset that may still be used.
         self.loop_finalizers = records.loop_finalizers if records else []
+        self.step_losses = collections.defaultdict[int, StepLosses](
+            StepLosses
+        )  # Of `iter_steps`, by attempt.
         self._attempt_number = 0
         self._get_records = weakref.ref(records) if records else lambda: None
         self._loads: weakref.WeakKeyDictionary[torch.nn.Module, _Load] = weakref.WeakKeyDictionary()

@@ -5,6 +5,7 @@ import dataclasses
 import warnings
 import weakref
 from collections.abc import Callable
+from contextlib import AbstractContextManager
 from typing import Any, Literal, NamedTuple
 
 import torch
@@ -69,6 +70,7 @@ def train_model(
     autocast_dtype: torch.dtype | None = None,
     scaler: Any = None,
     after_step: Callable[[StepResult], object] | None = None,
+    training_context: Callable[[TaskDataset], AbstractContextManager[object]] = contextlib.nullcontext,
     count_tokens: TokenCounter | None = None,
     allow_rising_loss: bool = False,
     wait: bool = True,
@@ -83,6 +85,7 @@ def train_model(
     task. `loss_reduction` says whether `compute_loss` returns the mean or the sum over its batch; a step's
     gradient is that of the mean or the sum over all of its batches and ranks. `autocast_dtype=torch.float16`
     implies a GradScaler, unless `scaler` is given. `after_step` may log, evaluate, or call `task.stop()`.
+    The steps run inside `training_context(dataset)`, which may evaluate the initial and the final weights.
     A task whose loss has diverged raises InputError instead of being submitted, unless `allow_rising_loss`.
 
     `transform`, `split_row` and `pack_length` are those of TaskDataset, `wait` is that of `submit_weights`,
@@ -111,10 +114,12 @@ def train_model(
             **loader_options,
         )
         plan = loader.plan_steps(shuffle=shuffle, drop_last=drop_last, max_steps=max_steps)
-        for pass_plan in loader.iter_passes(plan):
-            if not dataset.trained_item_count:
-                trainer.create_optimizer(len(pass_plan))
-            trainer.train_plan(loader, pass_plan)
+        # The attempt is abandoned even if `training_context` suppresses the exception.
+        with training_context(dataset), abandon_on_error(task, "train_model"):
+            for pass_plan in loader.iter_passes(plan):
+                if not dataset.trained_item_count:
+                    trainer.create_optimizer(len(pass_plan))
+                trainer.train_plan(loader, pass_plan)
         if not allow_rising_loss:
             trainer.step_losses.check_divergence(model, distributed_task.ranks)
     return submit_weights(task, model, wait=wait)

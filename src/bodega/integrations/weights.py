@@ -33,6 +33,7 @@ from bodega.integrations.sharding import (
     check_sharding,
     distribute_tensor,
 )
+from bodega.integrations.step_losses import StepLosses
 from bodega.integrations.task_account import get_account, get_records
 from bodega.integrations.wrappers import check_rank_count
 from bodega.protocol.errors import InputError
@@ -86,7 +87,7 @@ def _load_model(task: AnyTask, model: torch.nn.Module, starts_attempt: bool) -> 
         return _describe_layout(arrays), task.model_metadata
 
     with torch.no_grad():
-        layout, metadata = task.call_task(fetch_weights)
+        layout, metadata = task.wait_on_task(fetch_weights)
         tensors: NamedTensors = {}
         task.ranks.call_on_all(lambda: tensors.update(_match_tensors(model, layout)))
         get_account(task).record_load(task, model, starts_attempt)
@@ -136,6 +137,9 @@ def submit_weights(
             )
 
     task.ranks.call_on_all(lambda: check_frozen_tensors(model))
+    with abandon_on_error(task, "submit_weights"):
+        step_losses = account.step_losses.pop(account.attempt_number, StepLosses())
+        step_losses.check_divergence(model, task.ranks)
     future = None
 
     def submit_delta(task: Task, read_tensor: TensorReader) -> SubmitResult | None:

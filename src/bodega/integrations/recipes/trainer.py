@@ -1,7 +1,9 @@
 """The trainer of `bodega train` in a run that has a recipe."""
 
+import contextlib
 import functools
 import time
+from collections.abc import Iterator
 from typing import Any
 
 import torch
@@ -11,7 +13,9 @@ from bodega.client.task import Task
 from bodega.integrations.collation import PaddingCollator
 from bodega.integrations.recipes.encoding import RecordEncoder
 from bodega.integrations.recipes.loading import LoadedRecipe
+from bodega.integrations.recipes.sample_losses import has_loss_risen, measure_losses, select_sample
 from bodega.integrations.task_account import get_records
+from bodega.integrations.task_dataset import TaskDataset
 from bodega.integrations.training import StepResult, train_model
 from bodega.protocol.errors import InputError
 
@@ -60,6 +64,8 @@ class RecipeTrainer:
                 max_grad_norm=self._recipe.optimizer.max_grad_norm,
                 autocast_dtype=torch.bfloat16 if has_bfloat16 else None,
                 after_step=record_step,
+                training_context=self._refuse_divergence,
+                allow_rising_loss=True,  # `_refuse_divergence` replaces the weaker check of the step losses.
                 pin_memory=self.device.type == "cuda",
             )
         except torch.OutOfMemoryError as error:
@@ -69,6 +75,22 @@ class RecipeTrainer:
             ) from error
         if statistics := meter.measure_steps() or self.statistics:
             self.statistics = statistics._replace(unsubmitted_record_count=0)
+
+    @contextlib.contextmanager
+    def _refuse_divergence(self, dataset: TaskDataset) -> Iterator[None]:
+        sample = select_sample(dataset)
+        initial_losses = measure_losses(self._model, sample)
+        yield
+        final_losses = measure_losses(self._model, sample)
+        if has_loss_risen(sample, initial_losses, final_losses):
+            raise InputError(
+                f"the training has diverged: the mean loss of {len(sample)} of the task's sequences rose "
+                f"from {initial_losses.mean():.3g} to {final_losses.mean():.3g}. The update is not "
+                "submitted, and its records stay untrained. Run the command again. If this repeats, ask "
+                "the operator for a run whose recipe has an optimizer.learning_rate below "
+                f"{self._recipe.optimizer.learning_rate:g} or more optimizer.warmup_steps, or train with "
+                "your own optimizer through load_recipe in Python"
+            )
 
     def _create_optimizer(self, parameters: list[torch.nn.Parameter]) -> torch.optim.Optimizer:
         section = self._recipe.optimizer
