@@ -73,11 +73,51 @@ An independent test then showed that a second call of the member's function is n
 - `Embedding(max_norm=1)` writes in its forward pass, which changed the submitted weights. The distilgpt2 example counted the extra call as a repeated window.
 - Accumulation in a `Trainer` multiplied the floor, which hid a rise from 5.2 to 12.5.
 
-Still to try: the same check in the recipe trainer alone, where the library owns the loss function.
+## Recipes: a sample at the initial and the final weights
+
+None of those failures applies to `bodega train`: it has one rank, and its loss is the cross-entropy of a Transformers model. It evaluates up to 16 of the task's sequences without dropout, before and after the steps.
+With 256 sequences that adds 32 forward passes to 256 forward and backward passes; the time was not measured. This check replaces that of the step losses, whose error advised options that a recipe lacks (K273).
+
+The mean and three quarters of the sequences must rise by over 0.5 + 3 / n for n labels. `diverged_recipes.py 1 labels text mixed` trains distilgpt2, whole and with LoRA, for 1 to 6 steps on 1 to 24 sequences
+of prose, repetitive text or random labels. The constants were fixed before this seed:
+
+| Rise of the held-out loss | Tasks | Refused |
+|---|---|---|
+| Up to 0.5 | 54 | 0 |
+| 0.5 to 2 | 1 | 0 |
+| Over 2 | 17 | 13 |
+
+The mean alone would have refused two of the 54: at 0.0003 on half repetitive text it rose by 0.8 and 1.7, and the held-out loss by 0.1 and 0.2. Requiring three quarters cost two detections, each with three sequences.
+In the other two misses, one step lowered the loss of the task's only sequence and raised the held-out loss by 4.2 and 5.6. A sample from earlier tasks might show that, but correct training also forgets those.
+Every measured task starts from the base model; tasks late in a run, where the loss no longer falls, are not measured.
+
+On a real cluster, with random labels and tasks of two steps, LoRA at 0.1 was refused (6.96 to 36.2), and all 12 tasks at 0.001 were accepted.
+
+## The member's own loop
+
+During an iteration of `iter_steps`, a forward hook copies the `"loss"` that the model returns, on its device. `submit_weights` applies the rule of the step losses, in one collective that every rank reaches whether or not it has any loss.
+A step is ignored if one of its batches is untrained, and only the first call of an L-BFGS closure counts, since the others are trial points.
+
+## Tasks of two or three steps
+
+They give no estimate of the noise, so the smallest later loss must exceed a fixed ratio times exp(18 / n) times the reference. Tasks refused, with 12 seeds of the small problems; the rule was chosen on these tasks:
+
+| Ratio | Honest, distilgpt2 (11) | Honest, small (2,584) | Diverged, distilgpt2 (9) | Diverged, small (584) |
+|---|---|---|---|---|
+| 3 | 0 | 6 | 5 | 182 |
+| 10 | 0 | 2 | 4 | 158 |
+| **10, only if the terms are tokens** | **0** | **0** | **4** | **0** |
+
+In the second row, an outlier took a regression's loss from 554 to 59,945 at an unchanged held-out loss. No ratio prevents that, so regressions are exempt.
+
+The only loss of a task of one step is of the initial weights. Comparing it with earlier tasks or with a uniform prediction would judge the other members' updates, and not this one.
 
 ## What it misses
 
-- Every task of under four steps, and a divergence in about the last fifth of the steps or the last three. Losses that are not finite are ignored.
+This list is for the check of the step losses.
+
+- An own loop without `iter_steps`, or whose model returns no loss or is called inside a compiled function.
+- Every task of one step, those of two or three steps without tokens, and a divergence in about the last fifth of the steps or the last three. Losses that are not finite are ignored.
 - A loss that stays below 9, or that falls again without recovering. On the new seeds it refused 5 of 804 ruined classifiers, and in all 1 of 8 distilgpt2 tasks that diverged at 0.01.
 - Most divergence of a regression at batch size 1: it refused 30 of 248, against 163 of 183 at batch size 32.
 
@@ -90,7 +130,9 @@ Repeating more batches would lower the limit for small batches, but their losses
 - **A rise that correct training also causes.** Weight decay, the noise of DP-SGD and a restarted warmup raise the loss on purpose. The same optimizer may be a mistake, so each limit refuses a correct task or admits a harmful one.
   This does not show that the chosen limit is the best one.
 - **The member's own loop.** The library sees batches, gradients and weights, but has no loss function. The two functions above give it identical inputs.
-  A review refuted this for models that return their loss, which a forward hook can read. Nothing moved to the threat model.
+  A review refuted this for models that return their loss, which a forward hook now reads.
+
+No review of the first two arguments is on record, so nothing moved to the threat model.
 
 ## Rejected: a lower early limit for a pretrained model
 
@@ -106,4 +148,4 @@ The honest update is the largest by both measures. Its size depends on the membe
 
 ## Tests
 
-`tests/integrations/test_divergence.py` and `test_step_losses.py`; two ranks in `distributed_member.py`.
+`tests/integrations/test_divergence.py`, `test_step_losses.py` and `test_recipes.py`; two ranks in `distributed_member.py`.

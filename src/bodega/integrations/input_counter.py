@@ -43,7 +43,7 @@ class InputCounter:
 
     def _record_loss(self, _model: object, _arguments: object, _options: object, output: object) -> None:
         if not torch.compiler.is_compiling() and isinstance(output, Mapping):
-            loss = output.get("loss")
+            loss: Any = output.get("loss")
             if type(loss) is torch.Tensor and loss.numel() == 1 and loss.requires_grad:
                 # The loop may scale the original in place.
                 self.losses.append(loss.detach().reshape(()).to(torch.float32, copy=True))
