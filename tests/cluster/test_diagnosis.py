@@ -7,6 +7,7 @@ from unittest import mock
 
 import pytest
 
+from bodega.cli.status import _format_status
 from bodega.cluster.health.diagnosis import Diagnosis
 from bodega.cluster.health.status import Observation, _build_status, fetch_confirmed_status
 from bodega.node.self_check import read_segment_counts
@@ -230,3 +231,13 @@ def test_group_without_working_disks_is_neither_electing_nor_empty(create_cluste
         poll.add_status(name, ProcessStatus(1, 0.0, 2**40, 1, metrics, groups))
     problem, *_ = Diagnosis(cluster, topology, poll, topology.processes).list_problems(None, None)
     assert "cannot use their disks" in problem.description
+
+
+def test_status_shows_when_a_failed_process_loses_its_data(create_cluster):
+    cluster = create_cluster(tag_scheme="shared-key", shard_count=1)
+    poll = build_poll(topology := cluster.read_topology(), silent_names=["server-2-store"])
+    poll.statuses[LEADER].replacement_delays = {"server-2-store": 239.8, "server-3-store": 100.0}
+    text = _format_status(_build_status(cluster, topology, poll, None, None))
+    (line,) = (line for line in text.splitlines() if "data moves" in line)
+    assert line.startswith("server-2-store")
+    assert line.endswith("down, data moves in 240 s")

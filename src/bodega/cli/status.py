@@ -122,5 +122,7 @@ def _format_process(process: ProcessReport) -> tuple[str, ...]:
         state = "ready" if process.is_ready else "catching up"
     else:
         state = "not responding" if process.pid else "down"
+    if process.replacement_delay_seconds is not None:
+        state += f", data moves in {process.replacement_delay_seconds} s"
     pid, release = str(process.pid or "-"), process.release or "-"
     return process.name, process.address, pid, release, state, " ".join(process.leader_of)

@@ -88,7 +88,7 @@ class RegistryService:
         self._feed = FeedSubscription(
             context, lambda: len(context.router.topology.get_process_names(ProcessRole.REGISTRY))
         )
-        self._topology_controller = TopologyController(
+        self.topology_controller = TopologyController(
             context.router,
             context.config.get_settings("healing", TopologyControllerSettings),
             lambda: self.host.get_leader(LEDGER_GROUP) == context.process_name,
@@ -148,7 +148,7 @@ class RegistryService:
             tasks.create_task(self._follow_topology())
             tasks.create_task(self.host.run(self._context.runtime.get_unix_time))
             tasks.create_task(self._feed.run())
-            tasks.create_task(self._topology_controller.run())
+            tasks.create_task(self.topology_controller.run())
             tasks.create_task(self._discovery.run())
             tasks.create_task(reconcile_topologies(router, self.host, name))
             tasks.create_task(delete_surplus_replicas(router, self.host, name))

@@ -171,6 +171,9 @@ class ServerProcess:
             max_cluster_version=LATEST_CLUSTER_VERSION,
             cluster_version=self.context.cluster_version,
             is_drained=self.context.router.health.is_drained,
+            replacement_delays=self.registry.topology_controller.compute_replacement_delays()
+            if self.registry
+            else {},
         )
 
     async def _publish_reports(self) -> None:
@@ -208,6 +211,8 @@ class ServerProcess:
         self.context.router.update_topology(request.topology)
 
     async def _get_status(self, peer: Peer, request: GetProcessStatus) -> ProcessStatus:
+        if self.registry and request.failure_seconds is not None:
+            self.registry.topology_controller.set_failure_seconds(request.failure_seconds)
         return self.get_status(request.includes_resource_usage)
 
 

@@ -29,10 +29,17 @@ class StatusPoll:
         self.errors: dict[str, BodegaError] = {}  # Why the other processes did not answer.
         self._replicas: dict[str, list[Replica]] = {}
 
-    async def ask_processes(self, router: Router, names: Iterable[str], timeout_seconds: float) -> None:
+    async def ask_processes(
+        self,
+        router: Router,
+        names: Iterable[str],
+        timeout_seconds: float,
+        request: GetProcessStatus | None = None,
+    ) -> None:
         async def ask_process(name: str) -> None:
             try:
-                self.add_status(name, await router.call_process(name, GetProcessStatus(), timeout_seconds))
+                status = await router.call_process(name, request or GetProcessStatus(), timeout_seconds)
+                self.add_status(name, status)
             except BodegaError as error:
                 self.errors[name] = error
 

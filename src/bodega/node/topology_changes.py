@@ -84,8 +84,10 @@ def retire_nodes(topology: Topology, nodes: Collection[str]) -> Topology:
     return updated
 
 
-def update_activity(topology: Topology, responding: Collection[str], dead: Collection[str]) -> Topology:
-    """Activate the `responding` processes, and deactivate each node's `dead` ones if there is a spare."""
+def deactivate_processes(
+    topology: Topology, dead: Collection[str], responding: Collection[str] = ()
+) -> Topology:
+    """Deactivate each node's `dead` processes if there is a spare, after activating the `responding` ones."""
     updated = replace(
         topology, inactive_processes=[name for name in topology.inactive_processes if name not in responding]
     )
@@ -98,6 +100,12 @@ def update_activity(topology: Topology, responding: Collection[str], dead: Colle
                 healed.requires_two_zones or not topology.requires_two_zones
             ):
                 updated = healed
+    return updated
+
+
+def update_activity(topology: Topology, responding: Collection[str], dead: Collection[str]) -> Topology:
+    """Apply `deactivate_processes`, and place the data on the active processes."""
+    updated = deactivate_processes(topology, dead, responding)
     # An earlier release may have placed the ledger's majority in one zone.
     voter_count = count_replicas(LEDGER_GROUP, list_active_processes(updated, ProcessRole.REGISTRY))
     is_placed = updated == topology and len(topology.replicas[LEDGER_GROUP]) <= voter_count

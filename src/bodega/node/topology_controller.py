@@ -1,6 +1,7 @@
 """Replaces dead processes, activates new ones and finishes moves, while this process leads the ledger.
 
-It keeps no state but timers. Each decision is a compare-and-swap on the topology's version, so a
+Its only state is how long each process has failed. Each poll passes that to the other registries, so the
+next leader continues the timers. Each decision is a compare-and-swap on the topology's version, so a
 deposed leader or a concurrent operator command cannot undo another change.
 """
 
@@ -15,10 +16,14 @@ from bodega.node.blob_copies import count_blob_copies, count_version_copies
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.ledger_messages import SetTopology, WatchControlState
+from bodega.protocol.process_messages import GetProcessStatus
 from bodega.protocol.topology import Topology
 from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
 
 logger = logging.getLogger(__name__)
+
+# A timer runs at most this long after a poll, because the process may have recovered unobserved.
+_MAX_UNOBSERVED_SECONDS = 3 * CALL_TIMEOUT_SECONDS
 
 
 class TopologyControllerSettings(msgspec.Struct, frozen=True):
@@ -35,21 +40,36 @@ class TopologyController:
     def __init__(
         self, router: Router, settings: TopologyControllerSettings, is_ledger_leader: Callable[[], bool]
     ) -> None:
+        self._loop = asyncio.get_running_loop()
         self._router = router
         self._settings = settings
         self._is_ledger_leader = is_ledger_leader
-        # Process name -> whether it responds, and since when without exception.
-        self._observations: dict[str, tuple[bool, float]] = {}
+        self._failure_seconds: dict[str, float] = {}  # By process name, at `_observation_time`.
+        self._observation_time = 0.0
+        self._recovery_times: dict[str, float] = {}  # Since when each inactive process has responded.
+
+    def set_failure_seconds(self, failure_seconds: dict[str, float]) -> None:
+        self._failure_seconds, self._observation_time = failure_seconds, self._loop.time()
+
+    def compute_replacement_delays(self) -> dict[str, float]:
+        """On the leader, return the seconds until each failed process that has a spare loses its data."""
+        if not (self._failure_seconds and self._is_ledger_leader()):
+            return {}
+        topology, failure_seconds = self._router.topology, self._measure_failure_seconds()
+        return {
+            name: max(0.0, self._settings.failure_timeout_seconds - failure_seconds[name])
+            for name in topology_changes.deactivate_processes(topology, failure_seconds).inactive_processes
+            if name not in topology.inactive_processes
+        }
 
     async def run(self) -> None:
-        loop = asyncio.get_running_loop()
         next_idle_poll_time = 0.0
         while True:
             await asyncio.sleep(self._settings.poll_seconds)
             if not self._is_ledger_leader():
-                self._observations = {}
-            elif self._has_pending_work() or loop.time() >= next_idle_poll_time:
-                next_idle_poll_time = loop.time() + self._settings.idle_poll_seconds
+                self._recovery_times, next_idle_poll_time = {}, 0.0
+            elif self._has_pending_work() or self._loop.time() >= next_idle_poll_time:
+                next_idle_poll_time = self._loop.time() + self._settings.idle_poll_seconds
                 try:
                     await self._update_topology(self._router.topology)
                 except BodegaError as error:
@@ -57,14 +77,17 @@ class TopologyController:
 
     def _has_pending_work(self) -> bool:
         topology = self._router.topology
-        return bool(
-            topology.retiring_replicas or topology.retiring_processes or topology.inactive_processes
-        ) or (not all(is_responding for is_responding, _ in self._observations.values()))
+        is_moving = topology.retiring_replicas or topology.retiring_processes
+        return bool(is_moving or topology.inactive_processes or self._failure_seconds)
+
+    def _measure_failure_seconds(self) -> dict[str, float]:
+        elapsed_seconds = min(self._loop.time() - self._observation_time, _MAX_UNOBSERVED_SECONDS)
+        return {name: seconds + elapsed_seconds for name, seconds in self._failure_seconds.items()}
 
     async def _update_topology(self, topology: Topology) -> None:
         names = [name for role in topology_changes.DATA_ROLES for name in topology.get_process_names(role)]
-        poll = StatusPoll()
-        await poll.ask_processes(self._router, names, CALL_TIMEOUT_SECONDS)
+        poll, request = StatusPoll(), GetProcessStatus(failure_seconds=self._measure_failure_seconds())
+        await poll.ask_processes(self._router, names, CALL_TIMEOUT_SECONDS, request)
         responding, dead = self._classify_processes(topology, names, poll)
         moved_groups = [group for group in topology.retiring_replicas if has_moved(topology, group, poll)]
         updated = topology_changes.finish_moves(
@@ -91,22 +114,20 @@ class TopologyController:
         self, topology: Topology, names: list[str], poll: StatusPoll
     ) -> tuple[list[str], list[str]]:
         """Return the processes to activate, and those that count as dead."""
-        now = asyncio.get_running_loop().time()
-        previous, self._observations = self._observations, {}
-        responding, dead = [], []
-        is_activation_due = False
-        for name in names:
-            is_responding = poll.has_working_disk(name)
-            was_responding, start_time = previous.get(name, (None, now))
-            if was_responding != is_responding:
-                start_time = now
-            self._observations[name] = is_responding, start_time
-            if is_responding and name in topology.inactive_processes:
-                responding.append(name)
-                is_activation_due |= now - start_time >= self._settings.activation_delay_seconds
-            elif not is_responding and now - start_time >= self._settings.failure_timeout_seconds:
-                dead.append(name)
-        return responding if is_activation_due else [], dead
+        now, settings, previous_seconds = self._loop.time(), self._settings, self._measure_failure_seconds()
+        failure_seconds = {n: previous_seconds.get(n, 0.0) for n in names if not poll.has_working_disk(n)}
+        self.set_failure_seconds(failure_seconds)
+        responding = [name for name in topology.inactive_processes if poll.has_working_disk(name)]
+        self._recovery_times = {name: self._recovery_times.get(name, now) for name in responding}
+        responding_seconds = now - min(self._recovery_times.values(), default=now)
+        return (
+            responding if responding_seconds >= settings.activation_delay_seconds else [],
+            [
+                name
+                for name, seconds in failure_seconds.items()
+                if seconds >= settings.failure_timeout_seconds
+            ],
+        )
 
     async def _are_blobs_copied(self, topology: Topology) -> bool:
         if not set(topology.retiring_stores) & set(topology.retiring_processes):

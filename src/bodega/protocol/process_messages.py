@@ -54,11 +54,15 @@ class ProcessStatus(msgspec.Struct):
     max_cluster_version: int = CLUSTER_VERSION_4  # The latest that its release can run.
     cluster_version: int = CLUSTER_VERSION_4  # The latest that it has learned from the ledger.
     is_drained: bool = False
+    # From the ledger's leader, by failed process: the seconds until a spare gets its data.
+    replacement_delays: dict[str, float] = {}
 
 
-class GetProcessStatus(Request[ProcessStatus]):
+class GetProcessStatus(Request[ProcessStatus], omit_defaults=True):
     roles = NODES | OPERATORS
     includes_resource_usage: bool = False  # Counting a gateway's descriptors is too slow for every poll.
+    # From the ledger's leader to its successors: for how long each failed process has been failing.
+    failure_seconds: dict[str, float] | None = None
 
 
 class PinClusterVersion(Request[None]):

@@ -56,6 +56,7 @@ class ProcessReport(msgspec.Struct):
     leader_of: list[str]
     release: str | None = None  # None unless it responds.
     is_drained: bool = False
+    replacement_delay_seconds: int | None = None  # Until a spare gets its data, if it has failed.
 
 
 class GroupReport(msgspec.Struct):
@@ -345,6 +346,9 @@ def _report_process(
         data_directory = data_directory.relative_to(node_directory)
         pid = status.pid if status else None
     hosted_groups = [group.name for group in groups if process.name in group.replicas]
+    leader = poll.find_leader(LEDGER_GROUP)
+    delays = poll.statuses[leader.process_name].replacement_delays if leader else {}
+    is_failing = process.name in delays and not poll.has_working_disk(process.name)
     return ProcessReport(
         process.name,
         process.node,
@@ -360,4 +364,5 @@ def _report_process(
         leader_of=[group.name for group in groups if group.leader == process.name],
         release=status.release if status else None,
         is_drained=status is not None and status.is_drained,
+        replacement_delay_seconds=round(delays[process.name]) if is_failing else None,
     )
