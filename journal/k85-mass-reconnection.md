@@ -4,7 +4,7 @@ First seen in a benchmark on an overloaded host. A model that checked recorded h
 
 **Cause.** Ledger time ran on while 4,000 TLS handshakes queued for longer than a lease. It also ran while no gateway was up at all.
 
-**Fix.** A member's silence counts only while it could have been heard. The leader's clock stands still while no gateway polls it. Each renewal that arrives after half of its lease
+**First fix.** A member's silence counts only while it could have been heard. The leader's clock stands still while no gateway polls it. Each renewal that arrives after half of its lease
 shows that others are queued, and pauses the clock for 1/300 of a lease. Only the leader's ticks change, so no replica computes anything differently.
 
 One member must not stop the clock with its many sessions. The first version therefore counted each member once per half lease. That saved 4,000 members in two of two runs, where the old code lost 1,335 and 1,034 leases.
@@ -12,7 +12,16 @@ But the original case has four members with 1,000 sessions each, and still lost 
 
 A model testing that version stopped the clock for good: twelve members past their progress timeout repeated renewals that were refused. Now a renewal counts only if it has extended its lease by over a half.
 
-**Tests.** The last six of tests/simulation/test_lease_scenarios.py. Two of them are expected to fail, for the limits below.
+That left two faults. Below ten overdue renewals per second the clock only slowed down, so a slow queue still lost leases. And 40 clients that chose to renew after 16 of 30 s delayed an unrelated expiry by 4 s.
+No length of the pause cures both: the first needs a longer one, and the second a shorter one.
 
-**Cost.** A dead member's lease expires later during such a storm, by the storm's length and up to a fifth of a lease. Two members with many sessions that always renew late can slow every expiry.
-Below ten overdue renewals per second the clock only slows down, so servers that complete fewer handshakes can still lose leases.
+**Second fix.** A pause is of use only when a lease would end. So overdue renewals no longer slow the clock; they stop it at the next deadline, and only while they keep arriving. A deferral that costs nothing at other times can be long:
+1.5 s after each overdue renewal at the default lease, growing by 0.1 s per renewal to at most 6 s. A renewal is now overdue after two thirds of its lease. Clients renew by 0.3, so when the first lease in a queue ends, all others are past 0.7.
+A leader that finds the clock at a deadline continues its predecessor's deferral. Replicas still compute the same, so this needs no cluster version.
+
+Considered and not built: gateways report their oldest pending handshake. That measures the queue directly, but a peer without a certificate could then stop all expiries.
+
+**Tests.** The last six of tests/simulation/test_lease_scenarios.py.
+
+**Cost.** A dead member's lease expires later during such a storm, by the storm's length and up to a fifth of a lease. Clients that break the protocol's advice, and renew less than 1.5 times per lease, look like a queue.
+If the whole cluster completes no overdue renewal for 1.5 s while its gateways still poll the ledger, the clock runs on: nothing then tells a queued member from a dead one.

@@ -237,8 +237,9 @@ async def race_requests_against_expiry(cluster):
 
 @register_scenario(lease_seconds=2.0)
 async def race_requests_against_expiry_with_a_paused_clock(cluster):
-    """Each member's overdue renewal pauses the clock for 1/300 of a lease, which adds up to 0.4 s."""
-    await race_requests(cluster, 60, lambda: ScriptedMember(cluster))
+    """The overdue renewals of 20 members defer the expiries. The later ones are one member's, and do not."""
+    members = [ScriptedMember(cluster) for _ in range(20)]
+    await race_requests(cluster, 60, lambda: members.pop() if members[1:] else copy.copy(members[0]))
 
 
 @register_scenario(progress_timeout_seconds=5.0)

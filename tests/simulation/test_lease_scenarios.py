@@ -2,8 +2,6 @@
 
 import asyncio
 
-import pytest
-
 from bodega.protocol.ledger_messages import GetLedgerSummary, OpenSession, RenewSession
 from bodega.simulation.deterministic.network import Endpoint
 from bodega.transport.member_router import MemberRouter
@@ -139,18 +137,13 @@ def count_leases_lost_beside_late_renewals(renewal_times, end_time):
         counts.append(await count_lost_leases(cluster))
 
     counts = []
-    try:
-        check_scenario(run_faults, lease_seconds=30.0)
-    except AssertionError as error:
-        pytest.fail(str(error))  # Not the expected failure.
+    check_scenario(run_faults, lease_seconds=30.0)
     return max(counts)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K85: the pauses are shorter than the queue")
 def test_members_that_reconnect_at_one_per_second_keep_their_leases():
     assert count_leases_lost_beside_late_renewals(range(22, 40), 41) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K85: late renewals look like a queue")
 def test_members_that_choose_to_renew_late_do_not_delay_an_expiry():
     assert count_leases_lost_beside_late_renewals([16] * 40, 31) == 1

@@ -132,12 +132,21 @@ class LedgerLeader:
         """Advance ledger time until cancelled. One tick is in the log at a time."""
         loop = asyncio.get_running_loop()
         elapsed_ms = 0  # Since the last tick in the log.
+
+        def get_remaining_ms() -> int:
+            deadlines = (session.deadline_ms for session in self._live.sessions.values())
+            return min(deadlines, default=0) - self._live.time_ms - elapsed_ms
+
+        if self._live.sessions and not get_remaining_ms():  # The previous leader was deferring an expiry.
+            self._clock.defer_expiries(loop.time())
         try:
             while True:
                 await asyncio.sleep(self._clock.last_tick_time + self._settings.tick_seconds - loop.time())
                 await self._commit_configured_revocations()
                 await self._report_batch.release_reports()
-                elapsed_ms += self._clock.take_elapsed_ms(loop.time(), self._gateway_contact.poll_time)
+                elapsed_ms += self._clock.take_elapsed_ms(
+                    loop.time(), self._gateway_contact.poll_time, get_remaining_ms
+                )
                 self._dequeue_lease_requests()
                 if not self._live.sessions and not self._lease_requests:
                     elapsed_ms = 0  # No lease is running. No renewal will carry the feed's cursors either.
