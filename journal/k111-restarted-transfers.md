@@ -15,4 +15,7 @@ On real processes the first download took 8 s and 4 connections, and on the loss
 **A regression.** A model repeating the lossy link's case saw it fail in 1 of 10 runs. The hedge of [K99](k99-slow-server-link.md) looked for a slow transfer only on the current gateway, so it repeated a chunk that a move had left running.
 It now looks at all gateways and allows the same pause (`test_read_that_continues_on_the_previous_gateway_is_not_hedged`). The case then passed 7 of 7 runs, and 1 of 56 members received 1.4 times the model or more, instead of 25 of 80.
 The test also showed that the previous gateway was closed for an unanswered ping while its chunk was arriving; that now waits for the chunk.
-A chunk is still repeated if the move comes before it counts as slow; `tests/transport/test_early_transfer_pause.py` is expected to fail for that.
+
+**An early pause.** In virtual time at 1 Mbit/s, a pause of 2 s anywhere in a chunk's first second made a download of three chunks receive four. So the rule's premise was wrong: a repetition costs the whole chunk, not the part that has run,
+because the old connection stays open as a standby and delivers the rest. The receiver knows a frame's size and, after two reads, its rate. A frame that needs 1 s or more may now pause for its whole projected duration, still up to 9 s.
+After a single read there is no rate, and the pause cannot be told from a dead gateway. The member then moves and closes the old connection, so it loses one TLS record.

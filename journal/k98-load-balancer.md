@@ -10,9 +10,15 @@ The fix's tester then used a least-connections balancer, and 5 of 20 members had
 Now a member keeps up to three replaced connections open until their gateway's defect ends. And if only its bulk connection has the defect, it transfers on the main one until the next attempt, unless its link is slow.
 In that case all 20 members then had 24 or 25 updates accepted from 40 to 90 s after the cut (one run).
 
-**Tests.** The first four of `tests/transport/test_gateway_links.py`.
+**Tests.** The first five of `tests/transport/test_gateway_links.py`.
 
 **Cost.** An affected member needs 2 to 15 s for each draw of the balancer, and has up to three more connections. While all gateways have a defect, each member makes a handshake every 2 to 15 s, and after two minutes every 30 to 45 s.
 
-**Still open.** A member whose main and standby connections both lead to the cut-off gateway stays there if three more still leave it with the fewest (strict xfail: `test_member_behind_a_least_connections_balancer_leaves_a_cut_off_gateway`).
-In virtual time, with 20 members per seed, 1 of 600 stayed, against 82 of 240 before. No bounded number of connections can cover every deficit.
+**A larger deficit.** A member whose main and standby connections both led to the cut-off gateway stayed there if three more still left it with the fewest: in virtual time 1 of 600 members, against 82 of 240 before.
+Holding more connections limits itself, because the balancer turns to another gateway once the counts are equal. It does not if no healthy gateway exists, and then 4,000 members would flood the survivors. So a member holds more than three, and redials without backoff, only while both of these are true:
+
+- It has not seen a defect at every gateway behind the address. The certificate names the gateway.
+- Each defective one has under 8,192 connections, which it states in its answer to a ping. Release 0.4.0 does not, so the limit of three stays there.
+
+One member covers a deficit of 60 in the test, and the affected members' connections add up. Each holds at most 64, since 256 descriptors are a common limit.
+A balancer that sends 64 simultaneous connections to one gateway leaves a member no route at all. Only its health check of `/readyz` helps then.

@@ -102,6 +102,9 @@ class Deployment:
         await self._endpoint.connect(backend, lambda: channel)
         self.throttles[channel] = ReceiveThrottle(channel.transport, self.bytes_per_second)
 
+    def get_peer(self, transport):
+        return self._endpoint.get_peer(transport)
+
     def forward_request(self, connection, kind, call_id, frame):
         if kind != FrameKind.ADDRESSED_REQUEST:
             return False
@@ -186,21 +189,12 @@ def test_member_behind_a_load_balancer_leaves_a_cut_off_gateway(backend_indexes,
 
 
 @pytest.mark.parametrize(
-    "other_connection_counts",
-    [
-        (0, 2, 0),
-        (0, 2, 2),
-        pytest.param(
-            (0, 9, 9),
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="K98: the cut-off gateway has the fewest connections at every attempt",
-            ),
-        ),
-    ],
+    ("other_connection_counts", "max_seconds"),
+    [((0, 2, 0), 140), ((0, 2, 2), 140), ((0, 9, 9), 140), ((0, 60, 60), 700)],
 )
-def test_member_behind_a_least_connections_balancer_leaves_a_cut_off_gateway(other_connection_counts):
+def test_member_behind_a_least_connections_balancer_leaves_a_cut_off_gateway(
+    other_connection_counts, max_seconds
+):
     async def run_scenario(deployment):
         def count_connections(index):
             return other_connection_counts[index] + deployment.count_connections(index)
@@ -209,7 +203,7 @@ def test_member_behind_a_least_connections_balancer_leaves_a_cut_off_gateway(oth
         await deployment.open_standbys()
         deployment.backend_indexes = (min(range(3), key=count_connections) for _ in itertools.count())
         deployment.servers[0].publish_report(CUT_OFF)
-        await asyncio.sleep(140)
+        await asyncio.sleep(max_seconds)
         assert not deployment.links.current.report.defects
 
     check_deployment(run_scenario, is_balanced=True)
@@ -243,8 +237,7 @@ def test_many_members_behind_a_least_connections_balancer_leave_a_cut_off_gatewa
             deployment.servers[0].publish_report(CUT_OFF)
             for seconds in (60, 300):  # The gateway closes idle connections in between.
                 await asyncio.sleep(seconds)
-                # The expected failure of the previous test may apply to one.
-                assert sum(bool(router.gateways.current.report.defects) for router in routers) <= 1
+                assert not any(router.gateways.current.report.defects for router in routers)
             deployment.servers[0].publish_report(HealthReport())
             await asyncio.sleep(300)  # Until then a standby may have an idle bulk connection.
             assert sum(map(deployment.count_connections, range(3))) <= 3 * len(routers)
@@ -268,6 +261,18 @@ def test_defect_of_all_gateways_causes_few_handshakes(is_balanced, max_dial_coun
         assert sum(map(deployment.count_connections, range(3))) <= 5
 
     check_deployment(run_scenario, is_balanced)
+
+
+def test_only_surviving_gateway_gets_a_bounded_number_of_connections(monkeypatch):
+    async def run_scenario(deployment):
+        deployment.backend_indexes = itertools.repeat(0)
+        await deployment.open_standbys()
+        deployment.servers[0].publish_report(CUT_OFF)
+        await asyncio.sleep(600)
+        assert 10 <= deployment.count_connections(0) <= 11
+
+    monkeypatch.setattr("bodega.transport.gateway_links._FULL_GATEWAY_CONNECTION_COUNT", 10)
+    check_deployment(run_scenario, is_balanced=True)
 
 
 def test_report_that_arrives_with_the_reply_to_a_ping_is_kept():
@@ -328,7 +333,9 @@ def test_download_finishes_although_connections_open_slowly(initial_connect_seco
     check_deployment(run_scenario, issues_tickets=issues_tickets)
 
 
-@pytest.mark.parametrize(("start_seconds", "pause_seconds"), [(3, 2), (12, 2), (16, 6)])
+@pytest.mark.parametrize(
+    ("start_seconds", "pause_seconds"), [(0.3, 2), (0.6, 2), (1, 6), (3, 2), (9, 4), (12, 2), (16, 6)]
+)
 @with_and_without_tickets
 def test_pause_in_a_slow_transfer_repeats_no_chunk(start_seconds, pause_seconds, issues_tickets):
     async def run_scenario(deployment):
@@ -341,6 +348,20 @@ def test_pause_in_a_slow_transfer_repeats_no_chunk(start_seconds, pause_seconds,
         assert await download < 3.1
 
     check_deployment(run_scenario, issues_tickets=issues_tickets)
+
+
+def test_main_connection_with_an_abandoned_chunk_is_not_kept_as_a_standby():
+    async def run_scenario(deployment):
+        deployment.bytes_per_second = MEGABIT_BYTES
+        await deployment.open_standbys()
+        channel = deployment.links.current.channels[False]
+        download = asyncio.create_task(deployment.download_chunks(1))
+        await asyncio.sleep(0.2)  # One TLS record has arrived, which shows no rate.
+        deployment.drop_connections([channel])
+        assert await download < 1.1
+        assert channel.is_closed
+
+    check_deployment(run_scenario)
 
 
 @with_and_without_tickets

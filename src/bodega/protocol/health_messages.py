@@ -23,6 +23,7 @@ class HealthReport(msgspec.Struct, frozen=True, omit_defaults=True):
 
     defects: tuple[Defect, ...] = ()
     suspects: tuple[str, ...] = ()  # From a gateway: the stores to avoid.
+    connection_count: int = 0  # Only in the answer to a member's ping, and only with a defect.
 
 
 class Ping(Request[HealthReport]):

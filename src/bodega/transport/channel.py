@@ -45,6 +45,7 @@ _MAX_QUEUED_NOTIFICATION_BYTES = 64 * 2**20
 _MAX_NOTIFICATIONS_BEFORE_CONNECT = 64
 # Replaces MAX_UNCREDITED_BYTES for a request with slack. Below it, asking costs more than the request.
 _MAX_UNCREDITED_BYTES_WITH_SLACK = 2**13
+_MIN_SLOW_FRAME_SECONDS = 1.0
 _MAX_TRANSFER_PAUSE_SECONDS = 9.0
 
 _encode_request = msgspec.msgpack.Encoder().encode
@@ -169,7 +170,12 @@ class Channel(FramedConnection):
 
     @property
     def transfer_due_time(self) -> float:
-        """A slow transfer may pause for as long as it has run, since repeating it would take as long."""
+        """A slow transfer may pause for as long as its repetition would take.
+
+        The rate of an outgoing frame is unknown here, so the time for which it has run stands in for that.
+        """
+        if (seconds := self.estimate_frame_seconds()) >= _MIN_SLOW_FRAME_SECONDS:
+            return self.receive_time + min(seconds, _MAX_TRANSFER_PAUSE_SECONDS)
         seconds = max(0.0, self.slow_transfer_time - self._transfer_start_time)
         return self.slow_transfer_time + min(seconds, _MAX_TRANSFER_PAUSE_SECONDS)
 

@@ -118,6 +118,8 @@ class FramedConnection(asyncio.Protocol):
         self._queued_frames: list[Any] = []
         self._is_flush_scheduled = self._is_encrypted = False
         self._slow_transfer_time = math.inf  # From when the incomplete frame counts as slow.
+        # When the incomplete frame's first bytes arrived, and how many were missing then.
+        self._frame_start = (math.inf, 0)
         self.expiry_unix_time = MAX_UNIX_TIME  # Of the peer's certificate.
 
     def handle_slow_transfer(self) -> None:
@@ -138,6 +140,13 @@ class FramedConnection(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self.transport = None
         self.discard_incomplete_frame()
+
+    def estimate_frame_seconds(self) -> float:
+        """Return how long the whole incomplete frame takes at its rate so far, or 0 if that is unknown."""
+        start_time, start_byte_count = self._frame_start
+        if not self._chunks or (byte_count := start_byte_count - self._missing_byte_count) <= 0:
+            return 0.0
+        return (self.receive_time - start_time) * self.incomplete_byte_count / byte_count
 
     def discard_incomplete_frame(self) -> None:
         self._chunks, self.incomplete_byte_count = [], 0
@@ -193,6 +202,7 @@ class FramedConnection(asyncio.Protocol):
             if end > len(data):
                 self._chunks, self.incomplete_byte_count = [data[start:]], end - start
                 self._missing_byte_count = end - len(data)
+                self._frame_start = now, self._missing_byte_count
                 self._slow_transfer_time = now + SLOW_TRANSFER_SECONDS
                 return
             self.receive_frame(kind, call_id, view[start + HEADER.size : end])

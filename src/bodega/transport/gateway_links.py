@@ -18,10 +18,9 @@ from collections.abc import Callable
 
 from bodega.protocol.errors import BodegaError, OutcomeUnknownError
 from bodega.protocol.health_messages import HealthReport, Ping
-from bodega.protocol.limits import CALL_TIMEOUT_SECONDS, IDLE_TIMEOUT_SECONDS
+from bodega.protocol.limits import CALL_TIMEOUT_SECONDS, IDLE_TIMEOUT_SECONDS, MAX_UNCREDITED_BYTES
 from bodega.protocol.topology import ProcessInfo, Topology
 from bodega.runtime.environment import Runtime
-from bodega.runtime.tasks import cancel_futures
 from bodega.transport.channel import Channel
 from bodega.transport.health import CHECK_INTERVAL_SECONDS, HealthTable
 from bodega.transport.peer_authentication import PeerConnector
@@ -40,7 +39,9 @@ _HANDSHAKE_BACKOFF_FACTOR = 40
 # lasted, so that a defect of all gateways causes few handshakes.
 _REBALANCE_BACKOFF_FRACTION = 0.25
 _MAX_REBALANCE_BACKOFF_SECONDS = 30.0
-_MAX_RETIRED_CHANNEL_COUNT = 3  # See `_retire_channel`.
+# See `_retire_channel`. The higher limit applies while `_may_hold_more_connections`.
+_RETIRED_CHANNEL_COUNT, _MAX_RETIRED_CHANNEL_COUNT = 3, 64
+_FULL_GATEWAY_CONNECTION_COUNT = 8192  # No gateway of two has more from 4,000 members.
 
 
 def _has_transfer(channel: Channel, now: float) -> bool:
@@ -60,12 +61,16 @@ class GatewayLink:
         self.process = process
         self.name = name  # In the health table.
         self.channels: dict[bool, Channel] = {}  # By `is_bulk`.
-        self.is_balanced = False  # Several gateways have its address.
+        self.gateway_count = 1  # With its address.
         self.report = HealthReport()
         self.ping: asyncio.Future[HealthReport] | None = None  # The newest one.
         self.ping_time = -math.inf  # Of the first ping since the last answer.
         self._connector = connector
         self._on_change = functools.partial(on_change, self)
+
+    @property
+    def is_balanced(self) -> bool:
+        return self.gateway_count > 1
 
     @property
     def is_connected(self) -> bool:
@@ -139,6 +144,8 @@ class GatewayLinks:
         self._sharing_end_time = -math.inf  # Until then, no bulk connection is opened.
         self._defect_time = math.inf  # Since when the gateway in use has reported a defect.
         self._retired_channels: list[Channel] = []  # Oldest first.
+        # By the node of each gateway that a retired connection has led to: its connections, if it tells.
+        self._connection_counts: dict[str, float] = {}
         self.update_topology(topology)
         self._first_link = next(iter(self.links), None)
 
@@ -162,7 +169,7 @@ class GatewayLinks:
             self._add_second_link()
         gateway_counts = collections.Counter(process.address for process in topology.list_member_gateways())
         for link in self.links:
-            link.is_balanced = gateway_counts[link.process.address] > 1
+            link.gateway_count = gateway_counts[link.process.address]
 
     def get_link(self, index: int) -> GatewayLink:
         """Index 0 is the gateway in use. Higher ones cycle through it and the best few others."""
@@ -244,7 +251,7 @@ class GatewayLinks:
     def _add_second_link(self) -> None:
         process, name = self.current.process, f"{self.current.name} (second connection)"
         self.links.append(GatewayLink(self._connector, process, name, self._handle_change))
-        self.links[-1].is_balanced = self.current.is_balanced
+        self.links[-1].gateway_count = self.current.gateway_count
 
     def _rank_other_links(self) -> list[GatewayLink]:
         """Among equally healthy ones the zones alternate, and within a zone the connected come first."""
@@ -296,7 +303,7 @@ class GatewayLinks:
             self._defect_time = min(self._defect_time, asyncio.get_running_loop().time())
             self._start_search()
         else:
-            self._defect_time = math.inf
+            self._defect_time, self._connection_counts = math.inf, {}
 
     def _abandon_link(self, link: GatewayLink, reason: str, keeps_transfers: bool = False) -> None:
         """Fail its calls, so that they are repeated elsewhere. The main connection may serve as a standby."""
@@ -304,7 +311,8 @@ class GatewayLinks:
         for is_bulk, channel in list(link.channels.items()):
             if keeps_transfers and _has_transfer(channel, channel.loop.time()):
                 continue
-            if is_bulk:
+            # The rest of a large reply would compete with its repetition for the member's link.
+            if is_bulk or channel.incomplete_byte_count > MAX_UNCREDITED_BYTES:
                 self._retire_channel(link, is_bulk, error)
             elif not channel.is_closed:
                 channel.fail_calls(error)
@@ -318,15 +326,30 @@ class GatewayLinks:
         is_slow = self._is_link_slow(asyncio.get_running_loop().time())
         channel = link.channels.pop(is_bulk)
         is_sending = is_slow and channel.has_calls  # Its send buffer would delay the repeated transfers.
-        if channel.is_closed or is_sending or not (link.is_balanced and channel.report.defects):
+        if channel.transport is None or is_sending or not (link.is_balanced and channel.report.defects):
             channel.close(error)
             return
         self._retired_channels.append(channel)
         channel.fail_calls(error)
+        node = self._runtime.network.get_peer(channel.transport).name
+
+        def record_connection_count(ping: asyncio.Future[HealthReport]) -> None:
+            if not ping.cancelled() and ping.exception() is None and self._defect_time < math.inf:
+                self._connection_counts[node] = ping.result().connection_count or math.inf
+
         # After a ping, the gateway does not close the connection as idle.
-        channel.start_call(Ping()).add_done_callback(lambda ping: cancel_futures([ping]))
-        if len(self._retired_channels) > _MAX_RETIRED_CHANNEL_COUNT:
+        channel.start_call(Ping()).add_done_callback(record_connection_count)
+        if len(self._retired_channels) > _RETIRED_CHANNEL_COUNT and not self._may_hold_more_connections(link):
             self._retired_channels.pop(0).close(error)
+
+    def _may_hold_more_connections(self, link: GatewayLink) -> bool:
+        """Whether the balancer may prefer the defective gateways because they have the fewest connections."""
+        counts = self._connection_counts.values()
+        return (
+            0 < len(counts) < link.gateway_count
+            and max(counts) < _FULL_GATEWAY_CONNECTION_COUNT
+            and len(self._retired_channels) < _MAX_RETIRED_CHANNEL_COUNT
+        )
 
     def _start_sharing(self) -> None:
         """Put bulk transfers on the main connection for a while, unless they would delay it for long."""
@@ -519,6 +542,8 @@ class GatewayLinks:
         """Only a new connection to a load balancer can lead to a gateway without a defect."""
         if not (link.is_balanced and link.is_connected and link.report.defects and self._defect_time <= now):
             return False
+        if self._may_hold_more_connections(link):
+            return True
         backoff_seconds = _REBALANCE_BACKOFF_FRACTION * (now - self._defect_time)
         return now - link.channels[False].connect_time >= min(backoff_seconds, _MAX_REBALANCE_BACKOFF_SECONDS)
 

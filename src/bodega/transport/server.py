@@ -168,6 +168,8 @@ class RpcServer:
                 connection.send_report()
 
     async def _answer_ping(self, peer: Peer, request: Ping) -> HealthReport:
+        if self.report.defects and peer.role == Role.MEMBER:
+            return msgspec.structs.replace(self.report, connection_count=len(self.connections))
         return self.report
 
 
