@@ -1,4 +1,4 @@
-"""The failover scenario: nodes are killed, paused and cut off under load, then all clients reconnect."""
+"""The failover scenario: a server and a site are killed, paused and cut off, then all clients reconnect."""
 
 import asyncio
 import contextlib
@@ -30,6 +30,8 @@ from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import bind_to_run, create_runtime
 
 _DEFAULT_SERVER_COUNT = 9
+_ZONE_COUNT = 3
+_MAX_LOAD_CPU_COUNT = 20
 _WARMUP_DURATION_FRACTION = 5.0
 _FAULT_DURATION_FRACTION = 0.7  # 8.4 s by default: a stall that lasts until the repair is far above 4 s.
 _PEAK_LEAD_DURATION_FRACTION = 0.2
@@ -96,7 +98,7 @@ class _Nodes:
         self._testbed = testbed
         self._processes = testbed.router.topology.processes
         self._cpus = cpus = options.server_cpus
-        servers = list(
+        self.servers = servers = list(
             dict.fromkeys(p.node for p in self._processes.values() if p.role == ProcessRole.REGISTRY)
         )
         # On shared cores, the others would get a failed server's CPU time.
@@ -118,7 +120,10 @@ class _Nodes:
             self._start_node(node)
         await launcher.wait_until_serving(cluster, process_names=list(self._processes))
 
-    async def inject_fault(self, fault: str, node: str, duration_seconds: float) -> None:
+    async def inject_fault(self, fault: str, nodes: list[str], duration_seconds: float) -> None:
+        await asyncio.gather(*(self._inject_node_fault(fault, node, duration_seconds) for node in nodes))
+
+    async def _inject_node_fault(self, fault: str, node: str, duration_seconds: float) -> None:
         try:
             if fault == "partition":
                 self._table.set_isolated(node, True)
@@ -156,7 +161,10 @@ async def run_failover(options: BenchOptions) -> dict[str, object]:
     can_pin = options.client_cpus is None and len(cpus) >= 2 * server_count
     server_cpus = options.server_cpus or (cpus[:server_count] if can_pin else None)
     options = msgspec.structs.replace(options, server_count=server_count, server_cpus=server_cpus)
-    async with start_testbed(options) as testbed:
+    # Real members have a machine each, so the load processes must not be where requests or handshakes queue.
+    if client_cpus := options.choose_client_cpus():
+        options = msgspec.structs.replace(options, client_cpus=client_cpus[:_MAX_LOAD_CPU_COUNT])
+    async with start_testbed(options, zone_count=_ZONE_COUNT) as testbed:
         return await _measure_failover(testbed, options)
 
 
@@ -164,22 +172,27 @@ async def _measure_failover(testbed: Testbed, options: BenchOptions) -> dict[str
     nodes = _Nodes(testbed, options)
     await nodes.restart_with_fault_hook()
     topology = testbed.router.topology
-    ledger_node = topology.processes[topology.replicas[LEDGER_GROUP][0]].node
-    leader_nodes = [topology.processes[topology.replicas[group][0]].node for group in testbed.shard_groups]
-    shard_node = next((node for node in leader_nodes if node != ledger_node), ledger_node)
+    leader = topology.processes[topology.replicas[LEDGER_GROUP][0]]  # Its node also leads a shard.
+    zones = {process.node: process.zone for process in topology.processes.values()}
+    site = [node for node in nodes.servers if zones[node] == leader.zone]
+    # By target: its nodes, and the share of the peak rate to which `load_fraction` applies.
+    targets = {"server": ([leader.node], 1.0), "site": (site, 1 - len(site) / len(nodes.servers))}
     start_times, probe_stalls, rebalance_seconds = {}, {}, [await wait_until_balanced(testbed)]
     async with start_population(testbed, options, 1) as population:
         await population.start_load(options.duration_seconds * _WARMUP_DURATION_FRACTION)
         async with start_stall_probe(testbed) as probe:
-            targets = (("shard", shard_node), ("ledger", ledger_node))
-            for fault, (role, node) in itertools.product(("kill", "pause", "partition"), targets):
-                await population.set_load(options.load_fraction)
+            for target, fault in itertools.product(targets, ("kill", "pause", "partition")):
+                target_nodes, peak_fraction = targets[target]
+                load_fraction = options.load_fraction * peak_fraction
+                await population.set_load(load_fraction)
                 await asyncio.sleep(options.duration_seconds * _PEAK_LEAD_DURATION_FRACTION)
-                phase = f"{fault}_{role}"
+                phase = f"{fault}_{target}"
                 start_times[phase] = time.monotonic()
                 with population.measure_interval(phase):
-                    await nodes.inject_fault(fault, node, options.duration_seconds * _FAULT_DURATION_FRACTION)
-                    await population.set_load(min(0.5, options.load_fraction))
+                    await nodes.inject_fault(
+                        fault, target_nodes, options.duration_seconds * _FAULT_DURATION_FRACTION
+                    )
+                    await population.set_load(min(0.5, load_fraction))
                     rebalance_seconds.append(await wait_until_balanced(testbed))
                 probe_stalls[phase] = probe.compute_stall_seconds(start_times[phase])
             start_times["reconnect"] = time.monotonic()
@@ -210,6 +223,7 @@ async def _measure_failover(testbed: Testbed, options: BenchOptions) -> dict[str
     return figures | {
         "stall_max_seconds": max(stalls.values()),
         "load_fraction_of_peak": options.load_fraction,
+        "site_load_fraction_of_peak": options.load_fraction * targets["site"][1],
         "has_separate_server_cores": bool(nodes.cpus_by_server),
         "probe_stall_max_seconds": max(probe_stalls.values()),
         "rebalance_max_seconds": max(rebalance_seconds),

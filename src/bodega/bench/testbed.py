@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import dataclasses
 import logging
 import re
 import tempfile
@@ -10,6 +11,7 @@ import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
+import msgspec
 import psutil
 
 from bodega.bench.options import BenchOptions
@@ -18,7 +20,9 @@ from bodega.cluster import launcher
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.status import poll_cluster
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
+from bodega.cluster.planning import machines as machine_model
 from bodega.cluster.planning.plan import plan_credentials
+from bodega.cluster.planning.ports import reserve_port_range
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import OutcomeUnknownError
@@ -112,7 +116,10 @@ class Testbed:
 
 @contextlib.asynccontextmanager
 async def start_testbed(
-    options: BenchOptions, flush_when_idle: bool = True, model_path: Path | None = None
+    options: BenchOptions,
+    flush_when_idle: bool = True,
+    model_path: Path | None = None,
+    zone_count: int = 1,
 ) -> AsyncIterator[Testbed]:
     """Yield a serving cluster; afterwards stop it and delete its files."""
     shard_settings = {
@@ -132,6 +139,10 @@ async def start_testbed(
         aggregation=None if model_path else options.aggregation,
         settings={**options.settings, "shard": shard_settings},
     )
+    if zone_count > 1:
+        cluster_options = dataclasses.replace(
+            cluster_options, machines=_plan_zones(cluster_options, zone_count)
+        )
     with tempfile.TemporaryDirectory(prefix="bodega-bench-", dir=options.directory) as directory:
         cluster = initialize_cluster(Path(directory), cluster_options)
         if options.preload_count:
@@ -149,6 +160,18 @@ async def start_testbed(
         finally:
             _report_server_warnings(cluster)
             launcher.stop_cluster(cluster)
+
+
+def _plan_zones(options: ClusterOptions, zone_count: int) -> list[machine_model.Machine]:
+    process_count = options.registry_process_count or machine_model.choose_registry_process_count()
+    machines = [
+        msgspec.structs.replace(machine, zone=f"zone-{index % zone_count + 1}")
+        for index, machine in enumerate(
+            machine_model.create_local_machines(options.node_count, process_count, 1)
+        )
+    ]
+    first_port = reserve_port_range(sum(machine.count_ports() for machine in machines))
+    return machine_model.assign_consecutive_ports(machines, first_port)
 
 
 def read_peak_mebibytes(pid: int) -> int:
