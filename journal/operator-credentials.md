@@ -23,6 +23,9 @@ distribution was needed. Revoking fingerprints was the first idea. It misses the
 A thief can replace the key first, and could race an operator who revokes "the current version". So versions come in epochs of 16: a member moves only within its epoch, and `member reissue` revokes the epoch.
 That also bounds the ids and log entries that a member can cause.
 
+The first version recorded who had which version only in the ledger's state. A thief could then obtain version 1 without using it, and keep it when the member got version 1 again in the next run. Each certified version now
+also adds a reservation id, and a replacement skips and revokes the reserved versions.
+
 A replacement has two requests. With one, a client that crashed before it saved the certificate could not connect to ask again. `bodega refresh` repeats the second, which repairs a restored ledger that lacks it.
 
 ## The change log

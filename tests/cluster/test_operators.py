@@ -19,7 +19,12 @@ from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.store_messages import ReadChunk
-from bodega.transport.certificates import encode_public_key, generate_key
+from bodega.transport.certificates import (
+    encode_private_key,
+    encode_public_key,
+    generate_key,
+    load_private_key,
+)
 from bodega.transport.sealed_issuer import issue_renewable_identity, sign_new_key
 from tests.cluster.commands import run_command, train_texts, wait_until
 from tests.cluster.test_enrollment import call_process
@@ -58,6 +63,16 @@ def read_refusal(*arguments):
 
 def read_member(path, name):
     return next(member for member in read_json("member", "list", path) if member["name"] == name)
+
+
+def certify_new_key(cluster, tls):
+    """Obtain a second key without revoking the first."""
+    public_key = encode_public_key(key := generate_key())
+    signature = sign_new_key(load_private_key(tls.private_key, "the key"), public_key)
+    certificate = call_process(
+        cluster, tls, GATEWAY, CertifyNewKey(tls.certificate, tls.issuer, public_key, signature)
+    )
+    return replace(tls, certificate=certificate, private_key=encode_private_key(key))
 
 
 def wait_until_refused_everywhere(cluster, tls, message):
@@ -265,6 +280,8 @@ def test_operators_revocations_and_the_log_survive_the_restore_of_an_earlier_poi
     member_path = add_holder("member", paths["kept"], "library")
     run_command("backup", paths["kept"], "--output", backup_path)
     run_command("operator", "revoke", paths["kept"], "revoked")
+    victim_path = add_holder("member", cluster.path, "victim")
+    stolen_tls = certify_new_key(cluster, load_credentials(victim_path).tls)
     run_command("backup", paths["kept"], "--output", backup_path)
     expected_changes = read_json("operator", "log", cluster.path)
     paths["late"] = add_holder("operator", cluster.path, "late", "--read-only")
@@ -288,9 +305,12 @@ def test_operators_revocations_and_the_log_survive_the_restore_of_an_earlier_poi
         }
         *changes, restoration, _ = read_json("operator", "log", paths["late"])
         assert (changes, restoration["action"]) == (expected_changes, "Restore")
-        run_command("replace-key", "--credentials", member_path)
-        old_tls = replace(old_tls, node_name_suffix=restored.read_config().authority.node_name_suffix)
-        wait_until_refused_everywhere(restored, old_tls, "has been replaced")
+        suffix = restored.read_config().authority.node_name_suffix
+        for path, tls in [(member_path, old_tls), (victim_path, stolen_tls)]:
+            run_command("replace-key", "--credentials", path)
+            wait_until_refused_everywhere(
+                restored, replace(tls, node_name_suffix=suffix), "has been replaced"
+            )
         train_texts(restored, "new", ["a"], add_holder("member", paths["kept"], "new"))
     finally:
         stop_cluster(restored)

@@ -58,7 +58,7 @@ def add_nodes(
 
 
 @manage_nodes.command("remove")
-@directory_argument
+@cluster_argument
 @click.argument("node_names", metavar="NODE...", nargs=-1, required=True)
 @_timeout_option
 def remove_nodes(cluster: ClusterDirectory, node_names: tuple[str, ...], timeout_seconds: float) -> None:

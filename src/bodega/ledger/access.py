@@ -2,6 +2,7 @@
 
 import asyncio
 import bisect
+import itertools
 import operator
 from collections.abc import Awaitable, Callable
 from typing import Any
@@ -37,7 +38,7 @@ class AccessControl:
         self._state = state
         self._live = state.live
         self._leadership = leadership
-        self._operator_lock = asyncio.Lock()  # Two requests must not get the same name and key version.
+        self._version_lock = asyncio.Lock()  # Two requests must not get the same key version.
 
     async def handle_request(self, peer: Peer, request: GroupRequest[Any]) -> Any:
         await self._leadership.confirm_leadership()  # Every committed revocation has then been applied.
@@ -50,7 +51,7 @@ class AccessControl:
 
     async def add_operator(self, peer: Peer, request: messages.AddOperator) -> IssuedCertificate:
         _check_named_operator(request.name)
-        async with self._operator_lock:
+        async with self._version_lock:
             record = OperatorRecord(request.name, request.is_read_only, 0, request.public_key)
             subject = revocations.find_current_key(record.peer, self._revocation_ids)
             record = msgspec.structs.replace(record, key_version=subject.key_version)
@@ -69,7 +70,7 @@ class AccessControl:
         _check_named_operator(request.name)
         if request.name == peer.name:
             raise InputError(f"operator {peer.name!r} cannot revoke itself; use other credentials")
-        async with self._operator_lock:
+        async with self._version_lock:
             listed = self._live.access_records.find_operator(request.name)
             if not listed and not request.is_unlisted:
                 raise InputError(
@@ -171,23 +172,16 @@ class AccessControl:
     async def certify_new_key(self, peer: Peer, request: messages.CertifyNewKey) -> str:
         self._network.check_certificate(request.certificate, peer)
         sealed_issuer.check_new_key(request.certificate, request.public_key, request.signature)
-        subject = msgspec.structs.replace(peer, key_version=peer.key_version + 1)
-        remedy = "ask the operator for `bodega member reissue`"
-        if subject.key_version % revocations.KEY_VERSIONS_PER_EPOCH == 0:
-            raise InputError(
-                f"the key has been replaced {revocations.KEY_VERSIONS_PER_EPOCH - 1} times; {remedy}"
-            )
-        certificate = self._open_issuer(request.issuer, peer).certify_client(subject, request.public_key)
-        command = commands.EnrollCommand(revocations.compute_enrollment_id(subject), request.public_key)
-        try:
-            with attribute_change(peer, type(request).__name__, f"key_version={subject.key_version}"):
-                # Repeated requests commit nothing, so a member cannot displace the change log's entries.
-                if self._live.enrolled_keys.get(command.member_number) != request.public_key:
-                    await self._commit_command(command)
-        except AccessDeniedError as error:
-            raise AccessDeniedError(
-                f"another holder of this key has already replaced it; {remedy}"
-            ) from error
+        issuer = self._open_issuer(request.issuer, peer)
+        async with self._version_lock:
+            subject = self._find_next_key(peer, request.public_key)
+            certificate = issuer.certify_client(subject, request.public_key)
+            # A repeated request commits nothing, so a member cannot displace the change log's entries.
+            if (reservation_id := revocations.compute_reservation_id(subject)) not in self._revocation_ids:
+                enrollment_id = revocations.compute_enrollment_id(subject)
+                with attribute_change(peer, type(request).__name__, f"key_version={subject.key_version}"):
+                    await self._commit_command(commands.EnrollCommand(enrollment_id, request.public_key))
+                    await self._commit_command(commands.RevokeCommand(reservation_id))
         return certificate
 
     async def revoke_old_keys(self, peer: Peer, request: messages.RevokeOldKeys) -> None:
@@ -210,6 +204,21 @@ class AccessControl:
                 "node.toml; run `bodega node renew DIR` once"
             )
         return sealing_key
+
+    def _find_next_key(self, member: Peer, public_key: bytes) -> Peer:
+        """Skip the key versions that this run or an earlier one has given to other keys."""
+        for version in itertools.count(member.key_version + 1):
+            if version % revocations.KEY_VERSIONS_PER_EPOCH == 0:
+                break
+            subject = msgspec.structs.replace(member, key_version=version)
+            certified_key = self._live.enrolled_keys.get(revocations.compute_enrollment_id(subject))
+            is_reserved = revocations.compute_reservation_id(subject) in self._revocation_ids
+            if certified_key == public_key or not (certified_key or is_reserved):
+                return subject
+        raise InputError(
+            f"the key has been replaced {revocations.KEY_VERSIONS_PER_EPOCH - 1} times; "
+            "ask the operator for `bodega member reissue`"
+        )
 
     def _check_revocation(self, peer: Peer) -> None:
         if message := revocations.describe_revocation(peer, self._revocation_ids):

@@ -56,6 +56,11 @@ def compute_epoch_id(peer: Peer) -> int:
     return _hash_statement(f"epoch {peer.key_version // KEY_VERSIONS_PER_EPOCH} of {_format_holder(peer)}")
 
 
+def compute_reservation_id(member: Peer) -> int:
+    """It refuses nobody. It tells restored and next runs that this key version has been certified."""
+    return _hash_statement(f"reservation {member.key_version} of {_format_holder(member)}")
+
+
 def compute_enrollment_id(member: Peer) -> int:
     """The ledger certifies one public key per enrolment id."""
     return compute_key_id(member) if member.key_version else member.member_number

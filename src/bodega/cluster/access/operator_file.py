@@ -23,6 +23,7 @@ from bodega.protocol.errors import AccessDeniedError, InputError, RetryableError
 from bodega.protocol.identity import Peer, TlsIdentity
 from bodega.protocol.topology import ProcessInfo
 from bodega.runtime.config_file import read_config_file, write_config_file
+from bodega.runtime.tasks import cancel_tasks
 from bodega.transport import certificates
 from bodega.transport.certificate_renewal import renew_if_due
 from bodega.transport.router import Router
@@ -102,7 +103,11 @@ class OperatorFile(ClusterDirectory):
                 except (RetryableError, TimeoutError):
                     pass  # The command's own calls report the outage.
                 self._sync_time = time.monotonic()
-            yield router
+            renewal = asyncio.create_task(self._renew_periodically(router))
+            try:
+                yield router
+            finally:
+                await cancel_tasks([renewal])
 
     def issue_member_identity(self, member: Peer) -> TlsIdentity:
         return asyncio.run(self.request_identities([member]))[0][0]
@@ -118,6 +123,13 @@ class OperatorFile(ClusterDirectory):
                 issued = await router.call_leader(request, CHANGE_TIMEOUT_SECONDS)
                 results.append((build_identity(own_tls, issued, key), issued))
         return results
+
+    async def _renew_periodically(self, router: Router) -> None:
+        """The dashboard keeps one router for as long as it runs."""
+        while True:
+            await asyncio.sleep(_SYNC_INTERVAL_SECONDS)
+            with contextlib.suppress(RetryableError):
+                await self._renew_certificate(router)
 
     async def _renew_certificate(self, router: Router) -> None:
         config = self.read_config()
