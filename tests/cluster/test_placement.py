@@ -70,6 +70,20 @@ def test_leaderships_of_a_failed_node_go_to_several_nodes(node_count):
     assert max(pair_counts.values()) == 3
 
 
+@pytest.mark.parametrize(
+    ("zones", "process_count"), [("abc" * 3, 1), ("abc" * 2, 4), ("a" * 5, 2), ("aaa", 3)]
+)
+def test_shards_of_one_process_have_different_successors(zones, process_count):
+    servers = [describe_server(f"server-{n}", zone, process_count) for n, zone in enumerate(zones)]
+    shard_count = 4 * len(zones) * process_count
+    aggregator = Machine("aggregator", "a.test", roles=(ProcessRole.AGGREGATOR,))
+    check_placement(topology := plan_topology([*servers, aggregator], shard_count))
+    shards = [voters for group, voters in topology.replicas.items() if group != LEDGER_GROUP]
+    assert len({tuple(voters[:2]) for voters in shards}) == shard_count
+    assert max(Counter(voters[1] for voters in shards).values()) <= 5
+    assert all({topology.processes[name].zone for name in voters} == set(zones) for voters in shards)
+
+
 def test_replicas_span_all_zones_even_if_one_is_small():
     zones = "aaabbc"
     servers = [describe_server(f"server-{number}", zone) for number, zone in enumerate(zones)]

@@ -8,6 +8,7 @@ nodes, are spread over zones, and shard replicas and leaders are spread evenly o
 from collections import Counter, deque
 from collections.abc import Iterable
 
+from bodega.node.successor_placement import exchange_followers
 from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo
 
 SHARD_REPLICA_COUNT = 3
@@ -58,7 +59,9 @@ def _place_groups(current: dict[str, list[str]], registries: list[ProcessInfo]) 
     placement.place_ledger()
     while placement.shift_one_leader(shard_groups):
         pass
-    placement.spread_successors([group for group in shard_groups if not current[group]])
+    new_groups = [group for group in shard_groups if not current[group]]
+    placement.spread_successors(new_groups)
+    exchange_followers([placement.replicas[group] for group in new_groups], {p.name: p for p in registries})
     return placement.replicas
 
 
