@@ -88,16 +88,16 @@ def test_leader_whose_write_hangs_hands_over(write_ticks, max_handover_ticks):
 
 
 @run_async
-async def test_leader_frees_the_log_of_a_lagging_follower_when_its_own_disk_fills(tmp_path):
+async def test_replica_frees_the_log_of_a_lagging_follower_when_its_own_disk_fills(tmp_path):
     async with HostCluster(tmp_path, checkpoint_bytes=3000) as cluster:
         await cluster.wait_for_leader("a")
         await cluster.check_convergence()
         cluster.disks["c"].write_error = errno.ENOSPC
         await cluster.commit_commands(600)
-        segment_count = len(list_segments(tmp_path / "a"))
-        assert segment_count > 2 * len(list_segments(tmp_path / "b"))
-        cluster.disks["a"].free_bytes = 1000
-        await wait_until(lambda: len(list_segments(tmp_path / "a")) < segment_count / 2)
+        for name in "ab":
+            assert len(list_segments(tmp_path / name)) >= 25
+            cluster.disks[name].free_bytes = 1000
+            await wait_until(lambda name=name: len(list_segments(tmp_path / name)) < 12)
         assert cluster.get_status("a").role == "leader"
         cluster.disks["c"].write_error = None
         await cluster.check_convergence()

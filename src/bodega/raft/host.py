@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import logging
 import random
+import sys
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -49,14 +50,17 @@ class ReplicaHost:
         min_free_disk_bytes: int = 0,
         reserved_disk_bytes: int = 0,
         run_id: str = "",
+        memory_bytes: int = sys.maxsize,
     ) -> None:
         """Below `min_free_disk_bytes` or with a defect, a replica leads only if no other voter is ready.
 
-        The leaders together keep no more log for lagging followers than is free beyond `reserved_disk_bytes`.
+        The replicas on a disk keep no more log for lagging peers than is free beyond `reserved_disk_bytes`.
+        `memory_bytes` is the budget of the whole process, of which the logs take fixed fractions.
         """
         self.has_backlog: Callable[[], bool] = lambda: False
         self.failure_domains: FailureDomains = {}  # Takes effect with `set_group`.
         self.is_group_degraded: Callable[[str], bool] = lambda group: False  # Apart from the whole process.
+        self.disk_process_count = 1  # The processes whose replicas share the disk.
         self.has_defect = False  # Such as a slow disk.
         self._is_low_on_space = self._is_degraded = False
         self._name = name
@@ -68,6 +72,7 @@ class ReplicaHost:
         self._send_payload = send_payload
         self._min_free_disk_bytes = min_free_disk_bytes
         self._reserved_disk_bytes = reserved_disk_bytes
+        self._memory_bytes = memory_bytes
         self._supervisors: dict[str, ReplicaSupervisor] = {}
         self._supervisor_tasks: dict[str, asyncio.Task[None]] = {}
         self._removals: dict[str, asyncio.Task[None]] = {}
@@ -98,7 +103,7 @@ class ReplicaHost:
             async with asyncio.TaskGroup() as self._tasks:
                 try:
                     self._start_supervisors()
-                    self._check_free_space()
+                    self._divide_budgets()
                     whole_ticks, phase_seconds = divmod(get_unix_time(), tick_seconds)
                     # The last tick, and when it was due.
                     tick_count, tick_time = int(whole_ticks), loop.time() - phase_seconds
@@ -116,18 +121,19 @@ class ReplicaHost:
                 finally:
                     self._tasks = None
 
-    def _check_free_space(self) -> None:
+    def _divide_budgets(self) -> None:
         with contextlib.suppress(OSError):  # The replicas report a directory that is missing or unreadable.
             free_bytes = self._disk.get_free_bytes(self._directory)
             self._is_low_on_space = free_bytes < self._min_free_disk_bytes
-            budget_bytes = max(0, free_bytes - self._reserved_disk_bytes) // max(1, len(self.get_led_terms()))
+            disk_bytes = max(0, free_bytes - self._reserved_disk_bytes) // self.disk_process_count
             for supervisor in self._supervisors.values():
                 if supervisor.replica is not None:
-                    supervisor.replica.core.log_budget_bytes = budget_bytes
+                    supervisor.replica.core.log_budget_bytes = disk_bytes // len(self._supervisors)
+                    supervisor.replica.core.memory_bytes = self._memory_bytes // len(self._supervisors)
 
     def _handle_tick(self, tick_count: int) -> None:
         if tick_count % _SPACE_CHECK_TICKS == 1:
-            self._check_free_space()
+            self._divide_budgets()
         self._is_degraded = self._is_low_on_space or self.has_defect
         may_hand_over = True  # One group per tick, as each handover fails the group's queued requests.
         for group, supervisor in self._supervisors.items():

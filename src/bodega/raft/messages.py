@@ -133,6 +133,8 @@ class AppendRequest(LogSlice, tag=3):
     commit_index: int
     read_sequence: int
     branch: Branch | None  # Omitted once the follower has acknowledged a request of this epoch.
+    # The log after this index is kept for a lagging peer, also by the next leader. Release 0.4.0 ignores it.
+    retained_index: int | None = None
 
 
 class AppendResponse(TermMessage, tag=4):

@@ -17,8 +17,7 @@ class RaftSettings(msgspec.Struct, frozen=True, kw_only=True):
     disk_stall_ticks: int = 10
     # The preferred leader gets leadership after it has been caught up for this long.
     preferred_leader_ticks: int = 30
-    # A follower that is silent for this long no longer delays log compaction. It must outlast a reboot,
-    # because the alternative is a snapshot of the whole index; see journal/index-at-size.md.
+    # For a follower that is silent for this long, the log is kept only while it is smaller than a snapshot.
     follower_retention_ticks: int = 3000
 
     # Followers that a majority does not need get their entries in batches this far apart, or once a commit
@@ -32,7 +31,7 @@ class RaftSettings(msgspec.Struct, frozen=True, kw_only=True):
     max_uncommitted_bytes: int = 32 * MIB
     # Bytes applied per event loop iteration.
     max_apply_bytes: int = 1 * MIB
-    # Durable entries kept in memory; older ones are read back from the segments.
+    # The most durable entries that a replica keeps in memory; older ones are read back from the segments.
     entry_cache_bytes: int = 8 * MIB
 
     segment_bytes: int = 16 * MIB

@@ -10,7 +10,9 @@ repair     present from the failed check until the replica is repaired
 A directory whose log was superseded is renamed to GROUP.diverged-N. Only the operator deletes it.
 """
 
+import contextlib
 import itertools
+import os
 import shutil
 from collections.abc import Sequence
 from pathlib import Path
@@ -49,6 +51,17 @@ def validate_voters(voters: Sequence[str]) -> None:
 def delete_directory(directory: Path) -> None:
     if directory.exists():
         shutil.rmtree(directory)
+
+
+def count_directory_bytes(directory: Path) -> int:
+    byte_count = 0
+    for parent, _, names in os.walk(directory):
+        for name in names:
+            with contextlib.suppress(
+                FileNotFoundError
+            ):  # A running state machine replaces and deletes files.
+                byte_count += Path(parent, name).stat().st_size
+    return byte_count
 
 
 class ReplicaDirectory:

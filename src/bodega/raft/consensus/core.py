@@ -47,6 +47,7 @@ from bodega.raft.settings import RaftSettings
 # Covers a wide-area round trip: separates the voters' election timeouts, and bounds the tie-break.
 _STAGGER_TICKS = 2
 _MIN_FREED_SEGMENT_COUNT = 4  # More than a shard's log grows between two regular checkpoints.
+_ENTRY_CACHE_DIVISOR = 32  # Of `memory_bytes`.
 
 
 @dataclass(slots=True)
@@ -104,6 +105,8 @@ class RaftCore(ReplicaState):
         self._timeout_ticks = settings.election_ticks
         self._acknowledgement: Acknowledgement | None = None
         self._checked_leader: tuple[str, int] | None = None  # With its term. Its branch was accepted.
+        # From the last AppendRequest. After a restart, the replica keeps its whole log until it gets one.
+        self._leader_retained_index: int | None = log.base.index
         self._fetch_requests: dict[str, FetchRequest] = {}  # By peer, until their entries are in memory.
 
     @property
@@ -195,7 +198,8 @@ class RaftCore(ReplicaState):
         self._has_mark_changed = True
         followers = self.leader.followers.values() if self.leader is not None else ()
         last_unneeded_index = min([self.applied_index, *[progress.match_index for progress in followers]])
-        self.log.evict_entries(self.settings.entry_cache_bytes, last_unneeded_index)
+        cache_bytes = min(self.settings.entry_cache_bytes, self.memory_bytes // _ENTRY_CACHE_DIVISOR)
+        self.log.evict_entries(cache_bytes, last_unneeded_index)
         if self._messages_awaiting_sync and self.durable_term == self.term:
             self._messages += [(peer, message) for (peer, _), message in self._messages_awaiting_sync.items()]
             self._messages_awaiting_sync.clear()
@@ -458,7 +462,7 @@ class RaftCore(ReplicaState):
         if self.leader_name != peer:
             self.leader_name, self.campaign, self._election = peer, None, None
             self._reset_timeout()
-        self._elapsed_ticks = 0
+        self._elapsed_ticks, self._leader_retained_index = 0, request.retained_index
         state = self._acknowledgement
         if state is None:
             state = self._acknowledgement = Acknowledgement(request.epoch)
@@ -494,10 +498,11 @@ class RaftCore(ReplicaState):
         log, settings = self.log, self.settings
         index = log.find_suffix_start(settings.min_retained_log_bytes)
         index = max(index, log.last_index - settings.min_retained_entry_count)
-        if self.leader is None:
+        peer_index = self._leader_retained_index if self.leader is None else self.leader.get_retained_index()
+        if peer_index is None:
             return index
         max_bytes = min(settings.max_retained_log_bytes, self.log_budget_bytes)
-        return min(index, max(self.leader.get_retained_index(), log.find_suffix_start(max_bytes)))
+        return min(index, max(peer_index, log.find_suffix_start(max_bytes)))
 
     def is_compaction_urgent(self) -> bool:
         """Tell whether the log exceeds `log_budget_bytes`, and a checkpoint would free several segments."""

@@ -34,6 +34,9 @@ _BACKLOG_WAIT_FACTOR = 5
 _MAX_STALLED_TICKS = 50
 _MAX_INITIAL_STALLED_TICKS = 300
 _MAX_DEFERRED_BYTES = 512 * 1024
+# The term, size and location of an entry take up to 300 bytes of memory. Those of the entries that are kept
+# for an absent follower may take an eighth of `ReplicaState.memory_bytes`.
+_MEMORY_BYTES_PER_RETAINED_ENTRY = 8 * 300
 _WRITE_SPREAD_FACTOR = 4  # Writes on equally loaded disks may differ in duration by this much.
 
 
@@ -82,12 +85,14 @@ class Leader:
         self.followers: dict[str, Progress] = {}
         self.deferred_peers: list[str] = []  # The other followers and the leader are a majority.
         self._due_index = self._due_read_sequence = 0  # Nothing up to these is deferred any longer.
+        self._initial_base_index = state.log.base.index
         self._transfer_ticks = 0
         self._is_timeout_sent = False
         self._follower_write_ticks = 0  # Of the outstanding write's age, until a follower's disk was ahead.
         self._recent_commit_indexes = deque([self.first_index], maxlen=_CATCH_UP_TICKS)
         self._commit_index_history = deque([0], maxlen=_MAX_LAG_TICKS)
         self._update_followers()
+        self._announced_retained_index: int | None = self._initial_base_index
         self._append_internal_entry(state.log.membership if state.has_seen_restart else None)
         state.has_seen_restart = state.is_recovery_forced = False
 
@@ -218,6 +223,7 @@ class Leader:
             state.commit_index,
             self.read_sequence,
             None if has_checked_branch else state.get_branch(),
+            self._announced_retained_index,
         )
         state.send_message(peer, request)
         progress.next_index += len(entries)
@@ -241,6 +247,7 @@ class Leader:
             progress.ready_ticks = progress.ready_ticks + 1 if is_ready else 0
         self._recent_commit_indexes.append(max(self._state.commit_index, self.first_index))
         self._commit_index_history.append(self._state.commit_index)
+        self._announced_retained_index = None if is_idle else self.get_retained_index()
         if not is_reconciled or not settings.max_deferral_ticks:
             self.deferred_peers = []
         elif tick_count % settings.max_deferral_ticks == 0:
@@ -472,15 +479,18 @@ class Leader:
         }
 
     def get_retained_index(self) -> int:
-        """Return the index after which a responsive follower still needs the log."""
-        return min(
-            (
-                progress.next_index - 1 if progress.is_probing else progress.match_index
-                for progress in self.followers.values()
-                if progress.silent_ticks < self._settings.follower_retention_ticks
-            ),
-            default=self._log.last_index,
-        )
+        """Return the index after which a follower still needs the log."""
+        log, state, indexes = self._log, self._state, [self._log.last_index]
+        for progress in self.followers.values():
+            # A follower that has not answered in this term may need all that the previous leader kept.
+            index = progress.match_index or self._initial_base_index
+            if progress.silent_ticks < self._settings.follower_retention_ticks or (
+                index >= log.base.index
+                and log.count_bytes(index, log.last_index) < state.snapshot_bytes
+                and (log.last_index - index) * _MEMORY_BYTES_PER_RETAINED_ENTRY <= state.memory_bytes
+            ):
+                indexes.append(index)
+        return min(indexes)
 
 
 def _remove_member(members: tuple[str, ...], removed: str) -> tuple[str, ...]:

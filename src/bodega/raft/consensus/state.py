@@ -1,5 +1,6 @@
 """What a replica knows in every role. `Leader` and `Recovery` work on it; `RaftCore` adds the transitions."""
 
+import sys
 from collections import deque
 
 from bodega.protocol.errors import InvariantError
@@ -52,6 +53,8 @@ class ReplicaState:
         self.has_backlog = False  # Requests queue at this process, and a transfer would fail them.
         self.is_prepared = True  # To take over as the preferred leader.
         self.log_budget_bytes = settings.max_retained_log_bytes  # The disk space for lagging followers.
+        self.memory_bytes = sys.maxsize  # This replica's equal share of its process's memory budget.
+        self.snapshot_bytes = 0  # The size of the state machine's files.
 
         self.recent_write_ticks = deque([0], maxlen=_WRITE_SAMPLE_COUNT)  # Durations of completed writes.
         self._write_ticks: int | None = None  # Age of the outstanding write.

@@ -16,7 +16,7 @@ from bodega.raft.driver.runner import StateMachineRunner
 from bodega.raft.errors import RepairImpossibleError, is_damage_error, is_resource_error
 from bodega.raft.messages import AnyMessage, Heartbeat, LogBase, SnapshotMessage, WriteBatch
 from bodega.raft.segments import SegmentStore
-from bodega.raft.storage import delete_directory
+from bodega.raft.storage import count_directory_bytes, delete_directory
 from bodega.runtime.tasks import list_leaf_errors, run_blocking, run_subtask, wait_uninterrupted
 from bodega.runtime.waiting import ChangeSignal
 
@@ -220,6 +220,7 @@ class Replica:
 
     async def _compact_log(self, checkpoint_index: int) -> None:
         core, store = self.core, self._store
+        core.snapshot_bytes = await run_blocking(count_directory_bytes, self._context.directory.state_path)
         async with self._store_lock:
             index = min(checkpoint_index, core.get_retained_index())
             if index > core.log.base.index and (
@@ -324,6 +325,7 @@ class Replica:
         core, log, path = self.core, self.core.log, self._context.directory.state_path
         state_machine = await self._context.open_state_machine(path)
         try:
+            core.snapshot_bytes = await run_blocking(count_directory_bytes, path)
             index = state_machine.applied_index
             if not log.base.index <= index <= log.durable_index:
                 raise CorruptionError(

@@ -21,6 +21,7 @@ from bodega.runtime.tasks import list_leaf_errors, run_blocking, run_subtask
 logger = logging.getLogger(__name__)
 
 _MAX_UNSAVED_BYTES = 256 * 2**20  # Of commands applied during a checkpoint: eight times a shard's usual one.
+_UNSAVED_MEMORY_DIVISOR = 4  # Of the replica's `memory_bytes`, if that allows fewer.
 
 
 class StateMachineRunner:
@@ -122,7 +123,8 @@ class StateMachineRunner:
             last_index = min(last_index, self._apply_barrier[0])
         # A write stall: what is applied stays in memory until it is saved. Meanwhile the entries wait in the
         # log, and a leader refuses proposals beyond `max_uncommitted_bytes`.
-        is_stalled = self._is_checkpoint_running and self._applied_byte_count >= _MAX_UNSAVED_BYTES
+        max_bytes = min(_MAX_UNSAVED_BYTES, core.memory_bytes // _UNSAVED_MEMORY_DIVISOR)
+        is_stalled = self._is_checkpoint_running and self._applied_byte_count >= max_bytes
         if is_stalled or core.applied_index >= last_index:
             return
         entries = core.log.get_entries(core.applied_index + 1, last_index, core.settings.max_apply_bytes)

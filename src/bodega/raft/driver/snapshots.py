@@ -24,7 +24,7 @@ from bodega.raft.messages import (
     SnapshotMessage,
     SnapshotRequest,
 )
-from bodega.raft.storage import delete_directory
+from bodega.raft.storage import count_directory_bytes, delete_directory
 from bodega.runtime.tasks import run_blocking
 
 _SNAPSHOT_WINDOW_CHUNKS = 8  # Divided among a process's transfers from one peer.
@@ -216,7 +216,7 @@ class SnapshotReceiver:
         """If deleting the replica's own data would not be enough either, the transfer waits for space."""
         free_bytes = self._disk.get_free_bytes(self._directory)
         if 0 < free_bytes < byte_count:  # A repair begins with a write.
-            own_bytes = sum(path.stat().st_size for path in self._state_path.rglob("*") if path.is_file())
+            own_bytes = count_directory_bytes(self._state_path)
             if byte_count <= free_bytes + own_bytes:
                 raise SnapshotSpaceError(
                     f"a snapshot of {byte_count} bytes does not fit beside {self._state_path}; {free_bytes=}"
