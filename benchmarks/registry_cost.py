@@ -40,7 +40,7 @@ from bodega.transport.tls import create_runtime
 WINDOW_RECORD_COUNT = 4096
 COLD_SETTINGS = {
     "shard": {"checkpoint_log_bytes": 2**20},
-    "index": {"direct_reads": True, "prefetch_memory_fraction": 0.0, "scrub_interval_seconds": 3600.0},
+    "index": {"direct_reads": True, "scrub_interval_seconds": 3600.0},
 }
 
 

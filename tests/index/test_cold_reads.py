@@ -12,6 +12,7 @@ import pytest
 from bodega.index.buffered_reader import BufferedReader
 from bodega.index.direct_reader import DirectReader
 from bodega.index.page_cache import ResidencySampler
+from bodega.index.resources import CacheLimits
 from bodega.index.run_format import HEADER_BYTES
 from bodega.index.tag_index import IndexKind, IndexSettings
 from bodega.protocol.errors import CorruptionError
@@ -112,19 +113,18 @@ def test_buffered_read_reports_the_error_of_the_system_call(tmp_path):
         os.close(descriptor)
 
 
-@pytest.mark.parametrize("memory_fraction", [0.0, 0.5])
-def test_new_leader_prefetches_buckets_only_if_they_fit_in_memory(tmp_path, memory_fraction):
-    settings = IndexSettings(
-        eviction_entry_count=1, prefetch_step_bytes=20_000, prefetch_memory_fraction=memory_fraction
-    )
+@pytest.mark.parametrize("caches_buckets", [False, True])
+def test_new_leader_prefetches_buckets_only_if_they_fit_in_memory(tmp_path, caches_buckets):
+    settings = IndexSettings(eviction_entry_count=1, prefetch_step_bytes=20_000)
 
     async def run_scenario():
         index, _ = await write_index(tmp_path, IndexKind.DONE, settings)
+        index.limit_caches(CacheLimits(2**30, caches_buckets))
         while await index._store.prefetch_buckets():
             pass
         metrics = index.get_metrics()
         bucket_bytes = metrics["disk_bytes"] - metrics["filter_bytes"] - metrics["run_count"] * HEADER_BYTES
-        assert metrics["prefetched_bytes"] == (bucket_bytes if memory_fraction else 0)
+        assert metrics["prefetched_bytes"] == (bucket_bytes if caches_buckets else 0)
         await index.close()
 
     asyncio.run(run_scenario())

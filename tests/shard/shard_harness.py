@@ -8,6 +8,7 @@ from unittest import mock
 
 import numpy as np
 
+from bodega.index.resources import IndexResources
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import NotLeaderError, OutcomeUnknownError
 from bodega.protocol.history import START_MARK
@@ -25,6 +26,7 @@ from bodega.runtime.disk import Disk
 from bodega.runtime.environment import Runtime
 from bodega.runtime.waiting import ChangeSignal
 from bodega.shard import feed_subscription
+from bodega.shard.memory_budget import MemoryBudget
 from bodega.shard.service import ShardService
 from bodega.transport.service import ServiceContext
 
@@ -123,6 +125,7 @@ class ShardHarness:
         self.directory = directory
         self.ledger = ScriptedLedger()
         self.disk = AdjustableDisk()
+        self.budget = MemoryBudget(2**32)
         self.log = []
         self.members = {}
         settings = {
@@ -160,7 +163,14 @@ class ShardHarness:
     async def open_replica(self, name):
         """Open the replica in directory `name`, and replay the log past its checkpoint."""
         (self.directory / name).mkdir(exist_ok=True)
-        replica = await ShardService.open(self.context, 0, self.directory / name, self.subscription)
+        replica = await ShardService.open(
+            self.context,
+            0,
+            self.directory / name,
+            self.subscription,
+            self.budget,
+            IndexResources(self.context.scheduler),
+        )
         for index in range(replica.applied_index, len(self.log)):
             replica.apply_command(index + 1, self.log[index])
         return replica

@@ -31,7 +31,7 @@ class IndexSettings(msgspec.Struct, frozen=True):
     step_pause_ratio: float = 1.0
     # Bounds the dirty pages that an fsync of the Raft log may have to wait for.
     sync_interval_bytes: int = 32 * 2**20
-    # While lookups are disabled, the buckets of a run of this size are written past the page cache, and
+    # Unless an index caches its buckets, those of a run of this size are written past the page cache, and
     # leave it once they are merged. That leaves the cache to leaders, and saves a copy and page faults.
     eviction_entry_count: int = 2**19
     scrub_interval_seconds: float = 10.0  # Between steps: one pass over a billion entries per day.
@@ -44,14 +44,13 @@ class IndexSettings(msgspec.Struct, frozen=True):
     filter_step_bytes: int = 16 * 2**20
     # A lookup waits for the filters if that takes fewer bytes than this per line that it would read instead.
     sequential_bytes_per_read: int = 32 * 2**10
-    # A new leader reads its evicted buckets back sequentially if they fit in this fraction of the unused RAM.
-    prefetch_memory_fraction: float = 0.5
     prefetch_step_bytes: int = 2**20  # The reads of lookups queue behind one step.
     # Lookups that read the disk at once. More only lengthen the queue that the Raft log's writes wait in.
     max_read_batch_count: int = 4
     # Read uncached buckets with O_DIRECT and Linux AIO, which saves about a quarter of their CPU time.
     # Off because such reads never warm the page cache, and not every file system supports them. Turn
-    # it on when the runs are many times larger than the RAM. See journal/index-cold-reads.md.
+    # it on when the runs are many times larger than the RAM. It also turns the prefetch of buckets off.
+    # See journal/index-cold-reads.md.
     direct_reads: bool = False
 
 

@@ -35,6 +35,7 @@ from bodega.runtime.disk import DIRECT_BLOCK_BYTES, Disk, enable_direct_io
 # Magic, format version, kind, seed, and the fields of the descriptor.
 _HEADER = struct.Struct("<8sQ8sQQQQQ")
 _MAX_FOLIO_BYTES = 2**21
+_ALLOCATION_STEP_BYTES = 2**24
 
 
 class RunDirectory(msgspec.Struct, frozen=True):
@@ -97,7 +98,8 @@ class Run:
         self.layout = compute_layout(directory.kind, directory.seed, descriptor)
         data_end = compute_bucket_offset(self.layout, descriptor.bucket_count, descriptor.entry_count)
         self.size_bytes = data_end + PADDING_BYTES
-        self.bucket_bytes = self.size_bytes - compute_bucket_offset(self.layout, 0, 0)
+        self.filter_bytes = compute_bucket_offset(self.layout, 0, 0)
+        self.bucket_bytes = self.size_bytes - self.filter_bytes
         self._file = file = _OpenFile(self.path, os.O_RDONLY)
         if (size_bytes := os.fstat(file.descriptor).st_size) != self.size_bytes:
             raise CorruptionError(f"run file {self.path} has {size_bytes} bytes, expected {self.size_bytes}")
@@ -221,6 +223,25 @@ class RunWriter:
         enable_direct_io(self._direct_file.descriptor)
         self._partial_block = b""  # The encoded buckets past the last block boundary, not written yet.
 
+    def allocate_file(self, reserved_bytes: int) -> bool:
+        """Allocate the whole run, or delete it and return False if that leaves less than `reserved_bytes`.
+
+        The free space then accounts for the merges of every process on the disk, without a lock. Processes
+        that allocate at the same moment go below `reserved_bytes` by at most one step each.
+        """
+        disk, is_allocated = self._directory.disk, False
+        size = compute_bucket_offset(self._layout, self._descriptor.bucket_count, self._source.entry_count)
+        try:
+            for offset in range(0, size, _ALLOCATION_STEP_BYTES):
+                if disk.get_free_bytes(self._directory.path) - (size - offset) < reserved_bytes:
+                    return False
+                disk.allocate_range(self._file.descriptor, offset, min(_ALLOCATION_STEP_BYTES, size - offset))
+            is_allocated = True
+        finally:
+            if not is_allocated:
+                self._file.path.unlink()
+        return True
+
     def write_step(self, evicts_buckets: bool) -> Run | None:
         """Return the run once it is complete and durable. `evicts_buckets` bypasses the page cache."""
         try:
@@ -259,6 +280,9 @@ class RunWriter:
                 descriptor, self._partial_block + bytes(PADDING_BYTES), end - len(self._partial_block)
             )
             disk.write_at(descriptor, self._directory.encode_header(self._descriptor), 0)
+            os.ftruncate(
+                descriptor, end + PADDING_BYTES
+            )  # `allocate_file` also counts repeated fingerprints.
         if is_complete or self._unsynced_bytes >= self._directory.settings.sync_interval_bytes:
             disk.sync_file(descriptor)
             self._unsynced_bytes = 0

@@ -7,20 +7,19 @@ task uses.
 import asyncio
 import contextlib
 import logging
+import sys
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
-
-import psutil
 
 from bodega.index.audit import split_prefixes
 from bodega.index.manifest import FORMAT_VERSION, IndexManifest, RunDescriptor
 from bodega.index.memtable import Chunk, PartitionedChunks
 from bodega.index.merge_policy import plan_merges
+from bodega.index.resources import CacheLimits, IndexResources
 from bodega.index.run_file import EntrySource, ResidentFilter, Run, RunDirectory, RunReader, RunWriter
 from bodega.index.run_set import RunSet
 from bodega.index.scratch_buffer import ScratchBuffer
-from bodega.runtime.scheduler import Scheduler
 from bodega.runtime.tasks import WorkerThreads
 
 _logger = logging.getLogger(__name__)
@@ -30,6 +29,8 @@ _logger = logging.getLogger(__name__)
 _MIN_SCRUB_STEP_COUNT = 100
 _STEP_BYTES_PER_ENTRY = 2  # Writing an entry costs as much as this many bytes of a registration.
 _MAX_PAUSE_FACTOR = 3  # Of `step_pause_ratio`, without any backlog.
+# A merge leaves at most this multiple of its size free, so small runs still merge on a nearly full disk.
+_MAX_RESERVE_FACTOR = 64
 
 
 def open_runs(directory: RunDirectory, descriptors: Sequence[RunDescriptor]) -> list[Run]:
@@ -50,6 +51,7 @@ class _Merge(NamedTuple):
     inputs: list[Run]
     reader: RunReader
     writer: RunWriter
+    is_exclusive: bool  # It has set `IndexResources.large_merge_owner`.
 
     def advance(self, evicts_buckets: bool) -> Run | None:
         run = self.writer.write_step(evicts_buckets)
@@ -60,9 +62,9 @@ class _Merge(NamedTuple):
 
 class RunStore:
     def __init__(
-        self, directory: RunDirectory, runs: list[Run], generation: int, scheduler: Scheduler
+        self, directory: RunDirectory, runs: list[Run], generation: int, resources: IndexResources
     ) -> None:
-        self._scheduler = scheduler
+        self._resources = resources
         self.run_set = RunSet(runs, {}, directory.seed)
         self.filters: dict[Run, ResidentFilter] = {}
         self.workers = WorkerThreads()
@@ -73,10 +75,10 @@ class RunStore:
         self._settings = directory.settings
         self._generation = generation
         self._last_run_number = max((run.descriptor.number for run in runs), default=0)
-        self._keeps_filters = False
+        self._is_serving = False
+        self._assigned_limits: CacheLimits | None = None
         self.evicted_bytes: dict[Run, int] = {}  # Of each run's buckets, what a leader has yet to prefetch.
         self._merges: dict[int, _Merge] = {}  # In progress, by tier.
-        self._flush_buffers = ScratchBuffer(), ScratchBuffer()
         self._merge_lock = asyncio.Lock()
         self._filter_lock = asyncio.Lock()
         self._has_work = asyncio.Event()
@@ -87,7 +89,7 @@ class RunStore:
         """Write a durable run for `replace_runs`. `count_newer_tags` counts those for the next run."""
         directory = self._directory
         # After a cancellation a thread may still use the buffers, so only success returns them.
-        buffers, self._flush_buffers = self._flush_buffers, (ScratchBuffer(), ScratchBuffer())
+        buffers = self._resources.take_flush_buffers()
         source = await self.workers.run_function(
             PartitionedChunks, directory.kind, directory.seed, chunks, buffers[0]
         )
@@ -95,7 +97,7 @@ class RunStore:
         start_time = asyncio.get_running_loop().time()
         while (run := await self.workers.run_function(writer.write_step, self._should_evict(source))) is None:
             start_time = await self.pause_after_step(start_time, count_newer_tags() / source.entry_count)
-        self._flush_buffers = buffers
+        self._resources.idle_flush_buffers.append(buffers)
         run.value_bound = source.value_bound
         self.counters["flushed_bytes"] += run.size_bytes
         return run
@@ -112,20 +114,24 @@ class RunStore:
         runs = [run for run in self.run_set.runs if run not in old_runs] + list(new_runs)
         self.retired_runs |= dict.fromkeys(old_runs, self._generation)
         self.filters = {
-            run: self.filters.get(run) or ResidentFilter(run) for run in runs if self._keeps_filters
+            run: self.filters.get(run) or ResidentFilter(run) for run in runs if self._keeps_filter(run)
         }
-        self.evicted_bytes = {run: count for run, count in self.evicted_bytes.items() if run in self.filters}
+        self.evicted_bytes = {run: count for run, count in self.evicted_bytes.items() if run in runs}
         self.run_set = RunSet(runs, self.filters, self._directory.seed)
         self._has_work.set()
 
-    def keep_filters(self, is_enabled: bool) -> None:
-        self._keeps_filters = is_enabled
-        self.evicted_bytes = {
-            run: run.bucket_bytes
-            for run in self.run_set.runs
-            if run.descriptor.entry_count >= self._settings.eviction_entry_count
-        }
-        self.replace_runs([], [])
+    @property
+    def cache_limits(self) -> CacheLimits:
+        """Without assigned limits, an index caches everything while it serves lookups, and else nothing."""
+        return self._assigned_limits or CacheLimits(sys.maxsize * self._is_serving, self._is_serving)
+
+    def set_serving(self, is_serving: bool) -> None:
+        previous_limits, self._is_serving = self.cache_limits, is_serving
+        self._resize_caches(previous_limits)
+
+    def limit_caches(self, limits: CacheLimits) -> None:
+        previous_limits, self._assigned_limits = self.cache_limits, limits
+        self._resize_caches(previous_limits)
 
     def issue_manifest(self) -> IndexManifest:
         self._generation += 1
@@ -141,12 +147,13 @@ class RunStore:
                 self._unlinked_runs.append(run)
                 self._has_work.set()
 
-    async def load_filter(self, run: Run) -> None:
-        """Call this just before `replace_runs` installs `run`, so that no lookup has to read its lines."""
+    async def install_run(self, run: Run, old_runs: Sequence[Run] = ()) -> None:
+        """Load the filter of `run` first, so that no lookup has to read its lines."""
         resident = ResidentFilter(run)
-        while self._keeps_filters and not resident.is_loaded:
+        while self._keeps_filter(run) and not resident.is_loaded:
             await self.workers.run_function(resident.load_lines, self._settings.filter_step_bytes)
         self.filters[run] = resident
+        self.replace_runs(old_runs, [run])
 
     async def load_filters(self) -> bool:
         """Load one step of filter lines, smallest run first. Return False if all were loaded before."""
@@ -177,10 +184,6 @@ class RunStore:
         """Read one step of the evicted buckets, newest run first. Return False if none are left to read."""
         if not self.evicted_bytes:
             return False
-        max_bytes = self._settings.prefetch_memory_fraction * psutil.virtual_memory().free
-        if sum(self.evicted_bytes.values()) > max_bytes:
-            self.evicted_bytes.clear()
-            return False
         run, remaining_bytes = self.evicted_bytes.popitem()
         step_bytes = min(remaining_bytes, self._settings.prefetch_step_bytes)
         if remaining_bytes > step_bytes:
@@ -204,8 +207,9 @@ class RunStore:
             merge = self._merges.pop(tier)
             if run := await self.workers.run_function(merge.advance, self._should_evict(merge.reader)):
                 run.value_bound = max(input_run.value_bound for input_run in merge.inputs)
-                await self.load_filter(run)
-                self.replace_runs(merge.inputs, [run])
+                await self.install_run(run, merge.inputs)
+                if merge.is_exclusive:
+                    self._resources.large_merge_owner = None
                 self.counters.update(merge_count=1, merged_bytes=run.size_bytes)
             else:
                 self._merges[tier] = merge
@@ -240,6 +244,8 @@ class RunStore:
             await self.workers.run_function(runs.clear)
 
     async def close(self) -> None:
+        if self._resources.large_merge_owner is self:
+            self._resources.large_merge_owner = None
         await self.workers.wait_until_idle()
         self._unlinked_runs += [*self.run_set.runs, *self.retired_runs]
         self.run_set = RunSet([], {}, self._directory.seed)
@@ -250,13 +256,30 @@ class RunStore:
         """Wait for the scheduler, the less the larger the backlog. Return when the next step starts."""
         loop, settings = asyncio.get_running_loop(), self._settings
         pause_ratio = _MAX_PAUSE_FACTOR * settings.step_pause_ratio * max(0.0, 1 - backlog_fraction) ** 2
-        await self._scheduler.wait_for_maintenance_step(
+        await self._resources.scheduler.wait_for_maintenance_step(
             _STEP_BYTES_PER_ENTRY * settings.step_entry_count, (loop.time() - start_time) * pause_ratio
         )
         return loop.time()
 
+    def _resize_caches(self, previous_limits: CacheLimits) -> None:
+        if (limits := self.cache_limits) == previous_limits:
+            return
+        if not limits.caches_buckets or self._settings.direct_reads:
+            self.evicted_bytes = {}
+        elif not previous_limits.caches_buckets:
+            self.evicted_bytes = {
+                run: run.bucket_bytes
+                for run in self.run_set.runs
+                if run.descriptor.entry_count >= self._settings.eviction_entry_count
+            }
+        self.replace_runs([], [])
+
+    def _keeps_filter(self, run: Run) -> bool:
+        return run.filter_bytes <= self.cache_limits.max_filter_bytes
+
     def _should_evict(self, source: EntrySource) -> bool:
-        return not self._keeps_filters and source.entry_count >= self._settings.eviction_entry_count
+        is_cached = self._is_serving or self.cache_limits.caches_buckets
+        return not is_cached and source.entry_count >= self._settings.eviction_entry_count
 
     async def _create_writer(self, source: EntrySource, buffer: ScratchBuffer) -> RunWriter:
         self._last_run_number += 1
@@ -270,20 +293,33 @@ class RunStore:
             if tier in self._merges:
                 continue
             inputs = [runs[index] for index in indexes]
-            # A full disk would stop the replica, whereas a postponed merge only slows its lookups.
-            required_bytes = sum(run.size_bytes for run in inputs) * 5 // 4
-            if (free_bytes := self._directory.disk.get_free_bytes(self._directory.path)) >= required_bytes:
-                reader = RunReader(inputs)
-                self._merges[tier] = _Merge(
-                    inputs, reader, await self._create_writer(reader, ScratchBuffer())
-                )
-                continue
-            self.counters["postponed_merge_count"] += 1
-            if self.counters["postponed_merge_count"].bit_count() == 1:
-                _logger.warning(
-                    "postponing a merge in %s: it needs %d bytes, but %d are free",
-                    *(self._directory.path, required_bytes, free_bytes),
-                )
+            is_large = (
+                sum(run.descriptor.entry_count for run in inputs) >= self._settings.large_run_entry_count
+            )
+            # At `max_run_count` a flush waits for this merge, so it must not wait for another index.
+            if is_exclusive := is_large and len(runs) < self._settings.max_run_count:
+                if self._resources.large_merge_owner is not None:
+                    continue
+                self._resources.large_merge_owner = self
+            if merge := await self._create_merge(inputs, is_exclusive):
+                self._merges[tier] = merge
+            elif is_exclusive:
+                self._resources.large_merge_owner = None
+
+    async def _create_merge(self, inputs: list[Run], is_exclusive: bool) -> _Merge | None:
+        """Return None for lack of space: a full disk would stop the replica, but more runs only slow it."""
+        reader, byte_count = RunReader(inputs), sum(run.size_bytes for run in inputs)
+        writer = await self._create_writer(reader, ScratchBuffer())
+        reserved_bytes = min(self._resources.reserved_disk_bytes, _MAX_RESERVE_FACTOR * byte_count)
+        if await self.workers.run_function(writer.allocate_file, reserved_bytes):
+            return _Merge(inputs, reader, writer, is_exclusive)
+        self.counters["postponed_merge_count"] += 1
+        if self.counters["postponed_merge_count"].bit_count() == 1:
+            _logger.warning(
+                "postponing a merge of %d bytes in %s: it would leave less than %d bytes free",
+                *(byte_count, self._directory.path, reserved_bytes),
+            )
+        return None
 
     def _iter_scrub_steps(self) -> Iterator[tuple[int, int]]:
         """Sweep the prefixes again and again. The position survives merges, unlike a position in a run."""

@@ -19,6 +19,7 @@ from bodega.index.kernel import WordArray, view_read_only
 from bodega.index.manifest import FORMAT_VERSION, SHARED_VALUE, IndexKind, IndexManifest, IndexSettings
 from bodega.index.memtable import Chunk, Memtable, PartitionedChunks, combine_registrants, sort_by_partition
 from bodega.index.merge_policy import plan_merges
+from bodega.index.resources import CacheLimits, IndexResources
 from bodega.index.run_file import Run, RunDirectory, RunReader
 from bodega.index.run_format import PREFIX_COUNT
 from bodega.index.run_set import RunSet
@@ -29,7 +30,6 @@ from bodega.protocol.errors import CorruptionError, InvariantError, NotLeaderErr
 from bodega.protocol.limits import MAX_PAGE_ENTRY_COUNT
 from bodega.protocol.tags import TagArray
 from bodega.runtime.disk import Disk, link_or_copy_file
-from bodega.runtime.scheduler import Scheduler
 from bodega.runtime.tasks import run_blocking
 
 __all__ = ["SHARED_VALUE", "IndexKind", "IndexManifest", "IndexSettings", "TagIndex"]
@@ -62,7 +62,7 @@ class TagIndex:
         disk: Disk,
         settings: IndexSettings,
         seed: int | None = None,
-        scheduler: Scheduler | None = None,
+        resources: IndexResources | None = None,
     ) -> Self:
         """Open the runs that `manifest` names, and delete the other runs of this `kind`.
 
@@ -78,7 +78,7 @@ class TagIndex:
         run_directory = RunDirectory(directory, kind, seed, disk, settings)
         runs = await run_blocking(open_runs, run_directory, manifest.runs if manifest else ())
         generation = manifest.generation if manifest else 0
-        return cls(run_directory, RunStore(run_directory, runs, generation, scheduler or Scheduler()))
+        return cls(run_directory, RunStore(run_directory, runs, generation, resources or IndexResources()))
 
     @property
     def memtable_tag_count(self) -> int:
@@ -106,6 +106,18 @@ class TagIndex:
         """Whether the inputs of a merge occupy the disk until a newer manifest is saved."""
         return bool(self._store.retired_runs)
 
+    @property
+    def runs(self) -> tuple[Run, ...]:
+        return self._store.run_set.runs
+
+    @property
+    def cache_limits(self) -> CacheLimits:
+        return self._store.cache_limits
+
+    def limit_caches(self, limits: CacheLimits) -> None:
+        """Cache this much from now on, even while lookups are disabled."""
+        self._store.limit_caches(limits)
+
     def add_tags(self, tags: TagArray, value: int) -> None:
         """Map `tags` to `value`."""
         tags = self._validate_chunk(tags, value)
@@ -132,7 +144,7 @@ class TagIndex:
         """The first step of `enable_lookups`. The other two may run concurrently."""
         self._are_lookups_enabled = True
         self._is_memtable_hashed = includes_memtable
-        self._store.keep_filters(True)
+        self._store.set_serving(True)
 
     async def load_small_filters(self) -> None:
         await self._store.load_filters()
@@ -140,7 +152,7 @@ class TagIndex:
     def disable_lookups(self) -> None:
         """Free the memory that lookups need. Pending and later lookups raise NotLeaderError."""
         self._are_lookups_enabled = self._is_memtable_hashed = False
-        self._store.keep_filters(False)
+        self._store.set_serving(False)
         self._memtable.drop_table()
 
     def lookup_recent(self, tags: TagArray) -> WordArray:
@@ -349,8 +361,7 @@ class TagIndex:
                 run = await self._store.write_run(
                     self._memtable.chunks[:chunk_count], lambda: self._unfrozen_tag_count
                 )
-                await self._store.load_filter(run)
-                self._store.replace_runs([], [run])
+                await self._store.install_run(run)
                 self._memtable.remove_oldest_chunks(chunk_count)
                 self._flushed_chunk_count = end_chunk
             manifest = self._store.issue_manifest()

@@ -9,7 +9,9 @@ from pathlib import Path
 from typing import Any, cast
 
 import msgspec
+import psutil
 
+from bodega.index.resources import IndexResources
 from bodega.ledger import service as ledger_service
 from bodega.node.claim_queues import ClaimQueues
 from bodega.node.group_events import watch_groups
@@ -39,7 +41,7 @@ from bodega.protocol.process_messages import (
 from bodega.protocol.relay_messages import RelayLedgerRequest
 from bodega.protocol.request import GroupRequest, Request
 from bodega.protocol.shard_messages import ClaimTags
-from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, parse_shard_group
+from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, Topology, parse_shard_group
 from bodega.raft.errors import is_damage_error
 from bodega.raft.host import ReplicaHost
 from bodega.raft.interface import StateMachine
@@ -47,16 +49,26 @@ from bodega.raft.settings import RaftSettings
 from bodega.shard import service as shard_service
 from bodega.shard.feed_subscription import FeedSubscription
 from bodega.shard.ledger_route import call_ledger
+from bodega.shard.memory_budget import MemoryBudget
 from bodega.shard.settings import ShardSettings
 from bodega.store.space_limits import compute_upload_reserve_bytes
 from bodega.transport.call_times import get_call_times
 from bodega.transport.credits import CallQueue
 from bodega.transport.server import Handlers, NotificationHandlers
 from bodega.transport.service import GroupService, ServiceContext
+from bodega.transport.tls import split_address
 
 _INITIAL_BULK_BYTES = 2**20  # It grows while registrations commit quickly.
 _PAUSE_RETRY_SECONDS = 3.0
 _RELAY_TIMEOUT_SECONDS = 0.5  # Short, because the caller cannot ask this process again meanwhile.
+_DEFAULT_MEMORY_FRACTION = 2 / 3  # Of a machine's RAM, for all of its registry processes.
+
+
+def count_machine_registries(topology: Topology, process_name: str) -> int:
+    """Count the registries on the machine of `process_name`. The nodes of a local cluster share one."""
+    names = topology.get_process_names(ProcessRole.REGISTRY)
+    hosts = {name: split_address(topology.processes[name].address)[0] for name in names}
+    return list(hosts.values()).count(hosts[process_name])
 
 
 class RegistryService:
@@ -67,6 +79,14 @@ class RegistryService:
         self._groups_directory = context.data_directory / GROUPS_DIRECTORY_NAME
         self._groups_directory.mkdir(exist_ok=True)
         self.claim_latency = LatencyHistogram()
+        settings = context.config.get_settings("shard", ShardSettings)
+        upload_reserve_bytes = compute_upload_reserve_bytes(context.config)
+        process_count = count_machine_registries(context.config.topology, context.process_name)
+        default_memory_bytes = int(_DEFAULT_MEMORY_FRACTION * psutil.virtual_memory().total / process_count)
+        self._memory_budget = MemoryBudget(settings.memory_bytes or default_memory_bytes)
+        self._index_resources = IndexResources(
+            context.scheduler, upload_reserve_bytes + settings.min_free_disk_bytes
+        )
         self.host = ReplicaHost(
             name=context.process_name,
             directory=self._groups_directory,
@@ -76,10 +96,12 @@ class RegistryService:
             send_payload=lambda name, payload: context.router.send_notification(
                 name, DeliverRaftPayload(payload)
             ),
-            min_free_disk_bytes=context.config.get_settings("shard", ShardSettings).min_free_disk_bytes,
-            reserved_disk_bytes=compute_upload_reserve_bytes(context.config),
+            min_free_disk_bytes=settings.min_free_disk_bytes,
+            reserved_disk_bytes=upload_reserve_bytes,
             run_id=context.config.manifest.run_id,
+            memory_bytes=self._memory_budget.byte_count,
         )
+        self.host.disk_process_count = process_count
         self.host.has_backlog = self._claim_queues.has_backlog
         # A leader of release 0.4.0 has the run's parameters, and this replica is compared with it.
         self.host.is_group_degraded = lambda group: (
@@ -130,6 +152,7 @@ class RegistryService:
     def get_metrics(self) -> dict[str, float]:
         return {
             "bulk_claims_total": self._claim_queues.bulk_claim_count,
+            "memory_budget_bytes": self._memory_budget.byte_count,
             "diverged_replica_count": self.host.count_diverged_directories(),
         }
 
@@ -168,13 +191,19 @@ class RegistryService:
         for group, voters in topology.replicas.items():
             if self._context.process_name in topology.get_group_hosts(group) or self.host.has_group(group):
                 self.host.set_group(group, voters, functools.partial(self.open_state_machine, group))
+        self._memory_budget.divide_memory()  # The topology names the successors.
 
     async def open_state_machine(self, group: str, directory: Path) -> StateMachine:
         await self._context.parameters_accepted.wait()
         if group == LEDGER_GROUP:
             return await ledger_service.LedgerService.open(self._context, directory)
         return await shard_service.ShardService.open(
-            self._context, parse_shard_group(group), directory, self._feed
+            self._context,
+            parse_shard_group(group),
+            directory,
+            self._feed,
+            self._memory_budget,
+            self._index_resources,
         )
 
     def _get_group_service(self, group: str) -> GroupService:

@@ -14,10 +14,11 @@ CONFIG_FORMAT_VERSION = 1
 # Of the servers' and operator's files that are written at cluster version 5. Release 0.4.0 refuses it.
 LATEST_CONFIG_FORMAT_VERSION = 2
 
-# Settings that a configuration written by version 0.1.0 may hold, and that no longer have an effect.
+# Settings that a configuration written by an earlier release may hold, and that no longer have an effect.
 _RETIRED_SETTINGS = {
     "aggregator": "download_concurrency max_buffered_bytes max_version_bytes min_version_capacity "
     "poll_seconds",
+    "index": "prefetch_memory_fraction",
     "key_service": "busy_queue_elements max_queue_elements quota_reservation_size slice_elements",
     "ledger": "hold_fraction max_hold_seconds max_relayed_update_count relay_interval_seconds "
     "relay_timeout_seconds max_tick_advance_lease_fraction",

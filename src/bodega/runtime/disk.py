@@ -57,6 +57,9 @@ class Disk:
             remaining = remaining[written_count:]
             offset += written_count
 
+    def allocate_range(self, descriptor: int, offset: int, byte_count: int) -> None:
+        os.posix_fallocate(descriptor, offset, byte_count)
+
     def sync_file(self, descriptor: int) -> None:
         os.fdatasync(descriptor)
 

@@ -9,6 +9,7 @@ from typing import Any, Self, get_args
 
 import msgspec
 
+from bodega.index.resources import IndexResources
 from bodega.index.tag_index import IndexSettings
 from bodega.protocol.backup_messages import ReadDoneTags
 from bodega.protocol.errors import (
@@ -33,16 +34,17 @@ from bodega.protocol.shard_messages import (
     WaitUntilSaved,
 )
 from bodega.protocol.takeover_messages import CountTakeovers
+from bodega.protocol.topology import format_shard_group
 from bodega.raft.interface import Leadership
 from bodega.runtime.tasks import unwrap_exception_group
 from bodega.shard.done_export import read_done_tags
 from bodega.shard.exclusion_requests import ExclusionHandler, ExclusionRequest
 from bodega.shard.feed_subscription import FeedSubscription
 from bodega.shard.leader import ShardLeader
+from bodega.shard.memory_budget import MemoryBudget, ReplicaMemory, ReplicaRole
 from bodega.shard.settings import ShardSettings
 from bodega.shard.state import EventEffects, decode_command
 from bodega.shard.storage import ShardStorage, derive_index_seed
-from bodega.shard.successor_cache import SuccessorCache
 from bodega.shard.takeovers import TakeoverSamples
 from bodega.transport.health import CHECK_INTERVAL_SECONDS
 from bodega.transport.service import ServiceContext
@@ -81,6 +83,7 @@ class ShardService:
         settings: ShardSettings,
         storage: ShardStorage,
         subscription: FeedSubscription,
+        budget: MemoryBudget,
     ) -> None:
         self._context = context
         self._shard = shard
@@ -89,29 +92,42 @@ class ShardService:
         self._subscription = subscription
         self._leader: ShardLeader | None = None
         self._exclusion_handler: ExclusionHandler | None = None
-        self._successor_cache = SuccessorCache(context, shard, storage)
+        self._preparation_count = 0  # A cancelled `prepare_leader` may end after the next one has begun.
+        self._budget = budget
+        self._memory = ReplicaMemory(storage, self._get_role)
+        budget.replicas.append(self._memory)
+        budget.divide_memory()
         self._takeovers = TakeoverSamples()
         self._counters = collections.Counter(dict.fromkeys(_COUNTER_NAMES, 0))
 
     @classmethod
     async def open(
-        cls, context: ServiceContext, shard: int, directory: Path, subscription: FeedSubscription
+        cls,
+        context: ServiceContext,
+        shard: int,
+        directory: Path,
+        subscription: FeedSubscription,
+        budget: MemoryBudget,
+        resources: IndexResources,
     ) -> Self:
         config = context.config
         settings = config.get_settings("shard", ShardSettings)
-        spread = settings.checkpoint_spread * context.runtime.random.uniform(-1, 1)
-        settings = msgspec.structs.replace(
-            settings, checkpoint_log_bytes=round(settings.checkpoint_log_bytes * (1 + spread))
-        )
         storage = await ShardStorage.open(
             directory,
             context.runtime.disk,
             settings,
             config.get_settings("index", IndexSettings),
             derive_index_seed(config.receipt_key, shard),
-            context.scheduler,
+            resources,
         )
-        return cls(context, shard, settings, storage, subscription)
+        storage.checkpoint_factor += settings.checkpoint_spread * context.runtime.random.uniform(-1, 1)
+        return cls(context, shard, settings, storage, subscription, budget)
+
+    def _get_role(self) -> ReplicaRole:
+        if self._leader is not None or self._preparation_count:
+            return ReplicaRole.LEADER
+        voters = self._context.router.topology.replicas.get(format_shard_group(self._shard), [])
+        return ReplicaRole.SUCCESSOR if self._context.process_name in voters[:2] else ReplicaRole.FOLLOWER
 
     @property
     def applied_index(self) -> int:
@@ -156,8 +172,8 @@ class ShardService:
         return self._storage.is_checkpoint_due(log_byte_count)
 
     async def save_checkpoint(self) -> int:
-        if self._leader is None:
-            await self._successor_cache.refresh_cache()
+        self._budget.divide_memory()
+        await self._memory.successor_table.resize_table(self._context.runtime.random)
         return await self._storage.save_checkpoint()
 
     async def export_snapshot(self, directory: Path) -> int:
@@ -172,13 +188,17 @@ class ShardService:
     @contextlib.asynccontextmanager
     async def prepare_leader(self) -> AsyncIterator[None]:
         indexes = self._storage.done, self._storage.registrants
+        self._preparation_count += 1
         try:
+            self._budget.divide_memory()
             for index in indexes:
                 await index.enable_lookups(includes_memtable=index is self._storage.registrants)
             while any(index.get_metrics()[name] for index in indexes for name in _WARM_UP_METRIC_NAMES):
                 await asyncio.sleep(CHECK_INTERVAL_SECONDS)
             yield
         finally:
+            self._preparation_count -= 1
+            self._budget.divide_memory()
             if self._leader is None:
                 for index in indexes:
                     index.disable_lookups()
@@ -187,7 +207,7 @@ class ShardService:
         self._leader = ShardLeader(
             self._context,
             self._shard,
-            self._settings,
+            msgspec.structs.replace(self._settings, checkpoint_log_bytes=self._storage.checkpoint_bytes),
             self._storage,
             leadership,
             self._counters,
@@ -200,16 +220,20 @@ class ShardService:
             self._shard,
             self._context.config.manifest.shard_count,
         )
-        self._leader.claim_table.adopt_table(self._successor_cache.take_table())
+        self._leader.claim_table.adopt_table(self._memory.successor_table.take_table())
+        self._budget.divide_memory()
         self._context.groups_changed.notify_waiters()
         try:
             with unwrap_exception_group():
                 await self._leader.run()
         finally:
             self._leader = self._exclusion_handler = None
+            self._budget.divide_memory()
             self._context.groups_changed.notify_waiters()
 
     async def close(self) -> None:
+        self._budget.replicas.remove(self._memory)
+        self._budget.divide_memory()
         await self._storage.close()
 
     async def handle_request(self, peer: Peer, request: GroupRequest[Any]) -> Any:
@@ -271,6 +295,7 @@ class ShardService:
             "open_claim_count": len(state.claim_owners),
             "session_count": len(state.sessions),
             "claim_table_bytes": self._leader.claim_table.memory_bytes if self._leader else 0,
+            "missing_filter_bytes": self._memory.count_missing_filter_bytes(),
             **self._counters,
             **{f"done_index_{name}": value for name, value in storage.done.get_metrics().items()},
             **{

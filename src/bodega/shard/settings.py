@@ -7,11 +7,15 @@ class ShardSettings(msgspec.Struct, frozen=True):
     # Per shard. A claim counts with all of its tags, and at least 16, until it ends.
     max_open_tags_per_member: int = 8_000_000
     min_free_disk_bytes: int = 512 * 2**20  # Below this, new claims and registrations are refused.
-    checkpoint_log_bytes: int = 32 * 2**20  # The least log growth between two checkpoints.
-    # Each replica varies that size by up to this fraction. All shards grow at the same rate, so otherwise
+    # For all replicas of a registry process together; see memory_budget.py. With 0, the registry processes of
+    # a machine share two thirds of its RAM.
+    memory_bytes: int = 0
+    # Bounds the log that a restart replays. A replica saves earlier if its share of `memory_bytes` is full.
+    checkpoint_log_bytes: int = 32 * 2**20
+    # Each replica varies both sizes by up to this fraction. All shards grow at the same rate, so otherwise
     # they all flush and merge at once, which starves the event loops (journal/scale-latency.md).
     checkpoint_spread: float = 0.3
-    # After this long without a new index entry, a checkpoint frees the memtables and the inputs of merges.
+    # A checkpoint frees the memtables after this long without a new entry, and a merge's inputs within it.
     idle_checkpoint_seconds: float = 60.0
     slice_tag_count: int = 16_384  # Claim table work between two yields to the event loop.
     readiness_timeout_seconds: float = 1.0  # Wait for a new leader's claim table or an unknown session.

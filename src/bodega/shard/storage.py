@@ -14,6 +14,7 @@ import numpy as np
 import xxhash
 
 from bodega.index.kernel import WordArray
+from bodega.index.resources import IndexResources
 from bodega.index.tag_index import IndexKind, IndexManifest, IndexSettings, TagIndex
 from bodega.protocol.errors import CorruptionError
 from bodega.protocol.shard_messages import CountDoneTags, DoneCounts
@@ -25,7 +26,6 @@ from bodega.runtime.checked_file import (
     write_checked_parts,
 )
 from bodega.runtime.disk import Disk, link_or_copy_file
-from bodega.runtime.scheduler import Scheduler
 from bodega.runtime.tasks import run_blocking
 from bodega.shard.exclusions import SavedExclusions, ShardExclusions
 from bodega.shard.freed_tags import Expiry, ExpiryLog
@@ -74,6 +74,8 @@ class ShardStorage:
         self._saved_expiry_positions = (self.expiry_log.start_position, self.expiry_log.stop_position)
         self._record_checkpoint(checkpoint, self.state.open_tag_count)
         self._memtable_bytes = 0
+        self.max_buffered_bytes = settings.checkpoint_log_bytes  # Set by the process's MemoryBudget.
+        self.checkpoint_factor = 1.0  # See `ShardSettings.checkpoint_spread`.
         self._write: asyncio.Future[None] | None = None
 
     @classmethod
@@ -84,20 +86,27 @@ class ShardStorage:
         settings: ShardSettings,
         index_settings: IndexSettings,
         seed: int,
-        scheduler: Scheduler | None = None,
+        resources: IndexResources | None = None,
     ) -> Self:
         checkpoint = await run_blocking(_load_checkpoint, directory, disk)
         expiries = await run_blocking(_load_expiries, directory)
         done = await TagIndex.open(
-            directory, IndexKind.DONE, checkpoint.done, disk, index_settings, seed, scheduler
+            directory, IndexKind.DONE, checkpoint.done, disk, index_settings, seed, resources
         )
         registrants = await TagIndex.open(
-            directory, IndexKind.REGISTRANTS, checkpoint.registrants, disk, index_settings, seed, scheduler
+            directory, IndexKind.REGISTRANTS, checkpoint.registrants, disk, index_settings, seed, resources
         )
         return cls(directory, disk, settings, checkpoint, done, registrants, expiries, seed)
 
     def get_free_bytes(self) -> int:
         return self._disk.get_free_bytes(self._directory)
+
+    @property
+    def checkpoint_bytes(self) -> int:
+        """The growth of the log or the memtables after which a checkpoint is due."""
+        return round(
+            self.checkpoint_factor * min(self._settings.checkpoint_log_bytes, self.max_buffered_bytes)
+        )
 
     def is_checkpoint_due(self, log_byte_count: int) -> bool:
         """A checkpoint rewrites the open claims, so it waits for their size in new data, or for idleness."""
@@ -105,10 +114,12 @@ class ShardStorage:
         memtable_bytes = TAG_BYTES * (self.done.memtable_tag_count + self.registrants.memtable_tag_count)
         if memtable_bytes != self._memtable_bytes:
             self._memtable_bytes, self._change_time = memtable_bytes, now
-        min_byte_count = max(self._settings.checkpoint_log_bytes, self._saved_claim_bytes)
-        return max(log_byte_count, memtable_bytes) >= min_byte_count or (
-            now - self._change_time >= self._settings.idle_checkpoint_seconds
-            and (memtable_bytes > 0 or self.done.needs_checkpoint or self.registrants.needs_checkpoint)
+        idle_seconds = self._settings.idle_checkpoint_seconds
+        has_merged = self.done.needs_checkpoint or self.registrants.needs_checkpoint
+        return (
+            max(log_byte_count, memtable_bytes) >= max(self.checkpoint_bytes, self._saved_claim_bytes)
+            or (memtable_bytes > 0 and now - self._change_time >= idle_seconds)
+            or (has_merged and now - self._save_time >= idle_seconds)  # Only a checkpoint deletes the inputs.
         )
 
     async def save_checkpoint(self) -> int:
@@ -192,7 +203,7 @@ class ShardStorage:
         self._saved_index = checkpoint.progress.applied_index
         self._saved_manifests = (checkpoint.done, checkpoint.registrants)
         self._saved_claim_bytes = TAG_BYTES * open_tag_count + sum(len(m.tags) for m in checkpoint.exclusions)
-        self._change_time = asyncio.get_running_loop().time()
+        self._save_time = self._change_time = asyncio.get_running_loop().time()
 
 
 def _iter_checkpoint_items(checkpoint: Checkpoint) -> Iterator[bytes]:

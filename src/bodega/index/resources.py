@@ -1,0 +1,31 @@
+"""What the indexes of one process share, so that its memory and disk use do not grow with their count."""
+
+import collections
+import dataclasses
+from typing import NamedTuple
+
+from bodega.index.scratch_buffer import ScratchBuffer
+from bodega.runtime.scheduler import Scheduler
+
+_MAX_IDLE_BUFFER_COUNT = 4
+
+
+class CacheLimits(NamedTuple):
+    max_filter_bytes: int = 0  # The largest filter of a run that stays in memory.
+    caches_buckets: bool = False  # In the page cache.
+
+
+@dataclasses.dataclass
+class IndexResources:
+    scheduler: Scheduler = dataclasses.field(default_factory=Scheduler)
+    reserved_disk_bytes: int = 0  # What merges leave free for the machine's logs, flushes and stores.
+    # Large merges run one at a time, because each holds a second copy of its runs and their filters.
+    large_merge_owner: object | None = None
+    idle_flush_buffers: collections.deque[tuple[ScratchBuffer, ScratchBuffer]] = dataclasses.field(
+        default_factory=lambda: collections.deque(maxlen=_MAX_IDLE_BUFFER_COUNT)
+    )
+
+    def take_flush_buffers(self) -> tuple[ScratchBuffer, ScratchBuffer]:
+        return (
+            self.idle_flush_buffers.pop() if self.idle_flush_buffers else (ScratchBuffer(), ScratchBuffer())
+        )
