@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import subprocess
 import threading
@@ -12,6 +13,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
+from bodega.node.layout import get_log_path
 from bodega.protocol.ledger_messages import RaiseClusterVersion
 from bodega.protocol.process_messages import PinClusterVersion
 from bodega.transport.router import Router
@@ -207,3 +209,28 @@ def test_both_releases_compute_the_same_state_and_every_node_can_go_back(mixed):
     mixed.run_previous_command("status", mixed.path)
     counts = finish_training(mixed, members, PREVIOUS_PYTHON)
     np.testing.assert_array_equal(np.flatnonzero(counts), ALL_RECORD_IDS)
+
+
+@pytest.mark.parametrize("aggregation", ["sum"])
+def test_each_release_installs_a_snapshot_of_the_other(mixed):
+    def restart_node(node, python, keeps_data=True):
+        mixed.stop_node(node)
+        if not keeps_data:
+            shutil.rmtree(mixed.cluster.get_node_directory(node) / "data" / f"{node}-registry-1")
+        mixed.start_node(node, python)
+        mixed.wait_until_healthy()
+
+    for node in ("server-1", "server-2", "server-3"):
+        with (mixed.cluster.get_node_directory(node) / "node.toml").open("a") as file:
+            file.write("\n[settings.raft]\nsegment_bytes = 8192\nmin_retained_log_bytes = 0\n")
+        restart_node(node, PREVIOUS_PYTHON)
+    start_members(mixed)
+    log_path = get_log_path(mixed.cluster.get_node_directory("server-3"), "server-3-registry-1")
+    for sender, receiver in ((PREVIOUS_PYTHON, CURRENT_PYTHON), (CURRENT_PYTHON, PREVIOUS_PYTHON)):
+        for node in ("server-1", "server-2"):
+            restart_node(node, sender)
+        wait_for_updates(mixed)
+        log_offset = len(log_path.read_text())
+        restart_node("server-3", receiver, keeps_data=False)
+        assert re.search(r"group shard-\d+: installed the snapshot", log_path.read_text()[log_offset:])
+        run_command("audit", mixed.path)
