@@ -47,12 +47,11 @@ def test_prometheus_scrapes_every_process_and_follows_the_topology(start_new_clu
     cluster, port = start_new_cluster(node_count=1, tag_scheme="shared-key"), reserve_port_range(4)
     config = subprocess.check_output([*BODEGA, "monitoring", "config", f"--port={port}"], text=True)
     (tmp_path / "prometheus.yml").write_text(config.replace("15s", "1s"))
-    # The exporter must learn of new nodes from the servers, as on another machine.
-    exporter_directory = tmp_path / "exporter"
-    exporter_directory.mkdir()
-    (exporter_directory / "cluster.toml").write_bytes(cluster.config_path.read_bytes())
+    credentials_path = tmp_path / "prometheus.toml"
+    arguments = [cluster.path, "prometheus", "--read-only", "--output", credentials_path]
+    subprocess.run([*BODEGA, "operator", "add", *arguments], check=True)
     with (
-        run_program(*BODEGA, "monitoring", "serve", exporter_directory, f"--port={port}"),
+        run_program(*BODEGA, "monitoring", "serve", credentials_path, f"--port={port}"),
         run_program(
             "prometheus",
             f"--config.file={tmp_path}/prometheus.yml",
@@ -78,6 +77,9 @@ def test_prometheus_scrapes_every_process_and_follows_the_topology(start_new_clu
         wait_for_labels("up == 0", [process.name])
         subprocess.run([*BODEGA, "node", "remove", cluster.path, "extra"], check=True)
         wait_for_labels("up", [*initial_processes, "bodega-exporter"])
+
+        subprocess.run([*BODEGA, "operator", "revoke", cluster.path, "prometheus"], check=True)
+        wait_for_labels("up == 0", initial_processes)
 
 
 def test_every_process_refuses_a_member_until_the_certificate_is_replaced(start_new_cluster):

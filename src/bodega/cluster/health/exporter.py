@@ -70,8 +70,9 @@ async def serve_exporter(cluster: ClusterDirectory, port: int, announce_url: Cal
         async with serve_application(application, f"{LOOPBACK_HOST}:{port}") as bound_port:
             announce_url(f"http://{LOOPBACK_HOST}:{bound_port}/targets")
             for poll_count in itertools.count(1):
+                previous_version = router.topology.version
                 await poll_cluster(router)
-                if router.topology.version > credentials.topology.version:
+                if router.topology.version > previous_version:
                     with contextlib.suppress(InputError):  # The directory may be read-only.
                         cluster.save_topology(router.topology)
                 previous_identity, credentials = credentials.tls, cluster.read_operator_credentials()
