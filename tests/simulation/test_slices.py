@@ -75,3 +75,26 @@ def test_waiting_for_an_update_publishes_it_at_once():
 
     settings = SHAPE.settings | {"aggregator": {"min_publication_interval_seconds": 30.0}}
     assert run_scenario(run_training, 0, msgspec.structs.replace(SHAPE, settings=settings)).failures == []
+
+
+def test_an_aggregator_keeps_no_headers_of_earlier_versions(monkeypatch):
+    surplus_counts = {}
+    fold_slice = SliceWorker.fold_slice
+
+    async def fold_and_count(worker, request):
+        result = await fold_slice(worker, request)
+        if request.base is not None:
+            surplus_counts[request.base.version] = len(worker._reader._headers) - len(request.updates)
+        return result
+
+    async def run_training(cluster):
+        cluster.clear_faults()
+        client = cluster.add_client(ClientProfile([f"{index}" for index in range(60)]))
+        client.start()
+        await cluster.wait_until(lambda: client.has_settled)
+
+    monkeypatch.setattr(SliceWorker, "fold_slice", fold_and_count)
+    shape = msgspec.structs.replace(SHAPE, aggregation=Aggregation.MEAN, aggregator_count=1)
+    assert run_scenario(run_training, 0, shape).failures == []
+    assert len(surplus_counts) > 1
+    assert set(surplus_counts.values()) == {0}

@@ -79,6 +79,7 @@ class SliceWorker:
         base, index = request.base, request.slice_index
         if self._progress is None or self._progress.base != base:
             self._progress = ProgressReporter(self._router, base)
+            self._reader.clear_headers()  # Each update belongs to one version.
         record_position = functools.partial(self._progress.record_position, index)
 
         async def upload_slice(kind: BlobKind, data: BlobData) -> UploadedBlob:

@@ -240,6 +240,10 @@ class TensorReader:
             self._headers.popitem(last=False)
         return header
 
+    def clear_headers(self) -> None:
+        """A header that differs from the previous one, such as in its dtypes, takes 470 bytes per tensor."""
+        self._headers.clear()
+
     async def _read_spans(self, spans: list[ByteRange], byte_count: int) -> memoryview:
         buffer = np.empty(byte_count, np.uint8).data
         offset = 0
