@@ -103,6 +103,28 @@ A registry waits if only hosts with 0.4.0 would admit it, or if all hosts agree 
 and reports the differences. The rolling upgrade already ran that command after each restart, so it has no new step. Later servers follow a host that has been admitted.
 The process keeps a copy for its next start. The copy is no record: that would end the comparisons with the 0.4.0 leader, and make an edit of `cluster.toml` permanent.
 
-## What remains
+## The same edit in cluster.toml
 
-If `cluster.toml` has the same edit, as on a single host whose every file is edited, only the earlier checks apply, with the three gaps above. The first two programs would narrow them, and are not built.
+This remainder of K268 was known only from the code. With real 0.4.0 servers it loses updates. In an idle cluster, the lease was edited from 30 to 3 s in `cluster.toml` and on two servers, which were then upgraded.
+The third was killed, and a member paused for 6 s. When the third returned with 0.4.0 and took the leadership, it had 20 accepted updates where the others had 324, and those stopped.
+
+| Program | Result |
+|---|---|
+| An upgraded replica serves only if a majority has its values. | This case has such a majority. |
+| The operator opens a session and reads its lease. | It shows neither the progress timeout nor `initial_model_norm`. |
+| **Ask a gateway of 0.4.0 for its manifest.** | Chosen. It shows every field before any takes effect. |
+
+The tables above dismiss the manifest because only members may ask. But applicants may too, and whoever reads `cluster.toml` has the authority that certifies them. So `bodega status`, or a registry below `cluster.toml`,
+asks the gateways before that file counts as a reference. `status` saves the answer, since dedicated gateways may all be upgraded first.
+The cost: such a gateway answers only while it knows a leader of the ledger. Without an answer or a saved one, the registry waits, until `node confirm-config`.
+
+Two gaps of an upgrade of all servers at once are closed too. A shard's checkpoint has the position of its last batch, so a compacted log still gives evidence.
+And if no host of the ledger has a shard, those hosts first ask a majority of the first shard's hosts for their positions.
+
+## Edits that no program can refuse
+
+**All servers are stopped, every file is edited, and the edit changes no event that a shard or a later entry confirms.** 0.4.0 accepts an edit of all files after `init`, and such a cluster must upgrade.
+Both clusters have the same files, data that 0.4.0 could have written with the new value, and no process with the old one. So both start, and all replicas use one value from then on.
+A saved `gateway-parameters` does not tell them apart, because 0.4.0 may have been restarted with the edit since.
+
+**A process of 0.4.0 restarts with an edited file.** It applies the edit, and no code of this release runs in it.

@@ -425,3 +425,29 @@ def test_a_lease_that_was_edited_on_all_nodes_is_refused_if_it_changes_the_event
                 server.config = edit_lease(15.0)(server.config)
 
     check_scenario(edit_during_upgrade, lease_seconds=30.0, settings=NO_CHECKPOINTS, cluster_version=4)
+
+
+@pytest.mark.parametrize("evidence", ["checkpoint", "other host"])
+def test_an_edit_of_cluster_toml_too_is_refused_without_a_local_shard_log(evidence, monkeypatch):
+    async def edit_during_upgrade(cluster):
+        slow_client = start_client(cluster, create_texts("slow", 1), delay_seconds_per_record=60)
+        start_client(cluster, create_texts("fast", 60), records_per_update=1, delay_seconds_per_record=0.5)
+        await asyncio.sleep(3)
+        slow_client.set_paused(True)
+        await asyncio.sleep(15)
+        slow_client.set_paused(False)
+        await asyncio.sleep(5)
+        remove_local_evidence(servers := list(cluster.servers.values()))
+        refusals = await restart_servers(cluster, servers, edit_lease(15.0), 5)
+        assert ["a shard has received" in text for text in refusals.values()] == [True] * len(
+            get_replicas(cluster, LEDGER_GROUP)
+        )
+        assert await restart_servers(cluster, servers) == {}
+        await cluster.wait_until(lambda: all(map(has_record, servers)), 10)
+
+    monkeypatch.setattr("bodega.node.parameter_check.check_other_files", lambda *_: True)
+    shape = {"settings": NO_CHECKPOINTS, "node_count": 8, "shard_count": 1}
+    if evidence == "checkpoint":
+        monkeypatch.setattr("bodega.node.stored_evidence._read_batches", lambda *_: [])
+        shape = {"settings": {"shard": {"checkpoint_log_bytes": 1}}}
+    check_scenario(edit_during_upgrade, lease_seconds=30.0, cluster_version=4, **shape)

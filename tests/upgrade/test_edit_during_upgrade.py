@@ -17,6 +17,9 @@ def test_the_edit_is_refused_and_the_settings_command_replaces_it(tmp_path):
         target_count = wait_until(lambda: get_status(mixed.cluster).accepted_update_count) + count
         wait_until(lambda: (get_status(mixed.cluster).accepted_update_count or 0) >= target_count)
 
+    def wait_for_problem(text):
+        wait_until(lambda: text in str(get_status(mixed.cluster).problems))
+
     options = ["--tag-scheme", "shared-key", "--registry-processes", 1, "--shards", 1]
     with MixedCluster(tmp_path, PREVIOUS_PYTHON, *options) as mixed:
         for node in mixed.nodes:
@@ -28,23 +31,22 @@ def test_the_edit_is_refused_and_the_settings_command_replaces_it(tmp_path):
             "finalize"
             in run_command("settings", mixed.path, "--lease-seconds", 9, expected_exit_code=2).stderr
         )
-        member = mixed.start_training("member", PREVIOUS_PYTHON, "--records-per-update", 2)
-        wait_for_updates(100)
-
-        mixed.stop_node("server-1")
+        mixed.stop_node("server-1")  # No session has existed yet, so only a gateway knows the lease.
         directory = mixed.cluster.get_node_directory("server-1")
         paths = [directory / "node.toml", directory / "gateway.toml", mixed.cluster.config_path]
         for lease_seconds in (15.0, 29.0, 31.0):
             with edit_lease(*paths, lease_seconds=lease_seconds):
                 assert f"manifest.lease_seconds={lease_seconds}" in run_refused_serve(directory)
         directory.symlink_to(directory.rename(tmp_path / "machine"))  # It cannot read cluster.toml there.
-        config_texts = {path: path.read_text() for path in paths[:2]}
+        member = mixed.start_training("member", PREVIOUS_PYTHON, "--records-per-update", 2)
+        wait_for_updates(100)
+        config_texts = {path: path.read_text() for path in paths}
         for path, text in config_texts.items():
             path.write_text(text.replace("progress_timeout_seconds = ", "progress_timeout_seconds = 1"))
         mixed.start_node("server-1", CURRENT_PYTHON)
-        wait_until(
-            lambda: "has manifest.progress_timeout_seconds=1" in str(get_status(mixed.cluster).problems)
-        )
+        wait_for_problem("cluster.toml has manifest.progress_timeout_seconds=13600.0, but a gateway")
+        paths[2].write_text(config_texts[paths[2]])
+        wait_for_problem("registry-1 has manifest.progress_timeout_seconds=1")
         mixed.stop_node("server-1")
         for path, text in config_texts.items():
             path.write_text(text)

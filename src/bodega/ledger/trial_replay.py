@@ -19,23 +19,21 @@ from bodega.ledger.commands import (
 )
 from bodega.ledger.state import LedgerState, may_be_truncated
 from bodega.protocol.history import HistoryMark
-from bodega.protocol.ledger_messages import EventBatch, Lease
+from bodega.protocol.ledger_messages import Lease
 from bodega.protocol.manifest import Aggregation, RunManifest
+from bodega.protocol.run_parameters import ShardPosition
 
 # A deadline that was renewed before the checkpoint explains one tick, and the replay cannot know it.
 _MAX_UNEXPLAINED_TICK_COUNT = 2
 
 
 def find_contradiction(
-    state: LedgerState, commands: Sequence[tuple[int, Command]], batches: Sequence[EventBatch]
+    state: LedgerState, commands: Sequence[tuple[int, Command]], shard_positions: Sequence[ShardPosition]
 ) -> str | None:
-    """Replay `commands`, the log with its indexes, on `state`, which is a checkpoint and is not saved.
-
-    `batches` are from a shard's log. They tell how many events the leader had after some of the entries.
-    """
+    """Replay `commands`, the log with its indexes, on `state`, which is a checkpoint and is not saved."""
     if state.live.settings is not None:  # The checkpoint has its own timeouts.
         return None
-    positions = {batch.mark: batch.ledger_position for batch in batches if not may_be_truncated(batch)}
+    positions = {position.mark: position for position in shard_positions}
     checkpoint_index = state.live.applied_index
     return _check_deadlines(
         state, [command for index, command in commands if index <= checkpoint_index]
@@ -85,8 +83,14 @@ def _check_deadlines(state: LedgerState, applied_commands: list[Command]) -> str
     return f"a renewal was granted at most {granted_ms / 1000:.1f} s" if granted_ms < state.lease_ms else None
 
 
+def _is_consistent(state: LedgerState, position: ShardPosition) -> bool:
+    if position.may_be_truncated and position.ledger_position < state.live.position:
+        return any(may_be_truncated(state.read_events(shard, 0)) for shard in range(len(state.live.feeds)))
+    return position.ledger_position == state.live.position
+
+
 def _check_replay(
-    state: LedgerState, commands: list[tuple[int, Command]], positions: dict[HistoryMark, int]
+    state: LedgerState, commands: list[tuple[int, Command]], positions: dict[HistoryMark, ShardPosition]
 ) -> str | None:
     live, unexplained_tick_count = state.live, 0
     # Every value that the leader's lower bound of the deadlines may have had, as a heap.
@@ -113,7 +117,12 @@ def _check_replay(
                 return f"the ticks up to entry {index} are those of a shorter lease"
         result = state.apply_command(index, command)
         # Releases before 0.4.0 built their batches by other rules.
-        if live.rule_version >= 4 and (count := positions.get(live.get_mark())) not in (None, live.position):
+        if (
+            live.rule_version >= 4
+            and (evidence := positions.get(live.get_mark()))
+            and not _is_consistent(state, evidence)
+        ):
+            count = evidence.ledger_position
             return f"a shard has received {count} events by entry {index}, and the replay has {live.position}"
         for lease in result if isinstance(result, list) else ():
             if isinstance(lease, Lease) and (session := live.sessions.get(lease.session_id)):

@@ -8,6 +8,7 @@ be the only evidence of an edit.
 
 Two cases also need a comparison with cluster.toml, whose values `bodega status` sends to another machine: a
 registry that only hosts with release 0.4.0 would admit, and hosts that agree but cannot verify their replay.
+In the first case, whoever reads cluster.toml first compares it with a gateway of release 0.4.0.
 
 While a host has release 0.4.0, the others leave the ledger's leadership to it, and compare their results.
 """
@@ -19,6 +20,7 @@ import pkgutil
 from typing import TYPE_CHECKING, Any
 
 from bodega.node import layout
+from bodega.node.gateway_evidence import GATEWAY_SOURCE, fetch_original_parameters
 from bodega.node.parameter_record import (
     CLUSTER_COPY_FILE_NAME,
     RECORD_FILE_NAME,
@@ -34,12 +36,14 @@ from bodega.protocol.run_parameters import (
     CompareClusterFile,
     GetRunParameters,
     ParameterReport,
+    ShardPosition,
     check_run_parameters,
     compute_run_parameters,
     create_mismatch_error,
     describe_differences,
 )
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole
+from bodega.protocol.versions import CLUSTER_VERSION_4
 from bodega.transport.server import Handler
 from bodega.transport.service import Service, ServiceContext
 
@@ -51,6 +55,7 @@ logger = logging.getLogger(__name__)
 _TIMEOUT_SECONDS = 2.0
 _STARTING_POLL_SECONDS = 0.2
 _RUNNING_POLL_SECONDS = 2.0
+_MAX_REPORTED_POSITION_COUNT = 4096
 
 
 class ParameterCheck:
@@ -65,7 +70,8 @@ class ParameterCheck:
         self._path = get_path(context.node_directory)
         self._parameters = select_parameters(compute_run_parameters(context.config), role)
         self._has_started_service = self._has_logged_wait = False
-        self._matches_cluster_file = self._is_replay_verified = False
+        self._matches_cluster_file = self._is_operator_confirmed = self._is_replay_verified = False
+        self._shard_positions: list[ShardPosition] = []
         self._has_earlier_peer = context.has_earlier_peer
         record = read_record(context.data_directory)
         has_run_data = role in (ProcessRole.REGISTRY, ProcessRole.STORE)
@@ -77,17 +83,17 @@ class ParameterCheck:
             check_run_parameters(self._path, self._parameters, record, str(record_path))
             self._accept_parameters()
         elif not is_gateway:  # A gateway never reads a file with the node's secrets.
-            self._matches_cluster_file = (
-                check_other_files(context.node_directory, self._parameters)
-                or read_record(context.data_directory, CLUSTER_COPY_FILE_NAME) == self._parameters
-            )
+            self._matches_cluster_file = check_other_files(context.node_directory, self._parameters)
+            copy = read_record(context.data_directory, CLUSTER_COPY_FILE_NAME)
+            self._is_operator_confirmed = copy == self._parameters
 
     async def check_before_start(self) -> None:
         if not self._is_recorded:
             await self._compare_with_peers(has_checked_data=False)
         if not self._is_recorded and self._role == ProcessRole.REGISTRY:
+            self._shard_positions = await _import_check("stored_evidence:load_shard_positions")(self._context)
             self._is_replay_verified = await _import_check("stored_evidence:check_stored_state")(
-                self._context
+                self._context, self._shard_positions or await self._fetch_shard_positions()
             )
             if self._has_earlier_peer.is_set():
                 await _import_check("stored_evidence:check_granted_leases")(self._context)
@@ -108,8 +114,8 @@ class ParameterCheck:
         differences = describe_differences(
             self._parameters, request.parameters, layout.CLUSTER_CONFIG_FILE_NAME
         )
-        if not differences and not self._matches_cluster_file:
-            self._matches_cluster_file = True
+        if not differences and not self._is_operator_confirmed:
+            self._is_operator_confirmed = True
             await self._save_parameters(CLUSTER_COPY_FILE_NAME)
         return differences
 
@@ -141,8 +147,30 @@ class ParameterCheck:
         self._accepted.set()
 
     def _create_report(self) -> ParameterReport:
-        is_verified = self._matches_cluster_file or self._is_replay_verified
-        return ParameterReport(self._parameters, self._is_recorded, self._accepted.is_set(), is_verified)
+        is_verified = self._matches_cluster_file or self._is_operator_confirmed or self._is_replay_verified
+        positions = [] if self._is_recorded else self._shard_positions[:_MAX_REPORTED_POSITION_COUNT]
+        return ParameterReport(
+            self._parameters, self._is_recorded, self._accepted.is_set(), is_verified, positions
+        )
+
+    async def _fetch_shard_positions(self) -> list[ShardPosition]:
+        """If no host of the ledger has a shard, each waits for a majority of the first shard's hosts."""
+        context, topology = self._context, self._context.router.topology
+        ledger_hosts = set(topology.get_group_hosts(LEDGER_GROUP))
+        shard_hosts = [
+            topology.get_group_hosts(group) for group in topology.replicas if group != LEDGER_GROUP
+        ]
+        if (
+            context.process_name not in ledger_hosts
+            or not all(map(ledger_hosts.isdisjoint, shard_hosts))
+            or context.config.manifest.initial_cluster_version > CLUSTER_VERSION_4
+        ):
+            return []
+        while 2 * len(answers := await self._fetch_reports(list(shard_hosts[0]))) <= len(shard_hosts[0]):
+            if any(report is None or report.is_recorded for report in answers.values()):
+                break  # The servers were not all upgraded at once.
+            await asyncio.sleep(_STARTING_POLL_SECONDS)
+        return [position for report in answers.values() if report for position in report.shard_positions]
 
     async def _compare_with_peers(self, has_checked_data: bool) -> None:
         own_name = self._context.process_name
@@ -174,20 +202,33 @@ class ParameterCheck:
         if is_confirmed or (has_checked_data and is_unanimous and is_verified):
             await self._record_parameters()
         elif has_checked_data:
-            may_join_earlier_peer = self._matches_cluster_file or self._role != ProcessRole.REGISTRY
-            if (has_earlier_peer and await self._check_results() and may_join_earlier_peer) or any(
-                report.is_accepted for report in agreeing
+            has_same_results = has_earlier_peer and await self._check_results()
+            if any(report.is_accepted for report in agreeing) or (
+                has_same_results and await self._check_original_manifest()
             ):
                 self._accept_parameters()
             elif has_earlier_peer or is_unanimous:
                 self._log_wait()
 
+    async def _check_original_manifest(self) -> bool:
+        """Return whether the service may start beside hosts of release 0.4.0."""
+        if self._role != ProcessRole.REGISTRY or self._is_operator_confirmed or self._accepted.is_set():
+            return True
+        if not self._matches_cluster_file:
+            return False
+        original = await fetch_original_parameters(
+            self._context.node_directory.parent.parent, self._context.router.topology
+        )
+        check_run_parameters(self._path, self._parameters, original or self._parameters, GATEWAY_SOURCE)
+        return original is not None
+
     def _log_wait(self) -> None:
         if self._role == ProcessRole.REGISTRY and not (self._accepted.is_set() or self._has_logged_wait):
             self._has_logged_wait = True
             logger.warning(
-                "waiting until `bodega status DIR` has compared %s with cluster.toml, because release 0.4.0 "
-                "did not store the run parameters",
+                "waiting until `bodega status DIR` has compared %s with cluster.toml and the gateways, "
+                "because release 0.4.0 did not store the run parameters; if no file was edited, `bodega node "
+                "confirm-config` and a restart also end the wait",
                 self._path,
             )
 

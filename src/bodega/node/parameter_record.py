@@ -22,6 +22,7 @@ logger = logging.getLogger(__name__)
 
 RECORD_FILE_NAME = "run-parameters"
 CLUSTER_COPY_FILE_NAME = "cluster-parameters"  # Those of cluster.toml, from CompareClusterFile.
+GATEWAY_COPY_FILE_NAME = "gateway-parameters"  # Those of a gateway of release 0.4.0, beside cluster.toml.
 _FORMAT_VERSION = 1
 
 

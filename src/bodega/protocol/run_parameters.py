@@ -11,6 +11,7 @@ from typing import Annotated, Any, Protocol
 import msgspec
 
 from bodega.protocol.errors import InputError
+from bodega.protocol.history import HistoryMark
 from bodega.protocol.identity import SERVER_ROLES
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.manifest import Aggregation, RunManifest, TensorSpec
@@ -47,11 +48,20 @@ class RunConfig(Protocol):
     def receipt_key(self) -> bytes: ...
 
 
+class ShardPosition(msgspec.Struct, array_like=True):
+    """A shard's evidence of how many events the ledger had after one of its entries."""
+
+    mark: HistoryMark
+    ledger_position: int
+    may_be_truncated: bool  # A batch that has reached its size limit gives only a lower bound.
+
+
 class ParameterReport(msgspec.Struct):
     parameters: RunParameters
     is_recorded: bool  # They are final, and are stored with the process's data.
     is_accepted: bool  # The process's service runs with them.
     is_verified: bool = False  # They match cluster.toml, or a shard's log confirms the ledger's replay.
+    shard_positions: list[ShardPosition] = []  # Of its stored shards, until it has a record.
 
 
 class GetRunParameters(Request[ParameterReport]):
