@@ -18,8 +18,7 @@ large value would leave the others almost none. After a random rotation, every b
 
 I expected two rounds to be unbiased for any input. For two nearly equal values in an otherwise empty block, at one bit, the mean over 1,000 seeds is still 6% off, where sampling explains 2.4%.
 
-The error fills a whole block. An embedding row that a member never touched stays exact only if its blocks contain no touched row, as with a width that 256 divides. Otherwise it gets
-noise with mean zero. The `text` problem has rows of 48 values and lost 0.0002, but its table is small. `int4` remains for models whose zeros must stay.
+The error would fill a whole block, so a block with an unchanged value has [a mask](masked-blocks.md).
 
 ## A seed per update
 
