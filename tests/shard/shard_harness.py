@@ -105,12 +105,14 @@ class ScriptedLeadership:
     def commit_pending(self):
         while self.pending and not self.is_paused:
             command, future = self.pending.pop(0)
+            results = [None]
             if command is not None:
                 self.harness.log.append(command)
-                for replica in self.harness.replicas:
-                    replica.apply_command(len(self.harness.log), command)
+                results = [
+                    replica.apply_command(len(self.harness.log), command) for replica in self.harness.replicas
+                ]
             if not future.done():
-                future.set_result(None)
+                future.set_result(results[0])
 
     def end_term(self):
         self.has_ended = True

@@ -88,6 +88,8 @@ class TrainingProgress:
             "trained": f"{statistics.trained_record_count:,} in {statistics.accepted_update_count:,} updates",
             "skipped": f"{statistics.skipped_record_count:,}",
         }
+        if statistics.excluded_record_count:
+            rows["excluded"] = f"{statistics.excluded_record_count:,}"
         if steps := self._get_step_statistics():
             done_count = statistics.trained_record_count + statistics.skipped_record_count
             rows |= {

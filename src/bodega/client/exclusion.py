@@ -111,7 +111,7 @@ async def exclude_tags(
     return ExclusionReport(
         record_count=len(tags),
         distinct_record_count=len(distinct_tags),
-        excluded_record_count=len(tags) - len(trained_indexes),
+        excluded_record_count=int(np.count_nonzero(states == TagState.EXCLUDED.value)),
         already_trained_record_count=len(trained_indexes),
         total_record_count=total_count,
         missing_record_count=max(0, policy.awaited_record_count - total_count),

@@ -85,9 +85,7 @@ class ExclusionServer:
         self._lift_signal.notify_waiters()
 
     def check_sessions_allowed(self) -> None:
-        if count := sum(
-            bool(policy.awaited_record_count) for policy in self._live.exclusions.by_member.values()
-        ):
+        if count := self._live.exclusions.awaited_member_count:
             raise RequestRefusedError(
                 f"the run waits for {count} of its members to repeat `bodega exclude`; "
                 "the operator's `bodega exclusions list` names them",

@@ -271,6 +271,7 @@ class LedgerService:
             "aggregated_updates_total": last_number - sum(n <= last_number for n in live.lost_update_numbers),
             "skipped_updates_total": len(live.lost_update_numbers),
             "restore_point_timestamp_seconds": live.backup_record.point_unix_time,
+            "awaited_excluder_count": live.exclusions.awaited_member_count,
             "aggregation_lag_seconds": self._schedule.compute_lag_seconds(),
             "timed_out_sessions_total": live.timed_out_session_count,
             "retained_event_count": sum(len(feed.events) for feed in live.feeds),

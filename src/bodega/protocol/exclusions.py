@@ -27,6 +27,10 @@ class ExclusionPolicies(msgspec.Struct, frozen=True):
     is_suspended: bool = False  # See SuspendExclusions.
 
     @property
+    def awaited_member_count(self) -> int:
+        return sum(bool(policy.awaited_record_count) for policy in self.by_member.values())
+
+    @property
     def ledger_position(self) -> int:
         return max((policy.ledger_position for policy in self.by_member.values()), default=0)
 

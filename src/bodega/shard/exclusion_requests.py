@@ -26,9 +26,10 @@ from bodega.protocol.identity import Peer
 from bodega.protocol.shard_messages import LookUpTags, TagState, WaitUntilSaved
 from bodega.protocol.tags import TagArray, decode_tags, select_distinct_tags
 from bodega.raft.interface import Leadership
-from bodega.shard.exclusions import MemberTagSet, ShardExclusions
+from bodega.shard.exclusions import MemberTagSet, ReportFlag
 from bodega.shard.leader import ShardLeader
 from bodega.shard.state import AddExclusions, MarkReportedTags, encode_command
+from bodega.shard.storage import ShardStorage
 
 ExclusionRequest = ExcludeTags | GetExclusionUsage | CountExclusions | ReadExcludedTags
 
@@ -42,13 +43,14 @@ class ExclusionHandler:
         self,
         leader: ShardLeader,
         leadership: Leadership,
-        exclusions: ShardExclusions,
+        storage: ShardStorage,
         shard: int,
         shard_count: int,
     ) -> None:
         self._leader = leader
         self._leadership = leadership
-        self._exclusions = exclusions
+        self._exclusions = storage.state.exclusions
+        self._registrants = storage.registrants
         self._shard = shard
         self._shard_count = shard_count
 
@@ -83,8 +85,15 @@ class ExclusionHandler:
         states = await self._lookup_states(tags)
         self._exclusions.get_member(member_number, generation)  # Raises after a lift.
         is_excluded = np.frombuffer(states, np.uint8) == TagState.EXCLUDED.value
-        if len(unreported := member.select_unreported_tags(decode_tags(tags).compress(is_excluded, axis=0))):
-            command = MarkReportedTags(member_number, generation, unreported.tobytes())
+        unreported = member.remove_flagged_tags(decode_tags(tags)[is_excluded], ReportFlag.REPORTED)
+        if len(unreported := select_distinct_tags(unreported)):
+            is_registered = await self._registrants.lookup_values(unreported, is_bulk=True) != 0
+            command = MarkReportedTags(
+                member_number,
+                generation,
+                unreported[~is_registered].tobytes(),
+                unreported[is_registered].tobytes(),
+            )
             await self._leadership.propose_command(encode_command(command))
         return states
 
@@ -93,13 +102,14 @@ class ExclusionHandler:
         await self._leadership.confirm_leadership()
         counts = []
         for member in list(self._exclusions.members.values()):
-            counts.append(ExclusionCount(member.policy, len(member.tags), member.reported_flags.count(1)))
+            reported_count = len(member.tags) - member.reported_flags.count(ReportFlag.UNREPORTED)
+            counts.append(ExclusionCount(member.policy, len(member.tags), reported_count))
             if request.verifies_tags:
                 counts[-1].violation_count = await self._count_violations(member)
         return counts
 
     async def _count_violations(self, member: MemberTagSet) -> int:
-        tags, violation_count = member.select_reported_tags(), 0
+        tags, violation_count = member.select_flagged_tags(ReportFlag.REPORTED), 0
         for start in range(0, len(tags), limits.MAX_CLAIM_TAGS):
             states = await self._lookup_states(tags[start : start + limits.MAX_CLAIM_TAGS].tobytes())
             if self._exclusions.members[member.policy.member_number] is not member:

@@ -4,6 +4,7 @@ The sets are independent of the tags' states, and include claimed and done tags.
 is in any of them (journal/exclusions.md).
 """
 
+import enum
 from collections.abc import Iterable
 
 import numpy as np
@@ -16,8 +17,16 @@ from bodega.protocol.exclusions import ExclusionPolicy, MemberExclusions
 from bodega.protocol.tags import TagArray, decode_tags
 
 
+class ReportFlag(enum.IntEnum):
+    """Whether a tag was found neither claimed nor done. An audit verifies that this still holds."""
+
+    UNREPORTED = 0
+    REPORTED = 1
+    REGISTERED = 2  # Reported, and a member had registered it. No member can register it afterwards.
+
+
 class SavedExclusions(MemberExclusions, frozen=True):
-    reported_flags: bytes = b""  # See MemberTagSet.
+    reported_flags: bytes = b""  # One ReportFlag per tag.
 
 
 class TagSet:
@@ -55,23 +64,27 @@ class MemberTagSet(TagSet):
     def __init__(self, seed: int, policy: ExclusionPolicy) -> None:
         super().__init__(seed)
         self.policy = policy
-        # One boolean per tag: it was found neither claimed nor done. An audit verifies that this still holds.
-        self.reported_flags = bytearray()
+        self.reported_flags = bytearray()  # One ReportFlag per tag.
 
     def add_tags(self, distinct_tags: TagArray) -> None:
         super().add_tags(distinct_tags)
         self.reported_flags += bytes(len(self.tags) - len(self.reported_flags))
 
-    def set_reported_flags(self, tags: TagArray, is_reported: bool) -> None:
+    def set_flags(self, tags: TagArray, flag: ReportFlag) -> None:
         rows = self.find_rows(tags)
-        np.frombuffer(self.reported_flags, np.bool_)[rows[rows >= 0]] = is_reported
+        np.frombuffer(self.reported_flags, np.uint8)[rows[rows >= 0]] = flag.value
 
-    def select_reported_tags(self) -> TagArray:
-        return self.tags.compress(np.frombuffer(self.reported_flags, np.bool_), axis=0)
+    def select_flagged_tags(self, min_flag: ReportFlag) -> TagArray:
+        return self.tags.compress(np.frombuffer(self.reported_flags, np.uint8) >= min_flag.value, axis=0)
 
-    def select_unreported_tags(self, own_tags: TagArray) -> TagArray:
-        is_reported = np.frombuffer(self.reported_flags, np.bool_)[self.find_rows(own_tags)]
-        return own_tags.compress(~is_reported, axis=0)
+    def remove_flagged_tags(self, tags: TagArray, min_flag: ReportFlag) -> TagArray:
+        """Return those of `tags` that this set lacks, or has with a lower flag than `min_flag`."""
+        rows = self.find_rows(tags)
+        is_flagged = rows >= 0
+        is_flagged[is_flagged] = (
+            np.frombuffer(self.reported_flags, np.uint8)[rows[is_flagged]] >= min_flag.value
+        )
+        return tags.compress(~is_flagged, axis=0)
 
 
 class ShardExclusions:
@@ -80,6 +93,7 @@ class ShardExclusions:
         self._seed = seed
         self.members: dict[int, MemberTagSet] = {}  # By member number, in the same order on every replica.
         self.entry_count = 0  # A tag counts once for each member that excludes it.
+        self.registered_tag_count = 0  # The distinct tags with ReportFlag.REGISTERED.
         self._union: TagSet | None = None  # Built by the first lookup, so only on a leader.
         for saved in saved_members:
             self.load_member(saved)
@@ -88,6 +102,9 @@ class ShardExclusions:
         member = self.members[saved.policy.member_number] = MemberTagSet(self._seed, saved.policy)
         self._add_tags(member, decode_tags(saved.tags))
         member.reported_flags = bytearray(saved.reported_flags)
+        self.registered_tag_count += self._count_unshared_tags(
+            member, member.select_flagged_tags(ReportFlag.REGISTERED)
+        )
 
     def copy_members(self) -> list[SavedExclusions]:
         return [
@@ -102,6 +119,9 @@ class ShardExclusions:
         else:
             self.members[policy.member_number] = MemberTagSet(self._seed, policy)
             self.entry_count -= len(member.tags)
+            self.registered_tag_count -= self._count_unshared_tags(
+                member, member.select_flagged_tags(ReportFlag.REGISTERED)
+            )
             self._union = None
 
     def get_member(self, member_number: int, generation: int) -> MemberTagSet:
@@ -125,15 +145,27 @@ class ShardExclusions:
         self._add_tags(member, tags)
         return None
 
-    def mark_reported_tags(self, member_number: int, generation: int, tags: TagArray) -> None:
+    def mark_reported_tags(
+        self, member_number: int, generation: int, tags: TagArray, registered_tags: TagArray
+    ) -> None:
         if (member := self.members[member_number]).policy.generation == generation:
-            member.set_reported_flags(tags, True)
+            new_tags = member.remove_flagged_tags(registered_tags, ReportFlag.REGISTERED)
+            self.registered_tag_count += self._count_unshared_tags(member, new_tags)
+            member.set_flags(new_tags, ReportFlag.REGISTERED)
+            member.set_flags(member.remove_flagged_tags(tags, ReportFlag.REPORTED), ReportFlag.REPORTED)
 
     def find_excluded_indexes(self, tags: TagArray) -> npt.NDArray[np.intp]:
         """Return the indexes of those of `tags` that any member excludes."""
         if self._union is None:
             self._union = self._build_union()
         return np.flatnonzero(self._union.find_rows(tags) >= 0)
+
+    def _count_unshared_tags(self, member: MemberTagSet, registered_tags: TagArray) -> int:
+        """Count those that no other member has with ReportFlag.REGISTERED."""
+        for other in self.members.values():
+            if other is not member and len(other.tags) and len(registered_tags):
+                registered_tags = other.remove_flagged_tags(registered_tags, ReportFlag.REGISTERED)
+        return len(registered_tags)
 
     def _build_union(self) -> TagSet:
         members = [member for member in self.members.values() if len(member.tags)]

@@ -216,7 +216,7 @@ class ShardService:
         self._exclusion_handler = ExclusionHandler(
             self._leader,
             leadership,
-            self._storage.state.exclusions,
+            self._storage,
             self._shard,
             self._context.config.manifest.shard_count,
         )
@@ -291,6 +291,7 @@ class ShardService:
             "is_behind_ledger": int(isinstance(feed and feed.inconsistency, ConflictError)),
             "lost_tag_count": state.progress.lost_tag_count,
             "exclusion_count": state.exclusions.entry_count,
+            "excluded_registered_tag_count": state.exclusions.registered_tag_count,
             "open_claim_tag_count": state.open_tag_count,
             "open_claim_count": len(state.claim_owners),
             "session_count": len(state.sessions),

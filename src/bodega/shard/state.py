@@ -56,7 +56,8 @@ class AddExclusions(msgspec.Struct, array_like=True, tag=110):
 class MarkReportedTags(msgspec.Struct, array_like=True, tag=111):
     member_number: int
     generation: int
-    tags: bytes
+    unregistered_tags: bytes
+    registered_tags: bytes  # Distinct.
 
 
 Command = GrantTags | ApplyEvents | AddRegistrant | AddExclusions | MarkReportedTags
@@ -156,7 +157,10 @@ class ShardState:
             )
         elif isinstance(command, MarkReportedTags):
             self.exclusions.mark_reported_tags(
-                command.member_number, command.generation, decode_tags(command.tags)
+                command.member_number,
+                command.generation,
+                decode_tags(command.unregistered_tags),
+                decode_tags(command.registered_tags),
             )
         else:
             effects = self._apply_events(command.batch)

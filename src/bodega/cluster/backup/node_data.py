@@ -43,7 +43,7 @@ from bodega.raft.storage import ReplicaDirectory
 from bodega.runtime.config_file import read_config_file
 from bodega.runtime.disk import Disk
 from bodega.runtime.tasks import run_blocking
-from bodega.shard.exclusions import SavedExclusions
+from bodega.shard.exclusions import ReportFlag, SavedExclusions
 from bodega.shard.settings import ShardSettings
 from bodega.shard.storage import ShardStorage, derive_index_seed
 from bodega.store.blob_format import BlobInfo
@@ -168,10 +168,14 @@ class NodeDataWriter:
                 for member in self._exclusions:
                     tags = decode_tags(member.tags)
                     tags = tags[compute_shards(tags, self._config.manifest.shard_count) == shard]
-                    exclusions.load_member(SavedExclusions(member.policy, tags.tobytes(), b"\1" * len(tags)))
+                    exclusions.load_member(
+                        SavedExclusions(
+                            member.policy, tags.tobytes(), bytes([ReportFlag.REPORTED]) * len(tags)
+                        )
+                    )
                 while row_arrays := await run_blocking(next, batches, None):
                     for rows, tag_set in itertools.product(row_arrays, exclusions.members.values()):
-                        tag_set.set_reported_flags(rows[:, :2], False)
+                        tag_set.set_flags(rows[:, :2], ReportFlag.UNREPORTED)
                     await storage.done.import_rows(row_arrays)
                 progress.done_tag_count = storage.done.tag_count
                 progress.applied_index, progress.ledger_position = SNAPSHOT_INDEX, self._state.position

@@ -196,7 +196,8 @@ def _merge_rosters(
             f"after {newest.format_time()} would be admitted again. Pass --previous-run with the directory "
             "of the cluster that served last, which may be an earlier restore. If that is lost or does not "
             "suffice, pass --trust-backup-members, and --revoke NAME for each such member, or "
-            "--revoke-operator NAME for a named operator"
+            "--revoke-operator NAME for a named operator. Members must then repeat their later exclusions; "
+            "--await-exclusions makes the run wait for that"
         )
     if unknown_run_ids and not options.trusts_backup_members:
         raise InputError(

@@ -55,6 +55,8 @@ class Timeline:
         status, poll, ledger, _ = observation
         groups = [group.name for group in status.groups]
         registered_count = poll.sum_current_metric(groups, "registered_tag_count")
+        if registered_count is not None:
+            registered_count -= poll.sum_current_metric(groups, "excluded_registered_tag_count") or 0
         forecast = None
         if status.is_paused:
             self._tracker.record_outage()  # A pause must not lower the rates either.

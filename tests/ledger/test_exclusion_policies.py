@@ -1,0 +1,57 @@
+"""The ledger's part of exclusions."""
+
+import asyncio
+
+import pytest
+
+from bodega.ledger.commands import ClusterVersionCommand, ExclusionPoliciesCommand, encode_command
+from bodega.protocol import errors
+from bodega.protocol import exclusion_messages as messages
+from bodega.protocol.exclusions import ExclusionPolicy
+from tests.ledger.test_ledger import OWNER, run_ledger
+
+START = messages.StartExclusion(b"test tag")
+
+
+def test_repeated_and_outdated_requests_change_no_policy(tmp_path):
+    async def run_scenario():
+        async with run_ledger(tmp_path) as ledger:
+            for request in (START, messages.SetExclusionQuota(OWNER.member_number, 5)):
+                with pytest.raises(errors.UpgradeNotFinalizedError):
+                    await ledger.call(request)
+            await ledger.propose_command(encode_command(ClusterVersionCommand(5)))
+            with pytest.raises(errors.AccessDeniedError):
+                await ledger.call(START)
+            await ledger.call(messages.SetExclusionQuota(OWNER.member_number, 5))
+            await ledger.call(messages.SetExclusionQuota(OWNER.member_number, 9, is_initial=True))
+            for _ in range(2):
+                await ledger.call(messages.LiftExclusions(OWNER.member_number, 0))
+            assert await ledger.call(START) == ExclusionPolicy(OWNER.member_number, 5, 1, ledger_position=2)
+            assert await ledger.call(messages.WaitForLift()) == 2
+            with pytest.raises(errors.TagKeyMismatchError):
+                await ledger.call(messages.StartExclusion(b"tag of another run"))
+            with pytest.raises(errors.ConflictError, match="lifted"):
+                await ledger.call(messages.FinishExclusion(0, 1))
+            await ledger.call(messages.SuspendExclusions())
+            with pytest.raises(errors.ConflictError, match="restored or next run"):
+                await ledger.call(messages.FinishExclusion(1, 1))
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize(
+    "last_request", [messages.FinishExclusion(0, 5), messages.FinishExclusion(0, 4, is_complete=True)]
+)
+def test_no_session_opens_until_the_awaited_exclusions_are_complete(tmp_path, last_request):
+    async def run_scenario():
+        async with run_ledger(tmp_path) as ledger:
+            await ledger.propose_command(encode_command(ClusterVersionCommand(5)))
+            policy = ExclusionPolicy(OWNER.member_number, 9, awaited_record_count=5)
+            await ledger.propose_command(encode_command(ExclusionPoliciesCommand((policy,), True)))
+            await ledger.call(messages.FinishExclusion(0, 4))
+            with pytest.raises(errors.RequestRefusedError, match="bodega exclude"):
+                await ledger.open_session()
+            await ledger.call(last_request)
+            assert await ledger.open_session()
+
+    asyncio.run(run_scenario())
