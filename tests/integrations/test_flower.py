@@ -96,6 +96,19 @@ def run_rounds(counting_run, grid, round_count):
     return strategy, strategy.start(grid, create_arrays([0] * RECORD_COUNT), num_rounds=round_count)
 
 
+def test_mod_passes_the_learning_rate_and_reports_the_loss(counting_run, counting_cluster):
+    control, messages = bodega.RunControl(counting_cluster.cluster), []
+    app = create_app(counting_run)
+    control.set_schedule([(0, 0.25)])
+    try:
+        grid = ThreadGrid(lambda message, context: messages.append(message) or app(message, context))
+        run_rounds(counting_run, grid, 1)
+    finally:
+        control.clear_schedule()
+    assert messages[0].content["config"]["lr"] == 0.25
+    assert control.fetch_curves().training[-1].training_loss == 2.0
+
+
 def test_overlapping_nodes_train_each_record_once(counting_run, counting_cluster):
     grid = ThreadGrid(create_app(counting_run))
     strategy, result = run_rounds(counting_run, grid, round_count=6)

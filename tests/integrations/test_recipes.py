@@ -130,6 +130,20 @@ def test_the_command_trl_and_lightning_train_one_adapter(cluster, copy_path, cap
     with model.disable_adapter():
         assert trained_loss < model(ids, labels=ids).loss
 
+    chats = [[QUESTION, ANSWER], [QUESTION, ANSWER] * 2]
+    write_rows({"messages": chat} for chat in chats)
+    result = json.loads(
+        run_command("evaluate", "--credentials", "member.toml", "chats.jsonl", "--json").stdout
+    )
+    sequences = [
+        create_tokenizer().apply_chat_template(chat, return_tensors="pt")["input_ids"] for chat in chats
+    ]
+    assert result["token_count"] == sum(ids.numel() - 1 for ids in sequences)
+    loss_sum = sum(model(ids, labels=ids).loss.item() * (ids.numel() - 1) for ids in sequences)
+    curves = bodega.RunControl(cluster).fetch_curves()
+    assert curves.held_out[-1].held_out_loss == pytest.approx(loss_sum / result["token_count"], rel=5e-4)
+    assert curves.training[-1].training_loss > 0
+
 
 @pytest.mark.parametrize(
     ("row", "is_assistant_only"),

@@ -42,6 +42,7 @@ _COMMANDS = {
     "refresh": ("enroll:refresh_credentials", "Point credentials at the cluster's current run."),
     "replace-key": ("enroll:replace_key", "Replace a member's leaked private key."),
     "train": ("train:train_records", "Train the records that no member has trained."),
+    "evaluate": ("evaluate:evaluate_versions", "Score the model on held-out records."),
     "doctor": ("doctor:check_member", "Check that this member's machine can train."),
     "tag": ("tag:tag_records", "Tag records ahead of training."),
     "overlap": ("overlap:report_overlap", "Count unique, shared and done records."),

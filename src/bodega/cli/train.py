@@ -2,19 +2,16 @@
 
 import asyncio
 import contextlib
-import ctypes
 import datetime
 import inspect
 import json
 import logging
-import os
-import pkgutil
 import signal
 import sys
 from collections.abc import Callable, Coroutine, Iterator
 from concurrent.futures import Future
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, TypeAlias, cast
+from typing import TYPE_CHECKING, Any, TypeAlias
 
 import click
 import msgspec
@@ -29,9 +26,11 @@ from bodega.cli.signals import (
     isolate_forked_processes,
 )
 from bodega.cli.training_progress import TrainingProgress
+from bodega.cli.user_functions import load_function, redirect_stdout_to_stderr
 from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
 from bodega.client.fake_training import run_fake_training
 from bodega.client.recipe import find_pinned_recipe
+from bodega.client.settings import ClientSettings
 from bodega.client.statistics import StepStatistics
 from bodega.client.stopping import WARNING_SIGNAL, Deadline
 from bodega.client.task import DEFAULT_BATCH_SIZE, Task
@@ -112,6 +111,11 @@ def _parse_deadline(_context: click.Context, _option: click.Parameter, text: str
     help="The fake trainer's time per record.",
 )
 @click.option("--allow-unchanged", is_flag=True, help="Count records as trained even if no weight changes.")
+@click.option(
+    "--report-loss/--no-report-loss",
+    default=True,
+    help="Send each update's mean loss for the run's curves.  [default: report]",
+)
 @json_option
 def train_records(
     data: tuple[str, ...],
@@ -123,6 +127,7 @@ def train_records(
     batch_size: int | None,
     delay_seconds_per_record: float,
     allow_unchanged: bool,
+    report_loss: bool,
     as_json: bool,
     **client_options: Any,
 ) -> None:
@@ -133,9 +138,12 @@ def train_records(
     """
     if trainer_name and delay_seconds_per_record:
         raise click.UsageError("--delay-seconds-per-record applies only to the fake trainer")
-    with _redirect_stdout_to_stderr():
-        record_filter = _load_function("--record-filter", filter_name, "row") if filter_name else None
-        client = AsyncClient(source=list(data), record_filter=record_filter, **client_options)
+    with redirect_stdout_to_stderr():
+        record_filter = load_function("--record-filter", filter_name, "row") if filter_name else None
+        settings = ClientSettings(report_metrics=report_loss)
+        client = AsyncClient(
+            source=list(data), record_filter=record_filter, settings=settings, **client_options
+        )
         client._needs_thread = False  # No step blocks this command's event loop.
         pinned = find_pinned_recipe(client.credentials.manifest.model_metadata)
         if pinned and (trainer_name or delay_seconds_per_record or allow_unchanged):
@@ -145,7 +153,7 @@ def train_records(
             )
         if base_model_path and not pinned:
             raise click.UsageError("--base-model applies only to a run that has a recipe")
-        trainer = _load_function("--trainer", trainer_name, "weights", "batches") if trainer_name else None
+        trainer = load_function("--trainer", trainer_name, "weights", "batches") if trainer_name else None
         recipe_trainer = (
             _create_recipe_trainer(
                 client.credentials, base_model_path, batch_size, client_options["skip_invalid"]
@@ -188,38 +196,6 @@ def train_records(
     if not summary["is_complete"]:
         click.echo("Stopped before every record was done; run the command again to resume.", err=True)
         sys.exit(1)
-
-
-@contextlib.contextmanager
-def _redirect_stdout_to_stderr() -> Iterator[None]:
-    """Keep a trainer's output out of the result, including that of native code and subprocesses."""
-    saved_descriptor = os.dup(1)
-    os.dup2(2, 1)
-    try:
-        with contextlib.redirect_stdout(sys.stderr):
-            yield
-    finally:
-        ctypes.CDLL(None).fflush(None)  # Otherwise C's buffer is written at exit, after the result.
-        os.dup2(saved_descriptor, 1)
-        os.close(saved_descriptor)
-
-
-def _load_function(option: str, name: str, *parameters: str) -> Callable[..., Any]:
-    sys.path.append(os.getcwd())
-    try:
-        function = pkgutil.resolve_name(name)
-    except (ImportError, AttributeError, ValueError, SyntaxError) as error:
-        raise InputError(f"cannot load {option} {name!r}, expected module:function: {error}") from error
-    if not callable(function):
-        raise InputError(f"{option} {name!r} is not a function; expected module:function")
-    try:
-        with contextlib.suppress(ValueError):  # An extension function may have no signature.
-            inspect.signature(function).bind(*parameters)
-    except TypeError as error:
-        raise InputError(f"{option} {name!r} must accept ({', '.join(parameters)}): {error}") from error
-    if inspect.iscoroutinefunction(function):
-        raise InputError(f"{option} {name!r} is async; expected a plain function")
-    return cast(Callable[..., Any], function)
 
 
 def _create_recipe_trainer(

@@ -100,7 +100,7 @@ class TrainingProgress:
             }
         rows["time left"] = self._estimate_time_left(statistics, steps)
         if statistics.is_paused:
-            rows["time left"] = "the operator has paused the run"
+            rows["time left"] = "unknown while the run is paused"
         return rows | {"service": f"{statistics.outage}; retrying"} if statistics.outage else rows
 
     def _estimate_time_left(self, statistics: Statistics, steps: StepStatistics | None) -> str:

@@ -127,7 +127,7 @@ class _BaseTask:
     @property
     def learning_rate(self) -> float | None:
         """The value of the run's schedule for this task, or None if the operator has set no schedule."""
-        return self._state.learning_rate
+        return self._state.records.learning_rate
 
     @property
     def is_lease_valid(self) -> bool:

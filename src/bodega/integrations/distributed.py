@@ -10,7 +10,7 @@ import pickle
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any, Self, TypeAlias, TypeVar
+from typing import Any, Self, SupportsFloat, TypeAlias, TypeVar
 
 import torch.distributed
 
@@ -163,6 +163,7 @@ class DistributedTask:
         self.ranks = ranks
         self.update_id = update_id
         self.local_task: Any = local_task  # Only on rank 0.
+        self.learning_rate = self.call_task(lambda task: task.learning_rate)
 
     def call_task(self, function: Callable[[Task], ResultT]) -> ResultT:
         """Return `function(task)` of rank 0 on every rank."""
@@ -171,6 +172,11 @@ class DistributedTask:
     def wait_on_task(self, function: Callable[[Task], ResultT]) -> ResultT:
         """Like `call_task`, for a `function` whose wait ends when the client is stopped."""
         return self.ranks.wait_on_first(lambda: function(self.local_task))
+
+    def add_loss(self, loss: SupportsFloat, weight: SupportsFloat = 1) -> None:
+        """See `Task.add_loss`. Only the calls of rank 0 count."""
+        if self.local_task is not None:
+            self.local_task.add_loss(loss, weight)
 
     def stop(self) -> None:
         """See `Task.stop`. It takes effect when rank 0 calls it."""

@@ -118,6 +118,9 @@ class BodegaMod:
                 return Message(RecordDict({RECORD_KEY: outcome}), reply_to=message)
             names = cast(list[str], instruction["array-names"])
             message.content[str(instruction["arrays-key"])] = _create_array_record(task.load_model(), names)
+            config = message.content.config_records.get(str(instruction.get("config-key", "config")))
+            if config is not None and task.learning_rate is not None:
+                config["lr"] = task.learning_rate
             self._tasks[context.node_id] = task
             try:
                 reply = call_next(message, context)
@@ -126,6 +129,7 @@ class BodegaMod:
             declined_entries += task._call_on_loop(task._state.list_declined_entries()).tobytes()
             context.state[_DECLINED_KEY] = ConfigRecord({"entries": declined_entries})
             if not reply.has_error():
+                _add_reported_loss(task, reply)
                 allow_unchanged = self._allow_unchanged or not task._state.has_optimizer_steps
                 result = task.submit(weights=_pop_arrays(reply), allow_unchanged=allow_unchanged)
                 reply.content[RECORD_KEY] = ConfigRecord(
@@ -176,6 +180,7 @@ class BodegaStrategy(Strategy):
             {
                 "run-id": self._credentials.manifest.run_id,
                 "arrays-key": self._strategy.arrayrecord_key,
+                "config-key": self._strategy.configrecord_key,
                 "array-names": self._array_names,
             }
         )
@@ -268,6 +273,13 @@ def _create_array_record(tensors: Tensors, names: list[str]) -> ArrayRecord:
     """Keep the order of `names`: `ArrayRecord.to_numpy_ndarrays` depends on it, and safetensors loses it."""
     check_tensor_names("the names of initial_arrays", names, tensors)
     return ArrayRecord({name: Array(tensors[name]) for name in names})
+
+
+def _add_reported_loss(task: Task, reply: Message) -> None:
+    for metrics in reply.content.metric_records.values():
+        loss = metrics.get("train_loss", metrics.get("loss"))
+        if isinstance(loss, int | float) and not task._state.records.metrics.has_loss:
+            task.add_loss(loss)
 
 
 def _pop_arrays(reply: Message) -> Tensors:

@@ -96,8 +96,7 @@ def train_task(
                 trainer = _create_trainer(combined_class, dataset, model, args, trainer_options)
                 step_losses = trainer.train_records(count_tokens)
                 del trainer  # The submission does not need the optimizer's state.
-            if not allow_rising_loss:
-                step_losses.check_divergence(model, distributed_task.ranks)
+            step_losses.finish_attempt(distributed_task, model, allow_rising_loss)
     return submit_weights(task, model, wait=wait)
 
 

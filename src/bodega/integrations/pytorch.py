@@ -16,7 +16,7 @@ from bodega.integrations.step_tracker import StepTracker
 from bodega.integrations.task_dataset import TaskDataset
 from bodega.integrations.token_counts import TokenCounter
 from bodega.integrations.training import StepResult, train_model
-from bodega.integrations.weights import edit_weights, load_weights, submit_weights
+from bodega.integrations.weights import copy_weights, edit_weights, load_weights, submit_weights
 from bodega.protocol.errors import InputError
 
 __all__ = [
@@ -27,6 +27,7 @@ __all__ = [
     "StepBatches",
     "StepResult",
     "TaskDataset",
+    "copy_weights",
     "edit_weights",
     "iter_steps",
     "load_weights",

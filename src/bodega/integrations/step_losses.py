@@ -1,4 +1,4 @@
-"""Keeps the loss of each optimizer step on its device, and refuses a task that has diverged."""
+"""Keeps each step's loss on its device, reports their mean, and refuses a task that has diverged."""
 
 import weakref
 from collections.abc import Sequence
@@ -8,7 +8,7 @@ import torch
 
 from bodega.integrations.batch_fields import has_float_tensor
 from bodega.integrations.collation import CollatedBatch
-from bodega.integrations.distributed import Ranks
+from bodega.integrations.distributed import DistributedTask
 from bodega.integrations.divergence import find_divergence
 from bodega.protocol.errors import InputError
 
@@ -20,6 +20,7 @@ class StepLosses:
     """The losses of one attempt on this rank. With `is_summed`, each is a sum over tokens or items."""
 
     def __init__(self, *, is_summed: bool = False) -> None:
+        self.allow_rising_loss = False  # The option of `iter_steps`, for `submit_weights`.
         self._is_summed = is_summed
         # The loss, the size, the term count, and whether the terms are tokens.
         self._steps: list[tuple[torch.Tensor | None, int, int, bool]] = []
@@ -38,8 +39,12 @@ class StepLosses:
         term_count = item_count if has_floats else size
         self._steps.append((loss, size, term_count, term_count > item_count))
 
-    def check_divergence(self, model: torch.nn.Module, ranks: Ranks) -> None:
-        """Raise InputError on every rank if the training has diverged. It reads the device once."""
+    def finish_attempt(self, task: DistributedTask, model: torch.nn.Module, allow_rising_loss: bool) -> None:
+        """Give `task` the mean loss, unless the member has called `add_loss`. It reads the device once.
+
+        Raise InputError on every rank if the training has diverged.
+        """
+        ranks = task.ranks
         own_values = np.array([(np.nan, *counts) for _, *counts in self._steps]).reshape(-1, 4).T
         if tensors := {index: loss for index, (loss, *_) in enumerate(self._steps) if loss is not None}:
             own_values[0, list(tensors)] = torch.stack(list(tensors.values())).tolist()
@@ -50,6 +55,11 @@ class StepLosses:
                 [values[:, :step_count] for values in rank_values], axis=0
             )
         losses /= ranks.count * (sizes if self._is_summed else 1)
+        if task.local_task is not None and not task.local_task._state.records.metrics.has_loss:
+            for index in np.flatnonzero(np.isfinite(losses)):  # The others are unknown, or have overflowed.
+                task.add_loss(losses[index], sizes[index])
+        if allow_rising_loss:
+            return
         previous_loss, is_token_loss = _previous_losses.get(model, 0.0), bool(token_flags.all())
         divergence = find_divergence(losses, sizes, term_counts, previous_loss, is_token_loss=is_token_loss)
         if divergence:

@@ -11,6 +11,7 @@ import torch
 from bodega.integrations.collation import CollatedBatch
 from bodega.integrations.distributed import AnyTask, as_distributed_task
 from bodega.integrations.iteration import Iteration, StepBatches
+from bodega.integrations.learning_rate import apply_learning_rate
 from bodega.integrations.optimizer_step import (
     StepFlag,
     check_learning_rate,
@@ -70,6 +71,7 @@ class StepTracker:
         self._has_unexplained_iteration = False  # One ended with neither a backward pass nor a statement.
         self._has_zeroed_gradients: StepFlag = False
         optimizer.register_step_pre_hook(self._start_step)
+        apply_learning_rate(optimizer, self._task.learning_rate)  # Between the hooks that may raise.
         optimizer.register_step_post_hook(self._finish_step)
 
     @contextlib.contextmanager
@@ -186,15 +188,16 @@ class StepTracker:
         if (was_zeroed := _read_host_flag(was_zeroed)) is True:
             raise InputError(_ZEROED_MESSAGE)
         self._has_zeroed_gradients = self._has_zeroed_gradients | was_zeroed
-        if not self._allow_rising_loss:
-            self._record_loss(iteration)
+        self._record_loss(iteration)
 
     def _record_loss(self, iteration: Iteration) -> None:
         """The loss is unknown if the model returns none, or if a call may be of an untrained batch."""
         losses = iteration.inputs.losses
         is_known = losses and len(iteration.list_trained_positions()) == len(iteration.batches)
         batches, loss = (iteration.batches, torch.stack(losses).mean()) if is_known else ([], None)
-        self._account.step_losses[self._attempt_number].add_step(batches, loss)
+        step_losses = self._account.step_losses[self._attempt_number]
+        step_losses.allow_rising_loss |= self._allow_rising_loss
+        step_losses.add_step(batches, loss)
 
     def _finish_step(self, optimizer: torch.optim.Optimizer, *_: object) -> None:
         if self._step_depth == 1 and (iteration := self._iteration) is not None:

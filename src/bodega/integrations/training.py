@@ -13,6 +13,7 @@ import torch
 from bodega.integrations.batch_fields import move_to_device
 from bodega.integrations.collation import CollatedBatch, Collator, PaddingCollator
 from bodega.integrations.distributed import AnyTask, Ranks, as_distributed_task
+from bodega.integrations.learning_rate import apply_learning_rate
 from bodega.integrations.optimizer_step import (
     StepFlag,
     check_learning_rate,
@@ -100,6 +101,7 @@ def train_model(
         max_grad_norm,
         autocast_dtype,
         after_step,
+        distributed_task.learning_rate,
     )
     trainer = _Trainer(model, options, scaler, distributed_task.ranks)
     start_attempt(task, model)
@@ -120,8 +122,7 @@ def train_model(
                 if not dataset.trained_item_count:
                     trainer.create_optimizer(len(pass_plan))
                 trainer.train_plan(loader, pass_plan)
-        if not allow_rising_loss:
-            trainer.step_losses.check_divergence(model, distributed_task.ranks)
+        trainer.step_losses.finish_attempt(distributed_task, model, allow_rising_loss)
     return submit_weights(task, model, wait=wait)
 
 
@@ -134,6 +135,7 @@ class _StepOptions:
     max_grad_norm: float | None
     autocast_dtype: torch.dtype | None
     after_step: Callable[[StepResult], object] | None
+    learning_rate: float | None
 
     def __post_init__(self) -> None:
         if self.loss_reduction not in ("mean", "sum"):
@@ -212,6 +214,7 @@ class _Trainer:
         if not isinstance(optimizer, torch.optim.Optimizer):
             raise InputError(f"create_optimizer returned a {type(optimizer).__name__}; {_OPTIMIZER_ADVICE}")
         register_optimizer(optimizer, self._parameters, _OPTIMIZER_ADVICE)
+        apply_learning_rate(optimizer, self._options.learning_rate)
         create_scheduler = self._options.create_scheduler
         self._scheduler = create_scheduler(optimizer, step_count) if create_scheduler else None
 

@@ -52,6 +52,13 @@ def load_weights(task: AnyTask, model: torch.nn.Module) -> None:
     _load_model(task, model, starts_attempt=False)
 
 
+def copy_weights(weights: Tensors, model: torch.nn.Module) -> None:
+    """Set an unsharded `model` to a version's `weights`, for an evaluation. A task needs `load_weights`."""
+    with torch.no_grad():
+        for name, tensor in _match_tensors(model, _describe_layout(weights)).items():
+            tensor.copy_(view_as_tensor(weights[name]))
+
+
 def start_attempt(task: AnyTask, model: torch.nn.Module) -> None:
     """Like `load_weights`, and make the task's records untrained whichever model has trained them."""
     _load_model(task, model, starts_attempt=True)
@@ -139,7 +146,7 @@ def submit_weights(
     task.ranks.call_on_all(lambda: check_frozen_tensors(model))
     with abandon_on_error(task, "submit_weights"):
         step_losses = account.step_losses.pop(account.attempt_number, StepLosses())
-        step_losses.check_divergence(model, task.ranks)
+        step_losses.finish_attempt(task, model, step_losses.allow_rising_loss)
     future = None
 
     def submit_delta(task: Task, read_tensor: TensorReader) -> SubmitResult | None:

@@ -1,6 +1,8 @@
 """Follows the operator's learning rate and pause, which leases and verdicts carry."""
 
+import asyncio
 import logging
+import math
 from collections.abc import Callable
 
 from bodega.protocol.limits import MAX_WAIT_SECONDS
@@ -11,13 +13,24 @@ from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)
 
+_MAX_CLAIM_RETRY_SECONDS = (
+    10.0  # A refusal's retry_after_seconds with its jitter, plus the RetryBudget's delay.
+)
+
 
 class DirectiveFollower:
     def __init__(self, router: Router, on_pause_change: Callable[[], None]) -> None:
         self.current = Directive()
         self._router = router
+        self._resume_time = -math.inf
         self._on_pause_change = on_pause_change
         self._pause_changed = ChangeSignal()
+
+    @property
+    def delays_claims(self) -> bool:
+        """Whether an unanswered claim may be one that a pause has refused, and so is no outage."""
+        resumed_seconds = asyncio.get_running_loop().time() - self._resume_time
+        return self.current.is_paused or resumed_seconds < _MAX_CLAIM_RETRY_SECONDS
 
     def observe_directive(self, directive: Directive | None) -> None:
         """Replies may arrive out of order."""
@@ -31,6 +44,7 @@ class DirectiveFollower:
                 logger.warning("the operator has paused the run; the next task waits until it is resumed")
             else:
                 logger.warning("the operator has resumed the run")
+                self._resume_time = asyncio.get_running_loop().time()
             self._pause_changed.notify_waiters()
             self._on_pause_change()
 

@@ -519,7 +519,7 @@ class Engine:
             return None if self._session_count and self._is_settled() else "cannot open a session"
         if not claimer.session.is_lease_valid and not claimer.session.lacks_progress:
             return "cannot renew the lease"
-        if self.directives.current.is_paused:
+        if self.directives.delays_claims:
             return None
         stalled_count = max(claimer.calls.stalled_shard_count, self._registrar.calls.stalled_shard_count)
         return f"no answer from {stalled_count} of {self.shard_count} shards" if stalled_count else None

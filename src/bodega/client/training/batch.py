@@ -6,7 +6,7 @@ import functools
 import os
 import threading
 from collections.abc import Callable, Iterable, Sequence
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, SupportsFloat
 
 import numpy as np
 import numpy.typing as npt
@@ -143,6 +143,15 @@ class Batch:
         self._records.has_read_record_indexes = True
         return self._records.get_record_indexes(self.task_indexes).tolist()  # type: ignore[no-any-return]
 
+    @property
+    def learning_rate(self) -> float | None:
+        """See `Task.learning_rate`."""
+        return self._records.learning_rate
+
+    def add_loss(self, loss: SupportsFloat, weight: SupportsFloat | None = None) -> None:
+        """See `Task.add_loss`. The default `weight` is the number of records."""
+        self._records.metrics.add_loss(loss, len(self) if weight is None else weight)
+
     def _record_read(self) -> None:
         self.was_read = True
         self._records.steps.bind_context()
@@ -186,6 +195,7 @@ class TaskRecords:
 
     def __init__(self, update_id: str, report_progress: Callable[[], None]) -> None:
         self.steps = StepCounter()
+        self.learning_rate: float | None = None
         self.metrics = TaskMetrics()
         self.is_sealed = False  # True while a submission runs, and once the task is over.
         self.attempt_number = 0

@@ -70,7 +70,7 @@ class TaskState:
         self.manifest = engine.manifest
         self.field_paths = engine.field_paths
         self.model: Model | None = None
-        self.learning_rate = engine.directives.current.learning_rate
+        self.records.learning_rate = engine.directives.current.learning_rate
         self.is_stopped = False
         self.time_limit = TimeLimit(max_seconds, asyncio.get_running_loop().time)
         self._engine = engine

@@ -1,0 +1,26 @@
+"""Reads a small source into memory, without tags or a state directory."""
+
+import contextlib
+import tempfile
+from typing import Any
+
+import numpy as np
+
+from bodega.client.sources.options import SourceOptions
+from bodega.client.sources.records import ScanProgress, SourcePosition
+from bodega.client.sources.source import Source, open_source
+from bodega.protocol.manifest import Normalization
+
+
+def read_rows(source: Source, options: SourceOptions) -> list[dict[str, Any]]:
+    """Return each valid record as `Batch.rows` would, in the source's order."""
+    rows: list[dict[str, Any]] = []
+    with contextlib.closing(open_source(source, options, Normalization.EXACT)) as records:
+        for block in filter(len, records.iter_blocks(SourcePosition(), ScanProgress())):
+            entries, lengths = block.entries.copy(), np.array(list(map(len, block.spooled_payloads)))
+            np.copyto(entries["offset"], np.cumsum(lengths) - lengths, where=lengths > 0)
+            with tempfile.TemporaryFile() as spool:
+                spool.writelines(block.spooled_payloads)
+                spool.flush()
+                rows += records.read_batch(entries, spool.fileno(), np.zeros_like(lengths)).rows
+    return rows

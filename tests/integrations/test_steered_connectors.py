@@ -1,0 +1,121 @@
+# ruff: noqa: E402
+"""Each connector applies the run's learning rate, and reports its mean loss."""
+
+import dataclasses
+import functools
+
+import pytest
+
+from tests.integrations.extras import require_modules
+
+require_modules("torch", "transformers", "accelerate", "lightning")
+
+import torch
+
+import bodega
+from bodega.integrations.huggingface import train_task
+from bodega.integrations.learning_rate import apply_learning_rate
+from bodega.integrations.lightning import fit_task
+from bodega.integrations.pytorch import TaskDataset, iter_steps, load_weights, submit_weights, train_model
+from tests.integrations.counting import RECORD_COUNT
+from tests.integrations.counting_model import CountingModel
+from tests.integrations.distributed_member import create_arguments
+from tests.integrations.lightning_modules import create_module, create_trainer
+
+
+def replace_value(loss, value):
+    return loss - loss.detach() + value
+
+
+class ConstantLossModel(CountingModel):
+    def forward(self, input_ids):
+        return {"loss": replace_value(super().forward(input_ids)["loss"], 1.5)}
+
+
+def encode_row(row):
+    return {"input_ids": row["id"]}
+
+
+def train_with_train_model(task, directory):
+    train_model(
+        task,
+        ConstantLossModel(),
+        compute_loss=lambda model, ids: model(ids)["loss"],
+        create_optimizer=functools.partial(torch.optim.SGD, lr=1),
+        transform=lambda row: row["id"],
+        allow_rising_loss=True,
+    )
+
+
+def train_with_trainer(task, directory):
+    args = dataclasses.replace(create_arguments(directory), eval_strategy="no", gradient_accumulation_steps=1)
+    train_task(task, ConstantLossModel(), args, encode_row)
+
+
+def train_with_lightning(task, directory):
+    module = create_module(training_step=lambda self, batch, index: replace_value(self(batch), 1.5))
+    fit_task(task, module, create_trainer(), transform=lambda row: row["id"])
+
+
+def train_with_iter_steps(task, directory, states_loss=False):
+    load_weights(task, model := CountingModel() if states_loss else ConstantLossModel())
+    optimizer = torch.optim.SGD(model.parameters(), lr=1)
+    for [batch] in iter_steps(TaskDataset(task, encode_row), optimizer, batch_size=4):
+        model(**batch)["loss"].backward()
+        optimizer.step()
+        if states_loss:
+            task.add_loss(loss := torch.tensor(1.5, requires_grad=True))
+            loss.data.zero_()
+    submit_weights(task, model)
+
+
+@pytest.mark.parametrize(
+    "train_records",
+    [
+        train_with_train_model,
+        train_with_trainer,
+        train_with_lightning,
+        train_with_iter_steps,
+        functools.partial(train_with_iter_steps, states_loss=True),
+    ],
+)
+def test_steps_have_the_scheduled_rate_and_the_loss_reaches_the_curve(
+    counting_cluster, counting_run, tmp_path, train_records
+):
+    control = bodega.RunControl(counting_cluster.cluster)
+    control.set_schedule([(0, 0.25)])
+    with counting_run.create_client() as client:
+        for task in client.iter_tasks():
+            train_records(task, tmp_path)
+    assert counting_run.fetch_counts() == [0.25] * RECORD_COUNT
+    assert control.fetch_curves().training[-1].training_loss == 1.5
+
+
+class DerivedOptimizer(torch.optim.SGD):
+    def step(self):
+        super().step()
+
+
+@pytest.mark.parametrize(
+    "create_scheduler",
+    [
+        lambda optimizer, _: torch.optim.lr_scheduler.LinearLR(optimizer, 0.25, total_iters=3),
+        lambda optimizer, rates: torch.optim.lr_scheduler.OneCycleLR(optimizer, rates, 10),
+    ],
+)
+def test_groups_and_scheduler_behave_as_if_created_with_the_scheduled_rate(create_scheduler):
+    def train_parameters(optimizer_class, rates, scheduled_rate):
+        parameters = [torch.zeros((), requires_grad=True) for _ in rates]
+        optimizer = optimizer_class(
+            [{"params": [p], "lr": r} for p, r in zip(parameters, rates, strict=True)]
+        )
+        scheduler = create_scheduler(optimizer, rates)
+        for _ in range(5):
+            apply_learning_rate(optimizer, scheduled_rate)
+            sum(parameters).backward()
+            optimizer.step()
+            scheduler.step()
+        return [parameter.item() for parameter in parameters]
+
+    expected = train_parameters(torch.optim.SGD, [0.5, 0.05], None)
+    assert train_parameters(DerivedOptimizer, [3.0, 0.3], 0.5) == pytest.approx(expected)
