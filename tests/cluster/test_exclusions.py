@@ -99,6 +99,10 @@ def test_exclusions_survive_a_restore_and_gate_the_next_run(tmp_path, start_clus
     run_command("down", restored_path)
 
     run_command("init", next_path, "--previous-run", restored_path)
+    start_cluster(restored_path)
+    run_command("refresh", "--credentials", publisher_path)
+    assert "restored or next run" in exclude_texts(publisher_path, ["a"], expected_exit_code=1)["error"]
+    run_command("down", restored_path)
     cluster = start_cluster(next_path)
     trainer.refresh_credentials()
     run_command("refresh", "--credentials", publisher_path)

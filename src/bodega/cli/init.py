@@ -152,7 +152,8 @@ def init_cluster(
             raise InputError(
                 f"the ledger of {previous_run.path} does not answer, so members.toml may lack revocations. "
                 "Repeat this command while that run serves. Or, if the file was never restored and no other "
-                "copy of the directory has revoked a member, pass --trust-members-file"
+                "copy of the directory has revoked a member or permitted exclusions, "
+                "pass --trust-members-file"
             )
     elif trust_members_file:
         raise InputError("--trust-members-file has no effect without --previous-run")

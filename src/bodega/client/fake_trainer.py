@@ -14,6 +14,8 @@ from bodega.protocol.tensors import Tensors
 from bodega.tagging.normalization import normalize_text
 
 FAKE_TENSOR_NAME = "record_sum"
+# The simulator's F64 model may also have this F32 tensor, which is large enough for the lossy encodings.
+TILED_TENSOR_NAME = "tiled_record_sum"
 FAKE_TENSOR_LENGTH = 128
 FLOAT_DELTA_SCALE = 2.0**-40  # For an F64 model. It is exact, and keeps deltas below the limit on outliers.
 

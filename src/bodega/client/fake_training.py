@@ -4,10 +4,13 @@ import asyncio
 import dataclasses
 from collections.abc import Callable
 
+import numpy as np
+
 from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
 from bodega.client.fake_trainer import (
     FAKE_TENSOR_NAME,
     FLOAT_DELTA_SCALE,
+    TILED_TENSOR_NAME,
     compute_fake_delta,
     create_fake_model,
 )
@@ -21,6 +24,7 @@ from bodega.runtime.tasks import unwrap_exception_group
 
 @dataclasses.dataclass(frozen=True)
 class TrainingHooks:
+    on_model: Callable[[Tensors], None] = lambda weights: None
     on_task_start: Callable[[AsyncTask], None] = lambda task: None
     on_batch: Callable[[AsyncTask, Batch], None] = lambda task, batch: None  # Once it is in the delta.
     on_submit: Callable[[AsyncTask], None] = lambda task: None  # Before anything is sent.
@@ -42,6 +46,7 @@ async def run_fake_training(
     async def train_task(task: AsyncTask) -> Tensors:
         weights = await task.load_model()
         check_fake_model(weights)
+        hooks.on_model(weights)
         hooks.on_task_start(task)
         delta = create_fake_model()
         async for batch in task.iter_batches(batch_size):
@@ -51,7 +56,9 @@ async def run_fake_training(
             delta[FAKE_TENSOR_NAME] += batch_delta[FAKE_TENSOR_NAME]
             hooks.on_batch(task, batch)
         if weights[FAKE_TENSOR_NAME].dtype.kind == "f":
-            return {FAKE_TENSOR_NAME: delta[FAKE_TENSOR_NAME] * FLOAT_DELTA_SCALE}
+            delta = {FAKE_TENSOR_NAME: delta[FAKE_TENSOR_NAME] * FLOAT_DELTA_SCALE}
+        if (tiled := weights.get(TILED_TENSOR_NAME)) is not None:
+            delta[TILED_TENSOR_NAME] = np.resize(delta[FAKE_TENSOR_NAME], tiled.shape).astype(tiled.dtype)
         return delta
 
     async def submit_task(task: AsyncTask, delta: Tensors) -> None:
@@ -68,7 +75,11 @@ def check_fake_model(weights: Tensors) -> None:
     """The tensor may also be F64, which the simulator uses to cover the momentum of `mean`."""
 
     def describe_tensors(tensors: Tensors) -> list[str]:
-        return [f"{name}: {tensor.dtype}{list(tensor.shape)}" for name, tensor in tensors.items()]
+        return [
+            f"{name}: {tensor.dtype}{list(tensor.shape)}"
+            for name, tensor in tensors.items()
+            if name != TILED_TENSOR_NAME
+        ]
 
     found, expected = describe_tensors(weights), describe_tensors(create_fake_model())
     if found != expected and found != [expected[0].replace("int64", "float64")]:

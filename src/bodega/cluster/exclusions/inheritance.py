@@ -12,8 +12,9 @@ from typing import NamedTuple, Self
 
 from bodega.cluster.access.roster_exchange import LEDGER_TIMEOUT_SECONDS, LEDGER_UNAVAILABLE_ERRORS
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.exclusions.initial_quotas import read_initial_policies
+from bodega.cluster.exclusions.initial_quotas import read_initial_policies, save_suspension
 from bodega.cluster.exclusions.snapshot import fetch_exclusions, fetch_policies, merge_exclusions
+from bodega.protocol.errors import InputError
 from bodega.protocol.exclusion_messages import SuspendExclusions
 from bodega.protocol.exclusions import ExclusionPolicy, MemberExclusions
 from bodega.protocol.tags import TAG_BYTES
@@ -35,6 +36,7 @@ class ExclusionCollector:
     def __init__(self, suspends_runs: bool = True) -> None:
         self._suspends_runs = suspends_runs
         self._suspended_runs: list[Connector] = []
+        self._stopped_clusters: list[ClusterDirectory] = []
 
     def __enter__(self) -> Self:
         return self
@@ -43,19 +45,31 @@ class ExclusionCollector:
         if error_type is not None:
             for connect in self._suspended_runs:
                 asyncio.run(_resume_exclusions(connect))
+            return
+        for cluster in self._stopped_clusters:
+            try:
+                save_suspension(cluster, True)
+            except (OSError, InputError) as error:  # The directory may be a read-only copy.
+                logger.warning(
+                    "if %s is started again, the new run lacks its later exclusions: %s", cluster.path, error
+                )
 
     def collect_from_servers(self, connect: Connector) -> CollectedExclusions:
         return asyncio.run(self._fetch_exclusions(connect))
 
     def collect_from_directory(self, cluster: ClusterDirectory) -> CollectedExclusions:
-        if cluster.is_stopped():
-            # It loads Numba, which a first run's `init` does not need.
-            from bodega.cluster.exclusions.stopped_cluster import read_stored_exclusions
+        # It loads Numba, which a first run's `init` does not need.
+        from bodega.cluster.exclusions.stopped_cluster import read_stored_exclusions
 
+        if is_stopped := cluster.is_stopped():
             members, is_complete = read_stored_exclusions(cluster)
         else:
             members, is_complete = self.collect_from_servers(cluster.connect_as_operator)
+            if not is_complete:  # The files that are on this host still name the members.
+                members += read_stored_exclusions(cluster)[0]
         policies = [*cluster.read_config().plan.exclusion_policies, *read_initial_policies(cluster)]
+        if is_stopped and (members or policies):
+            self._stopped_clusters.append(cluster)
         return CollectedExclusions(
             merge_exclusions([*members, *map(MemberExclusions, policies)]), is_complete
         )

@@ -10,8 +10,9 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
 
-from bodega.client.fake_trainer import create_fake_model
+from bodega.client.fake_trainer import TILED_TENSOR_NAME, create_fake_model
 from bodega.cluster.audit.checks import AuditReport, check_exclusions
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
@@ -23,6 +24,7 @@ from bodega.node.parameter_record import select_parameters, write_record
 from bodega.node.process_config import read_process_config
 from bodega.node.registry import RegistryService
 from bodega.node.server import ServerProcess
+from bodega.protocol.encodings import DIFFERENCES
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import (
@@ -32,7 +34,7 @@ from bodega.protocol.ledger_messages import (
     ListModelVersions,
     ListUpdates,
 )
-from bodega.protocol.manifest import Aggregation, TagScheme
+from bodega.protocol.manifest import Aggregation, Encoding, TagScheme
 from bodega.protocol.process_messages import GetStateDigest
 from bodega.protocol.run_parameters import compute_run_parameters
 from bodega.protocol.shard_messages import ClaimTags, RegisterTags
@@ -56,13 +58,14 @@ from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler
 from bodega.simulation.history.calls import Call
 from bodega.simulation.history.checker import check_history, check_training
 from bodega.simulation.history.exclusions import list_excludable_tags
-from bodega.simulation.history.mean_model import check_weights
+from bodega.simulation.history.mean_model import check_tiled_tensor, check_weights
 from bodega.simulation.history.report import CheckReport
 from bodega.simulation.history.restores import RestoredPrefix
 from bodega.transport.router import Router
 
 SETTLE_TIMEOUT_SECONDS = 180.0
 _POLL_SECONDS = 0.1
+_TILED_TENSOR_SHAPE = (65, 128)  # Its last rotated block is partial.
 RECEIPT_KEY = b"simulation"
 _FAKE_TRAINER_SEED = b"simulation"
 
@@ -97,6 +100,7 @@ class ClusterShape(msgspec.Struct, frozen=True):
     settings: dict[str, dict[str, Any]] = msgspec.field(default_factory=lambda: SMALL_SETTINGS)
     cluster_version: int = LATEST_CLUSTER_VERSION
     varies_settings: bool = False  # Between processes, and between the starts of one process.
+    has_encoded_model: bool = False  # A `mean` run then has rotated uploads and difference downloads.
     has_exclusions: bool = False  # In a random scenario.
 
 
@@ -134,11 +138,16 @@ class SimulatedCluster:
         for number in range(1, shape.aggregator_count + 1):
             machines.append(msgspec.structs.replace(aggregator, name=f"aggregator-{number}"))
         model_path = None
+        is_encoded = shape.aggregation == Aggregation.MEAN and shape.has_encoded_model
         if shape.aggregation == Aggregation.MEAN:
             model = {name: tensor.astype(float) for name, tensor in create_fake_model().items()}
+            if is_encoded:
+                model[TILED_TENSOR_NAME] = np.zeros(_TILED_TENSOR_SHAPE, np.float32)
             (model_path := directory / "model.safetensors").write_bytes(encode_tensors(model))
         options = ClusterOptions(
             model_path=model_path,
+            upload_encoding=Encoding.ROTATED2 if is_encoded else None,
+            download_encoding=DIFFERENCES if is_encoded else None,
             machines=assign_consecutive_ports(machines, first_port=1),
             shard_count=shape.shard_count,
             tag_scheme=TagScheme.SHARED_KEY,
@@ -250,6 +259,7 @@ class SimulatedCluster:
         _, model_data = await download_newest_model(self.router, SETTLE_TIMEOUT_SECONDS)
         required_texts = {text for client in live_clients for text in self._list_required_texts(client)}
         model = decode_tensors(model_data)
+        check_tiled_tensor(model)
         versions = []
         if self.shape.aggregation == Aggregation.MEAN:
             versions = await self.router.call_leader(ListModelVersions(0, 2**20), SETTLE_TIMEOUT_SECONDS)

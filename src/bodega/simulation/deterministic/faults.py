@@ -35,6 +35,7 @@ def choose_shape(seed: int) -> ClusterShape:
         lease_seconds=generator.choice((2.0, 4.0, 8.0)),
         aggregation=Aggregation.MEAN if seed // 16 % 3 == 2 else Aggregation.SUM,
         varies_settings=seed % 3 == 2,
+        has_encoded_model=seed % 2 == 0,
         has_exclusions=seed % 5 in (1, 3),
     )
     if generator.random() < 0.5:

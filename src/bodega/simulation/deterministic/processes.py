@@ -31,6 +31,7 @@ from bodega.simulation.deterministic.network import Endpoint, VirtualNetwork
 from bodega.simulation.deterministic.replica_probe import probe_replica
 from bodega.simulation.deterministic.scheduler import ProcessLoop
 from bodega.simulation.history.calls import Call, RecordedRequest
+from bodega.simulation.history.mean_model import check_tiled_tensor
 
 _MAX_CLOCK_OFFSET_SECONDS = 1e5
 _MAX_CLOCK_DRIFT = 0.002
@@ -204,7 +205,8 @@ class SimulatedClient(SimulatedProcess):
                 batch_size=profile.batch_size,
                 delay_seconds_per_record=profile.delay_seconds_per_record,
                 hooks=TrainingHooks(
-                    on_batch=lambda task, batch: trained_texts[task.update_id].extend(batch.texts)
+                    on_model=check_tiled_tensor,
+                    on_batch=lambda task, batch: trained_texts[task.update_id].extend(batch.texts),
                 ),
             )
 

@@ -12,10 +12,14 @@ from typing import Any, NamedTuple
 import numpy as np
 import numpy.typing as npt
 
+from bodega.client.fake_trainer import FAKE_TENSOR_NAME, TILED_TENSOR_NAME
+from bodega.protocol.errors import InvariantError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
+from bodega.protocol.tensors import Tensors
 from bodega.simulation.history.report import CheckReport, Promise
 
 _TOLERANCE = 1e-9
+_MAX_ENCODING_ERROR = 0.6  # Relative. A single upload of 2 bits per value has about 0.36.
 
 
 class _RoundPosition(NamedTuple):
@@ -50,6 +54,15 @@ def check_weights(
             f"update {update.update_id} has {weight}, but {max_share=}, {max_lookahead=} and {position}"
         )
         report.require(Promise.P1, is_valid, description)
+
+
+def check_tiled_tensor(weights: Tensors) -> None:
+    """The tensor that travels in lossy encodings must stay close to the exact one that it repeats."""
+    if (tiled := weights.get(TILED_TENSOR_NAME)) is not None:
+        expected = np.resize(weights[FAKE_TENSOR_NAME], tiled.shape)
+        error_norm, norm = np.linalg.norm(tiled - expected), np.linalg.norm(expected)
+        if not error_norm <= _MAX_ENCODING_ERROR * norm:
+            raise InvariantError(f"{TILED_TENSOR_NAME} has {error_norm=} at {norm=}")
 
 
 def is_mean_of_deltas(
