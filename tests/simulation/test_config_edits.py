@@ -19,6 +19,7 @@ from bodega.node.parameter_record import RECORD_FILE_NAME
 from bodega.protocol.anchors import StoredSlice
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InputError
+from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.protocol.ledger_messages import (
     CountAcceptedUpdates,
     GetModelVersion,
@@ -62,6 +63,10 @@ def change_value(value, name):
             return value + ("x" if isinstance(value, str) else b"x")
         case dict():
             return dict(list(value.items())[1:]) if value else {"key": "value"}
+        case tuple() if name == "exclusion_policies":
+            return (ExclusionPolicy(999, 1, awaited_record_count=1),)
+        case msgspec.Struct():
+            return edit_field(value, value.__struct_fields__[-1:])
         case list() | tuple() | frozenset():
             return type(value)([*value, 999 if name == "revoked_members" else "server-1-store"])
     raise TypeError(f"no edit is defined for {name}={value!r}")

@@ -26,6 +26,12 @@ def test_random_faults():
     assert run_seed(33).failures == []
 
 
+def test_random_faults_with_lossy_encodings():
+    assert choose_shape(38).aggregation == Aggregation.MEAN
+    assert choose_shape(38).has_encoded_model
+    assert run_seed(38).failures == []
+
+
 def test_checker_finds_an_update_that_is_folded_twice(monkeypatch):
     add_updates = UpdateAccumulator.add_updates
     monkeypatch.setattr(
