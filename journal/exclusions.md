@@ -54,3 +54,6 @@ One run each, with the client and all 12 processes on three cores of a busy mach
 | In the next run | 3.3 |
 | `audit` | 1.6 |
 | `init --previous-run` from the stopped cluster's files | 2.9 |
+
+With 1.3 million exclusions on one shard, the lookup adds 41 ns per claimed tag, in claims of 1,000. The table takes 39 bytes per tag when it is nearly full, and 53 after it has grown.
+Growing it blocked the event loop for at most 67 ms, and copying it for a checkpoint for 15 ms. Both are proportional to the set, so tens of millions on one shard would need the on-disk index.

@@ -9,6 +9,7 @@ import pytest
 from bodega.client.pipeline import record_states
 from bodega.protocol.shard_messages import ClaimTags, RegisterTags
 from bodega.protocol.tags import TAG_BYTES
+from bodega.runtime.checked_file import encode_checked_value, read_checked_file
 from tests.client.simulated import MemoryCorpus, create_texts, simulate
 from tests.simulation.test_restore import copy_servers, restore_servers
 from tests.waiting import wait_until
@@ -127,3 +128,13 @@ def test_states_of_another_run_are_ignored(tmp_path):
 
     train_new_run()
     train_new_run()
+
+
+@simulate()
+async def test_done_states_of_release_0_4_0_are_asked_again_because_they_may_be_lifted(harness, tmp_path):
+    await run_member(harness, texts := create_texts(100), tmp_path)
+    saved = read_checked_file(path := tmp_path / record_states.FILE_NAME, dict, record_states.FORMAT_VERSION)
+    del saved["is_done_final"]
+    path.write_bytes(encode_checked_value(saved, record_states.FORMAT_VERSION))
+    assert await run_member(harness, texts, tmp_path) == ([], 100, 0)
+    assert await run_member(harness, texts, tmp_path) == ([], 0, 0)

@@ -9,6 +9,7 @@ from bodega.protocol import errors
 from bodega.protocol import exclusion_messages as messages
 from bodega.protocol.exclusions import ExclusionPolicy
 from tests.ledger.test_ledger import OWNER, run_ledger
+from tests.ledger.test_ledger_guards import refuse_confirmation
 
 START = messages.StartExclusion(b"test tag")
 
@@ -53,5 +54,16 @@ def test_no_session_opens_until_the_awaited_exclusions_are_complete(tmp_path, la
                 await ledger.open_session()
             await ledger.call(last_request)
             assert await ledger.open_session()
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize("request_message", [START, messages.WaitForLift(), messages.GetExclusionPolicies()])
+def test_deposed_leader_reports_no_policy_or_lift(tmp_path, request_message):
+    async def run_scenario():
+        async with run_ledger(tmp_path) as ledger:
+            ledger.confirm_leadership = refuse_confirmation
+            with pytest.raises(errors.NotLeaderError, match="deposed"):
+                await ledger.call(request_message)
 
     asyncio.run(run_scenario())

@@ -4,8 +4,19 @@ import asyncio
 
 import pytest
 
-from bodega.protocol.errors import AccessDeniedError, ConflictError, QuotaExceededError, RequestRefusedError
-from bodega.protocol.exclusion_messages import ExcludeTags, ReadExcludedTags
+from bodega.protocol.errors import (
+    AccessDeniedError,
+    ConflictError,
+    NotLeaderError,
+    QuotaExceededError,
+    RequestRefusedError,
+)
+from bodega.protocol.exclusion_messages import (
+    CountExclusions,
+    ExcludeTags,
+    GetExclusionUsage,
+    ReadExcludedTags,
+)
 from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.protocol.ledger_messages import ExclusionPolicyChanged
 from bodega.protocol.shard_messages import TagState
@@ -108,3 +119,21 @@ def test_shard_enforces_the_ledgers_policy_and_not_the_requests(tmp_path, monkey
 
     monkeypatch.setattr(exclusion_requests, "_POSITION_WAIT_SECONDS", 0.0)
     run_scenario(tmp_path, exceed_limits)
+
+
+def test_full_disk_and_deposed_leader_refuse_requests(tmp_path):
+    async def send_requests(harness):
+        policy = await set_policy(harness, 1)
+        harness.disk.free_bytes = 0
+        with pytest.raises(RequestRefusedError, match="disk space"):
+            await exclude_tags(harness, policy, [1])
+        harness.leadership.end_term()
+        for request in (
+            GetExclusionUsage(0, policy, b""),
+            CountExclusions(0, 0),
+            ReadExcludedTags(0, policy, 0),
+        ):
+            with pytest.raises(NotLeaderError):
+                await harness.send_request(request)
+
+    run_scenario(tmp_path, send_requests)
