@@ -84,6 +84,20 @@ def test_shards_of_one_process_have_different_successors(zones, process_count):
     assert all({topology.processes[name].zone for name in voters} == set(zones) for voters in shards)
 
 
+@pytest.mark.parametrize("nodes", [["server-0"], ["server-0", "server-3", "server-6"]])
+def test_node_that_returns_before_its_replicas_have_moved_keeps_them(nodes):
+    servers = [describe_server(f"server-{number}", zone) for number, zone in enumerate("abc" * 3)]
+    before = plan_topology([*servers, Machine("aggregator", "a.test", roles=(ProcessRole.AGGREGATOR,))], 72)
+    names = list_node_processes(before, *nodes)
+    healing = changes.update_activity(before, [], names)
+    after = changes.update_activity(
+        healing, names, [], {g: before.replicas[g] for g in healing.retiring_replicas}
+    )
+    assert after.replicas == before.replicas != healing.replicas
+    for group, voters in healing.replicas.items():
+        assert set(voters) <= set(after.get_group_hosts(group))
+
+
 def test_replicas_span_all_zones_even_if_one_is_small():
     zones = "aaabbc"
     servers = [describe_server(f"server-{number}", zone) for number, zone in enumerate(zones)]

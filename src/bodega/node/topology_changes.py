@@ -5,7 +5,7 @@
 Only active registries and stores are given data.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -103,13 +103,27 @@ def deactivate_processes(
     return updated
 
 
-def update_activity(topology: Topology, responding: Collection[str], dead: Collection[str]) -> Topology:
-    """Apply `deactivate_processes`, and place the data on the active processes."""
+def update_activity(
+    topology: Topology,
+    responding: Collection[str],
+    dead: Collection[str],
+    current_voters: Mapping[str, Sequence[str]] | None = None,
+) -> Topology:
+    """Apply `deactivate_processes`, and place the data on the active processes.
+
+    `current_voters` are those of the moving groups. A responding process among them keeps its replica.
+    """
     updated = deactivate_processes(topology, dead, responding)
     # An earlier release may have placed the ledger's majority in one zone.
     voter_count = count_replicas(LEDGER_GROUP, list_active_processes(updated, ProcessRole.REGISTRY))
     is_placed = updated == topology and len(topology.replicas[LEDGER_GROUP]) <= voter_count
-    return topology if is_placed else _place_data(updated)
+    active_names = {process.name for process in list_active_processes(updated, ProcessRole.REGISTRY)}
+    cancelled_moves = {
+        group: list(voters)
+        for group, voters in (current_voters or {}).items()
+        if active_names.issuperset(voters) and not set(voters).isdisjoint(responding)
+    }
+    return topology if is_placed else _place_data(updated, cancelled_moves)
 
 
 def finish_moves(topology: Topology, moved_groups: Collection[str], are_blobs_copied: bool) -> Topology:
@@ -132,8 +146,9 @@ def finish_moves(topology: Topology, moved_groups: Collection[str], are_blobs_co
     )
 
 
-def _place_data(topology: Topology) -> Topology:
-    replicas = place_replicas(topology.replicas, list_active_processes(topology, ProcessRole.REGISTRY))
+def _place_data(topology: Topology, cancelled_moves: dict[str, list[str]] | None = None) -> Topology:
+    current = topology.replicas | (cancelled_moves or {})
+    replicas = place_replicas(current, list_active_processes(topology, ProcessRole.REGISTRY))
     retiring_replicas = {
         group: names
         for group, voters in replicas.items()

@@ -93,7 +93,8 @@ class TopologyController:
         updated = topology_changes.finish_moves(
             topology, moved_groups, await self._are_blobs_copied(topology)
         )
-        updated = await asyncio.to_thread(topology_changes.update_activity, updated, responding, dead)
+        voters = {group: _get_voters_with_data(group, poll) for group in updated.retiring_replicas}
+        updated = await asyncio.to_thread(topology_changes.update_activity, updated, responding, dead, voters)
         if updated != topology and await self._is_ledger_topology(topology):
             updated = msgspec.structs.replace(updated, version=topology.version + 1)
             await self._router.call_leader(SetTopology(updated), CALL_TIMEOUT_SECONDS)
@@ -137,6 +138,13 @@ class TopologyController:
             copies.copy_count == copies.store_count if copies.is_on_retiring_store else copies.has_quorum
             for copies in await count_blob_copies(self._router, topology)
         ) and not any(copies.is_moving for copies in await count_version_copies(self._router, topology))
+
+
+def _get_voters_with_data(group: str, poll: StatusPoll) -> tuple[str, ...]:
+    """Return the group's current voters, or none if one of them is silent or has an empty disk."""
+    leader = poll.find_leader(group)
+    names = {replica.process_name for replica in poll.get_replicas(group) if replica.status.last_index}
+    return leader.status.voters if leader is not None and names.issuperset(leader.status.voters) else ()
 
 
 def has_moved(topology: Topology, group: str, poll: StatusPoll) -> bool:
