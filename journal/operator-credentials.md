@@ -3,7 +3,7 @@
 Every operator command needed the directory, which holds the authority's key. A second operator needed a copy that could never be revoked, and nothing recorded who had changed
 what. Certificates expired after two years unless the operator mailed 4,000 new files. A member whose key leaked was revoked and added again, with a new number and empty totals.
 
-All three need someone other than the directory to sign. The options were compared by argument; only the last was built.
+All three need someone other than the directory to sign. The options were compared by argument; the last two were built.
 
 | Who signs | Why not |
 |---|---|
@@ -11,9 +11,26 @@ All three need someone other than the directory to sign. The options were compar
 | The holder, with its own intermediate | A revoked operator could still create members, and a certificate that its holder can extend does not expire. |
 | The holder, and servers accept only keys that the ledger lists | Every process would follow 4,000 fingerprints. The authority's path length of 1 also leaves no room for a token's issuer below an operator's. |
 | The ledger, with a key derived from the receipt key, as [for tokens](enrolment.md) | A restore has a new receipt key, so nothing would renew afterwards. |
-| **The ledger, with an issuer whose key the holder stores encrypted** | Chosen. The sealing key derives from the authority's key, so it survives restores and is in no backup. |
+| The ledger, with an issuer whose key the holder stores encrypted | Built first, and removed. The ledger decrypted an issuer at each renewal, so within a year one compromised node could act as every member. An operator's issuer covered all members. Either gave it the key service's quotas with which to test guesses against its tags. |
+| **The holder of a bound key signs the next key, and the ledger only the validity period** | Chosen. [security.md](../docs/security.md#access) has its limits. |
 
-The cost is in [security.md](../docs/security.md#access): the path length forces the members that an operator adds to share that operator's issuer, which covers all members.
+The first design asked who may *use* a signing key, and trusted the ledger's code to enforce that. A compromised node runs other code, so the question is what a signature is *worth*.
+
+## Delegated certificates
+
+Registry nodes share one issuer, whose key derives from the authority's, so it survives restores and is in no backup. Its certificates count only with a proof in an extension: the first certificate, and a chain of signed keys.
+X.509 cannot express that chain, because the authority's path length is 1 and members' certificates cannot sign. The proof needs nothing in the credentials, so the files of 0.4.0 renew themselves too, which they could not before.
+
+- Python 3.11 does not show a server the verified chain, so the leaf itself must show that it needs a proof. A name constraint forces its subject to start with `OU=delegated`. Release 0.4.0 reads that as an unknown role:
+  its real `RpcServer` closed such a connection. So a key service that was never upgraded is safe too.
+- OpenSSL compares names without case, so `OU=DELEGATED` passes the constraint. A server therefore demands a proof for whatever is not exactly a role.
+- A proof's first certificate may have expired, and its signers may be revoked. Otherwise the revocation of an operator would lock out its members. The revoked operator lacks the ledger's signature.
+  To stop it even with a compromised node, the revocation would have to list every key that it had bound, signed by another operator, and that node could still withhold the revocation.
+- A member's own binding has no subject, because 16 repetitions of the longest name would not fit a request. The ledger chooses the key version, within the signer's epoch.
+- Verifying a proof of one or two bindings took 0.5 ms of CPU, on a shared machine. The result is cached by certificate, so a reconnection costs 1 µs.
+
+Clients of 0.4.0 and of other authors verify a server by X.509 alone, so a delegated server certificate would let a registry node pose as a key service or a gateway. A server that held its own issuer would never expire after its removal.
+So the authority signs one certificate per remaining year in advance, and the server stores them encrypted for the ledger.
 
 ## Key versions
 
@@ -39,3 +56,4 @@ The key stays the same, so a renewed certificate is public and processes need no
 The lease subprocess reads the certificate from its shared file. Restarting it would leave a gap in which a step that holds the GIL loses the lease.
 
 The first version slept for ten minutes between checks, whatever happened. A test with certificates of 12 s, installed by `node renew`, then expired every server. A reload now wakes the loop.
+That test failed whenever the host stalled for 5 s. The tests now issue certificates with one day left, which are due at once, and compare the certificates that later handshakes present.

@@ -111,6 +111,11 @@ def test_an_old_members_file_reuses_no_number_and_can_revoke_a_missing_member(st
 def test_certificates_are_renewed_without_a_restart(start_new_cluster, tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(certificates, "_CERTIFICATE_VALIDITY", datetime.timedelta(days=1))
+        for module in (
+            "initialize",
+            "access.renewal",
+        ):  # Like those of release 0.4.0, they do not self-renew.
+            patch.setattr(f"bodega.cluster.{module}.issue_server_identity", certificates.issue_identity)
         cluster = start_new_cluster(node_count=1, tag_scheme="shared-key")
         old_credentials = cluster.add_member("library", tmp_path / "old.toml")
     assert "bodega node renew" in run_command("status", cluster.path).stdout

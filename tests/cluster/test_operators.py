@@ -1,10 +1,13 @@
 """Named operators, the change log and the replacement of members' keys, on real processes."""
 
 import asyncio
+import datetime
+import functools
 import json
 import shutil
 
 import pytest
+from cryptography import x509
 from msgspec.structs import replace
 
 from bodega.client import enrollment
@@ -13,20 +16,26 @@ from bodega.cluster.access.operator_file import OperatorFile
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import launch_cluster, stop_cluster
+from bodega.node.supervisor import update_node_config
 from bodega.protocol.access_messages import CertifyNewKey, IssueCertificate, RenewCertificate
 from bodega.protocol.bulk_messages import IssueBulkTicket
-from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError
+from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError, OutcomeUnknownError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.store_messages import ReadChunk
 from bodega.transport.certificates import (
     encode_private_key,
-    encode_public_key,
     generate_key,
+    issue_identity,
     load_private_key,
+    read_expiry_time,
+    read_subject,
 )
-from bodega.transport.sealed_issuer import issue_renewable_identity, sign_new_key
-from tests.cluster.commands import run_command, train_texts, wait_until
+from bodega.transport.channel import Channel
+from bodega.transport.key_bindings import sign_binding
+from bodega.transport.ledger_keys import issue_server_identity
+from bodega.transport.tls import create_runtime
+from tests.cluster.commands import create_client, get_pids, get_status, run_command, train_texts, wait_until
 from tests.cluster.test_enrollment import call_process
 
 REGISTRY, GATEWAY = "server-1-registry-1", "server-1-gateway"
@@ -34,7 +43,7 @@ REGISTRY, GATEWAY = "server-1-registry-1", "server-1-gateway"
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    options = ClusterOptions(node_count=1, registry_process_count=1, key_process_count=1)
+    options = ClusterOptions(node_count=1, shard_count=1, registry_process_count=1, key_process_count=1)
     cluster = initialize_cluster(tmp_path_factory.mktemp("operators") / "cluster", options)
     try:
         asyncio.run(launch_cluster(cluster))
@@ -67,11 +76,8 @@ def read_member(path, name):
 
 def certify_new_key(cluster, tls):
     """Obtain a second key without revoking the first."""
-    public_key = encode_public_key(key := generate_key())
-    signature = sign_new_key(load_private_key(tls.private_key, "the key"), public_key)
-    certificate = call_process(
-        cluster, tls, GATEWAY, CertifyNewKey(tls.certificate, tls.issuer, public_key, signature)
-    )
+    request = CertifyNewKey(tls.certificate, sign_binding(tls, key := generate_key()))
+    certificate = call_process(cluster, tls, GATEWAY, request)
     return replace(tls, certificate=certificate, private_key=encode_private_key(key))
 
 
@@ -89,7 +95,7 @@ def wait_until_refused_everywhere(cluster, tls, message):
 def test_an_administrative_file_runs_the_online_commands_until_it_is_revoked(cluster, add_holder, tmp_path):
     path = add_holder("operator", cluster.path, "admin")
     config = OperatorFile(path).read_config()
-    assert not any([config.authority.private_key, config.plan.receipt_key, config.operator_tls.sealing_key])
+    assert not any([config.authority.private_key, config.plan.receipt_key, config.operator_tls.ledger_keys])
     member_path = add_holder("member", path, "library")
     train_texts(cluster, "library", ["a", "b"], member_path)
     assert read_member(cluster.path, "library")["trained_record_count"] == 2
@@ -116,16 +122,30 @@ def test_an_administrative_file_runs_the_online_commands_until_it_is_revoked(clu
         Peer(Role.NODE, "server-1", 1),
         Peer(Role.MEMBER, "a", 1, 16),
     ):
-        request = IssueCertificate(subject, encode_public_key(generate_key()), config.operator_tls.issuer)
+        binding = sign_binding(config.operator_tls, generate_key(), subject)
+        request = IssueCertificate(subject, config.operator_tls.certificate, binding)
         with pytest.raises(InputError, match="is not a member"):
             call_process(cluster, config.operator_tls, REGISTRY, request)
 
     run_command("operator", "revoke", second_path, "admin")
     new_path = add_holder("operator", second_path, "admin")
     wait_until_refused_everywhere(cluster, config.operator_tls, "operator 'admin' has been revoked")
+    subject = Peer(Role.MEMBER, "late", 1)
+    request = IssueCertificate(
+        subject, config.operator_tls.certificate, sign_binding(config.operator_tls, generate_key(), subject)
+    )
+    with pytest.raises(AccessDeniedError, match="has been revoked"):
+        call_process(cluster, config.operator_tls, REGISTRY, request)
+    with pytest.raises(AccessDeniedError, match="no certificate of member 'library'"):
+        call_process(
+            cluster,
+            load_credentials(member_path).tls,
+            GATEWAY,
+            CertifyNewKey(request.certificate, request.binding),
+        )
     for arguments in (["status", path], ["member", "list", path], ["member", "revoke", path, "library"]):
         assert "has been revoked" in read_refusal(*arguments)
-    run_command("refresh", "--credentials", member_path)
+    run_command("replace-key", "--credentials", member_path)
     changes = [
         (item["name"], item["action"], item["details"].split()[0])
         for item in read_json("operator", "log", new_path)
@@ -211,7 +231,7 @@ def test_a_member_replaces_its_key_after_an_interruption_and_keeps_its_totals(
     run_command("replace-key", "--credentials", path)
     assert list(path.parent.glob("*.key")) == []
     wait_until_refused_everywhere(cluster, old_tls, "has been replaced")
-    for request in (IssueBulkTicket(), RenewCertificate(old_tls.certificate, old_tls.issuer)):
+    for request in (IssueBulkTicket(), RenewCertificate(old_tls.certificate)):
         with pytest.raises(AccessDeniedError, match="has been replaced"):
             call_process(cluster, old_tls, GATEWAY, request)
     train_texts(cluster, "after", ["d"], path)
@@ -237,24 +257,82 @@ def test_a_reissue_locks_out_a_thief_who_replaced_the_key_first(cluster, add_hol
     assert read_member(cluster.path, "victim")["number"] == number
 
 
-def test_the_ledger_signs_only_for_the_holder_of_the_issuer_and_the_key(cluster, add_holder):
+def test_the_ledger_signs_only_for_the_holder_of_the_certificate_and_the_key(cluster, add_holder):
     own, other = (load_credentials(add_holder("member", cluster.path, name)).tls for name in ("own", "other"))
-    public_key = encode_public_key(key := generate_key())
+    key, other_peer = generate_key(), Peer(Role.MEMBER, "other", cluster.get_member("other").number)
     for request, message in [
-        (RenewCertificate(other.certificate, other.issuer), "no certificate of member 'own'"),
-        (RenewCertificate(own.certificate, other.issuer), "another holder"),
-        (RenewCertificate(own.certificate, replace(own.issuer, validity_seconds=10**9)), "damaged"),
-        (RenewCertificate(own.certificate, replace(own.issuer, sealed_key=b"")), "damaged"),
-        (CertifyNewKey(own.certificate, own.issuer, public_key, sign_new_key(key, public_key)), "not signed"),
+        (RenewCertificate(other.certificate), "no certificate of member 'own'"),
+        (RenewCertificate("damaged"), "no certificate of member 'own'"),
+        (CertifyNewKey(other.certificate, sign_binding(other, key)), "no certificate of member 'own'"),
+        (CertifyNewKey(own.certificate, sign_binding(other, key)), "not bound"),
+        (CertifyNewKey(own.certificate, sign_binding(own, key, other_peer)), "not bound"),
     ]:
         with pytest.raises(AccessDeniedError, match=message):
             call_process(cluster, own, GATEWAY, request)
 
 
 def test_a_node_outside_of_the_topology_does_not_renew(cluster):
-    tls = issue_renewable_identity(cluster.read_config().authority, Peer(Role.KEY_SERVICE, "key-9"))
+    tls = issue_server_identity(cluster.read_config().authority, Peer(Role.KEY_SERVICE, "key-9"))
     with pytest.raises(AccessDeniedError, match="key-9 is not in the topology"):
-        call_process(cluster, tls, REGISTRY, RenewCertificate(tls.certificate, tls.issuer))
+        call_process(cluster, tls, REGISTRY, RenewCertificate(tls.certificate, tls.renewals[0]))
+
+
+def fetch_server_expiry_times(cluster):
+    """Return the expiry of the certificate that each process presents in a new handshake."""
+    config = cluster.read_config()
+    tls = issue_identity(config.authority, Peer(Role.OPERATOR, "operator"), datetime.timedelta(days=3000))
+
+    async def fetch_expiry_time(process):
+        channel = Channel(create_runtime(tls, Role.OPERATOR).network, process)
+        try:
+            await channel.start_call(GetTopology())
+            return channel.expiry_unix_time
+        finally:
+            channel.close(OutcomeUnknownError("closed"))
+
+    return [asyncio.run(fetch_expiry_time(process)) for process in config.plan.topology.processes.values()]
+
+
+def test_every_due_certificate_is_renewed_without_a_restart_or_a_lost_lease(cluster, add_holder, monkeypatch):
+    pids, authority = get_pids(cluster), cluster.read_config().authority
+    initial_expiry_time = min(fetch_server_expiry_times(cluster))
+    with monkeypatch.context() as patch:  # With one day left, a certificate is due at once.
+        issue_due_identity = functools.partial(issue_identity, validity=datetime.timedelta(days=1))
+        for module in ("bodega.transport.certificates", "bodega.cluster.directory"):
+            patch.setattr(f"{module}.issue_identity", issue_due_identity)
+        run_command("node", "renew", cluster.path)
+        operator = OperatorFile(add_holder("operator", cluster.path, "renewing", "--read-only"))
+        member_path = add_holder("member", cluster.path, "renewing")
+    expiry_time = read_expiry_time(load_credentials(member_path).tls)
+
+    def are_all_renewed():
+        get_status(OperatorFile(operator.path))
+        identities = (load_credentials(member_path).tls, operator.read_config().operator_tls)
+        return min(map(read_expiry_time, identities)) > expiry_time and all(
+            expiry_time.timestamp() < server_time < initial_expiry_time
+            for server_time in fetch_server_expiry_times(cluster)
+        )
+
+    async def hold_session():
+        async with create_client(cluster, "renewing", ["e"], member_path):
+            await asyncio.to_thread(wait_until, are_all_renewed)
+            return await asyncio.to_thread(wait_until, lambda: (s := get_status(cluster)).session_count and s)
+
+    status = asyncio.run(hold_session())
+    assert (status.session_count, status.timed_out_session_count, get_pids(cluster)) == (1, 0, pids)
+
+    def expire_certificate(config):
+        peer = read_subject(x509.load_pem_x509_certificate(config.tls.certificate.encode()))
+        key = load_private_key(config.tls.private_key, "the node's key")
+        certificate = issue_identity(authority, peer, datetime.timedelta(days=-1), key).certificate
+        return replace(config, tls=replace(config.tls, certificate=certificate))
+
+    stop_cluster(cluster)
+    for node_directory in cluster.list_node_directories():
+        update_node_config(node_directory, expire_certificate)
+    run_command("up", cluster.path, "--detach")
+    train_texts(cluster, "renewed", ["f"], member_path)
+    assert read_member(operator.path, "renewing")["trained_record_count"] == 1
 
 
 def test_a_lost_directory_is_rebuilt_from_a_file_and_the_authority(cluster, add_holder, tmp_path):
@@ -271,7 +349,7 @@ def test_a_lost_directory_is_rebuilt_from_a_file_and_the_authority(cluster, add_
 
 
 def test_operators_revocations_and_the_log_survive_the_restore_of_an_earlier_point(
-    start_new_cluster, add_holder, tmp_path
+    start_new_cluster, add_holder, tmp_path, monkeypatch
 ):
     cluster, backup_path = start_new_cluster(node_count=1, tag_scheme="shared-key"), tmp_path / "backup"
     run_command("key", "export", cluster.path, "--output", tmp_path / "key")
@@ -280,6 +358,7 @@ def test_operators_revocations_and_the_log_survive_the_restore_of_an_earlier_poi
     member_path = add_holder("member", paths["kept"], "library")
     run_command("backup", paths["kept"], "--output", backup_path)
     run_command("operator", "revoke", paths["kept"], "revoked")
+    run_command("member", "invite", paths["kept"], "invited", "--output", tmp_path / "token.csv")
     victim_path = add_holder("member", cluster.path, "victim")
     stolen_tls = certify_new_key(cluster, load_credentials(victim_path).tls)
     run_command("backup", paths["kept"], "--output", backup_path)
@@ -288,6 +367,8 @@ def test_operators_revocations_and_the_log_survive_the_restore_of_an_earlier_poi
     old_tls = load_credentials(member_path).tls
     run_command("replace-key", "--credentials", member_path)
     stop_cluster(cluster)
+    # The stopped ledger cannot answer, so the length of this timeout does not affect the result.
+    monkeypatch.setattr("bodega.cluster.backup.members.LEDGER_TIMEOUT_SECONDS", 0.1)
 
     restored = ClusterDirectory(tmp_path / "restored")
     keys = ["--tag-key", tmp_path / "key", "--authority", tmp_path / "authority"]
@@ -305,6 +386,7 @@ def test_operators_revocations_and_the_log_survive_the_restore_of_an_earlier_poi
         }
         *changes, restoration, _ = read_json("operator", "log", paths["late"])
         assert (changes, restoration["action"]) == (expected_changes, "Restore")
+        assert "earlier run" in read_refusal("enroll", tmp_path / "token.csv", "--output", tmp_path / "a")
         suffix = restored.read_config().authority.node_name_suffix
         for path, tls in [(member_path, old_tls), (victim_path, stolen_tls)]:
             run_command("replace-key", "--credentials", path)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import hashlib
+import logging
 import os
 from collections.abc import AsyncIterator, Iterable
 from pathlib import Path
@@ -15,7 +16,7 @@ from bodega.client.opening import load_credentials
 from bodega.client.state_directory import get_default_state_directory
 from bodega.protocol.access_messages import CertifyNewKey, RevokeOldKeys
 from bodega.protocol.config import CONFIG_FORMAT_VERSION, Credentials
-from bodega.protocol.enrollment_messages import DescribeRun, EnrollMember, RunDescription
+from bodega.protocol.enrollment_messages import EARLIER_RUN_MESSAGE, DescribeRun, EnrollMember, RunDescription
 from bodega.protocol.enrollment_token import EnrollmentToken
 from bodega.protocol.errors import (
     AccessDeniedError,
@@ -39,9 +40,11 @@ from bodega.transport.certificates import (
     has_replaced_key,
     load_private_key,
 )
+from bodega.transport.key_bindings import sign_binding
 from bodega.transport.member_router import MemberRouter
-from bodega.transport.sealed_issuer import sign_new_key
 from bodega.transport.tls import bind_to_run, create_runtime
+
+logger = logging.getLogger(__name__)
 
 _TIMEOUT_SECONDS = 30.0
 
@@ -49,7 +52,7 @@ _TIMEOUT_SECONDS = 30.0
 async def enroll_member(token: EnrollmentToken, output_path: Path) -> Credentials:
     """The key is saved before it is sent, so that a call that was interrupted can be repeated."""
     # The token's hash in the name ensures that only a key created for this token is used and deleted.
-    token_hash = hashlib.sha256(token.issuer_certificate.encode()).hexdigest()[:16]
+    token_hash = hashlib.sha256((token.issuer_certificate or token.tls.certificate).encode()).hexdigest()[:16]
     key_path = output_path.with_name(f"{output_path.name}.{token_hash}.key")
     if output_path.exists() and key_path.exists():  # A call may have ended before it deleted the key.
         credentials = load_credentials(output_path)
@@ -61,22 +64,16 @@ async def enroll_member(token: EnrollmentToken, output_path: Path) -> Credential
         raise InputError(f"{output_path} already exists; it was not overwritten, and the token was not used")
     run = await fetch_run(token.tls, token.gateways + token.key_services, token.tag_public_key)
     key = _load_or_create_key(key_path)
-    request = EnrollMember(
-        token.secret, encode_public_key(key), token.tls.certificate, token.build_issuer(token.enrollment_key)
-    )
+    binding = None if token.issuer_certificate else sign_binding(token.tls, key)
+    request = EnrollMember(token.secret, encode_public_key(key), token.tls.certificate, binding)
     certificate = await _call_any_gateway(token.tls, run.topology.list_member_gateways(), request)
     tls = TlsIdentity(
-        token.tls.ca_certificate,
-        certificate + token.issuer_certificate,
-        encode_private_key(key),
-        issuer=token.build_issuer(token.renewal_key),
+        token.tls.ca_certificate, certificate + token.issuer_certificate, encode_private_key(key)
     )
     try:
         check_identity(tls)
     except AccessDeniedError as error:
-        raise AccessDeniedError(
-            "the token was issued for an earlier run; ask the operator for `bodega member reissue --token`"
-        ) from error
+        raise AccessDeniedError(EARLIER_RUN_MESSAGE) from error
     credentials = Credentials(
         CONFIG_FORMAT_VERSION,
         token.name,
@@ -112,7 +109,12 @@ async def refresh_credentials(
         async with _connect_as_member(credentials) as router:
             if has_replaced_key(credentials.tls):  # A restored ledger may lack the replacement.
                 await router.call_leader(RevokeOldKeys(credentials.tls.certificate), _TIMEOUT_SECONDS)
-            if tls := await renew_if_due(router, credentials.tls):
+            try:
+                tls = await renew_if_due(router, credentials.tls)
+            except InputError as error:  # The servers or their authority are from an earlier release.
+                logger.warning("cannot renew the certificate in %s: %s", path, error)
+                return credentials
+            if tls is not None:
                 write_config_file(path, credentials := msgspec.structs.replace(credentials, tls=tls))
     return credentials
 
@@ -120,16 +122,11 @@ async def refresh_credentials(
 async def replace_key(path: Path, state_directory: Path | None = None) -> None:
     """The old key is revoked only once the file has the new one, so an interrupted call can be repeated."""
     credentials = await refresh_credentials(path, state_directory)
-    if (issuer := credentials.tls.issuer) is None:
-        raise InputError(f"{path} is from an earlier release; ask the operator for `bodega member reissue`")
     old_key = load_private_key(credentials.tls.private_key, f"private_key in {path}")
     key_path = path.with_name(f"{path.name}.{encode_public_key(old_key).hex()[:16]}.key")
     key = _load_or_create_key(key_path)
-    public_key = encode_public_key(key)
     async with _connect_as_member(credentials) as router:
-        request = CertifyNewKey(
-            credentials.tls.certificate, issuer, public_key, sign_new_key(old_key, public_key)
-        )
+        request = CertifyNewKey(credentials.tls.certificate, sign_binding(credentials.tls, key))
         certificate = await router.call_leader(request, _TIMEOUT_SECONDS)
     tls = msgspec.structs.replace(
         credentials.tls, certificate=certificate, private_key=encode_private_key(key)

@@ -39,7 +39,6 @@ from bodega.transport.certificates import (
     read_expiry_time,
 )
 from bodega.transport.router import Router
-from bodega.transport.sealed_issuer import issue_renewable_identity
 from bodega.transport.tls import TlsNetwork, bind_to_run, create_network_runtime, split_address
 
 
@@ -252,7 +251,7 @@ class ClusterDirectory:
         return member
 
     def issue_member_identity(self, member: Peer) -> TlsIdentity:
-        return issue_renewable_identity(self.read_config().authority, member)
+        return issue_identity(self.read_config().authority, member)
 
     def _renew_own_certificate(self) -> None:
         remaining_seconds = read_expiry_time(self.read_config().operator_tls).timestamp() - time.time()

@@ -78,7 +78,7 @@ from bodega.transport.certificates import (
     find_node_name_suffix,
     issue_identity,
 )
-from bodega.transport.sealed_issuer import issue_renewable_identity
+from bodega.transport.ledger_keys import issue_server_identity
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME
 
 MAX_LOCAL_NODE_COUNT = 256
@@ -264,7 +264,7 @@ def write_node_directory(
 
 
 def write_gateway_config(cluster: ClusterDirectory, config: ClusterConfig, machine: Machine) -> None:
-    tls = issue_renewable_identity(config.authority, Peer(Role.GATEWAY, machine.name))
+    tls = issue_server_identity(config.authority, Peer(Role.GATEWAY, machine.name))
     path = layout.get_gateway_config_path(cluster.get_node_directory(machine.name))
     write_config_file(path, plan_gateway_config(config.plan, machine, tls))
 

@@ -14,16 +14,16 @@ from bodega.ledger.change_log import attribute_change
 from bodega.ledger.state import LedgerState
 from bodega.protocol import access_messages as messages
 from bodega.protocol import revocations
-from bodega.protocol.access_messages import AccessRecords, IssuedCertificate, OperatorRecord
-from bodega.protocol.enrollment_messages import CertifyMember
+from bodega.protocol.access_messages import AccessRecords, OperatorRecord
+from bodega.protocol.enrollment_messages import EARLIER_RUN_MESSAGE, CertifyMember
 from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError
-from bodega.protocol.identity import DIRECTORY_OPERATOR_NAME, SERVER_ROLES, Peer, Role, SealedIssuer
+from bodega.protocol.identity import DIRECTORY_OPERATOR_NAME, SERVER_ROLES, KeyBinding, LedgerKeys, Peer, Role
 from bodega.protocol.limits import MAX_MEMBER_NAME_LENGTH
 from bodega.protocol.request import GroupRequest
 from bodega.protocol.versions import CLUSTER_VERSION_5, check_cluster_version
 from bodega.raft.interface import Leadership
-from bodega.transport import sealed_issuer
-from bodega.transport.member_issuer import TOKEN_VALIDITY, certify_member
+from bodega.transport import key_bindings, ledger_keys
+from bodega.transport.member_issuer import certify_member
 from bodega.transport.service import ServiceContext
 
 _MAX_LISTED_CHANGE_COUNT = 1024
@@ -49,20 +49,22 @@ class AccessControl:
 
     # Operators
 
-    async def add_operator(self, peer: Peer, request: messages.AddOperator) -> IssuedCertificate:
+    async def add_operator(self, peer: Peer, request: messages.AddOperator) -> str:
         _check_named_operator(request.name)
         async with self._version_lock:
-            record = OperatorRecord(request.name, request.is_read_only, 0, request.public_key)
-            subject = revocations.find_current_key(record.peer, self._revocation_ids)
-            record = msgspec.structs.replace(record, key_version=subject.key_version)
+            record = OperatorRecord(
+                request.name, request.is_read_only, request.key_version, request.public_key
+            )
+            if record.peer != revocations.find_current_key(record.peer, self._revocation_ids):
+                raise InputError(
+                    f"{request.key_version=} of {request.name!r} is not current; repeat the command"
+                )
             listed = self._live.access_records.find_operator(request.name)
             if listed and listed != record and listed.key_version >= record.key_version:
                 raise InputError(f"operator {request.name!r} already exists; revoke it first")
-            result = IssuedCertificate(subject)
-            if request.issuer is not None:
-                result = self._certify_client(
-                    self._open_issuer(request.issuer, peer), subject, request.public_key
-                )
+            result = ""
+            if request.binding is not None:
+                result = self._certify_key(peer, request.certificate, record.peer, request.binding)
             await self._commit_command(commands.AccessRecordsCommand(AccessRecords((record,))))
             return result
 
@@ -114,14 +116,14 @@ class AccessControl:
             self._state.settings,
             self._live.enabled_features,
             config.requires_run_id,
-            sealed_issuer.seal_secret(
-                self._sealing_key, config.receipt_key, sealed_issuer.RECEIPT_KEY_PURPOSE
+            ledger_keys.seal_secret(
+                self._keys.sealing_key, config.receipt_key, ledger_keys.RECEIPT_KEY_PURPOSE
             ),
         )
 
     # Certificates
 
-    async def issue_certificate(self, peer: Peer, request: messages.IssueCertificate) -> IssuedCertificate:
+    async def issue_certificate(self, peer: Peer, request: messages.IssueCertificate) -> str:
         subject, number = request.subject, request.subject.member_number
         if (
             subject.role not in (Role.MEMBER, Role.APPLICANT)
@@ -133,7 +135,7 @@ class AccessControl:
         ):
             raise InputError(f"{subject=} is not a member with its recorded name and current key version")
         self._check_revocation(subject)
-        result = self._certify_client(self._open_issuer(request.issuer, peer), subject, request.public_key)
+        result = self._certify_key(peer, request.certificate, subject, request.binding)
         await self._commit_command(commands.MemberNamesCommand({number: subject.name}))
         return result
 
@@ -141,12 +143,15 @@ class AccessControl:
         applicant, enrollment = request.applicant, request.enrollment
         self._network.check_certificate(enrollment.certificate, applicant)
         self._check_revocation(applicant)
-        if enrollment.issuer is not None:
-            issuer = self._open_issuer(enrollment.issuer, applicant, self._config.manifest.run_id)
+        if (binding := enrollment.binding) is not None:
+            token_bindings = key_bindings.read_proof(enrollment.certificate).bindings
+            # Another run does not know whether the token has been used.
+            if not token_bindings or token_bindings[-1].run_id != self._config.manifest.run_id:
+                raise AccessDeniedError(EARLIER_RUN_MESSAGE)
+            if binding.public_key != enrollment.public_key:
+                raise InputError("binding.public_key differs from public_key")
             member = msgspec.structs.replace(applicant, role=Role.MEMBER)
-            certificate = issuer.certify_client(member, enrollment.public_key).removesuffix(
-                issuer.certificate
-            )
+            certificate = self._certify_key(applicant, enrollment.certificate, member, binding)
         elif not any(enrollment.secret):
             raise InputError("a named operator's token needs a later release than 0.4.0; it was not used")
         else:
@@ -163,24 +168,25 @@ class AccessControl:
         return certificate
 
     async def renew_certificate(self, peer: Peer, request: messages.RenewCertificate) -> str:
-        self._network.check_certificate(request.certificate, peer)
+        if peer.role not in SERVER_ROLES:
+            return self._certify_key(peer, request.certificate, peer, None)
+        if request.sealed is None:
+            raise InputError(f"node {peer.name} has no sealed certificate; run `bodega node renew DIR`")
         processes = self._live.get_topology(self._config.topology).processes.values()
-        if peer.role in SERVER_ROLES and all(process.node != peer.name for process in processes):
+        if all(process.node != peer.name for process in processes):
             raise AccessDeniedError(f"node {peer.name} is not in the topology")
-        return self._open_issuer(request.issuer, peer).renew_certificate(request.certificate)
+        return ledger_keys.open_server_certificate(self._keys, peer, request.sealed)
 
     async def certify_new_key(self, peer: Peer, request: messages.CertifyNewKey) -> str:
-        self._network.check_certificate(request.certificate, peer)
-        sealed_issuer.check_new_key(request.certificate, request.public_key, request.signature)
-        issuer = self._open_issuer(request.issuer, peer)
+        public_key = request.binding.public_key
         async with self._version_lock:
-            subject = self._find_next_key(peer, request.public_key)
-            certificate = issuer.certify_client(subject, request.public_key)
+            subject = self._find_next_key(peer, public_key)
+            certificate = self._certify_key(peer, request.certificate, subject, request.binding)
             # A repeated request commits nothing, so a member cannot displace the change log's entries.
             if (reservation_id := revocations.compute_reservation_id(subject)) not in self._revocation_ids:
                 enrollment_id = revocations.compute_enrollment_id(subject)
                 with attribute_change(peer, type(request).__name__, f"key_version={subject.key_version}"):
-                    await self._commit_command(commands.EnrollCommand(enrollment_id, request.public_key))
+                    await self._commit_command(commands.EnrollCommand(enrollment_id, public_key))
                     await self._commit_command(commands.RevokeCommand(reservation_id))
         return certificate
 
@@ -197,13 +203,13 @@ class AccessControl:
         return self._live.control.revoked_members if self._live.control else []
 
     @property
-    def _sealing_key(self) -> bytes:
-        if not (sealing_key := self._network.get_sealing_key()):
+    def _keys(self) -> LedgerKeys:
+        if (keys := self._network.get_ledger_keys()) is None:
             raise InputError(
                 f"node {self._config.name} cannot issue certificates, because an earlier release wrote its "
                 "node.toml; run `bodega node renew DIR` once"
             )
-        return sealing_key
+        return keys
 
     def _find_next_key(self, member: Peer, public_key: bytes) -> Peer:
         """Skip the key versions that this run or an earlier one has given to other keys."""
@@ -224,22 +230,12 @@ class AccessControl:
         if message := revocations.describe_revocation(peer, self._revocation_ids):
             raise AccessDeniedError(message)
 
-    def _open_issuer(self, sealed: SealedIssuer, holder: Peer, run_id: str = "") -> sealed_issuer.Issuer:
-        return sealed_issuer.open_issuer(self._sealing_key, sealed, holder, run_id)
-
-    def _certify_client(
-        self, issuer: sealed_issuer.Issuer, subject: Peer, public_key: bytes
-    ) -> IssuedCertificate:
-        if subject.role != Role.APPLICANT:
-            certificate = issuer.certify_client(subject, public_key)
-            return IssuedCertificate(subject, certificate, issuer.seal_key(self._sealing_key, subject))
-        return IssuedCertificate(
-            subject,
-            issuer.certify_client(subject, public_key, int(TOKEN_VALIDITY.total_seconds())),
-            issuer.seal_key(self._sealing_key, msgspec.structs.replace(subject, role=Role.MEMBER)),
-            # Another run does not know whether the token has been used.
-            issuer.seal_key(self._sealing_key, subject, self._config.manifest.run_id).sealed_key,
-        )
+    def _certify_key(self, signer: Peer, certificate: str, subject: Peer, binding: KeyBinding | None) -> str:
+        """`certificate` is that of `signer`. The second check verifies `binding`, as every server will."""
+        self._network.check_certificate(certificate, signer)
+        result = ledger_keys.sign_delegated_certificate(self._keys, subject, certificate, binding)
+        self._network.check_certificate(result, subject)
+        return result
 
     async def _revoke_key_versions(self, holder: Peer, stop_version: int) -> None:
         while (key := revocations.find_current_key(holder, self._revocation_ids)).key_version < stop_version:

@@ -17,7 +17,7 @@ from bodega.ledger.commands import LoggedCommand, encode_command
 from bodega.ledger.live_state import LiveState
 from bodega.protocol.access_messages import Change, MergeAccessRecords
 from bodega.protocol.backup_messages import ChangeBackupRecord
-from bodega.protocol.identity import OPERATOR_ROLES, Peer, SealedIssuer
+from bodega.protocol.identity import OPERATOR_ROLES, KeyBinding, Peer
 from bodega.protocol.ledger_messages import RevokeMember, SetNormLimits, SetTopology
 from bodega.protocol.member_messages import RecordMemberNames
 from bodega.protocol.request import Request
@@ -109,7 +109,7 @@ def _describe_request(request: Request[Any], live: LiveState) -> str | None:
         case MergeAccessRecords(records=records):
             return f"token_count={len(records.tokens)} operators={[item.name for item in records.operators]}"
     fields = (_describe_field(name, value) for name, value in msgspec.structs.asdict(request).items())
-    return " ".join(filter(None, fields))
+    return " ".join(dict.fromkeys(filter(None, fields)))
 
 
 def _describe_field(name: str, value: object) -> str:
@@ -118,6 +118,10 @@ def _describe_field(name: str, value: object) -> str:
             return f"{value.role}={value.name!r} key_version={value.key_version}"
         case bytes() if name == "public_key":
             return f"{name}={value[:8].hex()}"
-        case None | bytes() | SealedIssuer():
+        case str() if name == "certificate":
+            return ""
+        case KeyBinding():
+            return _describe_field("public_key", value.public_key)
+        case None | bytes():
             return ""
     return f"{name}={value!r}" if isinstance(value, str) else f"{name}={reprlib.repr(value)}"

@@ -5,7 +5,7 @@ from typing import Annotated, Any, TypeAlias
 import msgspec
 
 from bodega.protocol.enrollment_messages import PublicKey
-from bodega.protocol.identity import Peer, Role, SealedIssuer
+from bodega.protocol.identity import KeyBinding, Peer, Role, SealedCertificate
 from bodega.protocol.ledger_messages import CertificateChain, LedgerRequest
 from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.request import EVERYONE, MEMBERS, OPERATORS, Count
@@ -89,21 +89,16 @@ class MergeAccessRecords(LedgerRequest[None]):
     records: AccessRecords
 
 
-class IssuedCertificate(msgspec.Struct):
-    subject: Peer
-    certificate: str = ""  # Followed by its issuer's.
-    issuer: SealedIssuer | None = None  # For its renewal. For an applicant, that of the later member.
-    enrollment_key: bytes = b""  # For an applicant: the `sealed_key` of `EnrollMember.issuer`.
-
-
-class AddOperator(LedgerRequest[IssuedCertificate]):
-    """Without `issuer`, only the subject is returned, and the caller signs with the cluster's authority."""
+class AddOperator(LedgerRequest[str]):
+    """Return its certificate. Without `binding` that is empty, and the caller signs with the authority."""
 
     roles = OPERATORS
     name: OperatorName
     is_read_only: bool
+    key_version: Count
     public_key: PublicKey
-    issuer: SealedIssuer | None = None
+    certificate: CertificateChain  # The caller's, whose key has signed `binding`.
+    binding: KeyBinding | None
 
 
 class RevokeOperator(LedgerRequest[None]):
@@ -119,13 +114,13 @@ class RevokeMemberKeys(LedgerRequest[None]):
     member: Peer
 
 
-class IssueCertificate(LedgerRequest[IssuedCertificate]):
+class IssueCertificate(LedgerRequest[str]):
     """Certify a member or an applicant for a named operator, which lacks the authority's key."""
 
     roles = OPERATORS
     subject: Peer
-    public_key: PublicKey
-    issuer: SealedIssuer
+    certificate: CertificateChain  # The caller's, whose key has signed `binding`.
+    binding: KeyBinding
 
 
 class RenewCertificate(LedgerRequest[str]):
@@ -133,7 +128,7 @@ class RenewCertificate(LedgerRequest[str]):
 
     roles = EVERYONE
     certificate: CertificateChain
-    issuer: SealedIssuer
+    sealed: SealedCertificate | None = None  # Only from a server.
 
 
 class CertifyNewKey(LedgerRequest[str]):
@@ -141,9 +136,7 @@ class CertifyNewKey(LedgerRequest[str]):
 
     roles = MEMBERS
     certificate: CertificateChain
-    issuer: SealedIssuer
-    public_key: PublicKey
-    signature: Annotated[bytes, msgspec.Meta(max_length=128)]  # Of `public_key`, by the key of `certificate`.
+    binding: KeyBinding  # Signed by the key of `certificate`.
 
 
 class RevokeOldKeys(LedgerRequest[None]):

@@ -4,7 +4,7 @@ from typing import Annotated, TypeAlias
 
 import msgspec
 
-from bodega.protocol.identity import Peer, Role, SealedIssuer
+from bodega.protocol.identity import KeyBinding, Peer, Role
 from bodega.protocol.ledger_messages import CertificateChain, LedgerRequest
 from bodega.protocol.manifest import RunManifest
 from bodega.protocol.request import GATEWAYS, MEMBERS, OPERATORS, Digest, Request
@@ -12,6 +12,9 @@ from bodega.protocol.topology import Topology
 
 PublicKey: TypeAlias = Annotated[bytes, msgspec.Meta(min_length=33, max_length=33)]  # P-256, compressed.
 
+EARLIER_RUN_MESSAGE = (
+    "the token was issued for an earlier run; ask the operator for `bodega member reissue --token`"
+)
 _APPLICANTS = frozenset({Role.APPLICANT})
 
 
@@ -37,7 +40,7 @@ class EnrollMember(Request[str]):
     secret: Digest
     public_key: PublicKey
     certificate: CertificateChain = ""  # The token's, whose subject and expiry the ledger checks.
-    issuer: SealedIssuer | None = None  # Replaces `secret` in a named operator's token.
+    binding: KeyBinding | None = None  # Of `public_key`. Replaces `secret` with a named operator's token.
 
 
 class CertifyMember(LedgerRequest[str]):

@@ -6,7 +6,7 @@ import zlib
 import msgspec
 
 from bodega.protocol.errors import InputError
-from bodega.protocol.identity import SealedIssuer, TlsIdentity
+from bodega.protocol.identity import TlsIdentity
 from bodega.protocol.topology import ProcessInfo
 
 TOKEN_PREFIX = "bodega1_"  # With the format version.
@@ -18,19 +18,11 @@ class EnrollmentToken(msgspec.Struct, frozen=True, array_like=True):
     gateways: list[ProcessInfo]
     tls: TlsIdentity  # Of role APPLICANT. It pins the certificate authority.
     tag_public_key: bytes
-    issuer_certificate: str  # See transport/member_issuer.py.
+    issuer_certificate: str  # See transport/member_issuer.py. Empty in a named operator's token.
     secret: bytes
     fake_trainer_seed: bytes
     shared_tag_key: bytes  # Only with the shared-key scheme. No server has it.
     key_services: list[ProcessInfo] = []
-    validity_seconds: int = 0  # Of the member's certificates.
-    renewal_key: bytes = b""  # The key of `issuer_certificate`, sealed for the member.
-    enrollment_key: bytes = b""  # The same key, sealed for the applicant. Only from a named operator.
-
-    def build_issuer(self, sealed_key: bytes) -> SealedIssuer | None:
-        return (
-            SealedIssuer(self.issuer_certificate, sealed_key, self.validity_seconds) if sealed_key else None
-        )
 
     def __repr__(self) -> str:
         return f"EnrollmentToken(name={self.name!r})"

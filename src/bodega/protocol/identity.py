@@ -1,6 +1,7 @@
 """Who is at the other end of a connection, as stated by its certificate."""
 
 import enum
+from typing import Annotated
 
 import msgspec
 
@@ -37,15 +38,30 @@ def get_registrant_value(member_number: int) -> int:
     return (member_number - 1) % MAX_MEMBER_COUNT + 1
 
 
-class SealedIssuer(msgspec.Struct, frozen=True):
-    """An intermediate authority that only the ledger can use, for one holder (transport/sealed_issuer.py)."""
+class KeyBinding(msgspec.Struct, frozen=True, array_like=True):
+    """A signed statement that `public_key` belongs to `subject`; see transport/key_bindings.py."""
 
-    certificate: str
-    sealed_key: bytes
-    validity_seconds: int  # Of the holder's certificates.
+    public_key: Annotated[bytes, msgspec.Meta(min_length=33, max_length=33)]
+    subject: Peer | None  # None if a member or its token signs for that same member.
+    run_id: Annotated[str, msgspec.Meta(max_length=64)]  # For an applicant: the only run that may enrol it.
+    signature: Annotated[bytes, msgspec.Meta(max_length=128)]
+
+
+class SealedCertificate(msgspec.Struct, frozen=True):
+    """A server's future certificate, which only the ledger can decrypt."""
+
+    expiry_unix_time: int
+    ciphertext: bytes
+
+
+class LedgerKeys(msgspec.Struct, frozen=True):
+    """See transport/ledger_keys.py."""
+
+    sealing_key: bytes
+    issuer_certificate: str  # Its key derives from `sealing_key`. Empty with an authority of release 0.1.0.
 
     def __repr__(self) -> str:
-        return "SealedIssuer(...)"
+        return "LedgerKeys(...)"
 
 
 class TlsIdentity(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -57,8 +73,8 @@ class TlsIdentity(msgspec.Struct, frozen=True, omit_defaults=True):
     # Follows a node's name in its DNS name. It keeps the nodes of runs that share an authority apart.
     node_name_suffix: str = ""
     run_id: str = ""  # Set by `bind_to_run`, and never stored.
-    issuer: SealedIssuer | None = None  # Renews `certificate`. The files of release 0.4.0 have none.
-    sealing_key: bytes = b""  # Opens every SealedIssuer. Only on nodes with a registry.
+    renewals: tuple[SealedCertificate, ...] = ()  # Only of servers, in the order of their expiry.
+    ledger_keys: LedgerKeys | None = None  # Only on nodes with a registry.
 
     def __repr__(self) -> str:
         return "TlsIdentity(...)"

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from bodega.protocol.bulk_messages import BulkTicket
-from bodega.protocol.identity import Peer
+from bodega.protocol.identity import LedgerKeys, Peer
 from bodega.protocol.topology import ProcessInfo
 
 ProtocolFactory = Callable[[], asyncio.Protocol]
@@ -41,7 +41,8 @@ class Network(Protocol):
 
     def get_relay_metrics(self) -> dict[str, float]: ...
 
-    def get_peer(self, transport: asyncio.BaseTransport) -> Peer: ...
+    def get_peer(self, transport: asyncio.BaseTransport) -> Peer:
+        """Raise AccessDeniedError if the peer's key is not bound to its certificate's subject."""
 
     def get_certificate(self) -> str:
         """Return this side's certificate, followed by its issuer's unless that is the authority."""
@@ -49,8 +50,8 @@ class Network(Protocol):
     def load_certificate(self, certificate: str) -> None:
         """Use a renewed certificate of the same key for new connections."""
 
-    def get_sealing_key(self) -> bytes:
-        """Return `TlsIdentity.sealing_key` of the identity that was loaded last."""
+    def get_ledger_keys(self) -> LedgerKeys | None:
+        """Return `TlsIdentity.ledger_keys` of the identity that was loaded last."""
 
     def check_certificate(self, certificate: str, peer: Peer) -> None:
         """Raise AccessDeniedError unless the cluster's authority has issued `certificate` to `peer`."""

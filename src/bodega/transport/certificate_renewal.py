@@ -11,23 +11,22 @@ import msgspec
 from bodega.protocol.access_messages import RenewCertificate
 from bodega.protocol.errors import BodegaError, RequestRefusedError
 from bodega.protocol.identity import TlsIdentity
-from bodega.transport.certificates import check_identity, is_renewal, read_expiry_time
+from bodega.transport.certificates import check_identity, get_validity_seconds, is_renewal, read_expiry_time
 from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)
 
-_MAX_CHECK_INTERVAL_SECONDS = 600.0
-_CHECKS_PER_VALIDITY = 32
+_CHECK_INTERVAL_SECONDS = 600.0
 _TIMEOUT_SECONDS = 30.0
 
 
 async def renew_if_due(router: Router, identity: TlsIdentity) -> TlsIdentity | None:
     """Return None unless it was renewed."""
-    if identity.issuer is None:
+    expiry_time = read_expiry_time(identity).timestamp()
+    if expiry_time - time.time() > get_validity_seconds() / 2:
         return None
-    if read_expiry_time(identity).timestamp() - time.time() > identity.issuer.validity_seconds / 2:
-        return None
-    request = RenewCertificate(identity.certificate, identity.issuer)
+    sealed = next((item for item in identity.renewals if item.expiry_unix_time > expiry_time), None)
+    request = RenewCertificate(identity.certificate, sealed)
     certificate = await router.call_leader(request, _TIMEOUT_SECONDS)
     if not is_renewal(certificate, identity.certificate):
         raise RequestRefusedError(
@@ -55,13 +54,8 @@ async def run_renewals(
             logger.warning(
                 "cannot renew the certificate, which expires at %s: %s", read_expiry_time(identity), error
             )
-        interval_seconds = _MAX_CHECK_INTERVAL_SECONDS
-        if identity.issuer is not None:
-            interval_seconds = min(
-                interval_seconds, max(1, identity.issuer.validity_seconds / _CHECKS_PER_VALIDITY)
-            )
         identity_changed.clear()
         if get_identity().private_key == identity.private_key:
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(interval_seconds):
+                async with asyncio.timeout(_CHECK_INTERVAL_SECONDS):
                     await identity_changed.wait()

@@ -3,6 +3,7 @@
 import contextlib
 import datetime
 import itertools
+from typing import cast
 
 import msgspec
 from cryptography import x509
@@ -16,7 +17,11 @@ from bodega.protocol.identity import SERVER_ROLES, SHARED_SERVER_NAMES, Peer, Ro
 
 _AUTHORITY_VALIDITY = datetime.timedelta(days=3650)
 _CERTIFICATE_VALIDITY = datetime.timedelta(days=730)
-_CLOCK_SKEW_MARGIN = datetime.timedelta(days=7)
+CLOCK_SKEW_MARGIN = datetime.timedelta(days=7)
+# It starts every subject that the ledger's issuer may sign; see key_bindings.py. It has the position of the
+# role, so a server of release 0.4.0, which verifies no proof, refuses the certificate for its unknown role.
+DELEGATED_ATTRIBUTE = x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, "delegated")
+PARSE_ERRORS = (ValueError, x509.ExtensionNotFound, x509.DuplicateExtension, x509.InvalidVersion)
 
 AUTHORITY_KEY_USAGE = x509.KeyUsage(
     digital_signature=False,
@@ -121,13 +126,11 @@ def check_identity(identity: TlsIdentity) -> None:
 
 
 def check_peer_certificate(
-    ca_certificate: str, certificate: str, peer: Peer, allow_expired: bool = False
+    ca_certificate: str, certificate: str, peer: Peer, allow_expired: bool = False, is_delegated: bool = False
 ) -> None:
     """Raise AccessDeniedError unless `certificate` is from the authority, or an issuer that covers `peer`."""
-    subject, is_own = build_subject(peer), False
-    with contextlib.suppress(
-        ValueError, x509.ExtensionNotFound, x509.DuplicateExtension, x509.InvalidVersion
-    ):
+    subject, is_own = build_subject(peer, is_delegated), False
+    with contextlib.suppress(*PARSE_ERRORS):
         chain = x509.load_pem_x509_certificates(certificate.encode())
         constraints = [
             issuer.extensions.get_extension_for_class(x509.NameConstraints) for issuer in chain[1:]
@@ -157,16 +160,19 @@ def _check_chain(ca_certificate: str, chain: list[x509.Certificate], allow_expir
     raise AccessDeniedError("the credentials' certificate was not issued by their cluster's authority")
 
 
-def read_member_number(ca_certificate: str, certificate: str) -> int:
-    """Raise InputError unless `certificate` is a member's, from that authority. It may have expired."""
-    with contextlib.suppress(ValueError, AccessDeniedError):
-        _, name, number, *versions = x509.load_pem_x509_certificate(certificate.encode()).subject
-        member = Peer(
-            Role.MEMBER, str(name.value), int(number.value), int(versions[0].value) if versions else 0
-        )
-        check_peer_certificate(ca_certificate, certificate, member, allow_expired=True)
-        return member.member_number
-    raise InputError("the credentials are not those of a member of this cluster")
+def is_delegated(certificate: x509.Certificate) -> bool:
+    return list(certificate.subject)[:1] == [DELEGATED_ATTRIBUTE]
+
+
+def read_subject(certificate: x509.Certificate) -> Peer:
+    """Return the peer that `certificate` names, without any verification. Raises ValueError."""
+    values = [str(item.value) for item in certificate.subject if item.oid != NameOID.DN_QUALIFIER]
+    role, name, number, *versions = values[1:] if is_delegated(certificate) else values
+    return Peer(Role(role), name, int(number), int(versions[0]) if versions else 0)
+
+
+def read_public_key(certificate: str) -> ec.EllipticCurvePublicKey:
+    return cast(ec.EllipticCurvePublicKey, x509.load_pem_x509_certificate(certificate.encode()).public_key())
 
 
 def get_validity_seconds() -> int:
@@ -190,14 +196,16 @@ def is_renewal(certificate: str, old_certificate: str) -> bool:
         )
     except ValueError:
         return False
-    is_same_holder = new.subject == old.subject and new.public_key() == old.public_key()
+    is_same_subject = list(new.subject) in (list(old.subject), [DELEGATED_ATTRIBUTE, *old.subject])
+    is_same_holder = is_same_subject and new.public_key() == old.public_key()
     return is_same_holder and new.not_valid_after_utc > old.not_valid_after_utc
 
 
-def build_subject(peer: Peer) -> x509.Name:
+def build_subject(peer: Peer, is_delegated: bool = False) -> x509.Name:
     key_version = x509.NameAttribute(NameOID.GENERATION_QUALIFIER, str(peer.key_version))
     return x509.Name(
         [
+            *([DELEGATED_ATTRIBUTE] if is_delegated else []),
             x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, peer.role.value),
             x509.NameAttribute(NameOID.GIVEN_NAME, peer.name),  # A common name holds only 64 bytes.
             x509.NameAttribute(NameOID.SERIAL_NUMBER, str(peer.member_number)),
@@ -228,7 +236,7 @@ def start_certificate(
         .issuer_name(issuer)
         .public_key(public_key)
         .serial_number(x509.random_serial_number())
-        .not_valid_before(not_valid_before or now - _CLOCK_SKEW_MARGIN)
+        .not_valid_before(not_valid_before or now - CLOCK_SKEW_MARGIN)
         .not_valid_after(now + (validity or _CERTIFICATE_VALIDITY))
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)
     )

@@ -199,7 +199,12 @@ class ServerConnection(FramedConnection):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
-        self.peer = self._server.network.get_peer(transport)
+        try:
+            self.peer = self._server.network.get_peer(transport)
+        except AccessDeniedError as error:
+            logger.error("refused a certificate that a registry node's key has signed: %s", error)
+            self.fail_connection(error)
+            return
         self._server.connections[self] = None
         if self.peer.role == Role.NODE:
             self.credits = self._server.node_credits

@@ -20,7 +20,7 @@ import msgspec
 from bodega.protocol.bulk_messages import BULK_MAGIC, BulkTarget, BulkTicket
 from bodega.protocol.config import Credentials, NodeConfig
 from bodega.protocol.errors import AccessDeniedError, InputError, TagKeyMismatchError
-from bodega.protocol.identity import SERVER_ROLES, SHARED_SERVER_NAMES, Peer, Role, TlsIdentity
+from bodega.protocol.identity import SERVER_ROLES, SHARED_SERVER_NAMES, LedgerKeys, Peer, Role, TlsIdentity
 from bodega.protocol.limits import HANDSHAKE_TIMEOUT_SECONDS, IDLE_TIMEOUT_SECONDS
 from bodega.protocol.topology import ProcessInfo, ProcessRole
 from bodega.protocol.versions import list_alpn_protocols
@@ -215,21 +215,27 @@ class TlsNetwork:
     def get_certificate(self) -> str:
         return self._identity.certificate
 
-    def get_sealing_key(self) -> bytes:
-        return self._identity.sealing_key
+    def get_ledger_keys(self) -> LedgerKeys | None:
+        return self._identity.ledger_keys
 
     def check_certificate(self, certificate: str, peer: Peer) -> None:
         # Imported here because only the ledger needs it, and the lease renewal process must start quickly.
-        from bodega.transport.certificates import check_peer_certificate
+        from bodega.transport.key_bindings import check_certificate
 
-        check_peer_certificate(self._identity.ca_certificate, certificate, peer)
+        check_certificate(self._identity.ca_certificate, certificate, peer)
 
     def get_peer(self, transport: asyncio.BaseTransport) -> Peer:
         if isinstance(peer := transport.get_extra_info("bulk_peer"), Peer):
             return peer
-        certificate = transport.get_extra_info("ssl_object").getpeercert()
+        ssl_object = transport.get_extra_info("ssl_object")
         # The first of each attribute counts: a member's issuer is constrained only in how subjects begin.
-        subject = dict(name[0] for name in reversed(certificate["subject"]))
+        subject = dict(name[0] for name in reversed(ssl_object.getpeercert()["subject"]))
+        # Name constraints ignore case and white space, so a comparison with "delegated" would miss variants.
+        if subject.get("organizationalUnitName") not in tuple(Role):
+            from bodega.transport.key_bindings import verify_handshake_proof
+
+            leaf_der = ssl_object.getpeercert(binary_form=True)
+            return verify_handshake_proof(self._identity.ca_certificate, leaf_der)
         return Peer(
             Role(subject["organizationalUnitName"]),
             subject["givenName"],

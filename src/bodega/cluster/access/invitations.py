@@ -7,21 +7,17 @@ import secrets
 import time
 from pathlib import Path
 
-import msgspec
-
 from bodega.cluster.access.operator_file import OperatorFile
 from bodega.cluster.access.roster import Member
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
 from bodega.cluster.planning.plan import ClusterPlan
 from bodega.protocol.access_messages import AccessRecords, TokenRecord
 from bodega.protocol.enrollment_token import EnrollmentToken, encode_token
-from bodega.protocol.errors import InvariantError
 from bodega.protocol.identity import Peer, Role, TlsIdentity
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 from bodega.runtime.config_file import create_private_file
 from bodega.transport.certificates import issue_identity
 from bodega.transport.member_issuer import TOKEN_VALIDITY, certify_issuer
-from bodega.transport.sealed_issuer import derive_sealing_key
 
 _SECRET_BYTES = 32
 _MAX_PROCESS_COUNT = 4  # Per role. Enough to find a running one, and the token stays short.
@@ -40,8 +36,8 @@ def write_tokens(cluster: ClusterDirectory, members: list[Member], output_path: 
     if isinstance(cluster, OperatorFile):
         identities = asyncio.run(cluster.request_identities(applicants))
         tokens = [
-            _build_token(config.plan, issued.subject, tls, bytes(_SECRET_BYTES), issued.enrollment_key)
-            for tls, issued in identities
+            _build_token(config.plan, applicant, tls, bytes(_SECRET_BYTES), "")
+            for applicant, tls in zip(applicants, identities, strict=True)
         ]
     else:
         tokens = [_issue_token(config, applicant) for applicant in applicants]
@@ -61,31 +57,23 @@ def _sample_processes(topology: Topology, role: ProcessRole) -> list[ProcessInfo
 
 
 def _issue_token(config: ClusterConfig, applicant: Peer) -> EnrollmentToken:
-    secret, member = secrets.token_bytes(_SECRET_BYTES), msgspec.structs.replace(applicant, role=Role.MEMBER)
-    issuer = certify_issuer(config.authority, applicant, config.plan.receipt_key, secret)
-    tls = msgspec.structs.replace(
-        issue_identity(config.authority, applicant, TOKEN_VALIDITY),
-        issuer=issuer.seal_key(derive_sealing_key(config.authority), member),
-    )
-    return _build_token(config.plan, applicant, tls, secret)
+    secret = secrets.token_bytes(_SECRET_BYTES)
+    issuer_certificate = certify_issuer(config.authority, applicant, config.plan.receipt_key, secret)
+    tls = issue_identity(config.authority, applicant, TOKEN_VALIDITY)
+    return _build_token(config.plan, applicant, tls, secret, issuer_certificate)
 
 
 def _build_token(
-    plan: ClusterPlan, applicant: Peer, tls: TlsIdentity, secret: bytes, enrollment_key: bytes = b""
+    plan: ClusterPlan, applicant: Peer, tls: TlsIdentity, secret: bytes, issuer_certificate: str
 ) -> EnrollmentToken:
-    if tls.issuer is None:
-        raise InvariantError(f"the identity of {applicant=} has no issuer")
     return EnrollmentToken(
         name=applicant.name,
         gateways=_sample_processes(plan.topology, ProcessRole.GATEWAY),
-        tls=msgspec.structs.replace(tls, issuer=None),
+        tls=tls,
         tag_public_key=plan.manifest.tags.public_key,
-        issuer_certificate=tls.issuer.certificate,
+        issuer_certificate=issuer_certificate,
         secret=secret,
         fake_trainer_seed=plan.fake_trainer_seed,
         shared_tag_key=plan.shared_tag_key,
         key_services=_sample_processes(plan.topology, ProcessRole.KEY_SERVICE),
-        validity_seconds=tls.issuer.validity_seconds,
-        renewal_key=tls.issuer.sealed_key,
-        enrollment_key=enrollment_key,
     )

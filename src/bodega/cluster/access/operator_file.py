@@ -18,7 +18,7 @@ from bodega.cluster.access.roster_exchange import pull_roster
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
 from bodega.cluster.planning.machines import Machine
 from bodega.cluster.planning.plan import ClusterPlan
-from bodega.protocol.access_messages import IssueCertificate, IssuedCertificate
+from bodega.protocol.access_messages import IssueCertificate
 from bodega.protocol.errors import AccessDeniedError, InputError, RetryableError
 from bodega.protocol.identity import Peer, TlsIdentity
 from bodega.protocol.topology import ProcessInfo
@@ -26,6 +26,7 @@ from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.runtime.tasks import cancel_tasks
 from bodega.transport import certificates
 from bodega.transport.certificate_renewal import renew_if_due
+from bodega.transport.key_bindings import sign_binding
 from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)
@@ -110,18 +111,18 @@ class OperatorFile(ClusterDirectory):
                 await cancel_tasks([renewal])
 
     def issue_member_identity(self, member: Peer) -> TlsIdentity:
-        return asyncio.run(self.request_identities([member]))[0][0]
+        return asyncio.run(self.request_identities([member]))[0]
 
-    async def request_identities(self, subjects: list[Peer]) -> list[tuple[TlsIdentity, IssuedCertificate]]:
-        own_tls, results = self.read_config().operator_tls, []
-        if own_tls.issuer is None:
-            raise InputError("with the authority of a version 0.1.0 cluster, only its directory adds members")
+    async def request_identities(self, subjects: list[Peer]) -> list[TlsIdentity]:
+        config, results = self.read_config(), []
+        own_tls = config.operator_tls
         async with self.connect_as_operator() as router:
             for subject in subjects:
                 key = certificates.generate_key()
-                request = IssueCertificate(subject, certificates.encode_public_key(key), own_tls.issuer)
-                issued = await router.call_leader(request, CHANGE_TIMEOUT_SECONDS)
-                results.append((build_identity(own_tls, issued, key), issued))
+                binding = sign_binding(own_tls, key, subject, config.plan.manifest.run_id)
+                request = IssueCertificate(subject, own_tls.certificate, binding)
+                certificate = await router.call_leader(request, CHANGE_TIMEOUT_SECONDS)
+                results.append(build_identity(own_tls, certificate, key))
         return results
 
     async def _renew_periodically(self, router: Router) -> None:
@@ -143,11 +144,9 @@ class OperatorFile(ClusterDirectory):
             self.write_config(replace(config, operator_tls=tls))
 
 
-def build_identity(
-    own_tls: TlsIdentity, issued: IssuedCertificate, key: ec.EllipticCurvePrivateKey
-) -> TlsIdentity:
+def build_identity(own_tls: TlsIdentity, certificate: str, key: ec.EllipticCurvePrivateKey) -> TlsIdentity:
     private_key = certificates.encode_private_key(key)
-    return replace(own_tls, certificate=issued.certificate, private_key=private_key, issuer=issued.issuer)
+    return replace(own_tls, certificate=certificate, private_key=private_key)
 
 
 def open_cluster(path: str | os.PathLike[str]) -> ClusterDirectory:

@@ -22,12 +22,12 @@ from bodega.cluster.upgrades.releases import require_cluster_version
 from bodega.protocol import access_messages as messages
 from bodega.protocol.config import LATEST_CONFIG_FORMAT_VERSION
 from bodega.protocol.errors import InputError
-from bodega.protocol.identity import Role
+from bodega.protocol.identity import Peer, Role
 from bodega.protocol.manifest import TagScheme
-from bodega.protocol.revocations import is_key_revoked
+from bodega.protocol.revocations import find_current_key, is_key_revoked
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.config_file import create_config_file, read_config_file, write_config_file
-from bodega.transport import certificates, sealed_issuer
+from bodega.transport import certificates, key_bindings, ledger_keys
 from bodega.transport.router import Router
 from bodega.transport.tls import create_runtime
 
@@ -58,17 +58,19 @@ async def add_operator(cluster: ClusterDirectory, name: str, is_read_only: bool,
     check_output_path(output_path)
     await prepare_access_change(cluster, "a named operator")
     config, key = cluster.read_config(), certificates.generate_key()
-    if not cluster.is_directory and config.operator_tls.issuer is None:
-        raise InputError("with the authority of a version 0.1.0 cluster, only its directory adds operators")
+    own_tls, public_key = config.operator_tls, certificates.encode_public_key(key)
+    role = Role.READ_ONLY_OPERATOR if is_read_only else Role.OPERATOR
+    subject = find_current_key(Peer(role, name), cluster.read_roster().revoked_name_ids)
+    binding = None if cluster.is_directory else key_bindings.sign_binding(own_tls, key, subject)
     request = messages.AddOperator(
-        name, is_read_only, certificates.encode_public_key(key), config.operator_tls.issuer
+        name, is_read_only, subject.key_version, public_key, own_tls.certificate, binding
     )
     async with cluster.connect_as_operator() as router:
-        issued = await router.call_leader(request, CHANGE_TIMEOUT_SECONDS)
+        certificate = await router.call_leader(request, CHANGE_TIMEOUT_SECONDS)
         if cluster.is_directory:
-            tls = sealed_issuer.issue_renewable_identity(config.authority, issued.subject, key)
+            tls = certificates.issue_identity(config.authority, subject, key=key)
         else:
-            tls = build_identity(config.operator_tls, issued, key)
+            tls = build_identity(own_tls, certificate, key)
         plan = replace(config.plan, receipt_key=b"")
         if is_read_only:
             plan = replace(plan, fake_trainer_seed=b"", shared_tag_key=b"")
@@ -150,10 +152,10 @@ async def recover_directory(
         description = await router.call_leader(messages.DescribeCluster(), CHANGE_TIMEOUT_SECONDS)
         await pull_roster(operator, router, CHANGE_TIMEOUT_SECONDS)
         await router.refresh_topology()
-    receipt_key = sealed_issuer.open_secret(
-        sealed_issuer.derive_sealing_key(authority),
+    receipt_key = ledger_keys.open_secret(
+        ledger_keys.derive_sealing_key(authority),
         description.sealed_receipt_key,
-        sealed_issuer.RECEIPT_KEY_PURPOSE,
+        ledger_keys.RECEIPT_KEY_PURPOSE,
     )
     plan = replace(
         _update_plan(config.plan, description),

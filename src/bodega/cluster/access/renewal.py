@@ -13,7 +13,7 @@ from bodega.protocol.identity import Peer, Role, TlsIdentity
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.transport.certificates import issue_identity
-from bodega.transport.sealed_issuer import derive_sealing_key, issue_renewable_identity
+from bodega.transport.ledger_keys import create_ledger_keys, issue_server_identity
 
 
 class NodeCertificateFile(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -25,11 +25,11 @@ class NodeCertificateFile(msgspec.Struct, frozen=True, omit_defaults=True):
 
 def issue_node_identity(config: ClusterConfig, node: str) -> TlsIdentity:
     topology = config.plan.topology
-    tls = issue_renewable_identity(config.authority, describe_node_peer(topology, node))
+    tls = issue_server_identity(config.authority, describe_node_peer(topology, node))
     if any(
         topology.processes[name].node == node for name in topology.get_process_names(ProcessRole.REGISTRY)
     ):
-        return msgspec.structs.replace(tls, sealing_key=derive_sealing_key(config.authority))
+        return msgspec.structs.replace(tls, ledger_keys=create_ledger_keys(config.authority))
     return tls
 
 
@@ -42,7 +42,7 @@ def renew_certificates(cluster: ClusterDirectory) -> list[Path]:
         for node, process in {process.node: process for process in topology.processes.values()}.items():
             tls = issue_node_identity(config, node)
             gateway_tls = (
-                issue_renewable_identity(config.authority, Peer(Role.GATEWAY, node))
+                issue_server_identity(config.authority, Peer(Role.GATEWAY, node))
                 if has_gateway(topology, node)
                 else None
             )

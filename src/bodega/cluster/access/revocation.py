@@ -28,7 +28,7 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.runtime.config_file import read_config_file
-from bodega.transport.certificates import read_member_number
+from bodega.transport.key_bindings import read_member_number
 
 
 class RevocationResult(enum.Enum):

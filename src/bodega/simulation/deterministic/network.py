@@ -9,7 +9,7 @@ from typing import Any, cast
 
 from bodega.protocol.bulk_messages import BulkTarget, BulkTicket
 from bodega.protocol.errors import AccessDeniedError
-from bodega.protocol.identity import Peer, Role
+from bodega.protocol.identity import LedgerKeys, Peer, Role
 from bodega.protocol.topology import ProcessInfo
 from bodega.runtime.network import TCP_INFO, Listener, ProtocolFactory
 from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler
@@ -151,8 +151,8 @@ class Endpoint:
     def load_certificate(self, certificate: str) -> None:
         """A simulated certificate never expires, so there is nothing to replace."""
 
-    def get_sealing_key(self) -> bytes:
-        return b""
+    def get_ledger_keys(self) -> LedgerKeys | None:
+        return None
 
     def check_certificate(self, certificate: str, peer: Peer) -> None:
         if certificate != repr(peer):
