@@ -1,5 +1,7 @@
 """Faults during transfers on bulk connections, which these tests use for blobs of any size."""
 
+import re
+
 import msgspec
 import pytest
 
@@ -11,6 +13,12 @@ from bodega.transport.uploads import upload_blob
 from tests.simulation.test_store_scenarios import SHAPE, check_scenario, create_update, use_small_chunks
 
 CHUNK_BYTES = 8
+
+
+def count_uploaded_chunks(frame):
+    """Read the length of the `data` field, which is a MessagePack bin 8 or bin 32."""
+    match = re.search(rb"\xa4data(?:\xc4|\xc6\0\0\0)(.)", frame, re.DOTALL)
+    return -(-match[1][0] // CHUNK_BYTES) if match else 0
 
 
 @pytest.mark.parametrize("request_name", [b"UploadChunk", b"ReadChunk"])
@@ -30,9 +38,10 @@ def test_transfer_resumes_within_seconds(monkeypatch, role, fault, request_name)
 
         def count_frame(source, destination, frame):
             if source == member.name and request_name in frame:
-                request_times.append(cluster.loop.time())
-                if len(request_times) == 80:
-                    cluster.loop.call_soon(inject_fault)
+                for _ in range(max(1, count_uploaded_chunks(frame))):
+                    request_times.append(cluster.loop.time())
+                    if len(request_times) == 80:
+                        cluster.loop.call_soon(inject_fault)
             return True
 
         version = await router.call_leader(GetModelVersion(wait_seconds=30))
@@ -47,3 +56,22 @@ def test_transfer_resumes_within_seconds(monkeypatch, role, fault, request_name)
     use_small_chunks(monkeypatch, CHUNK_BYTES)
     monkeypatch.setattr(channels, "MIN_PAYLOAD_BYTES", 1)
     check_scenario(scenario, msgspec.structs.replace(SHAPE, lease_seconds=60.0))
+
+
+def test_uploads_and_replication_grow_to_four_chunks_per_request(monkeypatch):
+    async def scenario(cluster, member):
+        chunk_counts = {True: set(), False: set()}  # By whether the member is the sender.
+
+        def count_frame(source, destination, frame):
+            if b"UploadChunk" in frame and b"update." in frame:
+                chunk_counts[source == member.name].add(count_uploaded_chunks(frame))
+            return True
+
+        cluster.network.filter_frame = count_frame
+        await upload_blob(member.router, f"update.{member.session_id}.a", create_update(cluster, ["text"]))
+        assert 1 in chunk_counts[True]
+        assert max(chunk_counts[True]) == max(chunk_counts[False]) == 4
+
+    use_small_chunks(monkeypatch, CHUNK_BYTES)
+    monkeypatch.setattr(channels, "MIN_PAYLOAD_BYTES", 1)
+    check_scenario(scenario, SHAPE)

@@ -32,9 +32,15 @@ SHAPE = ClusterShape(shard_count=1, lease_seconds=30.0)
 def use_small_chunks(monkeypatch, chunk_bytes):
     """The fake trainer's model of 1 KB then takes the paths of a large one."""
     monkeypatch.setattr(slices, "MIN_SLICE_BYTES", 512)
+    sizes = {
+        "MAX_BLOB_CHUNK_BYTES": chunk_bytes,
+        "MAX_BLOB_RANGE_BYTES": 4 * chunk_bytes,
+        "RANGE_BLOCK_BYTES": chunk_bytes // 4,
+    }
     for name, module in list(sys.modules.items()):
-        if name.startswith("bodega.") and hasattr(module, "MAX_BLOB_CHUNK_BYTES"):
-            monkeypatch.setattr(module, "MAX_BLOB_CHUNK_BYTES", chunk_bytes)
+        for constant, byte_count in sizes.items():
+            if name.startswith("bodega.") and hasattr(module, constant):
+                monkeypatch.setattr(module, constant, byte_count)
 
 
 @pytest.fixture(autouse=True, scope="module")

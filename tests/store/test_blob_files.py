@@ -20,8 +20,8 @@ def write_blob(directory, data):
         info = blob_format.BlobInfo("name", hash_blob(data), len(data), None, 0, 0)
         upload = PartialUpload(info, directory / "1.partial", Disk(), None)
         for offset in range(0, len(data), MAX_BLOB_CHUNK_BYTES):
-            upload.check_chunk(chunk := data[offset : offset + MAX_BLOB_CHUNK_BYTES])
-            upload.append_chunk(chunk)
+            upload.add_chunks(data[offset : offset + MAX_BLOB_CHUNK_BYTES])
+            upload.write_chunks()
         return upload.finish_file()
 
     return asyncio.run(write_chunks())

@@ -133,6 +133,10 @@ def test_torn_segment_is_deleted_once_the_blobs_that_it_might_hold_have_a_quorum
 def test_upload_leaves_a_store_whose_reads_hang(tmp_path, monkeypatch):
     read_chunk, readers = BlobStorage.read_chunk, []
 
+    async def wait_until_written(storage, info, byte_count, _timeout_seconds=None):
+        await wait_until(lambda: info.key in storage.index.blobs)
+        return byte_count
+
     async def hang_on_first_store(storage, *arguments, **options):
         readers.append(storage)
         if storage is readers[0]:
@@ -147,6 +151,7 @@ def test_upload_leaves_a_store_whose_reads_hang(tmp_path, monkeypatch):
 
     monkeypatch.setattr(BlobStorage, "read_chunk", hang_on_first_store)
     monkeypatch.setattr("bodega.store.blob_storage._MAX_UNSENT_CHUNKS", 0)  # Replication must read the disk.
+    monkeypatch.setattr(BlobStorage, "wait_for_bytes", wait_until_written)
     run_scenario(tmp_path, scenario, LARGE_ELEMENT_COUNT)
 
 

@@ -164,7 +164,9 @@ def test_upload_waits_for_a_quorum_and_follows_a_new_topology(tmp_path):
     run_scenario(tmp_path, scenario)
 
 
-def test_partial_upload_resumes_and_is_discarded_when_abandoned(tmp_path):
+def test_partial_upload_resumes_and_is_discarded_when_abandoned(tmp_path, monkeypatch):
+    monkeypatch.setattr("bodega.store.blob_storage._MAX_UNWRITTEN_BYTES", 0)  # Each chunk reaches the file.
+
     async def scenario(cluster):
         _, data = cluster.create_update()
 

@@ -9,7 +9,7 @@ from typing import Annotated, TypeAlias
 import msgspec
 
 from bodega.protocol.buffers import Payload
-from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
+from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES, MAX_BLOB_RANGE_BYTES
 from bodega.protocol.request import MEMBERS, NODES, OPERATORS, Count, Digest, Request
 
 MAX_BATCH_BLOBS = 4096
@@ -33,6 +33,20 @@ class ReadChunk(Request[BlobChunk]):
     digest: Digest
     offset: Count
     max_byte_count: Count = MAX_BLOB_CHUNK_BYTES
+
+
+class BlobRange(BlobChunk):
+    norms: tuple[float, ...]  # Of an update, from the store's validation of the whole blob.
+
+
+class ReadRange(Request[BlobRange]):
+    """Read across chunk boundaries, and bypass the chunk cache. It needs cluster version 5."""
+
+    roles = NODES
+    blob_name: BlobName
+    digest: Digest
+    offset: Count
+    max_byte_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_BLOB_RANGE_BYTES)]
 
 
 class ReadBlobs(Request[list[bytes | None]]):

@@ -7,7 +7,7 @@ import msgspec
 from bodega.protocol.blobs import BlobReceipt
 from bodega.protocol.buffers import Payload
 from bodega.protocol.ledger_messages import AcceptUpdate, Verdict
-from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
+from bodega.protocol.limits import MAX_BLOB_RANGE_BYTES
 from bodega.protocol.request import MEMBERS, NODES, Count, Digest, Request
 from bodega.protocol.store_messages import MAX_BATCH_BLOBS, BlobName
 
@@ -28,6 +28,7 @@ class UploadProgress(msgspec.Struct):
 class UploadChunk(Request[UploadProgress]):
     """Every chunk but the last has MAX_BLOB_CHUNK_BYTES. One that is not at `next_offset` is ignored.
 
+    A sender that has a bulk connection to the store may put several consecutive chunks into `data`.
     The empty chunk at `byte_count` asks for the progress. Once the blob is complete, the store waits up to
     2 s for the second copy. A member may upload updates of its own unexpired sessions, and a node models.
     """
@@ -38,7 +39,7 @@ class UploadChunk(Request[UploadProgress]):
     digest: Digest
     byte_count: Count  # Of the whole blob.
     offset: Count
-    data: Annotated[Payload, msgspec.Meta(max_length=MAX_BLOB_CHUNK_BYTES)]
+    data: Annotated[Payload, msgspec.Meta(max_length=MAX_BLOB_RANGE_BYTES)]
     # The store adds the receipts and asks the ledger. If that takes over 0.5 s, it returns the receipts.
     acceptance: AcceptUpdate | None = None
     # Stores that the uploader suspects. They and their zones are the last choice for the second copy.

@@ -1,5 +1,6 @@
 """Page-aligned buffers that are reused, because faulting in new pages costs more than filling them."""
 
+import bisect
 import collections
 import weakref
 from typing import TYPE_CHECKING
@@ -10,9 +11,10 @@ if TYPE_CHECKING:
 
 ALIGNMENT_BYTES = 4096  # Sufficient for O_DIRECT.
 
-_SIZE_STEP_BYTES = 2**17
-_MAX_POOLED_BUFFER_BYTES = 9 * _SIZE_STEP_BYTES  # Fits a chunk of a blob with its frame.
-_MAX_FREE_BUFFERS_PER_SIZE = 32
+# Each fits a payload whose size is a power of two, with the rest of its frame.
+_CAPACITIES = tuple(2**exponent + 2**16 for exponent in range(16, 23))
+_MAX_FREE_BYTES_PER_CAPACITY = 40 * 2**20
+_MAX_FREE_BUFFERS_PER_CAPACITY = 32
 
 
 class BufferPool:
@@ -20,15 +22,18 @@ class BufferPool:
 
     def __init__(self) -> None:
         self._free_buffers: dict[int, collections.deque[npt.NDArray[np.uint8]]] = {
-            capacity: collections.deque(maxlen=_MAX_FREE_BUFFERS_PER_SIZE)
-            for capacity in range(_SIZE_STEP_BYTES, _MAX_POOLED_BUFFER_BYTES + 1, _SIZE_STEP_BYTES)
+            capacity: collections.deque(
+                maxlen=min(_MAX_FREE_BUFFERS_PER_CAPACITY, _MAX_FREE_BYTES_PER_CAPACITY // capacity)
+            )
+            for capacity in _CAPACITIES
         }
 
     def allocate_buffer(self, byte_count: int) -> memoryview:
         """Return `byte_count` writable, uninitialized bytes at a multiple of ALIGNMENT_BYTES."""
-        capacity = byte_count + -byte_count % _SIZE_STEP_BYTES
-        if (free_buffers := self._free_buffers.get(capacity)) is None:
+        if byte_count > _CAPACITIES[-1]:
             return _allocate_aligned_array(byte_count).data
+        capacity = _CAPACITIES[bisect.bisect_left(_CAPACITIES, byte_count)]
+        free_buffers = self._free_buffers[capacity]
         try:
             buffer = free_buffers.pop()
         except IndexError:

@@ -24,6 +24,7 @@ from bodega.store.direct_io import read_at
 STORE_FORMAT_VERSION = 2  # Version 1 has no run id, and two norms per record.
 FORMAT_FILE_NAME = "format"
 CHECKSUM_BYTES = 8
+RANGE_BLOCK_BYTES = 2**16
 # Of a lost file, sector or inode. Others, such as EMFILE, say nothing of the copy.
 DAMAGE_ERRNOS = frozenset({errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN})
 
@@ -57,6 +58,8 @@ class StoredBlob(msgspec.Struct, gc=False, eq=False):
     path: Path
     data_offset: int
     read_chunk_count: int = 0  # From the disk, for requests.
+    # XXH3-64 of each RANGE_BLOCK_BYTES, only in memory, of an update that this process has written.
+    block_checksums: bytes = b""
 
 
 class FileScan(NamedTuple):
@@ -130,12 +133,31 @@ def has_read_error(path: Path) -> bool:
     return False
 
 
-def read_chunk(blob: StoredBlob, offset: int, uses_page_cache: bool = False) -> memoryview | None:
-    """Return the chunk at `offset`, or None if it is missing or corrupt."""
-    byte_count = min(MAX_BLOB_CHUNK_BYTES, blob.info.byte_count - offset)
-    data = _read_range(blob.path, blob.data_offset + offset, byte_count, uses_page_cache)
-    start = offset // MAX_BLOB_CHUNK_BYTES * CHECKSUM_BYTES
-    return data if compute_checksum(data) == blob.checksums[start : start + CHECKSUM_BYTES] else None
+def compute_checksums(data: memoryview, block_bytes: int) -> bytes:
+    starts = range(0, len(data), block_bytes)
+    return b"".join([compute_checksum(data[start : start + block_bytes]) for start in starts])
+
+
+def read_chunk(
+    blob: StoredBlob, offset: int, uses_page_cache: bool = False, max_byte_count: int | None = None
+) -> memoryview | None:
+    """Return the bytes at `offset`, by default one chunk, or None if they are missing or corrupt.
+
+    It reads and verifies the whole chunks that contain them, or smaller blocks if those have checksums.
+    """
+    max_byte_count = max_byte_count or MAX_BLOB_CHUNK_BYTES
+    stop = min(offset + max_byte_count, blob.info.byte_count)
+    block_bytes, checksums = MAX_BLOB_CHUNK_BYTES, blob.checksums
+    if blob.block_checksums and (offset % block_bytes or max_byte_count % block_bytes):
+        block_bytes, checksums = RANGE_BLOCK_BYTES, blob.block_checksums
+    start_index, stop_index = offset // block_bytes, -(-stop // block_bytes)
+    read_offset = start_index * block_bytes
+    byte_count = min(stop_index * block_bytes, blob.info.byte_count) - read_offset
+    data = _read_range(blob.path, blob.data_offset + read_offset, byte_count, uses_page_cache)
+    expected_checksums = checksums[start_index * CHECKSUM_BYTES : stop_index * CHECKSUM_BYTES]
+    if compute_checksums(data, block_bytes) != expected_checksums:
+        return None
+    return data[offset - read_offset : stop - read_offset]
 
 
 def read_small_blobs(blobs: Sequence[StoredBlob]) -> dict[BlobKey, bytes]:

@@ -14,7 +14,7 @@ import msgspec
 from bodega.protocol.blob_sizes import compute_max_update_bytes
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import CorruptionError, InputError, RequestRefusedError
-from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
+from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES, MAX_BLOB_RANGE_BYTES
 from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.model_metadata import restrict_buffers
 from bodega.protocol.store_messages import MAX_BATCH_BYTES, BlobKey
@@ -36,6 +36,8 @@ logger = logging.getLogger(__name__)
 _COMPACTION_LIVE_FRACTION = 0.25
 _LOAD_RETRY_SECONDS = 1.0
 _MAX_UNSENT_CHUNKS = 64
+# An upload writes MAX_BLOB_RANGE_BYTES at a time, unless all uploads together have buffered this much.
+_MAX_UNWRITTEN_BYTES = 128 * 2**20
 # A blob that is read from the disk more often is popular and exceeds the chunk cache: it uses the page cache.
 _MAX_DIRECT_READS_PER_CHUNK = 3
 _MAX_RECENT_BYTES = 32 * 2**20
@@ -83,6 +85,7 @@ class BlobStorage:
         self._unsynced_blobs: dict[BlobKey, bytes] = {}  # In the log's queue. They are replicated meanwhile.
         # The newest chunks that wait for replication, by file stem and offset. Older ones are read again.
         self._unsent_chunks: dict[tuple[str, int], bytes | memoryview] = {}
+        self._buffered_uploads: dict[PartialUpload, int] = {}  # With their unwritten bytes.
         self._chunk_cache = ChunkCache(settings.chunk_cache_bytes, self._read_requested_chunk)
         self._upload_memory = UploadMemory(settings.upload_memory_bytes)
         self._read_timeout = ReadTimeout()
@@ -111,12 +114,13 @@ class BlobStorage:
         offset: int,
         data: bytes | memoryview,
         min_free_bytes: int,
-        rules: UpdateRules = ACCEPTED_UPDATE_RULES,
+        rules: UpdateRules | None = ACCEPTED_UPDATE_RULES,
     ) -> Awaitable[int]:
         """Return the next offset to write. It is `info.byte_count` once the blob is validated and durable.
 
         A single-chunk blob is validated before this returns, and `read_written_chunk` has it from then on.
-        A repair omits `rules`, since its update is accepted.
+        A repair omits `rules`, since its update is accepted. With None, `info` has the norms from another
+        store's validation, and the digest proves that these bytes are the same.
         """
 
         async def finish_write(write: Awaitable[int | None]) -> int:
@@ -158,7 +162,7 @@ class BlobStorage:
         )
 
     def _append_to_log(
-        self, info: BlobInfo, data: bytes, min_free_bytes: int, rules: UpdateRules
+        self, info: BlobInfo, data: bytes, min_free_bytes: int, rules: UpdateRules | None
     ) -> asyncio.Future[None]:
         check_digest(info, hash_blob(data, info.digest))
         if validator := self._create_validator(info, rules):
@@ -182,17 +186,22 @@ class BlobStorage:
             else 0
         )
 
-    async def wait_for_bytes(self, info: BlobInfo, byte_count: int) -> None:
-        """Return once an upload has written `byte_count` bytes, or has ended. For replications."""
-        upload_key = (info.key, info.byte_count)
-        if upload := self.partial_uploads.get(upload_key):
+    def mark_replicated(self, info: BlobInfo) -> None:
+        """Keep the next chunks of an upload in memory until `read_written_chunk` takes them."""
+        if upload := self.partial_uploads.get((info.key, info.byte_count)):
             upload.is_replicated = True
-            await upload.changed.wait_until(
-                lambda: (
-                    self.get_next_offset(info) >= byte_count
-                    or self.partial_uploads.get(upload_key) is not upload
-                )
-            )
+
+    async def wait_for_bytes(
+        self, info: BlobInfo, byte_count: int, timeout_seconds: float | None = None
+    ) -> int:
+        """Return `byte_count` once an upload has that many bytes or has ended, or fewer at the timeout."""
+        upload_key = (info.key, info.byte_count)
+        if (upload := self.partial_uploads.get(upload_key)) and not await upload.changed.wait_until(
+            lambda: upload.next_offset >= byte_count or self.partial_uploads.get(upload_key) is not upload,
+            timeout_seconds,
+        ):
+            return upload.next_offset
+        return byte_count
 
     async def read_written_chunk(self, info: BlobInfo, offset: int) -> bytes | memoryview:
         """Read from a blob that may still be partial.
@@ -200,11 +209,13 @@ class BlobStorage:
         Raise LookupError if the chunk is not there, and TimeoutError if the disk's reads hang.
         """
         data: bytes | memoryview | None = self._unsynced_blobs.get(info.key)
-        if offset < self.get_next_offset(info) and (
-            upload := self.partial_uploads.get((info.key, info.byte_count))
-        ):
-            data = self._pop_unsent_chunk(upload.path, offset) or await self._read_timeout.run_read(
-                lambda: self._read_from_disk(upload.describe_blob(), offset)
+        if (upload := self.partial_uploads.get((info.key, info.byte_count))) and offset < upload.next_offset:
+            data = (
+                self._pop_unsent_chunk(upload.path, offset)
+                or upload.find_unwritten_chunk(offset)
+                or await self._read_timeout.run_read(
+                    lambda: self._read_from_disk(upload.describe_blob(), offset)
+                )
             )
             if data is None:  # The file was renamed meanwhile, or is damaged.
                 async with upload.lock:
@@ -234,6 +245,15 @@ class BlobStorage:
             self._drop_corrupt_blob(blob)
         return data
 
+    async def read_range(self, blob: StoredBlob, offset: int, max_byte_count: int) -> memoryview | None:
+        """Like `read_chunk` for any range, which is not cached: a server reads each range once."""
+        if recent_data := self._get_recent_blob(blob.info.key):
+            return memoryview(recent_data)[offset : offset + max_byte_count]
+        data = await self._read_from_disk(blob, offset, max_byte_count=max_byte_count)
+        if data is None:
+            self._drop_corrupt_blob(blob)
+        return data
+
     async def _read_requested_chunk(self, blob: StoredBlob, offset: int) -> memoryview | None:
         blob.read_chunk_count += 1
         chunk_count = len(blob.checksums) // blob_format.CHECKSUM_BYTES
@@ -241,11 +261,17 @@ class BlobStorage:
         return await self._read_from_disk(blob, offset, uses_page_cache)
 
     async def _read_from_disk(
-        self, blob: StoredBlob, offset: int, uses_page_cache: bool = False
+        self,
+        blob: StoredBlob,
+        offset: int,
+        uses_page_cache: bool = False,
+        max_byte_count: int | None = None,
     ) -> memoryview | None:
         loop = asyncio.get_running_loop()
         with self._disk.track_read():
-            return await loop.run_in_executor(None, blob_format.read_chunk, blob, offset, uses_page_cache)
+            return await loop.run_in_executor(
+                None, blob_format.read_chunk, blob, offset, uses_page_cache, max_byte_count
+            )
 
     async def read_small_blobs(self, keys: Iterable[BlobKey]) -> dict[BlobKey, bytes]:
         """Return the intact single-chunk blobs among `keys`, up to MAX_BATCH_BYTES."""
@@ -371,7 +397,7 @@ class BlobStorage:
                 )
             )
 
-    def _start_upload(self, info: BlobInfo, min_free_bytes: int, rules: UpdateRules) -> None:
+    def _start_upload(self, info: BlobInfo, min_free_bytes: int, rules: UpdateRules | None) -> None:
         self._reserve_space(info, min_free_bytes)
         path = self._directory / self.index.allocate_file_name(PARTIAL_SUFFIX)
         upload = PartialUpload(info, path, self._disk, self._create_validator(info, rules))
@@ -390,19 +416,11 @@ class BlobStorage:
             if self.partial_uploads.get(upload_key) is not upload:
                 return self.get_next_offset(info)
             try:
-                if offset == upload.next_offset:
-                    upload.check_chunk(data)
-                    self._upload_memory.charge_upload(upload)
-                    # Stores that share a disk do not see each other's reservations.
-                    if self._disk.get_free_bytes(self._directory) - len(data) < min_free_bytes:
-                        raise OSError(
-                            errno.ENOSPC, f"low on disk space; {min_free_bytes} bytes must stay free"
-                        )
-                    await loop.run_in_executor(None, upload.append_chunk, data)
-                    if upload.is_replicated:
-                        self._unsent_chunks[upload.path.stem, offset] = data
-                        if len(self._unsent_chunks) > _MAX_UNSENT_CHUNKS:
-                            del self._unsent_chunks[next(iter(self._unsent_chunks))]
+                if offset <= upload.next_offset < offset + len(data):
+                    self._add_chunks(upload, memoryview(data)[upload.next_offset - offset :], min_free_bytes)
+                if upload.next_offset < info.byte_count and self._is_write_due(upload):
+                    await loop.run_in_executor(None, upload.write_chunks)
+                    self._buffered_uploads.pop(upload, None)
                 upload.last_activity_time = loop.time()
                 if upload.next_offset == info.byte_count:
                     blob = await loop.run_in_executor(None, upload.finish_file)
@@ -415,16 +433,37 @@ class BlobStorage:
             except asyncio.CancelledError:
                 self._forget_upload(upload)  # The worker thread may still write; start-up deletes the file.
                 raise
-            upload.changed.notify_waiters()
             return upload.next_offset
+
+    def _add_chunks(self, upload: PartialUpload, data: memoryview, min_free_bytes: int) -> None:
+        offset = upload.next_offset
+        upload.add_chunks(data)
+        self._buffered_uploads[upload] = upload.unwritten_byte_count
+        self._upload_memory.charge_upload(upload)
+        # Stores that share a disk do not see each other's reservations.
+        if self._disk.get_free_bytes(self._directory) - upload.unwritten_byte_count < min_free_bytes:
+            raise OSError(errno.ENOSPC, f"low on disk space; {min_free_bytes} bytes must stay free")
+        if upload.is_replicated:
+            stem = upload.path.stem
+            for start in range(0, len(data), MAX_BLOB_CHUNK_BYTES):
+                self._unsent_chunks[stem, offset + start] = data[start : start + MAX_BLOB_CHUNK_BYTES]
+                if len(self._unsent_chunks) > _MAX_UNSENT_CHUNKS:
+                    del self._unsent_chunks[next(iter(self._unsent_chunks))]
+        upload.changed.notify_waiters()
+
+    def _is_write_due(self, upload: PartialUpload) -> bool:
+        return upload.unwritten_byte_count >= MAX_BLOB_RANGE_BYTES or (
+            upload.unwritten_byte_count > 0 and sum(self._buffered_uploads.values()) > _MAX_UNWRITTEN_BYTES
+        )
 
     def _forget_upload(self, upload: PartialUpload) -> None:
         upload_key = (upload.info.key, upload.info.byte_count)
         if self.partial_uploads.get(upload_key) is upload:
             del self.partial_uploads[upload_key]
+            self._buffered_uploads.pop(upload, None)
             self._upload_memory.release_upload(upload)
             self.index.member_byte_counts[upload.info.member_number] -= upload.info.byte_count
-            self.free_byte_count += upload.info.byte_count - upload.next_offset
+            self.free_byte_count += upload.info.byte_count - upload.written_offset
             upload.changed.notify_waiters()
 
     async def _discard_upload(self, upload: PartialUpload) -> None:
@@ -434,10 +473,10 @@ class BlobStorage:
             await asyncio.to_thread(_delete_file, upload.path)
 
     def _create_validator(
-        self, info: BlobInfo, rules: UpdateRules = ACCEPTED_UPDATE_RULES
+        self, info: BlobInfo, rules: UpdateRules | None = ACCEPTED_UPDATE_RULES
     ) -> UpdateValidator | None:
         """Only aggregators write models, and the store does not look inside them."""
-        if info.session_id is None:
+        if info.session_id is None or rules is None:
             return None
         names = self.optional_buffer_names
         schema = self._schema if names is None else restrict_buffers(self._schema, names)
@@ -469,7 +508,7 @@ class BlobStorage:
 
     def _measure_free_space(self) -> None:
         self.free_byte_count = self._disk.get_free_bytes(self._directory) - sum(
-            upload.info.byte_count - upload.next_offset for upload in self.partial_uploads.values()
+            upload.info.byte_count - upload.written_offset for upload in self.partial_uploads.values()
         )
 
     def _drop_corrupt_blob(self, blob: StoredBlob) -> None:

@@ -1,6 +1,7 @@
 """Reads and writes of chunks that bypass the page cache (journal/store-disk-path.md). They block."""
 
 import os
+from collections.abc import Mapping
 
 import numpy as np
 
@@ -18,19 +19,22 @@ def read_at(descriptor: int, byte_count: int, offset: int, uses_page_cache: bool
     return buffer[: min(byte_count, os.preadv(descriptor, [buffer], offset))].toreadonly()
 
 
-def write_uncached(disk: Disk, descriptor: int, data: bytes | memoryview, offset: int) -> None:
-    """Write to a newly opened descriptor, which may be in direct mode afterwards.
+def write_uncached(disk: Disk, descriptor: int, parts: Mapping[int, memoryview]) -> None:
+    """Write `parts`, by file offset, to a newly opened descriptor, which is in direct mode afterwards.
 
-    An incomplete last block goes through the page cache, and so does all data at an unaligned `offset`.
+    An incomplete last block goes through the page cache, and so does a part at an unaligned offset.
     The data still needs `sync_file`.
     """
-    aligned_count = 0 if offset % DIRECT_BLOCK_BYTES else len(data) - len(data) % DIRECT_BLOCK_BYTES
-    blocks, tail = memoryview(data)[:aligned_count], memoryview(data)[aligned_count:]
-    if tail:
-        disk.write_at(descriptor, tail, offset + aligned_count)
-    if blocks:
-        if np.frombuffer(blocks, np.uint8).ctypes.data % DIRECT_BLOCK_BYTES:
-            unaligned_blocks, blocks = blocks, _aligned_buffers.allocate_buffer(aligned_count)
-            blocks[:] = unaligned_blocks
-        enable_direct_io(descriptor)
-        disk.write_at(descriptor, blocks, offset)
+    aligned_parts = {}
+    for offset, data in parts.items():
+        aligned_count = 0 if offset % DIRECT_BLOCK_BYTES else len(data) - len(data) % DIRECT_BLOCK_BYTES
+        aligned_parts[offset] = data[:aligned_count]
+        if tail := data[aligned_count:]:
+            disk.write_at(descriptor, tail, offset + aligned_count)
+    enable_direct_io(descriptor)
+    for offset, blocks in aligned_parts.items():
+        if blocks:
+            if np.frombuffer(blocks, np.uint8).ctypes.data % DIRECT_BLOCK_BYTES:
+                unaligned_blocks, blocks = blocks, _aligned_buffers.allocate_buffer(len(blocks))
+                blocks[:] = unaligned_blocks
+            disk.write_at(descriptor, blocks, offset)

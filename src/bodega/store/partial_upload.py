@@ -14,9 +14,11 @@ from bodega.runtime.disk import Disk
 from bodega.runtime.waiting import ChangeSignal
 from bodega.store.blob_format import (
     CHECKSUM_BYTES,
+    RANGE_BLOCK_BYTES,
     BlobInfo,
     StoredBlob,
     compute_checksum,
+    compute_checksums,
     encode_record_prefix,
 )
 from bodega.store.direct_io import write_uncached
@@ -40,57 +42,88 @@ class PartialUpload:
         self.info = info
         self.path = path
         self.next_offset = 0
+        self.written_offset = 0  # The chunks from here to `next_offset` are only in memory.
         self.lock = asyncio.Lock()
         self.changed = ChangeSignal()  # After a chunk, and when the upload ends.
         self.last_activity_time = asyncio.get_running_loop().time()
         self.is_replicated = False  # From this store to another.
         self._disk = disk
-        self._validator = validator  # None for a model.
+        self._validator = validator  # None for a model, and for an update whose norms are known.
         self._synced_offset = 0
+        self._unwritten_parts: dict[int, memoryview] = {}  # By file offset.
         self._hasher = BlobHasher(info.digest)
         self._checksums = bytearray()
+        self._block_checksums = bytearray()
         chunk_count = -(-info.byte_count // MAX_BLOB_CHUNK_BYTES)
         self._data_offset = len(encode_record_prefix(info, bytes(chunk_count * CHECKSUM_BYTES)))
 
     @property
     def retained_byte_count(self) -> int:
-        """The memory that it keeps between chunks. The checksums need at most the size of the prefix."""
+        """The memory that it keeps between chunks, apart from `unwritten_byte_count`."""
         validator_byte_count = self._validator.retained_byte_count if self._validator else 0
-        return _OVERHEAD_BYTES + self._data_offset + validator_byte_count
+        checksum_byte_count = self._data_offset + self.info.byte_count // RANGE_BLOCK_BYTES * CHECKSUM_BYTES
+        return _OVERHEAD_BYTES + checksum_byte_count + validator_byte_count
 
-    def check_chunk(self, data: bytes | memoryview) -> None:
-        """Call it on the event loop. In a thread, each of its many NumPy calls would hand over the GIL."""
+    @property
+    def unwritten_byte_count(self) -> int:
+        return self.next_offset - self.written_offset
+
+    def add_chunks(self, data: bytes | memoryview) -> None:
+        """Verify and buffer the chunks at `next_offset`.
+
+        Call it on the event loop. In a thread, each of its many native calls would hand over the GIL.
+        """
+        data = memoryview(data)
+        for start in range(0, len(data), MAX_BLOB_CHUNK_BYTES):  # A chunk stays in the CPU's cache.
+            self._hasher.add_bytes(chunk := data[start : start + MAX_BLOB_CHUNK_BYTES])
+            self._checksums += compute_checksum(chunk)
+            if self.info.session_id is not None:
+                self._block_checksums += compute_checksums(chunk, RANGE_BLOCK_BYTES)
+            if self._validator is not None:
+                self._validator.check_bytes(chunk)
+        if self.next_offset + len(data) == self.info.byte_count:
+            check_digest(self.info, self._hasher.compute_digest())
+        self._unwritten_parts[self._data_offset + self.next_offset] = data
+        self.next_offset += len(data)
+
+    def find_unwritten_chunk(self, offset: int) -> memoryview | None:
+        """It needs no lock."""
+        for file_offset, data in self._unwritten_parts.items():
+            if 0 <= (start := self._data_offset + offset - file_offset) < len(data):
+                return data[start : start + MAX_BLOB_CHUNK_BYTES]
+        return None
+
+    def write_chunks(self) -> None:
+        """Write the buffered chunks."""
+        self._write_parts(self._unwritten_parts, self.next_offset >= self._synced_offset + _SYNC_BYTES)
+
+    def describe_blob(self) -> StoredBlob:
+        """Return where to read the chunks that are written. It does not block."""
+        return StoredBlob(self.info, bytes(self._checksums), self.path, self._data_offset)
+
+    def finish_file(self) -> StoredBlob:
+        """Write the buffered chunks, and make the complete blob durable under its final name."""
+        info = self.info
+        if self.next_offset != info.byte_count:
+            raise InputError(f"blob {info.name} has {self.next_offset} bytes, expected {info.byte_count}")
         if self._validator is not None:
-            self._validator.check_bytes(data)
-        self._checksums += compute_checksum(data)
+            info = msgspec.structs.replace(info, norms=self._validator.norms)
+        checksums = bytes(self._checksums)
+        prefix = memoryview(encode_record_prefix(info, checksums))
+        self._write_parts({0: prefix, **self._unwritten_parts}, needs_sync=True)
+        self.path = self.path.rename(self.path.with_suffix(BLOB_SUFFIX))
+        self._disk.sync_directory(self.path.parent)
+        return StoredBlob(
+            info, checksums, self.path, self._data_offset, block_checksums=bytes(self._block_checksums)
+        )
 
-    def append_chunk(self, data: bytes | memoryview) -> None:
-        """Call it after `check_chunk`."""
-        descriptor = os.open(self.path, os.O_WRONLY | (0 if self.next_offset else os.O_CREAT), 0o600)
+    def _write_parts(self, parts: dict[int, memoryview], needs_sync: bool) -> None:
+        descriptor = os.open(self.path, os.O_WRONLY | (0 if self.written_offset else os.O_CREAT), 0o600)
         try:
-            write_uncached(self._disk, descriptor, data, self._data_offset + self.next_offset)
-            if self.next_offset >= self._synced_offset + _SYNC_BYTES:
+            write_uncached(self._disk, descriptor, parts)
+            self.written_offset, self._unwritten_parts = self.next_offset, {}
+            if needs_sync:
                 self._disk.sync_file(descriptor)
                 self._synced_offset = self.next_offset
         finally:
             os.close(descriptor)
-        self._hasher.add_bytes(data)
-        self.next_offset += len(data)
-
-    def describe_blob(self) -> StoredBlob:
-        """Return where to read the chunks before `next_offset`. It does not block."""
-        return StoredBlob(self.info, bytes(self._checksums), self.path, self._data_offset)
-
-    def finish_file(self) -> StoredBlob:
-        """Make the complete blob durable under its final name."""
-        info = self.info
-        check_digest(info, self._hasher.compute_digest())
-        if self._validator is not None:
-            info = msgspec.structs.replace(info, norms=self._validator.norms)
-        checksums = bytes(self._checksums)
-        with self.path.open("r+b", buffering=0) as file:
-            self._disk.write_at(file.fileno(), encode_record_prefix(info, checksums), 0)
-            self._disk.sync_file(file.fileno())
-        self.path = self.path.rename(self.path.with_suffix(BLOB_SUFFIX))
-        self._disk.sync_directory(self.path.parent)
-        return StoredBlob(info, checksums, self.path, self._data_offset)

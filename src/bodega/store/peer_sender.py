@@ -15,6 +15,7 @@ from bodega.transport.router import Router
 from bodega.transport.uploads import BULK_ROUND_TRIP_COUNT
 
 _PEER_TIMEOUT_SECONDS = 3.0  # Without progress. Waiting for the peer's credit is progress.
+_MAX_WINDOW_CHUNKS = 16  # All blobs share it, and the last request of each waits for an fsync.
 _CHUNK_OVERHEAD_BYTES = 4096  # Also keeps a batch below MAX_BATCH_BLOBS.
 
 
@@ -26,7 +27,7 @@ class _QueuedChunk(NamedTuple):
 
 class PeerSender:
     def __init__(self, peer: str, router: Router, settings: StoreSettings) -> None:
-        self.window = ChunkWindow()
+        self.window = ChunkWindow(_MAX_WINDOW_CHUNKS)
         self.blob_byte_count = 0  # Of the blobs that are being sent.
         self._peer = peer
         self._router = router
@@ -96,8 +97,8 @@ class PeerSender:
 
         request = ReplicateChunks([(item.member_number, item.chunk) for item in batch])
         call = self._router.start_call(self._peer, request, _PEER_TIMEOUT_SECONDS)
-        if any(item.chunk.data for item in batch):
-            self.window.track_call(call, BULK_ROUND_TRIP_COUNT)
+        if byte_count := sum(len(item.chunk.data) for item in batch):
+            self.window.track_call(call, BULK_ROUND_TRIP_COUNT, byte_count)
         call.add_done_callback(finish_batch)
         return call
 

@@ -6,11 +6,13 @@ import contextlib
 import logging
 from collections.abc import Iterator
 
+import msgspec
+
 from bodega.protocol.blob_sizes import compute_batch_size
 from bodega.protocol.blobs import BlobLocation, parse_blob_name
 from bodega.protocol.errors import BodegaError, NotFoundError, RetryableError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
-from bodega.protocol.store_messages import BlobKey
+from bodega.protocol.store_messages import BlobChunk, BlobKey, BlobRange
 from bodega.protocol.topology import Topology
 from bodega.store.blob_format import BlobInfo
 from bodega.store.blob_storage import BlobStorage
@@ -57,7 +59,7 @@ class Repairer:
         self._limits = limits
         self._update_byte_count = update_byte_count
         self._batch_size = compute_batch_size(update_byte_count)
-        self._reader = BlobReader(context.router, excluded_store=context.process_name)
+        self._reader = BlobReader(context.router, excluded_store=context.process_name, is_node=True)
         self._absence_times: dict[BlobKey, float] = {}  # When each needed blob was first found absent.
         self._assignments: dict[BlobKey, bool] = {}  # Whether an absent blob belongs here.
         self._assignment_topology: Topology | None = None
@@ -210,7 +212,7 @@ class Repairer:
             if data is None:
                 await self._copy_chunks(location)
             else:
-                await self._write_chunk(location, len(data), 0, data)
+                await self._write_chunk(location, 0, BlobChunk(len(data), data))
         except (BodegaError, TimeoutError) as error:
             if self._is_missing(key):
                 logger.warning("cannot repair %s yet: %r", key[0], error)
@@ -228,23 +230,23 @@ class Repairer:
             while self._is_missing(key):
                 async with asyncio.timeout(_STALL_TIMEOUT_SECONDS):
                     chunk = await anext(chunks, None)
-                if (
-                    chunk is None
-                    or await self._write_chunk(location, chunk.byte_count, offset, chunk.data) <= offset
-                ):
+                if chunk is None or await self._write_chunk(location, offset, chunk) <= offset:
                     return
-                offset += MAX_BLOB_CHUNK_BYTES
+                offset += len(chunk.data)
 
-    async def _write_chunk(
-        self, location: BlobLocation, byte_count: int, offset: int, data: bytes | memoryview
-    ) -> int:
+    async def _write_chunk(self, location: BlobLocation, offset: int, chunk: BlobChunk) -> int:
         key = location.key
         if not self._is_missing(key):
             return 0
         update = self._collector.pending_updates.get(key)
         session_id, member_number = (update.session_id, update.member_number) if update else (None, 0)
-        info = BlobInfo(*key, byte_count, session_id, member_number, self._collector.collected_update_number)
-        return await self._storage.write_chunk(info, offset, data, self._get_min_free_bytes(location))
+        update_number = self._collector.collected_update_number
+        info = BlobInfo(*key, chunk.byte_count, session_id, member_number, update_number)
+        min_free_bytes = self._get_min_free_bytes(location)
+        if isinstance(chunk, BlobRange) and len(chunk.norms) == len(info.norms):
+            info = msgspec.structs.replace(info, norms=chunk.norms)
+            return await self._storage.write_chunk(info, offset, chunk.data, min_free_bytes, rules=None)
+        return await self._storage.write_chunk(info, offset, chunk.data, min_free_bytes)
 
     def _get_min_free_bytes(self, location: BlobLocation) -> int:
         if is_third_copy(self._router.topology, self._name, location):

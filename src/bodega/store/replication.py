@@ -10,8 +10,10 @@ import contextlib
 import dataclasses
 import functools
 from collections.abc import Iterator
+from typing import Any
 
 from bodega.protocol.blobs import BlobReceipt
+from bodega.protocol.buffers import BufferList
 from bodega.protocol.errors import BodegaError, RequestRefusedError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.store_messages import BlobKey
@@ -22,10 +24,13 @@ from bodega.store.blob_format import BlobInfo
 from bodega.store.blob_storage import BlobStorage
 from bodega.store.peer_sender import PeerSender
 from bodega.store.settings import StoreSettings
+from bodega.transport.chunk_window import MAX_TRANSFER_CHUNKS
 from bodega.transport.router import Router
 from bodega.transport.uploads import choose_first_offset, send_chunks
 
-_MAX_LAG_CHUNKS = 8
+_MAX_LAG_CHUNKS = MAX_TRANSFER_CHUNKS
+# The wait for further chunks of one request. An uploader that moves to the peer sends those again.
+_MAX_BATCH_DELAY_SECONDS = 1.5
 _MAX_PEER_COUNT = 4
 _UPLOADER_TIMEOUT_SECONDS = 10.0
 _RETRY_SECONDS = 0.1
@@ -76,6 +81,8 @@ class Replicator:
         if replication is None:
             replication = self.replications[info.key] = Replication(info, not chunk.data, chunk.suspects)
             replication.task = self._router.start_background_task(self._run_replication(replication))
+        if info.byte_count > MAX_BLOB_CHUNK_BYTES and not self._router.topology.is_blob_quorum((self._name,)):
+            self._storage.mark_replicated(info)
         replication.request_count += 1
         try:
             yield replication
@@ -176,30 +183,40 @@ class Replicator:
         """Raise LookupError if the local copy is gone, and TimeoutError if reading it hangs."""
         info, sender = replication.info, self._get_sender(peer)
 
-        async def read_chunk(offset: int) -> UploadChunk:
-            data = await self._storage.read_written_chunk(info, offset) if offset < info.byte_count else b""
-            return UploadChunk(info.name, info.digest, info.byte_count, offset, data)
+        def choose_request_bytes() -> int:
+            return sender.window.choose_request_bytes(self._router.bulk_channels.is_connected(peer))
 
-        async def start_chunk(offset: int) -> asyncio.Future[UploadProgress]:
-            stop_offset = min(offset + MAX_BLOB_CHUNK_BYTES, info.byte_count)
-            if offset < stop_offset:
-                await self._storage.wait_for_bytes(info, stop_offset)
-            return await sender.start_chunk(
-                info.member_number, stop_offset - offset, lambda: read_chunk(offset)
+        async def read_chunks(start: int, stop: int) -> UploadChunk:
+            offsets = range(start, stop, MAX_BLOB_CHUNK_BYTES)
+            chunks = [await self._storage.read_written_chunk(info, offset) for offset in offsets] or [b""]
+            data: Any = BufferList(chunks) if len(chunks) > 1 else chunks[0]
+            return UploadChunk(info.name, info.digest, info.byte_count, start, data)
+
+        async def start_request(start: int) -> tuple[int, asyncio.Future[UploadProgress]]:
+            stop = min(start + choose_request_bytes(), info.byte_count)
+            if start < stop:
+                await self._storage.wait_for_bytes(info, start + 1)
+                stop = await self._storage.wait_for_bytes(info, stop, _MAX_BATCH_DELAY_SECONDS)
+            call = await sender.start_chunk(
+                info.member_number, stop - start, lambda: read_chunks(start, stop)
             )
+            call.add_done_callback(record_progress)  # At once: the next request may wait for the uploader.
+            return stop, call
 
-        def record_progress(progress: UploadProgress) -> None:
-            replication.peer_offsets[peer] = progress.next_offset
-            replication.changed.notify_waiters()
+        def record_progress(call: asyncio.Future[UploadProgress]) -> None:
+            if not (call.cancelled() or call.exception()) and peer in replication.peer_offsets:
+                replication.peer_offsets[peer] = call.result().next_offset
+                if not call.result().is_finished:  # Otherwise the outcome follows.
+                    replication.changed.notify_waiters()
 
         sender.blob_byte_count += info.byte_count
         try:
-            progress = await (await start_chunk(choose_first_offset(info.byte_count, replication.is_retry)))
-            if not progress.is_finished:
-                record_progress(progress)  # The peer may be ahead, if the upload has moved here from it.
-                progress = await send_chunks(
-                    info.byte_count, progress, start_chunk, record_progress, sender.window
-                )
+            offset = choose_first_offset(info.byte_count, replication.is_retry, choose_request_bytes())
+            _, call = await start_request(offset)
+            # The peer may be ahead, if the upload has moved here from it.
+            progress = await send_chunks(
+                info.byte_count, await call, start_request, lambda _: None, sender.window
+            )
         finally:
             sender.blob_byte_count -= info.byte_count
         return progress.receipts

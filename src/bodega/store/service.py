@@ -18,10 +18,12 @@ from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.model_metadata import create_update_schema
 from bodega.protocol.store_messages import (
     BlobChunk,
+    BlobRange,
     CheckBlob,
     FindBlobs,
     ReadBlobs,
     ReadChunk,
+    ReadRange,
 )
 from bodega.protocol.upload_messages import ReplicateChunks, UploadChunk
 from bodega.store.admission import Admission
@@ -74,6 +76,7 @@ class StoreService:
             UploadChunk: self._receiver.upload_chunk,
             ReplicateChunks: self._receiver.replicate_chunks,
             ReadChunk: self._read_chunk,
+            ReadRange: self._read_range,
             GetCacheKeys: self._get_cache_keys,
             ReadCacheObject: self._read_cache_object,
             ReadBlobs: self._read_blobs,
@@ -122,7 +125,7 @@ class StoreService:
             tasks.create_task(self._space_recovery.run())
             tasks.create_task(self._storage.run_scrub())
 
-    def _admit_read(self, peer: Peer, request: ReadChunk) -> StoredBlob:
+    def _admit_read(self, peer: Peer, request: ReadChunk | ReadRange) -> StoredBlob:
         """Check that `peer` may read now, and keep the blob's version for its download."""
         self._check_loaded()
         name = parse_blob_name(request.blob_name, request.digest)
@@ -155,7 +158,13 @@ class StoreService:
             self._member_read_counts[peer.member_number] -= 1
         if data is None:
             raise NotFoundError(f"{self._name} has lost its copy of {request.blob_name}")
-        return BlobChunk(blob.info.byte_count, data[start : start + request.max_byte_count])
+        return BlobChunk(blob.info.byte_count, memoryview(data)[start : start + request.max_byte_count])
+
+    async def _read_range(self, peer: Peer, request: ReadRange) -> BlobRange:
+        blob = self._admit_read(peer, request)
+        if (data := await self._storage.read_range(blob, request.offset, request.max_byte_count)) is None:
+            raise NotFoundError(f"{self._name} has lost its copy of {request.blob_name}")
+        return BlobRange(blob.info.byte_count, data, blob.info.norms)
 
     async def _get_cache_keys(self, peer: Peer, request: GetCacheKeys) -> CacheKeys:
         self._admit_read(peer, ReadChunk(request.blob_name, request.digest, 0))

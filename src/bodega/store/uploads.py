@@ -176,11 +176,13 @@ class UploadReceiver:
 
 
 def _check_chunk_bounds(request: UploadChunk) -> None:
-    expected_length = min(MAX_BLOB_CHUNK_BYTES, request.byte_count - request.offset)
+    stop = request.offset + len(request.data)
     is_query = request.offset == request.byte_count > 0
-    if len(request.data) != expected_length or not (
-        is_query or (request.data and not request.offset % MAX_BLOB_CHUNK_BYTES)
-    ):
+    has_valid_start = is_query or (request.data and not request.offset % MAX_BLOB_CHUNK_BYTES)
+    has_valid_stop = stop == request.byte_count or (
+        stop < request.byte_count and not stop % MAX_BLOB_CHUNK_BYTES
+    )
+    if not (has_valid_start and has_valid_stop):
         raise InputError(
             f"{len(request.data)} bytes at offset={request.offset} are not a chunk of a blob with "
             f"byte_count={request.byte_count}; chunks have {MAX_BLOB_CHUNK_BYTES} bytes"

@@ -26,6 +26,7 @@ from bodega.protocol.store_messages import (
     FindBlobs,
     ReadBlobs,
     ReadChunk,
+    ReadRange,
 )
 from bodega.protocol.tensors import TensorBuffer
 from bodega.protocol.topology import ProcessRole
@@ -125,8 +126,14 @@ class ByteRange(NamedTuple):
 
 class BlobReader:
     def __init__(
-        self, router: Router, excluded_store: str | None = None, uses_http_cache: bool = True
+        self,
+        router: Router,
+        excluded_store: str | None = None,
+        uses_http_cache: bool = True,
+        is_node: bool = False,
     ) -> None:
+        """With `is_node`, a returned chunk may span several stored chunks; see ReadRange."""
+        self._allows_ranges: Callable[[], bool] = lambda: is_node and router.bulk_channels.is_enabled()
         self._uses_http_cache = uses_http_cache
         self._router = router
         self._excluded_store = excluded_store
@@ -178,7 +185,11 @@ class BlobReader:
 
     async def iter_blob(self, location: BlobLocation) -> AsyncGenerator[BlobChunk, None]:
         """Like `iter_chunks`, for a whole blob of unknown size."""
-        first_chunk = await self.read_prefix(location, MAX_BLOB_CHUNK_BYTES)
+        request_bytes = self._window.choose_request_bytes(self._allows_ranges())
+        read = asyncio.create_task(self.read_prefix(location, request_bytes))
+        if request_bytes > MAX_BLOB_CHUNK_BYTES:  # The window must shrink if the link has become slow.
+            self._window.track_call(read, byte_count=request_bytes)
+        first_chunk = await read
         yield first_chunk
         rest = ByteRange(location, len(first_chunk.data), first_chunk.byte_count)
         async with contextlib.aclosing(self.iter_chunks([rest])) as chunks:
@@ -194,14 +205,21 @@ class BlobReader:
         Raise NotFoundError if a majority of a blob's stores lack it and no reachable store has it.
         """
         reads: collections.deque[asyncio.Task[BlobChunk]] = collections.deque()
+        window = self._window
         try:
-            for byte_range in ranges:
+            for location, start, stop in ranges:
                 sources: list[str] = []
-                for chunk_range in _split_range(byte_range):
-                    while len(reads) >= self._window.chunk_count:
+                while start < stop:
+                    request_bytes = window.choose_request_bytes(allows_ranges := self._allows_ranges())
+                    if len(reads) * request_bytes >= window.byte_count:
                         yield await reads.popleft()
-                    reads.append(asyncio.create_task(self._read_chunk(chunk_range, sources)))
-                    self._window.track_call(reads[-1])
+                        continue
+                    if not allows_ranges:
+                        request_bytes -= start % MAX_BLOB_CHUNK_BYTES
+                    part = ByteRange(location, start, min(stop, start + request_bytes))
+                    reads.append(asyncio.create_task(self._read_chunk(part, sources)))
+                    window.track_call(reads[-1], byte_count=part.stop - start)
+                    start = part.stop
             while reads:
                 yield await reads.popleft()
         finally:
@@ -210,7 +228,7 @@ class BlobReader:
     async def _read_chunk(self, byte_range: ByteRange, sources: list[str]) -> BlobChunk:
         """`sources` holds the store that served the previous chunk, which is asked first."""
         (name, digest, receipt_stores), start, stop = byte_range
-        request = ReadChunk(name, digest, start, stop - start)
+        request = (ReadRange if self._allows_ranges() else ReadChunk)(name, digest, start, stop - start)
         random = self._router.runtime.random
         while True:
             topology = self._router.topology
@@ -235,7 +253,7 @@ class BlobReader:
                 await asyncio.sleep(_MAX_BACKOFF_SECONDS * random.uniform(0.2, 1.0))
 
     async def _request_chunk(
-        self, store: str, request: ReadChunk, receipt_stores: tuple[str, ...]
+        self, store: str, request: ReadChunk | ReadRange, receipt_stores: tuple[str, ...]
     ) -> tuple[str, BlobChunk]:
         """Return the store that answered first and its chunk, or raise the error of `store`.
 
@@ -244,6 +262,8 @@ class BlobReader:
         few reads are duplicated if all stores are slow.
         """
         router, loop = self._router, asyncio.get_running_loop()
+        if isinstance(request, ReadRange):
+            return store, await router.call_process(store, request)
         if not isinstance(router, MemberRouter):
             return store, await router.call_process(store, request)
         cache = router.get_cache_reader() if self._uses_http_cache else None
@@ -323,11 +343,3 @@ async def copy_verified_blob(
             break
     if hasher.compute_digest() != location.digest:
         raise CorruptionError(f"the downloaded blob {location.name} does not match its digest")
-
-
-def _split_range(byte_range: ByteRange) -> Iterator[ByteRange]:
-    location, start, stop = byte_range
-    while start < stop:
-        chunk_stop = min(stop, start - start % MAX_BLOB_CHUNK_BYTES + MAX_BLOB_CHUNK_BYTES)
-        yield ByteRange(location, start, chunk_stop)
-        start = chunk_stop

@@ -213,6 +213,8 @@ class ServerConnection(FramedConnection):
             self._usage = self._server.member_usage.setdefault(key, self._usage)
             if self._server.requires_alpn and self.peer.role == Role.MEMBER and not self.is_bulk_connection:
                 self._lacks_alpn = transport.get_extra_info("ssl_object").selected_alpn_protocol() is None
+            if self.is_bulk_connection:
+                self.max_frame_bytes = limits.MAX_BULK_FRAME_BYTES
         else:
             self.max_frame_bytes = limits.MAX_SERVER_FRAME_BYTES
         self._usage.connection_count += 1
@@ -417,9 +419,9 @@ class ServerConnection(FramedConnection):
         is_urgent = is_bulk and not slack_seconds
         call = QueuedCall(self, call_id, len(body), sender, len(encoded_request), is_urgent, timeout_seconds)
         if isinstance(request, RequestCredit):
-            if peer.role == Role.MEMBER and request.byte_count > limits.MAX_FRAME_BYTES:
+            if peer.role == Role.MEMBER and request.byte_count > self.max_frame_bytes:
                 raise InputError(
-                    f"frame of {request.byte_count} bytes exceeds the limit of {limits.MAX_FRAME_BYTES}"
+                    f"frame of {request.byte_count} bytes exceeds the limit of {self.max_frame_bytes}"
                 )
             call.byte_count = request.byte_count
             self.credits.request_credit(call)

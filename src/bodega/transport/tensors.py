@@ -29,7 +29,7 @@ from bodega.runtime.tasks import run_blocking
 from bodega.transport.blobs import BlobReader, ByteRange, copy_verified_blob, download_with_cache_fallback
 from bodega.transport.router import Router
 
-_HEADER_PREFIX_BYTES = 2**16
+_HEADER_MARGIN_BYTES = 2**12
 _MAX_CACHED_HEADERS = 8192
 
 
@@ -176,7 +176,8 @@ class TensorReader:
     """Reads a slice of an update or a model, with memory in proportion to the slice."""
 
     def __init__(self, router: Router) -> None:
-        self.blob_reader = BlobReader(router)
+        self.blob_reader = BlobReader(router, is_node=True)
+        self._prefix_bytes = _HEADER_MARGIN_BYTES  # Enough for a header like the previous one.
         self._headers: collections.OrderedDict[BlobKey, Header] = collections.OrderedDict()
         self._last_entries: dict[str, HeaderEntry] = {}
 
@@ -228,10 +229,11 @@ class TensorReader:
     async def read_header(self, location: BlobLocation) -> Header:
         if header := self._headers.get(location.key):
             return header
-        chunk = await self.blob_reader.read_prefix(location, _HEADER_PREFIX_BYTES)
+        chunk = await self.blob_reader.read_prefix(location, self._prefix_bytes)
         prefix: bytes | memoryview = chunk.data
         if (data_start := read_header_length(prefix, chunk.byte_count)) > len(prefix):
             prefix = await self._read_spans([ByteRange(location, 0, data_start)], data_start)
+        self._prefix_bytes = min(data_start + _HEADER_MARGIN_BYTES, MAX_BLOB_CHUNK_BYTES)
         header = parse_header(prefix, chunk.byte_count)
         if header.entries != self._last_entries:  # Most updates can share one object.
             self._last_entries = header.entries

@@ -21,7 +21,7 @@ from bodega.protocol.topology import BLOB_REPLICA_COUNT
 from bodega.protocol.upload_messages import MAX_SUSPECT_COUNT, UploadChunk, UploadProgress
 from bodega.runtime.tasks import cancel_futures
 from bodega.transport.blobs import compute_digest, rank_by_distance
-from bodega.transport.chunk_window import ChunkWindow
+from bodega.transport.chunk_window import MAX_TRANSFER_CHUNKS, ChunkWindow
 from bodega.transport.retry import compute_backoff
 from bodega.transport.router import Router
 
@@ -52,12 +52,13 @@ async def upload_blob(
 async def send_chunks(
     byte_count: int,
     progress: UploadProgress,
-    start_chunk: Callable[[int], Awaitable[asyncio.Future[UploadProgress]]],
+    start_request: Callable[[int], Awaitable[tuple[int, asyncio.Future[UploadProgress]]]],
     on_progress: Callable[[UploadProgress], None],
     window: ChunkWindow,
 ) -> UploadProgress:
     """Continue an upload to one store until it is finished. The chunk at `byte_count` is empty.
 
+    `start_request` sends one or more chunks from an offset, and returns their stop offset and the call.
     The last chunk waits for the replies to the others: it may need no credit, and would then overtake them.
     """
     calls: collections.deque[tuple[int, asyncio.Future[UploadProgress]]] = collections.deque()
@@ -65,11 +66,13 @@ async def send_chunks(
     try:
         while not progress.is_finished:
             offset = max(offset, progress.next_offset)
+            window_chunk_count = min(window.chunk_count, MAX_TRANSFER_CHUNKS)
             while not calls or (
-                offset + MAX_BLOB_CHUNK_BYTES < byte_count and len(calls) < window.chunk_count
+                offset + MAX_BLOB_CHUNK_BYTES < byte_count
+                and not calls[0][1].done()
+                and offset - progress.next_offset < window_chunk_count * MAX_BLOB_CHUNK_BYTES
             ):
-                call = await start_chunk(offset)
-                offset = min(offset + MAX_BLOB_CHUNK_BYTES, byte_count)
+                offset, call = await start_request(offset)
                 calls.append((offset, call))
             expected_offset, call = calls.popleft()
             progress = await call
@@ -84,11 +87,9 @@ async def send_chunks(
         cancel_futures(call for _, call in calls)
 
 
-def choose_first_offset(byte_count: int, is_retry: bool) -> int:
+def choose_first_offset(byte_count: int, is_retry: bool, max_request_bytes: int) -> int:
     """Return 0 to send a blob at once, or `byte_count` to ask first how much of it the store has."""
-    is_sent_at_once = byte_count <= MAX_BLOB_CHUNK_BYTES and not (
-        is_retry and byte_count > MAX_UNCREDITED_BYTES
-    )
+    is_sent_at_once = byte_count <= max_request_bytes and not (is_retry and byte_count > MAX_UNCREDITED_BYTES)
     return 0 if is_sent_at_once else byte_count
 
 
@@ -176,10 +177,15 @@ class Upload:
     async def _send_blob(self, store: str) -> UploadProgress | None:
         """Return None if the partial stores should be asked once more."""
 
-        async def start_chunk(offset: int) -> asyncio.Future[UploadProgress]:
-            call = self._start_call(store, offset)
-            self._window.track_call(call, BULK_ROUND_TRIP_COUNT)
-            return call
+        def choose_request_bytes() -> int:
+            return self._window.choose_request_bytes(self._router.bulk_channels.is_connected(store))
+
+        async def start_request(offset: int) -> tuple[int, asyncio.Future[UploadProgress]]:
+            byte_count = min(choose_request_bytes(), len(self._data) - offset)
+            call = self._start_call(store, offset, byte_count)
+            if byte_count >= MAX_BLOB_CHUNK_BYTES:  # A shorter request is fast on a slow link too.
+                self._window.track_call(call, BULK_ROUND_TRIP_COUNT, byte_count)
+            return offset + byte_count, call
 
         def record_progress(progress: UploadProgress) -> None:
             self._partial_upload_stores = list(filter(None, (store, progress.replica)))
@@ -188,9 +194,9 @@ class Upload:
             self._on_progress(progress.next_offset)
 
         may_be_accepted = self._checked_verdict_count < self.unknown_verdict_count
-        offset = choose_first_offset(len(self._data), self._is_retry or may_be_accepted)
-        self._is_retry = True
-        progress = await self._start_call(store, offset)
+        is_retry, self._is_retry = self._is_retry or may_be_accepted, True
+        _, call = await start_request(choose_first_offset(len(self._data), is_retry, choose_request_bytes()))
+        progress = await call
         if not progress.next_offset:
             if self._checked_verdict_count < self.unknown_verdict_count:
                 self._checked_verdict_count, self._is_retry = self.unknown_verdict_count, False
@@ -198,11 +204,11 @@ class Upload:
             if not self._may_restart:
                 self._may_restart = True  # The stores may have failed only because this side was offline.
                 return None
-        return await send_chunks(len(self._data), progress, start_chunk, record_progress, self._window)
+        return await send_chunks(len(self._data), progress, start_request, record_progress, self._window)
 
-    def _start_call(self, store: str, offset: int) -> asyncio.Future[UploadProgress]:
+    def _start_call(self, store: str, offset: int, request_bytes: int) -> asyncio.Future[UploadProgress]:
         byte_count, observe_call = len(self._data), self._router.runtime.observe_call
-        data: Any = self._data.read_range(offset, MAX_BLOB_CHUNK_BYTES)
+        data: Any = self._data.read_range(offset, request_bytes)
         acceptance = self._acceptance if offset + len(data) == byte_count else None
         # To a recorded history, this is an attempt of `acceptance`.
         report_outcome = observe_call(acceptance) if observe_call and acceptance else lambda _: None

@@ -111,8 +111,8 @@ class NodeDataWriter:
         info = BlobInfo(*location.key, item.byte_count, None, member_number=0, collected_update_number=0)
         upload = PartialUpload(info, path, self._disk, validator=None)
         for chunk in self._repository.iter_chunks(item, MAX_BLOB_CHUNK_BYTES):
-            upload.check_chunk(chunk)
-            upload.append_chunk(chunk)
+            upload.add_chunks(chunk)
+            upload.write_chunks()
         upload.finish_file()
 
     async def _write_ledger(self, roster: Roster) -> None:

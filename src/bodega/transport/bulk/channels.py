@@ -19,7 +19,7 @@ from bodega.protocol.bulk_messages import BulkTarget, IssueBulkTicket
 from bodega.protocol.errors import BodegaError, OutcomeUnknownError, RequestRefusedError, RetryableError
 from bodega.protocol.limits import HANDSHAKE_TIMEOUT_SECONDS
 from bodega.protocol.request import Request
-from bodega.protocol.store_messages import BlobChunk, ReadBlobs, ReadChunk
+from bodega.protocol.store_messages import BlobChunk, ReadBlobs, ReadChunk, ReadRange
 from bodega.protocol.topology import ProcessInfo
 from bodega.protocol.upload_messages import ReplicateChunks, UploadChunk
 from bodega.transport.bulk.payloads import MIN_PAYLOAD_BYTES
@@ -31,7 +31,7 @@ if TYPE_CHECKING:
 
 logger = logging.getLogger(__name__)
 
-TRANSFER_TYPES = frozenset({ReadChunk, ReadBlobs, UploadChunk, ReplicateChunks})
+TRANSFER_TYPES = frozenset({ReadChunk, ReadRange, ReadBlobs, UploadChunk, ReplicateChunks})
 
 _MAX_CONNECT_WAIT_SECONDS = 5.0  # Then calls use TLS until the connection is open.
 _TLS_SECONDS_AFTER_SLOW_READ = 120.0
@@ -82,11 +82,17 @@ class BulkChannels:
     def list_channels(self) -> list[BulkChannel]:
         return [channel for channel in self._channels if not channel.is_closed]
 
+    def is_connected(self, store: str) -> bool:
+        """Tell whether a large upload to `store` that starts now uses a bulk connection that has worked."""
+        process = self._router.topology.processes.get(store)
+        channel = self._find_channel(process) if process and store in self._states else None
+        return channel is not None and channel.has_carried_payload
+
     def start_call(
         self, store: ProcessInfo, request: Request[Any], timeout_seconds: float, slack_seconds: float
     ) -> asyncio.Future[Any]:
         """Send a request of one of TRANSFER_TYPES."""
-        loop, is_read = asyncio.get_running_loop(), isinstance(request, ReadChunk | ReadBlobs)
+        loop, is_read = asyncio.get_running_loop(), isinstance(request, ReadChunk | ReadRange | ReadBlobs)
         state = self._states.get(store.name) or self._states.setdefault(store.name, _StoreState())
         is_slow = is_read and loop.time() < state.slow_read_time + _TLS_SECONDS_AFTER_SLOW_READ
         if is_slow or not (self._is_large(request) and self.is_enabled()):

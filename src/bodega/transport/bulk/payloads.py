@@ -1,10 +1,11 @@
 """Encodes a message without copying its chunk of a blob. The bytes on the wire are ordinary MessagePack."""
 
 import struct
+from typing import Any
 
 import msgspec
 
-from bodega.protocol.buffers import BufferList
+from bodega.protocol.buffers import BufferList, wrap_buffer
 from bodega.protocol.store_messages import BlobChunk
 from bodega.protocol.upload_messages import ReplicateChunks, UploadChunk
 
@@ -18,13 +19,18 @@ _encode_message = msgspec.msgpack.Encoder().encode
 
 
 def encode_around_payload(message: object) -> BufferList | None:
-    """Return the bytes before the chunk, the chunk and the bytes after it; None without a large chunk."""
+    """Return the bytes before the chunk, the chunk and the bytes after it; None without a large chunk.
+
+    The `data` of a chunk may be a BufferList, which only this function encodes.
+    """
     chunk = message
     if type(message) is ReplicateChunks and len(message.chunks) == 1:
         chunk = message.chunks[0][1]
-    if not isinstance(chunk, (BlobChunk, UploadChunk)) or len(chunk.data) < MIN_PAYLOAD_BYTES:
+    if not isinstance(chunk, (BlobChunk, UploadChunk)):
         return None
-    payload = chunk.data
+    payload: Any = chunk.data
+    if len(payload) < MIN_PAYLOAD_BYTES and not isinstance(payload, BufferList):
+        return None
     try:
         chunk.data = memoryview(b"")
         empty_encoding = _encode_message(message)
@@ -35,4 +41,5 @@ def encode_around_payload(message: object) -> BufferList | None:
     # The two encodings first differ in the length byte, which follows the type byte of the value.
     start = next(index for index, byte in enumerate(empty_encoding) if byte != other_encoding[index]) - 1
     head = empty_encoding[:start] + _BIN_32_HEADER.pack(_BIN_32_TYPE, len(payload))
-    return BufferList([head, payload, empty_encoding[start + _BIN_8_HEADER_BYTES :]])
+    tail = empty_encoding[start + _BIN_8_HEADER_BYTES :]
+    return BufferList([head, *wrap_buffer(payload).iter_parts(), tail])
