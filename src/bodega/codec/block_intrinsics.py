@@ -288,6 +288,16 @@ def get_pointer(typing_context: Any, array: Any, index: Any) -> Any:
 
 
 @define_intrinsic
+def cast_pointer(typing_context: Any, pointer: Any, scalar_type: Any) -> Any:
+    """`cast_pointer(pointer, np.uint16)` points to the same address, with that element type."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.bitcast(arguments[0], context.get_value_type(signature.return_type))
+
+    return types.CPointer(scalar_type.instance_type)(pointer, scalar_type), generate
+
+
+@define_intrinsic
 def prefetch_ahead(typing_context: Any, values: Any) -> Any:
     """Start loading the block that is _PREFETCH_BLOCKS after the pointer `values`. This never faults.
 
@@ -296,7 +306,8 @@ def prefetch_ahead(typing_context: Any, values: Any) -> Any:
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
         pointer = builder.gep(arguments[0], [_INT32(_PREFETCH_BLOCKS * ROTATED_BLOCK_ELEMENTS)])
-        for address in _list_pointers(builder, pointer, _FLOATS):
+        line_count = _VECTOR_COUNT * values.dtype.bitwidth // 32
+        for address in _list_pointers(builder, pointer, _FLOATS)[:line_count]:
             emit_prefetch(builder, address)
 
     return types.void(values), generate

@@ -21,7 +21,7 @@ from typing import Any, NamedTuple, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from bodega.codec.rotation import decode_blocks, encode_blocks
+from bodega.codec.rotation import decode_blocks, encode_blocks, round_values
 from bodega.protocol.encodings import describe_upload
 from bodega.protocol.manifest import Encoding, TensorSpec
 from bodega.protocol.model_metadata import list_buffer_names
@@ -38,7 +38,6 @@ _SEED_BYTES = 8
 _VERSION_SEED = b"\xff" * _SEED_BYTES
 _SEGMENT_HEADER = struct.Struct("<BBxxI")  # The type, the bit count and `count`.
 _BYTE, _F32, _BF16, _F16 = _SEGMENT_DTYPES = tuple(map(get_dtype, ("U8", "F32", "BF16", "F16")))
-_MAX_F16 = 65504.0
 _MAX_SAFE_SCALE = 2.0**80  # A decoded value is then too small to make a finite F32 value overflow.
 _PIECE_ELEMENTS = 2**17  # Keeps the F32 values in the L2 cache.
 
@@ -62,7 +61,7 @@ def create_anchor(slice_index: int, tensors: Tensors, encoded_names: Collection[
     anchor = np.empty(_ANCHOR_HEADER.size + 2 * sum(values.size for values in arrays), np.uint8).data
     _ANCHOR_HEADER.pack_into(anchor, 0, slice_index)
     for values, target in zip(arrays, _iter_anchor_arrays(anchor, arrays), strict=True):
-        _convert_values(values, target)
+        round_values(values, target)
     return anchor
 
 
@@ -80,7 +79,7 @@ def encode_step(
     """
     arrays = _list_encoded_arrays(_merge_tensors(tensors, encoded_names))
     pairs = (
-        (_convert_values(values, np.empty_like(base)), base)
+        (round_values(values, np.empty_like(base)), base)
         for values, base in zip(arrays, _iter_anchor_arrays(anchor, arrays), strict=True)
     )
     return _encode_segments(pairs, version.to_bytes(_SEED_BYTES, "little"), bit_count, is_unbiased=False)
@@ -108,25 +107,24 @@ def encode_version(
 
 def apply_step(anchor: memoryview, step: bytes | memoryview) -> None:
     """Turn the writable `anchor` into the next one."""
-    for segment in _iter_segments(anchor, step):
-        if not segment.payload.dtype.names:
-            segment.base[:] = segment.payload
-            continue
-        for piece, values in _iter_sums(segment, bytes(step[:_SEED_BYTES])):
-            _convert_values(values, segment.base[piece])
+    for _, payload, base, start in _iter_segments(anchor, step):
+        if payload.dtype.names:
+            decode_blocks(payload, bytes(step[:_SEED_BYTES]), base, base=base, start=start)
+        else:
+            base[:] = payload
 
 
 def decode_version(anchor: memoryview, difference: bytes | memoryview) -> Iterator[memoryview]:
     """Yield the bytes of the version's slice in pieces. Each piece is overwritten by the next."""
-    for segment in _iter_segments(anchor, difference):
-        if not segment.payload.dtype.names:
-            yield view_bytes(segment.payload)
+    seed, buffer = bytes(difference[:_SEED_BYTES]), np.empty(_PIECE_ELEMENTS, _F32)
+    for dtype, payload, base, start in _iter_segments(anchor, difference):
+        if not payload.dtype.names:
+            yield view_bytes(payload)
             continue
-        for _, values in _iter_sums(segment, bytes(difference[:_SEED_BYTES])):
-            is_wide = segment.dtype == _F32
-            yield view_bytes(
-                values if is_wide else _convert_values(values, np.empty_like(values, segment.dtype))
-            )
+        for offset in range(0, base.size, _PIECE_ELEMENTS):
+            piece, blocks = base[offset : offset + _PIECE_ELEMENTS], payload[offset // ROTATED_BLOCK_ELEMENTS :]
+            output = buffer.view(dtype)[: piece.size]
+            yield view_bytes(decode_blocks(blocks, seed, output, base=piece, start=start + offset))
 
 
 def _merge_tensors(tensors: Tensors, encoded_names: Collection[str]) -> list[tuple[Array, bool]]:
@@ -169,22 +167,13 @@ def _encode_segments(
             exact_parts.append(view_bytes(values))
             continue
         end_exact_segment()
-        pieces = [
-            encode_blocks(
-                _widen_values(values[piece]),
-                bit_count,
-                seed,
-                is_unbiased=is_unbiased,
-                base=wide_base,
-                start=start + piece.start,
-                masks_only_zeros=True,  # In dense training, many other values equal their 16-bit anchor.
-            )
-            for piece, wide_base in _iter_wide_pieces(base)
-        ]
+        # In dense training, many nonzero values equal their 16-bit anchor, so those are not masked.
+        blocks = encode_blocks(
+            values, bit_count, seed, is_unbiased=is_unbiased, base=base, start=start, masks_only_zeros=True
+        )
         type_index = _SEGMENT_DTYPES.index(values.dtype)
-        if all(abs(blocks["scale"]).max() <= _MAX_SAFE_SCALE for blocks in pieces):  # False for a NaN.
-            parts.append(_SEGMENT_HEADER.pack(type_index, bit_count, values.size))
-            parts += (blocks.view(np.uint8).data for blocks in pieces)
+        if abs(blocks["scale"]).max(initial=0) <= _MAX_SAFE_SCALE:  # False for a NaN.
+            parts += (_SEGMENT_HEADER.pack(type_index, bit_count, values.size), blocks.view(np.uint8).data)
             start += count_rotated_blocks(values.size) * ROTATED_BLOCK_ELEMENTS
         else:
             parts += (_SEGMENT_HEADER.pack(type_index, 0, values.size), view_bytes(values))
@@ -207,20 +196,6 @@ def _iter_segments(anchor: memoryview, difference: bytes | memoryview) -> Iterat
         start += block_count * ROTATED_BLOCK_ELEMENTS
 
 
-def _iter_sums(segment: _Segment, seed: bytes) -> Iterator[tuple[slice, Array]]:
-    for piece, values in _iter_wide_pieces(segment.base):
-        blocks = segment.payload[piece.start // ROTATED_BLOCK_ELEMENTS :]
-        yield piece, decode_blocks(blocks, seed, values, base=values, start=segment.start + piece.start)
-
-
-def _iter_wide_pieces(values: Array) -> Iterator[tuple[slice, Array]]:
-    """Yield F32 copies of consecutive pieces, which all use one buffer."""
-    buffer = np.empty(min(values.size, _PIECE_ELEMENTS), _F32)
-    for start in range(0, values.size, _PIECE_ELEMENTS):
-        piece = slice(start, start + _PIECE_ELEMENTS)
-        yield piece, _convert_values(values[piece], buffer[: values.size - start])
-
-
 def _iter_anchor_arrays(anchor: memoryview, arrays: list[Array]) -> Iterator[Array]:
     offset = _ANCHOR_HEADER.size
     for values in arrays:
@@ -230,23 +205,3 @@ def _iter_anchor_arrays(anchor: memoryview, arrays: list[Array]) -> Iterator[Arr
 
 def _get_anchor_dtype(dtype: np.dtype[Any]) -> np.dtype[Any]:
     return _F16 if dtype == _F16 else _BF16
-
-
-def _widen_values(values: Array) -> Array:
-    return values if values.dtype == _F32 else _convert_values(values, np.empty_like(values, _F32))
-
-
-def _convert_values(source: Array, target: Array) -> Array:
-    """Copy `source` to `target` and return that. F32 values become the nearest finite 16-bit values."""
-    from bodega.codec.bf16_kernels import narrow_bits, widen_bits  # Exact runs need no Numba.
-
-    source = source.view()
-    source.setflags(write=False)  # So that each kernel is compiled for one signature.
-    if source.dtype == _BF16 and target.dtype == _F32:
-        widen_bits(source.view(np.uint16), target.view(np.uint32))
-    elif source.dtype == _F32 and target.dtype == _BF16:
-        narrow_bits(source.view(np.uint32), target.view(np.uint16))
-    else:
-        with np.errstate(under="ignore"):
-            target[:] = source.clip(-_MAX_F16, _MAX_F16) if source.dtype == _F32 else source
-    return target

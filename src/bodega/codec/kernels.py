@@ -1,58 +1,74 @@
-"""The loops over rotated blocks. They check no bounds, and an empty `base` stands for zeros."""
+"""The loops over rotated blocks. They check no bounds, and an empty `base` stands for zeros.
+
+An array that has a `_type` argument is passed as bytes; see conversion_kernels.py.
+"""
+
+from typing import Any, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
 from bodega.codec.block_intrinsics import (
     allocate_block,
+    cast_pointer,
     decode_block,
     encode_block,
     get_pointer,
     prefetch_ahead,
 )
+from bodega.codec.conversion_kernels import F32_CODE, load_values, narrow_values
 from bodega.protocol.rotated_blocks import (
     PLANE_BYTES,
     ROTATED_BLOCK_ELEMENTS,
     SCALE_BYTES,
     SIGN_PERIOD_BLOCKS,
 )
-from bodega.runtime.kernel_compiler import compile_kernel
+from bodega.runtime.kernel_compiler import compile_inner_kernel, compile_kernel
+
+Bytes: TypeAlias = NDArray[np.uint8]
+
+_TILE_ELEMENTS = 64 * ROTATED_BLOCK_ELEMENTS  # Their totals stay in the L2 cache while updates are added.
+
+
+@compile_inner_kernel
+def _get_outer_sign_offset(sequence_index: int) -> Any:
+    return (1 + sequence_index // ROTATED_BLOCK_ELEMENTS % SIGN_PERIOD_BLOCKS) * PLANE_BYTES
 
 
 @compile_kernel
 def encode_range(
-    values: NDArray[np.float32],
-    base: NDArray[np.float32],
-    block_bytes: NDArray[np.uint8],
+    values: Bytes,
+    value_type: int,
+    base: Bytes,
+    base_type: int,
+    element_count: int,
+    block_bytes: Bytes,
     bit_count: int,
-    sign_bits: NDArray[np.uint8],
+    sign_bits: Bytes,
     start: int,
     steps: NDArray[np.float32],
     is_unbiased: bool,
     masks_only_zeros: bool,
 ) -> None:
     zeros, partial_values, partial_base = allocate_block(), allocate_block(), allocate_block()
+    wide_values, wide_base = allocate_block(), allocate_block()
     byte_offset = 0
-    for offset in range(0, len(values), ROTATED_BLOCK_ELEMENTS):
-        minuend, subtrahend = get_pointer(values, offset), get_pointer(base, offset) if len(base) else zeros
-        prefetch_ahead(minuend)
-        prefetch_ahead(subtrahend)
-        value_count = min(len(values) - offset, ROTATED_BLOCK_ELEMENTS)
+    for offset in range(0, element_count, ROTATED_BLOCK_ELEMENTS):
+        value_count = min(element_count - offset, ROTATED_BLOCK_ELEMENTS)
+        minuend = load_values(values, value_type, offset, value_count, wide_values)
+        subtrahend = load_values(base, base_type, offset, value_count, wide_base) if len(base) else zeros
         if value_count < ROTATED_BLOCK_ELEMENTS:
             for index in range(value_count):
                 partial_values[index], partial_base[index] = minuend[index], subtrahend[index]
             minuend, subtrahend = partial_values, partial_base
-        sign_row = 1 + (start + offset) // ROTATED_BLOCK_ELEMENTS % SIGN_PERIOD_BLOCKS
-        inner_signs, outer_signs = get_pointer(sign_bits, 0), get_pointer(sign_bits, sign_row * PLANE_BYTES)
-        block = get_pointer(block_bytes, byte_offset)
         encode_block(
             minuend,
             subtrahend,
             value_count,
-            block,
+            get_pointer(block_bytes, byte_offset),
             bit_count,
-            inner_signs,
-            outer_signs,
+            get_pointer(sign_bits, 0),
+            get_pointer(sign_bits, _get_outer_sign_offset(start + offset)),
             get_pointer(steps, 0),
             is_unbiased,
             masks_only_zeros,
@@ -62,28 +78,80 @@ def encode_range(
 
 @compile_kernel
 def decode_range(
-    block_bytes: NDArray[np.uint8],
-    base: NDArray[np.float32],
-    output: NDArray[np.float32],
+    block_bytes: Bytes,
+    base: Bytes,
+    base_type: int,
+    output: Bytes,
+    output_type: int,
+    element_count: int,
     bit_count: int,
-    sign_bits: NDArray[np.uint8],
+    sign_bits: Bytes,
     start: int,
     factor: float,
 ) -> None:
     zeros, partial_block = allocate_block(), allocate_block()
+    wide_base, wide_output = allocate_block(), allocate_block()
     byte_offset = 0
-    for offset in range(-(start % ROTATED_BLOCK_ELEMENTS), len(output), ROTATED_BLOCK_ELEMENTS):
-        target, addend = get_pointer(output, offset), get_pointer(base, offset) if len(base) else zeros
-        prefetch_ahead(addend)
-        is_partial = offset < 0 or offset + ROTATED_BLOCK_ELEMENTS > len(output)
-        if is_partial:
-            target, addend = partial_block, zeros
-        sign_row = 1 + (start + offset) // ROTATED_BLOCK_ELEMENTS % SIGN_PERIOD_BLOCKS
-        inner_signs, outer_signs = get_pointer(sign_bits, 0), get_pointer(sign_bits, sign_row * PLANE_BYTES)
-        block = get_pointer(block_bytes, byte_offset)
-        decode_block(block, addend, target, bit_count, inner_signs, outer_signs, factor)
+    for offset in range(-(start % ROTATED_BLOCK_ELEMENTS), element_count, ROTATED_BLOCK_ELEMENTS):
+        first = max(offset, 0)
+        count = min(offset + ROTATED_BLOCK_ELEMENTS, element_count) - first
+        addend = load_values(base, base_type, first, count, wide_base) if len(base) else zeros
+        is_wide, is_partial = output_type == F32_CODE, count < ROTATED_BLOCK_ELEMENTS
+        target = cast_pointer(get_pointer(output, 4 * first), np.float32) if is_wide else wide_output
+        decode_block(
+            get_pointer(block_bytes, byte_offset),
+            zeros if is_partial else addend,
+            partial_block if is_partial else target,
+            bit_count,
+            get_pointer(sign_bits, 0),
+            get_pointer(sign_bits, _get_outer_sign_offset(start + offset)),
+            factor,
+        )
         byte_offset += SCALE_BYTES + bit_count * PLANE_BYTES
         if is_partial:
-            for index in range(max(offset, 0), min(offset + ROTATED_BLOCK_ELEMENTS, len(output))):
-                value = partial_block[index - offset]
-                output[index] = base[index] + value if len(base) else value
+            for index in range(count):
+                target[index] = addend[index] + partial_block[first - offset + index]
+        if not is_wide:
+            narrow_values(wide_output, count, output, output_type, first)
+
+
+@compile_kernel
+def narrow_range(values: NDArray[np.float32], output: Bytes, output_type: int) -> None:
+    narrow_values(get_pointer(values, 0), len(values), output, output_type, 0)
+
+
+@compile_kernel
+def add_updates(
+    total: NDArray[np.float32],
+    ranges: NDArray[np.int64],
+    updates: Bytes,
+    sign_bits: Bytes,
+    factors: NDArray[np.float64],
+) -> None:
+    """`updates` and `sign_bits` have a row per update. See `rotation.BlockRange` for the rows of `ranges`."""
+    zeros, partial_block = allocate_block(), allocate_block()
+    for byte_offset, bit_count, total_start, element_count, start in ranges:
+        first_offset, block_size = -(start % ROTATED_BLOCK_ELEMENTS), SCALE_BYTES + bit_count * PLANE_BYTES
+        for tile_start in range(first_offset, element_count, _TILE_ELEMENTS):
+            tile_stop = min(tile_start + _TILE_ELEMENTS, element_count)
+            tile_byte_offset = byte_offset + (tile_start - first_offset) // ROTATED_BLOCK_ELEMENTS * block_size
+            for row in range(len(factors)):
+                block_offset, sign_offset = row * updates.shape[1] + tile_byte_offset, row * sign_bits.shape[1]
+                for offset in range(tile_start, tile_stop, ROTATED_BLOCK_ELEMENTS):
+                    is_partial = offset < 0 or offset + ROTATED_BLOCK_ELEMENTS > element_count
+                    target = get_pointer(total, total_start + offset)
+                    if row == 0:
+                        prefetch_ahead(target)
+                    decode_block(
+                        get_pointer(updates, block_offset),
+                        zeros if is_partial else target,
+                        partial_block if is_partial else target,
+                        bit_count,
+                        get_pointer(sign_bits, sign_offset),
+                        get_pointer(sign_bits, sign_offset + _get_outer_sign_offset(start + offset)),
+                        factors[row],
+                    )
+                    block_offset += block_size
+                    if is_partial:
+                        for index in range(max(offset, 0), min(offset + ROTATED_BLOCK_ELEMENTS, element_count)):
+                            total[total_start + index] += partial_block[index - offset]

@@ -1,30 +1,44 @@
 """Encodes and decodes a sequence of values as rotated blocks. The first call loads Numba.
 
-The functions are deterministic, release the GIL, and allocate no temporary array above 512 KiB if their
-arguments are contiguous. `start` is the index, in the whole sequence, of the first value of a call.
+The functions are deterministic, release the GIL, and allocate no temporary array if their arguments are
+contiguous F32, BF16 or F16. `start` is the index, in the whole sequence, of a call's first value.
 """
 
 import functools
 import importlib
+from collections.abc import Sequence
 from types import ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from bodega.protocol.errors import InvariantError
 from bodega.protocol.rotated_blocks import (
+    PLANE_BYTES,
     QUANTIZER_STEPS,
     ROTATED_BLOCK_ELEMENTS,
     ROTATED_DTYPES,
+    SCALE_BYTES,
     count_rotated_blocks,
     derive_sign_bits,
     get_bit_count,
 )
 
-_CONVERTED_PIECE_ELEMENTS = 2**17
+VALUE_DTYPE_NAMES = ("float32", "bfloat16", "float16")  # The kernels get an index in this as a type code.
+
 _NO_BASE = np.frombuffer(b"", np.float32)
 _STEPS_BY_BIT_COUNT = np.array([0, *QUANTIZER_STEPS.values()], np.float32)
+
+
+class BlockRange(NamedTuple):
+    """Consecutive blocks of an update, and the values of a total to which they are added."""
+
+    byte_offset: int  # Of the block that contains value `start`.
+    bit_count: int
+    total_start: int
+    element_count: int
+    start: int
 
 
 def encode_blocks(
@@ -48,39 +62,35 @@ def encode_blocks(
     """
     if start % ROTATED_BLOCK_ELEMENTS:
         raise InvariantError(f"{start=} is not a multiple of {ROTATED_BLOCK_ELEMENTS}")
-    values = values.reshape(-1)
-    base = _flatten_base(base, values.size)
     blocks = np.empty(count_rotated_blocks(values.size), ROTATED_DTYPES[bit_count])
-    is_converted = not values.dtype == base.dtype == np.float32
-    piece_size = _CONVERTED_PIECE_ELEMENTS if is_converted else max(1, values.size)
-    for offset in range(0, values.size, piece_size):
-        _load_kernels().encode_range(
-            _view_input(values[offset : offset + piece_size], np.float32),
-            _view_input(base[offset : offset + piece_size], np.float32),
-            blocks[offset // ROTATED_BLOCK_ELEMENTS :].view(np.uint8),
-            bit_count,
-            derive_sign_bits(seed),
-            start + offset,
-            _STEPS_BY_BIT_COUNT,
-            is_unbiased,
-            masks_only_zeros,
-        )
+    _load_kernels().encode_range(
+        *_view_values(values),
+        *_view_values(_check_base(base, values.size)),
+        values.size,
+        blocks.view(np.uint8),
+        bit_count,
+        derive_sign_bits(seed),
+        start,
+        _STEPS_BY_BIT_COUNT,
+        is_unbiased,
+        masks_only_zeros,
+    )
     return blocks
 
 
 def decode_blocks(
     blocks: NDArray[Any],
     seed: bytes,
-    output: NDArray[np.float32],
+    output: NDArray[Any],
     *,
-    base: NDArray[np.float32] | None = None,
+    base: NDArray[Any] | None = None,
     start: int = 0,
     factor: float = 1.0,
-) -> NDArray[np.float32]:
+) -> NDArray[Any]:
     """Write `base` plus the decoded values to the contiguous `output`, which may be `base`, and return it.
 
     `blocks[0]` is the block that contains value `start`, which need not be aligned. Each scale is first
-    multiplied by `factor`.
+    multiplied by `factor`. The sum is computed in F32, and a 16-bit `output` gets the nearest finite value.
     """
     bit_count = get_bit_count(blocks)
     block_count = count_rotated_blocks(start % ROTATED_BLOCK_ELEMENTS + output.size)
@@ -92,12 +102,16 @@ def decode_blocks(
         raise InvariantError(
             f"blocks has {blocks.size} of {blocks.dtype}, expected {block_count} rotated blocks"
         )
-    if output.dtype != np.float32 or not output.flags.carray:
-        raise InvariantError(f"output of {output.dtype} is not a writable, contiguous array of float32")
+    if (output_type := _find_type_code(output.dtype)) is None or not output.flags.carray:
+        raise InvariantError(
+            f"output of {output.dtype} is not a writable, contiguous array of {' or '.join(VALUE_DTYPE_NAMES)}"
+        )
     _load_kernels().decode_range(
-        _view_input(blocks.ravel().view(np.uint8), np.uint8),
-        _view_input(_flatten_base(base, output.size), np.float32),
-        output.reshape(-1),
+        _view_input(blocks, np.uint8),
+        *_view_values(_check_base(base, output.size)),
+        output.reshape(-1).view(np.uint8),
+        output_type,
+        output.size,
         bit_count,
         derive_sign_bits(seed),
         start,
@@ -106,21 +120,68 @@ def decode_blocks(
     return output
 
 
+def add_rotated_updates(
+    total: NDArray[np.float32],
+    ranges: NDArray[np.int64],
+    updates: NDArray[np.uint8],
+    seeds: Sequence[bytes],
+    factors: Sequence[float],
+) -> None:
+    """Add each row of `updates`, times its factor, to `total`. Each row of `ranges` is a BlockRange.
+
+    The result equals that of `decode_blocks` for each update in turn, but `total` is read from memory once.
+    """
+    byte_offsets, bit_counts, total_starts, element_counts, starts = ranges.T
+    block_counts = count_rotated_blocks(starts % ROTATED_BLOCK_ELEMENTS + element_counts)
+    if (
+        not len(updates) == len(seeds) == len(factors)
+        or (ranges < 0).any()
+        or (byte_offsets + block_counts * (SCALE_BYTES + bit_counts * PLANE_BYTES) > updates.shape[1]).any()
+        or (total_starts + element_counts > total.size).any()
+    ):
+        raise InvariantError(f"ranges do not fit {total.size=}, {updates.shape=} and {len(factors)} factors")
+    sign_bits = np.stack([derive_sign_bits(seed).ravel() for seed in seeds])
+    _load_kernels().add_updates(total, ranges, np.ascontiguousarray(updates), sign_bits, np.array(factors, float))
+
+
+def round_values(values: NDArray[Any], output: NDArray[Any]) -> NDArray[Any]:
+    """Copy `values` to the flat 16-bit `output`, and return it. F32 values get the nearest finite value."""
+    if values.dtype == np.float32 and output.size == values.size:
+        _load_kernels().narrow_range(
+            _view_input(values, np.float32), output.view(np.uint8), _find_type_code(output.dtype)
+        )
+    else:
+        output[:] = values
+    return output
+
+
 @functools.cache
 def _load_kernels() -> ModuleType:
     return importlib.import_module("bodega.codec.kernels")
 
 
-def _flatten_base(base: NDArray[Any] | None, element_count: int) -> NDArray[Any]:
+def _check_base(base: NDArray[Any] | None, element_count: int) -> NDArray[Any]:
     if base is None:
         return _NO_BASE
     if base.size != element_count:
         raise InvariantError(f"base has {base.size} values, expected {element_count}")
-    return base.reshape(-1)
+    return base
+
+
+@functools.cache
+def _find_type_code(dtype: np.dtype[Any]) -> int | None:
+    return VALUE_DTYPE_NAMES.index(dtype.name) if dtype.name in VALUE_DTYPE_NAMES and dtype.isnative else None
+
+
+def _view_values(values: NDArray[Any]) -> tuple[NDArray[np.uint8], int]:
+    """Return the bytes and the type code of `values`, after converting an unsupported dtype to F32."""
+    if (type_code := _find_type_code(values.dtype)) is None:
+        return _view_values(values.astype(np.float32))
+    return _view_input(values, np.uint8), type_code
 
 
 def _view_input(array: NDArray[Any], dtype: type[np.generic]) -> NDArray[Any]:
-    """Return `array` as contiguous and read-only, so that each kernel is compiled for one signature."""
-    view = np.ascontiguousarray(array, dtype).view()
+    """Reinterpret `array` as flat and read-only, so that each kernel is compiled for one signature."""
+    view = np.asarray(array).ravel().view(dtype)
     view.setflags(write=False)
     return view
