@@ -6,7 +6,7 @@ import contextlib
 import numpy as np
 import pytest
 
-from bodega.aggregation.slice_worker import SliceWorker
+from bodega.aggregation.update_reader import UpdateReader
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME
 from bodega.client.models.model_export import export_model
 from bodega.protocol.errors import InputError, NotFoundError
@@ -87,14 +87,14 @@ async def test_waiting_member_frees_its_claims_and_trains_them_after_the_outage(
 
 @simulate(node_count=1)
 async def test_export_waits_while_one_slow_version_advances(harness, monkeypatch, tmp_path):
-    read_update = SliceWorker._read_update
+    read_update = UpdateReader._plan_read
 
-    async def read_update_slowly(worker, update, index):
+    async def read_update_slowly(reader, update, index):
         await asyncio.sleep(15 * update.update_number)
-        return await read_update(worker, update, index)
+        return await read_update(reader, update, index)
 
-    monkeypatch.setattr(SliceWorker, "_read_update", read_update_slowly)
-    monkeypatch.setattr("bodega.aggregation.slice_worker.compute_batch_size", lambda _: 1)
+    monkeypatch.setattr(UpdateReader, "_plan_read", read_update_slowly)
+    monkeypatch.setattr("bodega.aggregation.update_reader.compute_batch_size", lambda _: 1)
     get_aggregator(harness).kill()
     async with harness.create_client(create_texts(16)) as client:
         await harness.train_all(client, max_records=4)

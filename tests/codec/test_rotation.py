@@ -5,9 +5,10 @@ import ml_dtypes
 import numpy as np
 import pytest
 
-from bodega.codec.rotation import decode_blocks, encode_blocks
+from bodega.codec.rotation import decode_blocks, encode_blocks, round_values
 from bodega.protocol.errors import InvariantError
 from bodega.protocol.rotated_blocks import MAX_SCALE, ROTATED_DTYPES, compute_rotated_norm
+from bodega.protocol.tensors import get_dtype
 
 SEED = b"seed"
 MIN_SQUARED_ERRORS = {1: 0.3634, 2: 0.1188, 3: 0.03744, 4: 0.01154}  # Max, 1960, for uniform quantizers.
@@ -140,3 +141,19 @@ def test_sizes_are_checked_before_a_kernel_runs():
         decode_values(blocks, 256, start=1)
     with pytest.raises(InvariantError, match="base has 3 values"):
         decode_values(blocks, 256, base=create_values(3))
+
+
+@pytest.mark.parametrize(("dtype_name", "max_bits"), [("F16", 0x7BFF), ("BF16", 0x7F7F)])
+def test_16_bit_conversions_match_numpy_for_every_value_and_tie(dtype_name, max_bits):
+    narrow = np.arange(max_bits + 1, dtype=np.uint16).view(get_dtype(dtype_name))
+    wide = narrow.astype(np.float32)
+    ties = wide[:-1] + np.diff(wide) / 2
+    values = np.concatenate(
+        [wide, ties, np.nextafter(ties, 0), np.nextafter(ties, np.inf), np.float32([3.4e38])]
+    )
+    zero_blocks = encode_blocks(np.zeros_like(wide), 2, b"seed", is_unbiased=True)
+    for apply_sign in (np.positive, np.negative):
+        expected = apply_sign(values.clip(max=wide[-1])).astype(narrow.dtype)
+        assert round_values(apply_sign(values), np.empty_like(expected)).tobytes() == expected.tobytes()
+        decoded = decode_blocks(zero_blocks, b"seed", np.empty_like(wide), base=apply_sign(narrow))
+        np.testing.assert_array_equal(decoded, apply_sign(wide))

@@ -204,7 +204,7 @@ class Aggregator:
             base.version + 1 if base else 0,
             updates[-1].update_number if updates else 0,
             slices,
-            base.anchor if base else None,
+            base,
         )
         request.mark = state.mark
         self._newest_version = await call_ledger(self._router, request, RECEIPT_TIMEOUT_SECONDS)

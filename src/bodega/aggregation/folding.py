@@ -23,7 +23,7 @@ from numpy.typing import NDArray
 
 from bodega.aggregation import outer_step, step_kernels
 from bodega.aggregation.block_kernel import add_quantized_range
-from bodega.codec.rotation import decode_blocks
+from bodega.codec.rotation import add_rotated_updates, decode_blocks
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.quantization import Deltas, QuantizedRange
@@ -36,10 +36,10 @@ Array: TypeAlias = NDArray[Any]
 _BLOCK_ELEMENTS = 2**16  # Keeps temporary arrays in the L2 cache.
 # Names in the state. Master weights have their tensor's own name.
 _LOOKAHEAD_NAME = "bodega.lookahead_factor"
-_ROUND_SUM_PREFIX = "bodega.round_sum."
-_MOMENTUM_PREFIX = "bodega.momentum."
+ROUND_SUM_PREFIX = "bodega.round_sum."
+MOMENTUM_PREFIX = "bodega.momentum."
 _REMAINDER_PREFIX = "bodega.remainder."
-_BUFFER_PREFIXES = ("bodega.buffer_start.", "bodega.buffer_mean.", "bodega.buffer_share.")
+BUFFER_PREFIXES = ("bodega.buffer_start.", "bodega.buffer_mean.", "bodega.buffer_share.")
 
 
 class _BufferRound(NamedTuple):
@@ -48,9 +48,33 @@ class _BufferRound(NamedTuple):
     share: Array  # Their sum of shares, as one element.
 
 
+class StepFactors(NamedTuple):
+    """The coefficients with which a round's sum and momentum are in the weights."""
+
+    sum_factor: float
+    momentum_factor: float  # NaN if beta has changed, so that no such coefficients exist.
+    beta: float
+
+
+class RotatedLayout(NamedTuple):
+    """Maps the rotated blocks of a slice of an update to one flat array of all values of that slice."""
+
+    block_ranges: NDArray[np.int64]  # Each row is a BlockRange.
+    total_ranges: dict[str, slice]  # Of the rotated tensors, by name.
+    element_count: int
+
+
+class RotatedSlice(NamedTuple):
+    layout: RotatedLayout
+    buffer: NDArray[np.uint8]
+    byte_offset: int
+    seed: bytes
+
+
 class SliceUpdate(NamedTuple):
     tensors: Deltas  # Empty if the update is lost.
     buffer_names: Collection[str]  # These tensors hold values instead of deltas.
+    rotated: RotatedSlice | None = None  # Only in a `mean` run: the deltas that are not in `tensors`.
 
 
 def list_weights(updates: Sequence[AcceptedUpdate], aggregation: Aggregation) -> list[UpdateWeight | None]:
@@ -81,32 +105,34 @@ class UpdateAccumulator:
         }
         self._last_weight: UpdateWeight | None = None
         self._unapplied_share = 0.0  # Of the updates in the float tensors' totals.
+        self._momentum_factor = 0.0
+        # Consecutive updates with one layout and one buffer are added to `_rotated_total` by one kernel call.
+        self._queued_updates: list[tuple[RotatedSlice, float]] = []
+        self._rotated_total: NDArray[np.float32] | None = None
+        self._rotated_ranges: dict[str, slice] = {}
 
     def add_updates(self, updates: Sequence[SliceUpdate], weights: Sequence[UpdateWeight | None]) -> None:
-        for update, weight in zip(updates, weights, strict=True):
-            self.add_update(update.tensors, weight, update.buffer_names)
+        """Each weight is None in a `sum` run."""
+        with np.errstate(over="ignore", under="ignore", invalid="ignore"):
+            for update, weight in zip(updates, weights, strict=True):
+                if weight is None:
+                    self._add_deltas(update._replace(buffer_names=()), None)
+                else:
+                    self._add_weighted_update(update, weight)
+        self._add_queued_updates()
 
     def add_update(
         self, tensors: Deltas, weight: UpdateWeight | None, buffer_names: Collection[str] = ()
     ) -> None:
-        """`weight` is None in a `sum` run."""
-        with np.errstate(over="ignore", under="ignore", invalid="ignore"):
-            if weight is None:
-                self._add_deltas(tensors, None, ())
-                return
-            last_weight = self._last_weight
-            if last_weight and outer_step.get_momentum(last_weight) != outer_step.get_momentum(weight):
-                self._apply_totals(last_weight)
-            self._add_deltas(tensors, weight.share * weight.clip_factor, buffer_names)
-            for name in buffer_names:
-                if name in self._floats and name in tensors:
-                    self._floats[name].add_buffer_values(np.asarray(tensors[name]), weight)
-            self._last_weight = weight
-            self._unapplied_share += weight.share
-            if weight.ends_round:
-                self._apply_totals(weight)
-                for tensor in self._floats.values():
-                    tensor.end_buffer_round()
+        self.add_updates([SliceUpdate(tensors, buffer_names)], [weight])
+
+    def get_step_factors(self) -> StepFactors:
+        """The momentum's factor covers only this version's updates."""
+        weight = self._last_weight
+        beta, lookahead_factor = (
+            (outer_step.get_momentum(weight), weight.lookahead_factor) if weight else (0.0, 0.0)
+        )
+        return StepFactors(1 + beta + lookahead_factor, self._momentum_factor, beta)
 
     def compute_version(self) -> tuple[Tensors, Tensors]:
         """Return the next model and its state. This uses up the accumulator."""
@@ -120,17 +146,59 @@ class UpdateAccumulator:
             model |= {name: tensor.compute_values(state) for name, tensor in self._integers.items()}
         return model, state
 
-    def _add_deltas(self, tensors: Deltas, factor: float | None, buffer_names: Collection[str]) -> None:
-        for name, delta in tensors.items():
+    def _add_weighted_update(self, update: SliceUpdate, weight: UpdateWeight) -> None:
+        last_weight = self._last_weight
+        if last_weight and outer_step.get_momentum(last_weight) != outer_step.get_momentum(weight):
+            self._apply_totals(last_weight)
+            self._momentum_factor = np.nan
+        self._add_deltas(update, weight.share * weight.clip_factor)
+        for name in update.buffer_names:
+            if name in self._floats and name in update.tensors:
+                self._floats[name].add_buffer_values(np.asarray(update.tensors[name]), weight)
+        self._last_weight = weight
+        self._unapplied_share += weight.share
+        if weight.ends_round:
+            self._apply_totals(weight)
+            for tensor in self._floats.values():
+                tensor.end_buffer_round()
+
+    def _add_deltas(self, update: SliceUpdate, factor: float | None) -> None:
+        for name, delta in update.tensors.items():
             if name in self._integers:
                 self._integers[name].add_delta(np.asarray(delta), factor)
-            elif name not in buffer_names:
+            elif name not in update.buffer_names:
                 self._floats[name].add_delta(delta, factor)
+        if rotated := update.rotated:
+            first = self._queued_updates[0][0] if self._queued_updates else rotated
+            if rotated.layout is not first.layout or rotated.buffer is not first.buffer:
+                self._add_queued_updates()
+            self._queued_updates.append((rotated, 1.0 if factor is None else factor))
+
+    def _add_queued_updates(self) -> None:
+        if not self._queued_updates:
+            return
+        updates, factors = zip(*self._queued_updates, strict=True)
+        (layout, *_), (buffer, *_), byte_offsets, seeds = zip(*updates, strict=True)
+        if self._rotated_total is None:
+            self._rotated_total = np.zeros(layout.element_count, np.float32)
+        add_rotated_updates(self._rotated_total, layout.block_ranges, buffer, byte_offsets, seeds, factors)
+        self._rotated_ranges |= layout.total_ranges
+        self._queued_updates = []
+
+    def _distribute_rotated_total(self) -> None:
+        self._add_queued_updates()
+        if self._rotated_total is not None:
+            for name, indexes in self._rotated_ranges.items():
+                self._floats[name].take_total(self._rotated_total[indexes])
+            self._rotated_total, self._rotated_ranges = None, {}
 
     def _apply_totals(self, weight: UpdateWeight) -> None:
+        self._distribute_rotated_total()
         if self._unapplied_share:
+            beta = outer_step.get_momentum(weight)
             for tensor in self._floats.values():
-                tensor.apply_total(outer_step.get_momentum(weight), self._unapplied_share, weight.ends_round)
+                tensor.apply_total(beta, self._unapplied_share, weight.ends_round)
+            self._momentum_factor += beta * self._unapplied_share
             self._unapplied_share = 0.0
 
 
@@ -144,10 +212,9 @@ class _FloatTensor:
         weights, master_dtype = state.get(name, values), np.float64 if values.itemsize == 8 else np.float32
         self._weights: Array = weights.astype(master_dtype)
         self._total: Array | None = None  # Of the deltas that are not in `_weights` yet.
-        # These two are only read. The momentum lasts a round, and a view would keep the whole state alive.
-        self._round_sum, momentum = state.get(_ROUND_SUM_PREFIX + name), state.get(_MOMENTUM_PREFIX + name)
-        self._momentum = momentum if momentum is None or momentum.flags.owndata else momentum.copy()
-        parts = [state[prefix + name] for prefix in _BUFFER_PREFIXES if prefix + name in state]
+        self._round_sum = state.get(ROUND_SUM_PREFIX + name)  # This and the momentum are only read.
+        self._momentum = state.get(MOMENTUM_PREFIX + name)
+        parts = [state[prefix + name] for prefix in BUFFER_PREFIXES if prefix + name in state]
         self._buffer_round = _BufferRound(*parts) if parts else None
         self._add_lookahead(state, sign=-1)
 
@@ -159,6 +226,10 @@ class _FloatTensor:
             _add_blocks(self._total, self._name, delta, 1.0 if factor is None else factor)
         else:
             _add_product(self._total, delta, factor)
+
+    def take_total(self, total: Array) -> None:
+        """Add a sum of weighted deltas, which may be overwritten."""
+        self._total = total if self._total is None else np.add(self._total, total, out=self._total)
 
     def add_buffer_values(self, values: Array, weight: UpdateWeight) -> None:
         """After the first round, the previous round's mean stands for the shares that are still missing."""
@@ -189,10 +260,10 @@ class _FloatTensor:
 
     def compute_values(self, state: Tensors) -> Array:
         """Add this tensor's part to `state`."""
-        for prefix, array in ((_ROUND_SUM_PREFIX, self._round_sum), (_MOMENTUM_PREFIX, self._momentum)):
+        for prefix, array in ((ROUND_SUM_PREFIX, self._round_sum), (MOMENTUM_PREFIX, self._momentum)):
             if array is not None:
                 state[prefix + self._name] = array
-        for prefix, array in zip(_BUFFER_PREFIXES, self._buffer_round or (), strict=False):
+        for prefix, array in zip(BUFFER_PREFIXES, self._buffer_round or (), strict=False):
             state[prefix + self._name] = array
         self._add_lookahead(state, sign=1)
         if self._total is not None:
@@ -207,10 +278,7 @@ class _FloatTensor:
             step_kernels.add_to_weights(self._weights, self._view_input(self._round_sum), factor, self._limit)
 
     def _view_input(self, array: Array | None) -> Array:
-        """Return a read-only view, which is empty for None, so that a kernel has one signature per dtype."""
-        view = self._weights[:0] if array is None else array.view()
-        view.setflags(write=False)
-        return view
+        return view_read_only(self._weights[:0] if array is None else array)
 
 
 class _IntegerTensor:
@@ -240,6 +308,13 @@ class _IntegerTensor:
                 self._values[:] = np.clip(self._values + rounded, bounds.min, bounds.max)
             state[self._remainder_name] = self._remainder - rounded
         return self._values
+
+
+def view_read_only(array: Array) -> Array:
+    """Kernels take their inputs in this form, so that each has one signature per dtype."""
+    view = array.view()
+    view.setflags(write=False)
+    return view
 
 
 @functools.cache

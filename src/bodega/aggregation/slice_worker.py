@@ -1,30 +1,29 @@
 """Computes slices of model versions, with memory in proportion to a slice."""
 
 import asyncio
-import collections
+import contextlib
 import functools
+import itertools
 import mmap
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import NamedTuple
 
 from bodega.aggregation.anchor_writer import AnchorWriter
-from bodega.aggregation.folding import SliceUpdate, UpdateAccumulator, list_weights
+from bodega.aggregation.folding import UpdateAccumulator, list_weights
 from bodega.aggregation.progress_reporter import ProgressReporter
-from bodega.protocol.aggregator_messages import FoldedSlice, FoldSlice
-from bodega.protocol.blob_sizes import compute_batch_size, estimate_update_bytes
-from bodega.protocol.blobs import BlobKind, UploadedBlob, format_model_blob_name
+from bodega.aggregation.round_state import StoredState, join_state, split_state
+from bodega.aggregation.update_reader import UpdateReader
+from bodega.protocol.aggregator_messages import AnchorAction, FoldedSlice, FoldSlice
+from bodega.protocol.blobs import BlobKind, BlobLocation, UploadedBlob, format_model_blob_name
 from bodega.protocol.buffers import BlobData
-from bodega.protocol.encodings import find_rounded_names, get_upload_encoding
+from bodega.protocol.encodings import find_rounded_names
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
-from bodega.protocol.manifest import Aggregation
-from bodega.protocol.quantization import Deltas, QuantizedRange
 from bodega.protocol.run_parameters import check_aggregation
 from bodega.protocol.slices import ModelLayout
 from bodega.protocol.tensors import (
-    TensorBuffer,
     Tensors,
-    parse_header,
+    decode_tensors,
     view_file,
     view_tensors,
 )
@@ -37,16 +36,14 @@ from bodega.transport.uploads import upload_blob
 # Some slices are folded while others wait for the stores. At least two are in progress.
 _MAX_CONCURRENT_SLICES = 4
 _MAX_CONCURRENT_BYTES = 64 * 2**20
-_PREFETCHED_BYTES = 16 * 2**20  # Of updates, per slice, but at least two batches.
-_MAX_PREFETCHED_BATCHES = 16
 _MAX_CACHE_BYTES = 256 * 2**20
 
 
 class _CachedSlice(NamedTuple):
-    digests: tuple[bytes, bytes | None]  # Of the weights and of the state.
+    digests: list[bytes | None]  # Of the weights, the state and the round state.
     byte_count: int
     model: Tensors
-    state: Tensors
+    state: StoredState
 
 
 class SliceWorker:
@@ -59,13 +56,7 @@ class SliceWorker:
         self._unverified_digest = context.config.manifest.initial_model_digest
         self._aggregation = context.config.manifest.aggregation
         self._rounded_names = find_rounded_names(self.layout.schema, context.config.manifest)
-        update_byte_count = estimate_update_bytes(context.config.model_schema)
-        self._batch_size = compute_batch_size(update_byte_count) if len(self.layout.slices) == 1 else 1
-        upload_byte_count = estimate_update_bytes(
-            self.layout.schema, get_upload_encoding(context.config.manifest)
-        )
-        batch_byte_count = self._batch_size * upload_byte_count // len(self.layout.slices)
-        self._prefetch_count = min(max(2, _PREFETCHED_BYTES // batch_byte_count), _MAX_PREFETCHED_BATCHES)
+        self._updates = UpdateReader(self._reader, self.layout, self._aggregation)
         self._node = context.config.name
         self.slot_count = min(
             max(2, _MAX_CONCURRENT_BYTES // self.layout.slice_byte_count), _MAX_CONCURRENT_SLICES
@@ -88,101 +79,114 @@ class SliceWorker:
             on_progress = functools.partial(record_position, kind)
             return await upload_blob(self._router, name, data, digest, self._node, on_progress)
 
+        async def upload_state(tensors: Tensors) -> UploadedBlob | None:
+            return await upload_slice(BlobKind.STATE, view_file(tensors)) if tensors else None
+
         async with self._slots:
             if base is None:
-                model, state = self.layout.select_slice(index, await self._map_initial_model()), Tensors()
+                model = self.layout.select_slice(index, await self._map_initial_model())
+                state, kept_digest = StoredState({}, {}), None
             else:
-                accumulator = await asyncio.to_thread(UpdateAccumulator, *await self._read_base(base, index))
-                await self._add_updates(
-                    accumulator, request.updates, index, functools.partial(record_position, "fold")
+                positions = itertools.count()
+                model, state, kept_digest = await self._compute_slice(
+                    request, base, lambda: record_position("fold", next(positions))
                 )
-                model, state = await asyncio.to_thread(accumulator.compute_version)
             rounded_blob = difference_blobs = None
-            weights_blob = await upload_slice(BlobKind.MODEL, self.layout.encode_slice(index, model))
-            state_blob = await upload_slice(BlobKind.STATE, view_file(state)) if state else None
-            if request.anchor_action:
-                difference_blobs = await self._anchors.write_blobs(request, model, upload_slice)
-            elif self._rounded_names:
-                data = await asyncio.to_thread(
-                    self.layout.encode_rounded_slice, index, model, self._rounded_names
-                )
-                rounded_blob = await upload_slice(BlobKind.ROUNDED, data)
-        byte_count = weights_blob.byte_count + (state_blob.byte_count if state_blob else 0)
+            uploads = (
+                asyncio.create_task(upload_slice(BlobKind.MODEL, self.layout.encode_slice(index, model))),
+                asyncio.create_task(upload_state(state.version_state)),
+                asyncio.create_task(upload_state({} if kept_digest else state.round_state)),
+            )
+            try:
+                if request.anchor_action:
+                    difference_blobs = await self._anchors.write_blobs(request, model, upload_slice)
+                elif self._rounded_names:
+                    data = await asyncio.to_thread(
+                        self.layout.encode_rounded_slice, index, model, self._rounded_names
+                    )
+                    rounded_blob = await upload_slice(BlobKind.ROUNDED, data)
+                weights_blob, state_blob, round_blob = await asyncio.gather(*uploads)
+            finally:
+                cancel_futures(uploads)
+        byte_count = sum(values.nbytes for tensors in (model, *state) for values in tensors.values())
         if byte_count + sum(cached.byte_count for cached in self._cache.values()) <= _MAX_CACHE_BYTES:
-            digests = (weights_blob.digest, state_blob.digest if state_blob else None)
+            round_digest = round_blob.digest if round_blob else kept_digest
+            digests = [weights_blob.digest, state_blob.digest if state_blob else None, round_digest]
             self._cache[index] = _CachedSlice(digests, byte_count, model, state)
-        return FoldedSlice(weights_blob, state_blob, rounded_blob, difference_blobs)
+        return FoldedSlice(
+            weights_blob, state_blob, rounded_blob, difference_blobs, round_blob, bool(kept_digest)
+        )
 
-    async def _read_base(self, base: ModelVersion, index: int) -> tuple[Tensors, Tensors]:
+    async def _compute_slice(
+        self, request: FoldSlice, base: ModelVersion, on_progress: Callable[[], None]
+    ) -> tuple[Tensors, StoredState, bytes | None]:
+        """Return the weights, the state, and the digest of the base's round state if that is kept."""
+        index = request.slice_index
+        round_location = next(
+            (part.location for part in base.round_states if part.slice_index == index), None
+        )
+        model, base_state = await self._read_base(base, index, round_location)
+        accumulator = await asyncio.to_thread(lambda: UpdateAccumulator(model, join_state(model, base_state)))
+        await self._add_updates(accumulator, request.updates, index, on_progress)
+
+        def compute_version() -> tuple[Tensors, StoredState]:
+            weights, state = accumulator.compute_version()
+            if request.anchor_action is None:  # An aggregator of release 0.4.0 may read this state.
+                return weights, StoredState(state, {})
+            reusable_state = base_state if request.anchor_action == AnchorAction.KEEP else None
+            return weights, split_state(weights, state, accumulator.get_step_factors(), reusable_state)
+
+        model, state = await asyncio.to_thread(compute_version)
+        is_kept = state.round_state is base_state.round_state
+        return model, state, round_location.digest if round_location and is_kept else None
+
+    async def _read_base(
+        self, base: ModelVersion, index: int, round_location: BlobLocation | None
+    ) -> tuple[Tensors, StoredState]:
         """Return the slice's weights and state."""
-        cached = self._cache.pop(index, None)
+        cached, read_blob = self._cache.pop(index, None), self._reader.blob_reader.read_blob
         is_sliced = len(base.slices) == len(self.layout.slices)  # Format 1 stored a model as one blob.
-        if (
-            cached
-            and is_sliced
-            and cached.digests == (base.slices[index].digest, base.slices[index].state_digest)
-        ):
-            return cached.model, cached.state
+        if cached and is_sliced:
+            part, round_digest = base.slices[index], round_location.digest if round_location else None
+            if cached.digests == [part.digest, part.state_digest, round_digest]:
+                return cached.model, cached.state
         model = await self._reader.read_model_slice(self.layout, base, index)
-        location = base.state_locations[index if is_sliced else 0]
-        if location is None:
-            return model, {}
-        if is_sliced:
-            return model, view_tensors(await self._reader.blob_reader.read_blob(location))
-        entries = (await self._reader.read_header(location)).entries
-        ranges = [part for part in self.layout.slices[index] if part.name in entries]
-        return model, await self._reader.read_ranges(location, ranges)
+        if (location := base.state_locations[index if is_sliced else 0]) is None:
+            state = {}
+        elif is_sliced:  # The momentum lasts a round, and a view of it would keep the whole blob in memory.
+            state = await asyncio.to_thread(decode_tensors, await read_blob(location))
+        else:
+            entries = (await self._reader.read_header(location)).entries
+            ranges = [part for part in self.layout.slices[index] if part.name in entries]
+            state = await self._reader.read_ranges(location, ranges)
+        return model, StoredState(
+            state, view_tensors(await read_blob(round_location)) if round_location else {}
+        )
 
     async def _add_updates(
         self,
         accumulator: UpdateAccumulator,
         updates: list[AcceptedUpdate],
         index: int,
-        on_progress: Callable[[int], None],
+        on_progress: Callable[[], None],
     ) -> None:
+        """Add each batch in a worker thread while the next one is read."""
         check_aggregation("node.toml", self._aggregation, updates)
-        weights = list_weights(updates, self._aggregation)
-        batches = [
-            slice(start, start + self._batch_size) for start in range(0, len(updates), self._batch_size)
-        ]
-        reads: collections.deque[asyncio.Task[list[SliceUpdate]]] = collections.deque()
+        weights = iter(list_weights(updates, self._aggregation))
+        additions: list[asyncio.Task[None]] = []
         try:
-            for batch_index, batch in enumerate(batches):
-                on_progress(batch_index)
-                for next_batch in batches[batch_index + len(reads) : batch_index + 1 + self._prefetch_count]:
-                    reads.append(asyncio.create_task(self._read_updates(updates[next_batch], index)))
-                await asyncio.to_thread(accumulator.add_updates, await reads.popleft(), weights[batch])
+            async with contextlib.aclosing(
+                self._updates.iter_batches(updates, index, on_progress)
+            ) as batches:
+                async for batch in batches:
+                    await asyncio.gather(*additions)
+                    batch_weights = list(itertools.islice(weights, len(batch)))
+                    additions = [
+                        asyncio.create_task(asyncio.to_thread(accumulator.add_updates, batch, batch_weights))
+                    ]
+            await asyncio.gather(*additions)
         finally:
-            cancel_futures(reads)
-
-    async def _read_updates(self, updates: Sequence[AcceptedUpdate], index: int) -> list[SliceUpdate]:
-        if self._batch_size == 1:
-            return [await self._read_update(updates[0], index)]
-        locations = [update.location for update in updates]
-        contents = await self._reader.blob_reader.read_small_blobs(locations)
-        return [
-            self._view_update(data)
-            if (data := contents.get(location.key)) and not update.is_lost
-            else await self._read_update(update, index)
-            for update, location in zip(updates, locations, strict=True)
-        ]
-
-    def _view_update(self, data: TensorBuffer) -> SliceUpdate:
-        arrays, header = view_tensors(data), parse_header(data, len(data))
-        tensors: Deltas = {
-            name: QuantizedRange(arrays[name], 0, stop, header.rotation_seed)
-            if arrays[name].dtype.names
-            else arrays[name].reshape(-1)
-            for name, _, stop in self.layout.slices[0]
-        }
-        return SliceUpdate(tensors, header.buffer_names if self._aggregation == Aggregation.MEAN else ())
-
-    async def _read_update(self, update: AcceptedUpdate, index: int) -> SliceUpdate:
-        if update.is_lost:
-            return SliceUpdate({}, ())
-        header = await self._reader.read_header(update.location)
-        tensors = await self._reader.read_deltas(update.location, self.layout.slices[index])
-        return SliceUpdate(tensors, header.buffer_names)
+            cancel_futures(additions)
 
     async def _map_initial_model(self) -> Tensors:
         """The mapping ends with the last view, so its pages do not add up over the slices."""

@@ -43,7 +43,7 @@ def _narrow_to_bf16(bits: Any) -> Any:
 
 @compile_inner_kernel
 def load_values(data: Any, type_code: int, start: int, count: int, buffer: Any) -> Any:
-    """Return a pointer to `count` F32 values of `data` from index `start`. 16-bit ones are put in `buffer`."""
+    """Return a pointer to `count` F32 values of `data` from index `start`. 16-bit ones go to `buffer`."""
     if type_code == F32_CODE:
         values = cast_pointer(get_pointer(data, 4 * start), np.float32)
         prefetch_ahead(values)

@@ -122,7 +122,10 @@ def decode_version(anchor: memoryview, difference: bytes | memoryview) -> Iterat
             yield view_bytes(payload)
             continue
         for offset in range(0, base.size, _PIECE_ELEMENTS):
-            piece, blocks = base[offset : offset + _PIECE_ELEMENTS], payload[offset // ROTATED_BLOCK_ELEMENTS :]
+            piece, blocks = (
+                base[offset : offset + _PIECE_ELEMENTS],
+                payload[offset // ROTATED_BLOCK_ELEMENTS :],
+            )
             output = buffer.view(dtype)[: piece.size]
             yield view_bytes(decode_blocks(blocks, seed, output, base=piece, start=start + offset))
 

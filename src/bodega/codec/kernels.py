@@ -124,26 +124,29 @@ def narrow_range(values: NDArray[np.float32], output: Bytes, output_type: int) -
 def add_updates(
     total: NDArray[np.float32],
     ranges: NDArray[np.int64],
-    updates: Bytes,
+    data: Bytes,
+    update_offsets: NDArray[np.int64],
     sign_bits: Bytes,
     factors: NDArray[np.float64],
 ) -> None:
-    """`updates` and `sign_bits` have a row per update. See `rotation.BlockRange` for the rows of `ranges`."""
+    """`sign_bits` has a row per update. See `rotation.BlockRange` for the rows of `ranges`."""
     zeros, partial_block = allocate_block(), allocate_block()
     for byte_offset, bit_count, total_start, element_count, start in ranges:
         first_offset, block_size = -(start % ROTATED_BLOCK_ELEMENTS), SCALE_BYTES + bit_count * PLANE_BYTES
         for tile_start in range(first_offset, element_count, _TILE_ELEMENTS):
             tile_stop = min(tile_start + _TILE_ELEMENTS, element_count)
-            tile_byte_offset = byte_offset + (tile_start - first_offset) // ROTATED_BLOCK_ELEMENTS * block_size
+            tile_byte_offset = (
+                byte_offset + (tile_start - first_offset) // ROTATED_BLOCK_ELEMENTS * block_size
+            )
             for row in range(len(factors)):
-                block_offset, sign_offset = row * updates.shape[1] + tile_byte_offset, row * sign_bits.shape[1]
+                block_offset, sign_offset = update_offsets[row] + tile_byte_offset, row * sign_bits.shape[1]
                 for offset in range(tile_start, tile_stop, ROTATED_BLOCK_ELEMENTS):
                     is_partial = offset < 0 or offset + ROTATED_BLOCK_ELEMENTS > element_count
                     target = get_pointer(total, total_start + offset)
                     if row == 0:
                         prefetch_ahead(target)
                     decode_block(
-                        get_pointer(updates, block_offset),
+                        get_pointer(data, block_offset),
                         zeros if is_partial else target,
                         partial_block if is_partial else target,
                         bit_count,
@@ -153,5 +156,7 @@ def add_updates(
                     )
                     block_offset += block_size
                     if is_partial:
-                        for index in range(max(offset, 0), min(offset + ROTATED_BLOCK_ELEMENTS, element_count)):
+                        for index in range(
+                            max(offset, 0), min(offset + ROTATED_BLOCK_ELEMENTS, element_count)
+                        ):
                             total[total_start + index] += partial_block[index - offset]

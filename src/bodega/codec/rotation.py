@@ -34,7 +34,7 @@ _STEPS_BY_BIT_COUNT = np.array([0, *QUANTIZER_STEPS.values()], np.float32)
 class BlockRange(NamedTuple):
     """Consecutive blocks of an update, and the values of a total to which they are added."""
 
-    byte_offset: int  # Of the block that contains value `start`.
+    byte_offset: int  # In the update, of the block that contains value `start`.
     bit_count: int
     total_start: int
     element_count: int
@@ -104,7 +104,7 @@ def decode_blocks(
         )
     if (output_type := _find_type_code(output.dtype)) is None or not output.flags.carray:
         raise InvariantError(
-            f"output of {output.dtype} is not a writable, contiguous array of {' or '.join(VALUE_DTYPE_NAMES)}"
+            f"output of {output.dtype} is not a writable, contiguous array of {VALUE_DTYPE_NAMES}"
         )
     _load_kernels().decode_range(
         _view_input(blocks, np.uint8),
@@ -123,25 +123,34 @@ def decode_blocks(
 def add_rotated_updates(
     total: NDArray[np.float32],
     ranges: NDArray[np.int64],
-    updates: NDArray[np.uint8],
+    data: NDArray[np.uint8],
+    update_offsets: Sequence[int],
     seeds: Sequence[bytes],
     factors: Sequence[float],
 ) -> None:
-    """Add each row of `updates`, times its factor, to `total`. Each row of `ranges` is a BlockRange.
+    """Add each update in `data`, times its factor, to `total`. Each row of `ranges` is a BlockRange.
 
     The result equals that of `decode_blocks` for each update in turn, but `total` is read from memory once.
     """
     byte_offsets, bit_counts, total_starts, element_counts, starts = ranges.T
     block_counts = count_rotated_blocks(starts % ROTATED_BLOCK_ELEMENTS + element_counts)
+    byte_count = data.size - max(update_offsets)
     if (
-        not len(updates) == len(seeds) == len(factors)
+        not len(update_offsets) == len(seeds) == len(factors)
         or (ranges < 0).any()
-        or (byte_offsets + block_counts * (SCALE_BYTES + bit_counts * PLANE_BYTES) > updates.shape[1]).any()
+        or (byte_offsets + block_counts * (SCALE_BYTES + bit_counts * PLANE_BYTES) > byte_count).any()
         or (total_starts + element_counts > total.size).any()
     ):
-        raise InvariantError(f"ranges do not fit {total.size=}, {updates.shape=} and {len(factors)} factors")
+        raise InvariantError(f"ranges do not fit {total.size=}, {data.size=} and {len(factors)} factors")
     sign_bits = np.stack([derive_sign_bits(seed).ravel() for seed in seeds])
-    _load_kernels().add_updates(total, ranges, np.ascontiguousarray(updates), sign_bits, np.array(factors, float))
+    _load_kernels().add_updates(
+        total,
+        ranges,
+        _view_input(data, np.uint8),
+        np.array(update_offsets),
+        sign_bits,
+        np.array(factors, float),
+    )
 
 
 def round_values(values: NDArray[Any], output: NDArray[Any]) -> NDArray[Any]:

@@ -495,7 +495,7 @@ class LedgerState:
                 f"{model} cannot follow {newest} with {self.live.update_count} accepted updates"
             )
         self.live.model = model
-        self._history.add_model(msgspec.structs.replace(model, anchor=None, differences=()))
+        self._history.add_model(msgspec.structs.replace(model, anchor=None, differences=(), round_states=()))
         if self.live.rule_version >= 4 and newest is not None and not self.live.retained_models:
             # Format 1 published `newest`, and kept no list.
             self.live.retained_models = add_retained_model((), newest)

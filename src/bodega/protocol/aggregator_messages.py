@@ -28,6 +28,8 @@ class FoldedSlice(msgspec.Struct):
     state: UploadedBlob | None
     rounded: UploadedBlob | None
     differences: DifferenceBlobs | None = None  # Also None if the base's anchor is lost.
+    round_state: UploadedBlob | None = None  # A new one.
+    keeps_round_state: bool = False  # That of the base version.
 
 
 class FoldSlice(Request[FoldedSlice]):

@@ -2,6 +2,7 @@
 
 import enum
 import functools
+import itertools
 from typing import Annotated, Any, TypeAlias
 
 import msgspec
@@ -255,6 +256,18 @@ class ModelSlice(msgspec.Struct, frozen=True, array_like=True):
     rounded: StoredSlice | None = None  # The copy that tasks download; see encodings.py.
 
 
+class RoundState(msgspec.Struct, frozen=True, array_like=True):
+    """The part of a slice's state that consecutive versions share; see aggregation/round_state.py."""
+
+    slice_index: Count
+    version: Count  # The model version that it was published with.
+    blob: StoredSlice
+
+    @property
+    def location(self) -> BlobLocation:
+        return self.blob.locate_blob(self.version, BlobKind.STATE)
+
+
 class ModelVersion(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     version: Count  # 0 is the initial model.
     digest: Digest  # Of the only slice, or of the concatenated digests of the slices.
@@ -265,6 +278,7 @@ class ModelVersion(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     # In a run with DIFFERENCE_DOWNLOADS, tasks download these. The ledger's history omits them.
     anchor: Anchor | None = None
     differences: tuple[StoredSlice, ...] = ()  # From each slice of the anchor to that of this version.
+    round_states: tuple[RoundState, ...] = ()  # Oldest first. Only in such a run, and not in the history.
 
     @functools.cached_property
     def weight_locations(self) -> list[BlobLocation]:
@@ -298,6 +312,10 @@ class ModelVersion(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
             self.rounded_locations,
             locate_slices(self.differences, self.version, BlobKind.DIFFERENCE),
             *(self.anchor.list_location_groups() if self.anchor else ()),
+            *(
+                [state.location for state in states]
+                for _, states in itertools.groupby(self.round_states, lambda state: state.version)
+            ),
         ]
 
     @property

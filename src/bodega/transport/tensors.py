@@ -12,15 +12,8 @@ from bodega.protocol.anchors import MAX_STEP_COUNT, Anchor, AnchorStep, StoredSl
 from bodega.protocol.blobs import BlobLocation, UploadedBlob
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.encodings import decode_rounded_slice
-from bodega.protocol.ledger_messages import ModelSlice, ModelVersion, PublishModelVersion
+from bodega.protocol.ledger_messages import ModelSlice, ModelVersion, PublishModelVersion, RoundState
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
-from bodega.protocol.quantization import (
-    BLOCK_DTYPES,
-    Deltas,
-    QuantizedRange,
-    count_blocks,
-    get_block_size,
-)
 from bodega.protocol.slices import ModelLayout, TensorRange
 from bodega.protocol.store_messages import BlobChunk, BlobKey
 from bodega.protocol.tensors import Header, HeaderEntry, Tensors, get_dtype, parse_header, read_header_length
@@ -34,8 +27,21 @@ _MAX_CACHED_HEADERS = 8192
 
 
 def create_publication(
-    version: int, last_update_number: int, parts: Sequence[FoldedSlice], base_anchor: Anchor | None = None
+    version: int, last_update_number: int, parts: Sequence[FoldedSlice], base: ModelVersion | None = None
 ) -> PublishModelVersion:
+    base_anchor = base.anchor if base else None
+    round_states = [
+        *(
+            state
+            for state in (base.round_states if base else ())
+            if parts[state.slice_index].keeps_round_state
+        ),
+        *(
+            RoundState(index, version, _describe_blob(part.round_state))
+            for index, part in enumerate(parts)
+            if part.round_state
+        ),
+    ]
     slices = tuple(
         ModelSlice(
             part.weights.digest,
@@ -57,6 +63,7 @@ def create_publication(
         [part.difference for part in blobs],
         [part.anchor for part in blobs],
         [part.step for part in blobs],
+        [part.round_state for part in parts],
     )
     receipts = [upload.receipts for upload in itertools.chain(*uploads) if upload]
     model = ModelVersion(
@@ -66,6 +73,7 @@ def create_publication(
         slices=slices,
         anchor=_describe_new_anchor(version, blobs, base_anchor) or base_anchor,
         differences=_describe_blobs(part.difference for part in blobs),
+        round_states=tuple(round_states),
     )
     return PublishModelVersion(model, receipts)
 
@@ -185,22 +193,6 @@ class TensorReader:
         if len(version.slices) <= 1:  # Format 1 stored every model as one blob, with any header.
             return await self.read_ranges(version.weight_locations[0], layout.slices[index])
         return layout.view_slice(index, await self.blob_reader.read_blob(version.weight_locations[index]))
-
-    async def read_deltas(self, location: BlobLocation, ranges: Sequence[TensorRange]) -> Deltas:
-        """Like `read_ranges` for an update. Of a quantized tensor it reads whole blocks."""
-        _, entries, _, rotation_seed = await self.read_header(location)
-        quantized_ranges = [part for part in ranges if entries[part.name].dtype in BLOCK_DTYPES]
-        stored_ranges = {part.name: part for part in ranges} | {
-            name: TensorRange(
-                name, start // get_block_size(entries[name].dtype), count_blocks(stop, entries[name].dtype)
-            )
-            for name, start, stop in quantized_ranges
-        }
-        tensors = await self.read_ranges(location, list(stored_ranges.values()))
-        return tensors | {
-            name: QuantizedRange(tensors[name], start, stop - start, rotation_seed)
-            for name, start, stop in quantized_ranges
-        }
 
     async def read_ranges(self, location: BlobLocation, ranges: Sequence[TensorRange]) -> Tensors:
         """Return a flat, writable array for each range of a safetensors blob, in the blob's dtype."""

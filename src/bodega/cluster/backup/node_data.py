@@ -259,4 +259,8 @@ def _assign_stores(model: ModelVersion, topology: Topology) -> ModelVersion:
         )
         anchor = Anchor(anchor.version, assign_slices(anchor.slices, anchor.version, BlobKind.ANCHOR), steps)
     differences = assign_slices(model.differences, model.version, BlobKind.DIFFERENCE)
-    return replace(model, slices=slices, anchor=anchor, differences=differences)
+    round_states = tuple(
+        replace(state, blob=replace(state.blob, receipt_stores=choose_stores(state.location)))
+        for state in model.round_states
+    )
+    return replace(model, slices=slices, anchor=anchor, differences=differences, round_states=round_states)

@@ -1,0 +1,87 @@
+import asyncio
+import collections
+import types
+
+import numpy as np
+import pytest
+
+from bodega.aggregation import update_reader
+from bodega.aggregation.folding import UpdateAccumulator
+from bodega.codec.deltas import decode_delta, encode_delta
+from bodega.protocol import slices
+from bodega.protocol.blobs import BlobLocation
+from bodega.protocol.manifest import Aggregation, Encoding
+from bodega.protocol.store_messages import BlobChunk
+from bodega.protocol.tensors import describe_tensors, view_update
+from bodega.transport.tensors import TensorReader
+from tests.aggregation.test_folding import create_rounds
+
+MODEL = {
+    "a": np.zeros(70_001, np.float32),
+    "b": np.zeros(3, np.float32),
+    "c": np.zeros((3, 100), np.float32),
+    "d": np.zeros(40_000, np.float32),
+    "empty": np.zeros(0, np.float32),
+    "wide": np.zeros(5),
+}
+SCHEMA = describe_tensors(MODEL)
+
+
+class MemoryBlobReader:
+    def __init__(self):
+        self.blobs, self.header_read_counts = {}, collections.Counter()
+
+    async def read_prefix(self, location, byte_count):
+        self.header_read_counts[location] += 1
+        await asyncio.sleep(0)
+        return BlobChunk(len(self.blobs[location]), self.blobs[location][:byte_count])
+
+    async def iter_chunks(self, ranges):
+        for location, start, stop in ranges:
+            yield BlobChunk(len(self.blobs[location]), self.blobs[location][start:stop])
+
+
+def create_update(blob_reader, number, encoding):
+    """Return the accepted update and its decoded deltas. Without `encoding` it is lost."""
+    random, seed, tensors = np.random.default_rng(number), bytes([number]), {}
+    for name, values in MODEL.items() if encoding else ():
+        delta = random.normal(size=values.shape).astype(values.dtype)
+        tensors[name] = encode_delta(name, delta, SCHEMA[name], encoding, seed)
+    location = BlobLocation(f"update.1.{number}", seed)
+    blob_reader.blobs[location] = bytes(view_update(tensors, seed * number, (), seed))
+    deltas = {name: decode_delta(name, data, MODEL[name].size, seed) for name, data in tensors.items()}
+    return types.SimpleNamespace(location=location, is_lost=encoding is None), deltas
+
+
+@pytest.mark.parametrize("slice_bytes", [2**17, 2**23])
+def test_batches_of_mixed_encodings_fold_like_their_decoded_deltas(monkeypatch, slice_bytes):
+    monkeypatch.setattr(slices, "MIN_SLICE_BYTES", slice_bytes)
+    layout, tensor_reader = slices.ModelLayout(SCHEMA), TensorReader(None)
+    tensor_reader.blob_reader = blob_reader = MemoryBlobReader()
+    encodings = [*[Encoding.ROTATED2] * 5, None, Encoding.ROTATED4, Encoding.EXACT, Encoding.INT4] * 2
+    updates, deltas = zip(*(create_update(blob_reader, *item) for item in enumerate(encodings)), strict=True)
+    weights = create_rounds([0.25] * 4, 5)[: len(updates)]
+    reader = update_reader.UpdateReader(tensor_reader, layout, Aggregation.MEAN)
+
+    async def fold_slice(index):
+        accumulator, remaining_weights = (
+            UpdateAccumulator(layout.select_slice(index, MODEL), {}),
+            iter(weights),
+        )
+        async for batch in reader.iter_batches(updates, index, lambda: None):
+            accumulator.add_updates(batch, [next(remaining_weights) for _ in batch])
+        return accumulator.compute_version()[0]
+
+    async def fold_slices():
+        return await asyncio.gather(*map(fold_slice, range(len(layout.slices))))
+
+    reference = UpdateAccumulator({name: values.ravel() for name, values in MODEL.items()}, {})
+    for delta, weight in zip(deltas, weights, strict=True):
+        reference.add_update(delta, weight)
+    expected, results = reference.compute_version()[0], asyncio.run(fold_slices())
+    for index, result in enumerate(results):
+        for name, values in layout.select_slice(index, expected).items():
+            np.testing.assert_allclose(result[name], values, atol=1e-5)
+    assert set(blob_reader.header_read_counts.values()) == {1}
+    monkeypatch.setattr(update_reader, "_BATCH_BYTES", 1)
+    np.testing.assert_equal(asyncio.run(fold_slices()), results)
