@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import contextlib
 import errno
 
 import numpy as np
@@ -20,6 +21,8 @@ from bodega.protocol.manifest import Aggregation
 from bodega.protocol.store_messages import BlobChunk, ReadChunk
 from bodega.protocol.tensors import encode_tensors, get_dtype
 from bodega.simulation.deterministic import cluster
+from bodega.simulation.history.mean_model import replay_mean
+from bodega.transport.accepted_updates import list_updates
 from tests.client.simulated import create_texts, simulate
 
 RANDOM = np.random.default_rng(0)
@@ -379,3 +382,36 @@ async def test_a_long_task_leaves_a_constant_tensor_exact(harness, monkeypatch):
     model = await model_copy.fetch_model(harness.cluster.router, None, result.update_number, is_exact=True)
     assert model.last_update_number == 9
     np.testing.assert_array_equal(model.tensors["lora_a"], INITIAL["lora_a"])
+
+
+@simulate(aggregation=Aggregation.MEAN)
+async def test_versions_share_a_round_state_that_stores_keep_and_repair(harness):
+    """Five members train at once, and each submission after the first finds aggregators without a cache."""
+    router, delta, versions = harness.cluster.router, create_delta(0), []
+    async with contextlib.AsyncExitStack() as stack:
+        clients = [harness.create_client(create_texts(1, str(index))) for index in range(5)]
+        iterators = [(await stack.enter_async_context(client)).iter_tasks(1) for client in clients]
+        tasks = [await anext(iterator) for iterator in iterators]
+        for task in tasks:
+            await task.load_model()
+            await harness.train_task(task)
+            task.add_trained_tokens(128)
+        for task in tasks:
+            await asyncio.sleep(10)  # The stores delete superseded versions.
+            for name in router.topology.get_process_names("aggregator"):
+                harness.cluster.servers[name].kill()
+                harness.cluster.servers[name].start()
+            versions.append(await fetch_newest_version(harness, (await task.submit(delta)).update_number))
+            for state in versions[-1].round_states[:1]:
+                key, stores = state.location.key, list_services(harness, "store")
+                store = next(store for store in stores if key in store._index.blobs)
+                store._collector.delete_blob(key)
+                await harness.wait_until(lambda key=key, store=store: key in store._index.blobs)
+    assert versions[0].round_states
+    assert versions[2].round_states == versions[0].round_states
+    updates = await list_updates(router, 0, len(tasks))
+    expected_change = replay_mean(
+        delta["lora_a"].shape, updates, [delta["lora_a"].astype(float)] * len(tasks), versions
+    )
+    exact = await model_copy.fetch_model(router, None, is_exact=True)
+    np.testing.assert_allclose(exact.tensors["lora_a"] - INITIAL["lora_a"], expected_change, atol=2e-6)

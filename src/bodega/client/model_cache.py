@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from bodega.client.models.anchor_cache import AnchorCache
+from bodega.client.models.file_pool import ModelFilePool
 from bodega.client.models.model_copy import Model, fetch_version, wait_for_base_version
 from bodega.protocol.errors import BodegaError, NotFoundError
 from bodega.protocol.ledger_messages import GetModelVersion, GetRebaseVersion, ModelVersion, Verdict
@@ -46,6 +47,7 @@ class ModelCache:
         self._router = router
         self._directory = directory
         self._anchors = AnchorCache(router, directory)
+        self._files = ModelFilePool(directory)
         self._anchor_follower: asyncio.Task[None] | None = None  # From a task's start to the next download.
         self._is_model_reused = False  # A task got it because a prefetch was late.
         self._download_seconds = 0.0
@@ -143,7 +145,9 @@ class ModelCache:
             self._anchor_follower.cancel()
 
     async def _fetch_version(self, version: ModelVersion) -> Model:
-        return await fetch_version(self._router, self._directory, version, self.model, False, self._anchors)
+        return await fetch_version(
+            self._router, self._directory, version, self.model, False, self._anchors, self._files
+        )
 
     def _schedule_prefetch(self, task_seconds: float) -> None:
         self.cancel_scheduled_prefetch()

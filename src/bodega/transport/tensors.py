@@ -115,7 +115,7 @@ async def download_model(router: Router, version: ModelVersion, is_exact: bool =
 async def download_model_file(
     router: Router, version: ModelVersion, descriptor: int, is_exact: bool = True
 ) -> None:
-    """Like `download_model`, into an empty file, which is not synced."""
+    """Like `download_model`, into a file that is not longer than the model. It is not synced."""
     await _copy_model(
         router, version, is_exact, lambda offset, data, _: Disk().write_at(descriptor, data, offset)
     )

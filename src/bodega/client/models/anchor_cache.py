@@ -121,9 +121,21 @@ class AnchorCache:
         async def finish_slice(
             plan: SlicePlan, data: memoryview, steps: list[memoryview], difference: memoryview | None
         ) -> None:
-            await self._complete_anchor_slice(reader, plan, data, steps)
-            if difference:
-                await run_blocking(decode_slice, plan.slice_index, data, difference)
+            def decode_from_anchor(is_downloaded: bool) -> bool:
+                """Return False if the cached slice does not lead to the target anchor."""
+                if is_downloaded:
+                    self._save_slice(plan, data)
+                elif not self._advance_slice(plan, steps, data):
+                    return False
+                if difference:
+                    decode_slice(plan.slice_index, data, difference)
+                return True
+
+            if not await run_blocking(decode_from_anchor, plan.steps is None):
+                logger.warning("slice %d of the cached anchor does not match its digest", plan.slice_index)
+                async with contextlib.aclosing(reader.iter_chunks([plan.whole])) as whole_chunks:
+                    await _take_blob(whole_chunks, plan.whole, data)
+                await run_blocking(decode_from_anchor, True)
 
         async with self._lock:
             plans = await run_blocking(self._plan_slices, anchor, buffers[0])
@@ -175,18 +187,6 @@ class AnchorCache:
             whole = _create_range(part, anchor.version, BlobKind.ANCHOR)
             plans.append(SlicePlan(index, offsets[index], whole, steps))
         return plans
-
-    async def _complete_anchor_slice(
-        self, reader: BlobReader, plan: SlicePlan, data: memoryview, steps: list[memoryview]
-    ) -> None:
-        """Put the target anchor's slice into `data` and the file. Without `plan.steps`, `data` has it."""
-        if plan.steps is not None:
-            if await run_blocking(self._advance_slice, plan, steps, data):
-                return
-            logger.warning("slice %d of the cached anchor does not match its digest", plan.slice_index)
-            async with contextlib.aclosing(reader.iter_chunks([plan.whole])) as whole_chunks:
-                await _take_blob(whole_chunks, plan.whole, data)
-        await run_blocking(self._save_slice, plan, data)
 
     async def _take_steps(self, chunks: AsyncGenerator[BlobChunk, None], plan: SlicePlan) -> list[memoryview]:
         return [await _take_blob(chunks, step) for step in plan.list_ranges()]

@@ -1,7 +1,6 @@
 """A member's copy of one model version. A large one is in a file, so only the trainer's arrays use memory."""
 
 import asyncio
-import contextlib
 import functools
 import logging
 import mmap
@@ -9,12 +8,13 @@ import tempfile
 import weakref
 from collections.abc import Callable
 from pathlib import Path
-from typing import IO, Any
+from typing import Any
 
 import msgspec
 import numpy.typing as npt
 
 from bodega.client.models.anchor_cache import AnchorCache
+from bodega.client.models.file_pool import ModelFile, ModelFilePool
 from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.ledger_messages import GetAggregationState, GetModelVersion, ModelVersion
 from bodega.protocol.limits import MAX_WAIT_SECONDS
@@ -35,7 +35,7 @@ _MAX_RETRY_SECONDS = 5.0
 
 
 class Model:
-    def __init__(self, published: ModelVersion, data: memoryview, file: IO[bytes] | None = None) -> None:
+    def __init__(self, published: ModelVersion, data: memoryview, file: ModelFile | None = None) -> None:
         self.version = published.version
         self.last_update_number = published.last_update_number
         self.has_anchor = published.anchor is not None
@@ -43,8 +43,6 @@ class Model:
         self.schema = read_schema(data)
         self._file = file
         self._created_arrays: dict[str, list[weakref.ref[npt.NDArray[Any]]]] = {}
-        if file is not None:
-            weakref.finalize(self, file.close)
 
     @functools.cached_property
     def tensors(self) -> Tensors:
@@ -56,7 +54,7 @@ class Model:
         if self._file is None:
             arrays = decode_tensors(self.data)
         else:
-            arrays = view_tensors(mmap.mmap(self._file.fileno(), 0, access=mmap.ACCESS_COPY))
+            arrays = view_tensors(self._file.create_mapping(mmap.ACCESS_COPY))
         for name, array in arrays.items():
             self._created_arrays[name] = list(map(weakref.ref, [*self.list_created_arrays(name), array]))
         return arrays
@@ -112,13 +110,14 @@ async def fetch_version(
     cached_model: Model | None = None,
     is_exact: bool = False,
     anchors: AnchorCache | None = None,
+    files: ModelFilePool | None = None,
 ) -> Model:
     """Return version `newest` or a later one.
 
     Outages are retried for ever. A large model is written to an unlinked file in `directory`. Without
     `is_exact`, the values are those that tasks start from: rounded, or decoded from a difference.
     """
-    anchors = anchors or AnchorCache(router, None)
+    anchors, files = anchors or AnchorCache(router, None), files or ModelFilePool(directory)
     missing_version, is_substituted = None, False
     retry_seconds = _MIN_RETRY_SECONDS
     while True:
@@ -133,7 +132,9 @@ async def fetch_version(
             newest.anchor is not None and newest.version == missing_version and not is_substituted
         )
         try:
-            return await _download_version(router, newest, directory, is_exact or is_substituted, anchors)
+            return await _download_version(
+                router, newest, directory, is_exact or is_substituted, anchors, files
+            )
         except NotFoundError:  # Collected after a newer version was published.
             missing_version = newest.version
             later_version = await router.call_leader(GetModelVersion())
@@ -141,7 +142,12 @@ async def fetch_version(
 
 
 async def _download_version(
-    router: Router, version: ModelVersion, directory: Path | None, is_exact: bool, anchors: AnchorCache
+    router: Router,
+    version: ModelVersion,
+    directory: Path | None,
+    is_exact: bool,
+    anchors: AnchorCache,
+    files: ModelFilePool,
 ) -> Model:
     anchor = None if is_exact else version.anchor
     version = msgspec.structs.replace(version, anchor=anchor)  # For `Model.has_anchor`.
@@ -156,15 +162,12 @@ async def _download_version(
         await anchors.copy_version(version, anchor, write_bytes)
         return Model(version, data)
     try:
-        with contextlib.ExitStack() as cleanup:
-            file = cleanup.enter_context(tempfile.TemporaryFile(dir=directory))
-            if anchor is None:
-                await download_model_file(router, version, file.fileno(), is_exact)
-            else:
-                await anchors.copy_version(version, anchor, functools.partial(Disk().write_at, file.fileno()))
-            model = Model(version, memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)), file)
-            cleanup.pop_all()
+        file = files.acquire_file()
+        if anchor is None:
+            await download_model_file(router, version, file.descriptor, is_exact)
+        else:
+            await anchors.copy_version(version, anchor, functools.partial(Disk().write_at, file.descriptor))
+        return Model(version, memoryview(file.create_mapping(mmap.ACCESS_READ)), file)
     except OSError as error:
         location = directory or tempfile.gettempdir()
         raise InputError(f"cannot keep model version {version.version} in {location}: {error}") from error
-    return model

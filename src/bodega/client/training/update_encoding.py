@@ -44,7 +44,7 @@ Delta: TypeAlias = Mapping[str, npt.NDArray[Any]]
 
 _SEED_BYTES = 16
 _COMPARED_VALUE_COUNT = 4096  # Per tensor.
-_MAX_COMPARED_TENSOR_COUNT = 1024  # Each costs about 0.1 ms, however small it is.
+_MAX_COMPARED_TENSOR_COUNT = 1024  # Each costs about 0.03 ms, however small it is.
 _MIN_SIMILAR_VALUE_COUNT = 16  # Fewer may resemble the weights by chance.
 
 
@@ -73,7 +73,7 @@ def list_exact_names(buffer_names: object) -> Collection[str]:
 
 def check_not_weights(delta: Delta, model: Model, manifest: RunManifest) -> None:
     """Raise InputError if most of a sample of `delta` is much nearer to the weights than to a constant."""
-    similar_count = total_count = 0
+    samples, similar_samples = [], []
     tensors = list(model.tensors.items())
     for name, tensor in Random(0).sample(tensors, min(len(tensors), _MAX_COMPARED_TENSOR_COUNT)):
         values = delta.get(name)
@@ -83,21 +83,31 @@ def check_not_weights(delta: Delta, model: Model, manifest: RunManifest) -> None
             and np.can_cast(values.dtype, float)
         )
         if is_comparable and tensor.size and model.schema[name].dtype in FLOAT_DTYPE_NAMES:
-            initial, submitted = (
-                array.flat[:_COMPARED_VALUE_COUNT].astype(float) for array in (tensor, delta[name])
-            )
+            samples.append(initial := _get_first_values(tensor))
+            initial, submitted = initial.astype(float), _get_first_values(delta[name]).astype(float)
             with np.errstate(all="ignore"):  # Validation names a tensor that is not finite.
-                total_count += (value_count := int(np.count_nonzero(initial != np.median(initial))))
-                similar_count += value_count if np.var(submitted - initial) < np.var(initial) / 4 else 0
+                if np.var(submitted - initial) < np.var(initial) / 4:
+                    similar_samples.append(samples[-1])
+    similar_count = sum(map(_count_varying_values, similar_samples))
     if (
         similar_count >= _MIN_SIMILAR_VALUE_COUNT
-        and similar_count > total_count / 2
+        and similar_count > sum(map(_count_varying_values, samples)) / 2
         and (model.version == 0 or _contains_initial_model(delta, model, manifest))
     ):
         raise InputError(
             "the delta holds the weights themselves, which would be added to the model; call "
             "task.submit(weights=...), or pass each tensor's trained value minus its initial value"
         )
+
+
+def _get_first_values(array: npt.NDArray[Any]) -> npt.NDArray[Any]:
+    """`flat` avoids a copy of the whole array, but is slow per value."""
+    return (np.asarray(array).ravel() if array.flags.c_contiguous else array.flat)[:_COMPARED_VALUE_COUNT]
+
+
+def _count_varying_values(sample: npt.NDArray[Any]) -> int:
+    with np.errstate(all="ignore"):
+        return int(np.count_nonzero((values := sample.astype(float)) != np.median(values)))
 
 
 def _contains_initial_model(delta: Delta, model: Model, manifest: RunManifest) -> bool:
