@@ -48,7 +48,7 @@ def download_option(monkeypatch, request):
     monkeypatch.setattr(slices, "MIN_SLICE_BYTES", 2**15)
     monkeypatch.setattr(cluster, "encode_tensors", lambda _: encode_tensors(INITIAL))
     monkeypatch.setattr(
-        cluster, "ClusterOptions", lambda **options: create_options(download_encoding=option, **options)
+        cluster, "ClusterOptions", lambda **options: create_options(**options | {"download_encoding": option})
     )
 
 

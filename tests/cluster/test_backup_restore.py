@@ -244,7 +244,7 @@ def test_a_mean_run_continues_bit_for_bit(start_new_cluster, restore_backup, tmp
     assert weighting.round_index > 0
     assert weighting.round_progress > 0
     assert len(point.model.anchor.steps) == weighting.round_index
-    assert len(point.model_blobs) == 2 * (4 + weighting.round_index)
+    assert len(point.model_blobs) == 2 * (5 + weighting.round_index)
     expected_results = train_rounds(cluster, [3, 4])
 
     restored = restore_backup("new", *keys, "--shards", 2)
