@@ -1,6 +1,7 @@
 """Lookups in runs that are not in the page cache."""
 
 import asyncio
+import ctypes
 import mmap
 import multiprocessing
 import os
@@ -11,7 +12,7 @@ import pytest
 
 from bodega.index.buffered_reader import BufferedReader
 from bodega.index.direct_reader import DirectReader
-from bodega.index.page_cache import ResidencySampler
+from bodega.index.page_cache import GatherReader, ResidencySampler
 from bodega.index.resources import CacheLimits
 from bodega.index.run_format import HEADER_BYTES
 from bodega.index.tag_index import IndexKind, IndexSettings
@@ -145,7 +146,7 @@ def test_sampler_tests_every_extent_after_a_sampled_miss():
     memory = np.frombuffer(mmap.mmap(-1, page_count * mmap.PAGESIZE), np.uint8)  # Resident once written.
     memory[: memory.size // 4] = 1
     addresses = memory.ctypes.data + mmap.PAGESIZE * np.arange(page_count)
-    extents = np.column_stack([addresses, np.full(page_count, 100)])
+    extents = np.column_stack([addresses, np.full(page_count, 100), np.zeros(page_count, np.int64)])
     resident, absent = extents[:1000], extents[-1000:]
     sampler = ResidencySampler()
     assert sampler.find_uncached(np.vstack([resident, absent[:1]])).tolist() == [1000]
@@ -157,14 +158,38 @@ def test_sampler_tests_every_extent_after_a_sampled_miss():
 
 
 def test_single_uncached_extent_is_found_after_any_number_of_hits():
-    """A read of it through the mapping would raise SIGBUS on a bad sector."""
+    """A read of it would block the event loop."""
     memory = np.frombuffer(mmap.mmap(-1, 4096 * mmap.PAGESIZE), np.uint8)
     memory[0] = 1
-    resident, absent = [memory.ctypes.data, 100], [memory.ctypes.data + memory.size - mmap.PAGESIZE, 100]
+    resident = [memory.ctypes.data, 100, 0]
+    absent = [memory.ctypes.data + memory.size - mmap.PAGESIZE, 100, 0]
     sampler = ResidencySampler()
     for hit_count in range(3):
         assert len(sampler.find_uncached(np.array([resident] * 10_001))) == 0
         assert sampler.find_uncached(np.array([resident] * hit_count + [absent])).tolist() == [hit_count]
+
+
+@pytest.mark.parametrize("page_stride", [4, 400], ids=["dense", "sparse"])
+def test_extent_is_uncached_if_any_of_its_pages_is(page_stride):
+    pages = np.frombuffer(mmap.mmap(-1, 8 * page_stride * mmap.PAGESIZE), np.uint8).reshape(
+        8, page_stride, -1
+    )
+    for row in range(8):  # The bits of `row` select the resident pages of its extent.
+        pages[row, [bit for bit in range(3) if row >> bit & 1]] = 1
+    extents = np.array([[pages[row].ctypes.data + 1, 2 * mmap.PAGESIZE, 0] for row in range(8)])
+    assert ResidencySampler().find_uncached(extents).tolist() == list(range(7))
+
+
+def test_gather_reader_copies_extents_and_leaves_them_unchanged_after_a_failure(tmp_path):
+    content = np.random.default_rng(0).bytes(2 * mmap.PAGESIZE)
+    (path := tmp_path / "file").write_bytes(content)
+    memory, reader = np.memmap(path, mode="r"), GatherReader()
+    extents = np.array([[memory.ctypes.data + offset, 9, 0] for offset in (5, len(content) - 9)])
+    assert reader.gather_extents(copies := extents.copy())
+    os.truncate(path, mmap.PAGESIZE)
+    assert [ctypes.string_at(*row[:2]) for row in copies.tolist()] == [content[5:14], content[-9:]]
+    assert not reader.gather_extents(copies := extents.copy())
+    assert (copies == extents).all()
 
 
 def look_up_with_eviction_after_residency_test(directory):

@@ -35,6 +35,6 @@ def test_no_kernel_is_compiled_or_loaded_after_warmup(tmp_path):
         *(memtable._sort_tags, memtable._find_partition, memtable._gather_entries),
         *(run_format.encode_buckets, run_format.decode_buckets, run_format.find_invalid_line),
         *(run_set.compute_keys, run_set.list_mapped_lines, run_set.find_candidates, run_set.search_buckets),
-        *(page_cache._find_uncached, buffered_reader._read_ranges),
+        *(page_cache._find_uncached, page_cache._gather_extents, buffered_reader._read_ranges),
     ]
     assert [len(kernel.signatures) for kernel in kernels] == [1] * len(kernels)

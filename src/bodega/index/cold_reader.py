@@ -10,14 +10,22 @@ from bodega.index.buffered_reader import BufferedReader
 from bodega.index.direct_reader import DirectReader
 from bodega.index.manifest import IndexSettings
 from bodega.index.page_cache import ResidencySampler
+from bodega.index.resources import IndexResources
 from bodega.runtime.tasks import WorkerThreads
 
 RangeReader: TypeAlias = BufferedReader | DirectReader
 
 
 class ColdReader:
-    def __init__(self, workers: WorkerThreads, counters: Counter[str], settings: IndexSettings) -> None:
+    def __init__(
+        self,
+        workers: WorkerThreads,
+        counters: Counter[str],
+        settings: IndexSettings,
+        resources: IndexResources,
+    ) -> None:
         self.sampler = ResidencySampler()
+        self.gather_reader = resources.gather_reader
         self.cached_reader = BufferedReader(is_cached=True)  # Only for the event loop.
         self._reader_type = DirectReader if settings.direct_reads else BufferedReader
         self._workers = workers

@@ -4,6 +4,7 @@ import collections
 import dataclasses
 from typing import NamedTuple
 
+from bodega.index.page_cache import GatherReader
 from bodega.index.scratch_buffer import ScratchBuffer
 from bodega.runtime.scheduler import Scheduler
 
@@ -21,6 +22,7 @@ class IndexResources:
     reserved_disk_bytes: int = 0  # What merges leave free for the machine's logs, flushes and stores.
     # Large merges run one at a time, because each holds a second copy of its runs and their filters.
     large_merge_owner: object | None = None
+    gather_reader: GatherReader = dataclasses.field(default_factory=GatherReader)  # Only for the event loop.
     idle_flush_buffers: collections.deque[tuple[ScratchBuffer, ScratchBuffer]] = dataclasses.field(
         default_factory=lambda: collections.deque(maxlen=_MAX_IDLE_BUFFER_COUNT)
     )

@@ -89,7 +89,7 @@ class _OpenFile:
 
 
 class Run:
-    """An immutable run, mapped for residency tests. It is unmapped with its last reference."""
+    """An immutable run, mapped for page_cache.py. It is unmapped with its last reference."""
 
     def __init__(self, directory: RunDirectory, descriptor: RunDescriptor) -> None:
         self.descriptor = descriptor

@@ -15,7 +15,7 @@ from bodega.index.direct_reader import QUEUE_DEPTH, IntegerArray
 from bodega.index.filter_line import LINE_BYTES, probe_line
 from bodega.index.kernel import WordArray, compile_kernel, load_word, prefetch_address
 from bodega.index.manifest import SHARED_VALUE
-from bodega.index.page_cache import ExtentArray
+from bodega.index.page_cache import MAX_GATHERED_EXTENT_COUNT, ExtentArray
 from bodega.index.run_file import ResidentFilter, Run
 from bodega.index.run_format import (
     CHECKSUM_BYTES,
@@ -32,11 +32,10 @@ from bodega.protocol.errors import CorruptionError
 from bodega.protocol.tags import TagArray
 
 # The columns of a candidate: a bucket that may hold a tag.
-_ADDRESS, _SIZE, _TAG_INDEX, _RUN_INDEX, _BUCKET = range(5)
+_ADDRESS, _SIZE, _RUN_INDEX, _TAG_INDEX, _BUCKET = range(5)
 # Prefetching a whole group and then using it keeps more misses in flight than a fixed distance does.
 _LINE_GROUP_SIZE = 256
 _BUCKET_GROUP_SIZE = 48
-_CACHED_BATCH_SIZE = 512  # Bounds the buffer for the copies of cached buckets.
 _NO_ADDRESSES = np.zeros(0, np.int64)
 
 
@@ -217,9 +216,10 @@ class RunSet:
             raise self._describe_corruption(candidates[0])
         rows = cold_reader.sampler.find_uncached(candidates := candidates[:count])
         cached = np.delete(candidates, rows, axis=0) if len(rows) else candidates
-        for start in range(0, len(cached), _CACHED_BATCH_SIZE):
-            group = cached[start : start + _CACHED_BATCH_SIZE]
-            group[:, _ADDRESS] = self._read_extents(cold_reader.cached_reader, group)
+        for start in range(0, len(cached), MAX_GATHERED_EXTENT_COUNT):
+            group = cached[start : start + MAX_GATHERED_EXTENT_COUNT]
+            if not cold_reader.gather_reader.gather_extents(group):  # pread(2) reports the cause.
+                group[:, _ADDRESS] = self._read_extents(cold_reader.cached_reader, group)
             self._search_candidates(tags, keys, group, values)
         return candidates[rows], len(cached)
 

@@ -41,7 +41,7 @@ _HASH_SLICE_TAG_COUNT = 2**15
 class TagIndex:
     """All methods must be called on the event loop, except where noted."""
 
-    def __init__(self, directory: RunDirectory, store: RunStore) -> None:
+    def __init__(self, directory: RunDirectory, store: RunStore, resources: IndexResources) -> None:
         self._directory = directory
         self._store = store
         self._memtable = Memtable(directory.kind, directory.seed)
@@ -51,7 +51,7 @@ class TagIndex:
         self._hash_lock = asyncio.Lock()
         self._flush_lock = asyncio.Lock()
         self._mapped_filter_lock = asyncio.Lock()
-        self._cold_reader = ColdReader(store.workers, store.counters, directory.settings)
+        self._cold_reader = ColdReader(store.workers, store.counters, directory.settings, resources)
 
     @classmethod
     async def open(
@@ -78,7 +78,8 @@ class TagIndex:
         run_directory = RunDirectory(directory, kind, seed, disk, settings)
         runs = await run_blocking(open_runs, run_directory, manifest.runs if manifest else ())
         generation = manifest.generation if manifest else 0
-        return cls(run_directory, RunStore(run_directory, runs, generation, resources or IndexResources()))
+        resources = resources or IndexResources()
+        return cls(run_directory, RunStore(run_directory, runs, generation, resources), resources)
 
     @property
     def memtable_tag_count(self) -> int:
