@@ -3,6 +3,7 @@
 import hmac
 import random
 import struct
+from collections import deque
 
 import msgspec
 import numpy as np
@@ -25,7 +26,7 @@ CHUNK = UploadChunk("update.1.a", b"\xc4\0" * 16, len(PAYLOAD), 0, PAYLOAD, susp
 
 def encode_records(frames, is_from_store=False, scratch_bytes=1000):
     encoder, scratch = RecordEncoder(KEY, is_from_store), memoryview(bytearray(scratch_bytes))
-    return [b"".join(map(bytes, encoder.iter_pieces(frame, scratch))) for frame in frames]
+    return [b"".join(map(bytes, encoder.iter_pieces(deque([frame]), scratch))) for frame in frames]
 
 
 def iter_frames(reads, max_frame_bytes=2**20):
@@ -42,10 +43,16 @@ def test_frames_survive_any_segmentation(seed):
     generator = random.Random(seed)
     frames = [generator.randbytes(length) for length in generator.sample(range(200), 200)]
     inputs = [generator.choice([frame, BufferList([frame[:9], frame[9:]])]) for frame in frames]
-    stream = b"".join(encode_records(inputs, scratch_bytes=generator.randrange(23, 100)))
+    scratch = memoryview(bytearray(generator.randrange(23, 100)))
+    stream = b"".join(map(bytes, RecordEncoder(KEY, False).iter_pieces(deque(inputs), scratch)))
     offsets = sorted(generator.sample(range(len(stream)), len(stream) // generator.choice([1, 7, 500])))
     reads = [stream[start:stop] for start, stop in zip([0, *offsets], [*offsets, None], strict=True)]
     assert list(iter_frames(reads)) == frames
+
+
+def test_small_frames_share_one_piece():
+    [piece] = RecordEncoder(KEY, False).iter_pieces(deque([b"a", b"b"]), memoryview(bytearray(1000)))
+    assert list(iter_frames([piece])) == [b"a", b"b"]
 
 
 @pytest.mark.parametrize("is_from_store", [False, True])

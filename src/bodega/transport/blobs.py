@@ -5,6 +5,7 @@ import collections
 import contextlib
 import io
 import logging
+import weakref
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple, TypeVar
 
@@ -44,6 +45,10 @@ ResultT = TypeVar("ResultT")
 # uploads again, which confirms or restores the copies, if the ledger has not answered within this time.
 RECEIPT_TIMEOUT_SECONDS = 10.0
 _MAX_BACKOFF_SECONDS = 0.5
+_MAX_READS_PER_CHUNK = 2  # Of the window, if they are short.
+
+# The downloads of a process share one, so that each does not start with a single chunk.
+_windows: weakref.WeakKeyDictionary[Router, ChunkWindow] = weakref.WeakKeyDictionary()
 
 
 async def compute_digest(data: BlobData) -> bytes:
@@ -137,7 +142,7 @@ class BlobReader:
         self._uses_http_cache = uses_http_cache
         self._router = router
         self._excluded_store = excluded_store
-        self._window = ChunkWindow()
+        self._window = _windows.setdefault(router, ChunkWindow())
         self._hedge_delay_seconds = CALL_TIMEOUT_SECONDS
         self._slow_stores: set[str] = set()  # Another store answered a hedged read before them.
 
@@ -204,24 +209,32 @@ class BlobReader:
 
         Raise NotFoundError if a majority of a blob's stores lack it and no reachable store has it.
         """
-        reads: collections.deque[asyncio.Task[BlobChunk]] = collections.deque()
+        reads: dict[asyncio.Task[BlobChunk], int] = {}  # In order, with each one's share of the window.
         window = self._window
+
+        def pop_read() -> asyncio.Task[BlobChunk]:
+            del reads[read := next(iter(reads))]
+            return read
+
         try:
             for location, start, stop in ranges:
                 sources: list[str] = []
                 while start < stop:
                     request_bytes = window.choose_request_bytes(allows_ranges := self._allows_ranges())
-                    if len(reads) * request_bytes >= window.byte_count:
-                        yield await reads.popleft()
+                    if sum(reads.values()) + min(request_bytes, stop - start) > window.byte_count:
+                        # The requests that refill half of the window then share one packet.
+                        while sum(reads.values()) > window.byte_count // 2:
+                            yield await pop_read()
                         continue
                     if not allows_ranges:
                         request_bytes -= start % MAX_BLOB_CHUNK_BYTES
                     part = ByteRange(location, start, min(stop, start + request_bytes))
-                    reads.append(asyncio.create_task(self._read_chunk(part, sources)))
-                    window.track_call(reads[-1], byte_count=part.stop - start)
+                    read = asyncio.create_task(self._read_chunk(part, sources))
+                    reads[read] = max(part.stop - start, MAX_BLOB_CHUNK_BYTES // _MAX_READS_PER_CHUNK)
+                    window.track_call(read, byte_count=part.stop - start)
                     start = part.stop
             while reads:
-                yield await reads.popleft()
+                yield await pop_read()
         finally:
             cancel_futures(reads)
 

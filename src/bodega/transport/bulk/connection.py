@@ -57,7 +57,7 @@ class BulkTransport(asyncio.Transport):
         self._encoder = RecordEncoder(connection_key, is_store)
         self._decoder = RecordDecoder(connection_key, not is_store, buffers.pool)
         self._frames: collections.deque[BlobData] = collections.deque()
-        self._pieces: Iterator[memoryview] = iter(())  # Of the record that is being sent.
+        self._pieces: Iterator[memoryview] = iter(())  # Of the records that are being sent.
         self._unsent_piece = memoryview(b"")
         self._unsent_byte_count = 0
         self._is_waiting_to_send = self._is_protocol_paused = self._is_authenticated = False
@@ -119,7 +119,7 @@ class BulkTransport(asyncio.Transport):
             if not (piece := self._unsent_piece or next(self._pieces, memoryview(b""))):
                 if not self._frames:
                     break
-                self._pieces = self._encoder.iter_pieces(self._frames.popleft(), self._send_scratch)
+                self._pieces = self._encoder.iter_pieces(self._frames, self._send_scratch)
                 piece = next(self._pieces)
             try:
                 byte_count = self._socket.send(piece)

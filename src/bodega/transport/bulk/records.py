@@ -6,6 +6,7 @@ index and each direction has its own keys, so a record that is dropped, repeated
 authentication.
 """
 
+import collections
 import hmac
 import itertools
 import struct
@@ -74,31 +75,50 @@ class RecordEncoder:
     def __init__(self, connection_key: bytes, is_from_store: bool) -> None:
         self._ciphers = _iter_ciphers(connection_key, is_from_store)
 
-    def iter_pieces(self, frame: BlobData, scratch: memoryview) -> Iterator[memoryview]:
-        """Yield the record of `frame` in pieces. Each is encrypted into `scratch` when it is requested."""
-        cipher = next(self._ciphers)
-        if len(frame) <= _MAX_SMALL_FRAME_BYTES and not isinstance(frame, BufferList):
-            header = RECORD_HEADER.pack(len(frame), 0)
-            yield memoryview(header + cipher.aead.encrypt(cipher.nonce, frame, header))
-            return
-        parts = list(frame.iter_parts()) if isinstance(frame, BufferList) else [memoryview(frame)]
-        part_lengths = [*map(len, parts), 0]
-        payload_offset = sum(part_lengths[: part_lengths.index(max(part_lengths))])
-        header = RECORD_HEADER.pack(len(frame), payload_offset % ALIGNMENT_BYTES)
-        encryptor = cipher.create_streaming_cipher().encryptor()
-        encryptor.authenticate_additional_data(header)
-        scratch[: len(header)] = header
-        length, capacity = len(header), len(scratch) - TAG_BYTES
-        for part in parts:
-            while part:
-                if length == capacity:
-                    yield scratch[:length]
-                    length = 0
-                byte_count = encryptor.update_into(part[: capacity - length], scratch[length:])
-                length, part = length + byte_count, part[byte_count:]
-        encryptor.finalize()
-        scratch[length : length + TAG_BYTES] = encryptor.tag
-        yield scratch[: length + TAG_BYTES]
+    def iter_pieces(self, frames: collections.deque[BlobData], scratch: memoryview) -> Iterator[memoryview]:
+        """Take `frames` until none is left, and yield their records in pieces.
+
+        Each piece is encrypted into `scratch` when it is requested. Records share a piece, because every
+        system call may wake the receiver and a relay.
+        """
+        length, capacity = 0, len(scratch) - TAG_BYTES
+        while frames:
+            if (
+                length
+                and length + RECORD_HEADER.size + min(len(frames[0]), _MAX_SMALL_FRAME_BYTES) > capacity
+            ):
+                yield scratch[:length]
+                length = 0
+            frame, cipher = frames.popleft(), next(self._ciphers)
+            is_small = len(frame) <= min(_MAX_SMALL_FRAME_BYTES, capacity - RECORD_HEADER.size)
+            if is_small and not isinstance(frame, BufferList):
+                header = RECORD_HEADER.pack(len(frame), 0)
+                length = _append_bytes(
+                    scratch, length, header + cipher.aead.encrypt(cipher.nonce, frame, header)
+                )
+                continue
+            parts = list(frame.iter_parts()) if isinstance(frame, BufferList) else [memoryview(frame)]
+            part_lengths = [*map(len, parts), 0]
+            payload_offset = sum(part_lengths[: part_lengths.index(max(part_lengths))])
+            header = RECORD_HEADER.pack(len(frame), payload_offset % ALIGNMENT_BYTES)
+            encryptor = cipher.create_streaming_cipher().encryptor()
+            encryptor.authenticate_additional_data(header)
+            length = _append_bytes(scratch, length, header)
+            for part in parts:
+                while part:
+                    if length == capacity:
+                        yield scratch[:length]
+                        length = 0
+                    byte_count = encryptor.update_into(part[: capacity - length], scratch[length:])
+                    length, part = length + byte_count, part[byte_count:]
+            encryptor.finalize()
+            length = _append_bytes(scratch, length, encryptor.tag)
+        yield scratch[:length]
+
+
+def _append_bytes(buffer: memoryview, length: int, data: bytes) -> int:
+    buffer[length : length + len(data)] = data
+    return length + len(data)
 
 
 class RecordDecoder:
