@@ -40,8 +40,9 @@ snapshot, and the constant limits made small.
 | Registry | Takeover samples and expired claim ids | 1,024 and 262,144 per shard |
 | Registry | Reference cycles: 7,500 blocks per round of 449 sessions and 290 updates | A full collection at 1.75 times the block count |
 
-With the small limits, a registry's live blocks rose by 1,900, 1,800 and 400 in three rounds, and its anonymous memory by 3.4, 2.1 and 1.0 MiB.
-That is slowing, but no run was long enough to show a plateau or the first automatic full collection. I did not trace which objects form the cycles.
+With the small limits, a registry's live blocks changed by +1,900, +1,800, +400 and -300 in four rounds, and its traced bytes ended flat.
+Its anonymous memory still rose by 3.4, 2.1, 1.0 and 1.1 MiB. That remainder is unexplained: it may be first writes to preallocated tables, fragmentation or a native leak.
+No run was long enough to show a plateau of the resident size or the first automatic full collection. I did not trace which objects form the cycles.
 
 ## The aggregator's headers
 
