@@ -108,7 +108,8 @@ def test_page_plots_the_curves_on_a_narrow_screen(cluster, tmp_path):
 
             await page.evaluate(
                 "import('./static/plots.js').then(plots => document.querySelector('header').append("
-                "plots.createPlot('', [[0, 3], [1, 1e9], [2, 2]], {isFitted: true, formatX: String})))"
+                "plots.createPlot('', [[0, 3], [1, 1e9], [2, 2]], "
+                "{computeRange: plots.computeFittedRange, clipsOutliers: true, formatX: String})))"
             )
             await page.wait_for_text("header", r"\s2\s+2.6\s+3.2\s")
             assert await page.evaluate("document.querySelectorAll('header .clipped').length") == 1

@@ -1,7 +1,9 @@
 // The plots of the whole run, from the history that the ledger keeps.
 
 import { createElement, formatCount, formatQuantity, setChildren } from "./dom.js";
-import { createPlot, formatCompact } from "./plots.js";
+import { computeFittedRange, createPlot, formatCompact } from "./plots.js";
+
+const LOSS_AXIS = { computeRange: computeFittedRange, clipsOutliers: true };
 
 function createCurveCard(title, points, { emptyText = "No update has been submitted.", note = "", ...options } = {}) {
   const last = points.findLast(([, y]) => y !== null);
@@ -21,23 +23,23 @@ export function renderCurves(curves) {
   const listByWork = (field) => training.map((point) => [point.accepted_work, point[field]]);
   const formatWork = (work) => `${formatCompact(work)} ${work_unit}`;
   const describeMedian = (count) => (count === 1 ? "from 1 member" : `median of ${formatCount(count)} members`);
-  const invalidNote = invalid_metric_count ? `; ${formatQuantity(invalid_metric_count, "invalid report")} left out` : "";
+  const invalidNote = invalid_metric_count ? `; ${formatQuantity(invalid_metric_count, "invalid report")}` : "";
   setChildren(
     "curves",
     createCurveCard("Training loss", listByWork("training_loss"), {
       formatX: formatWork,
-      isFitted: true,
+      ...LOSS_AXIS,
       note: describeMedian(training.findLast((point) => point.loss_member_count)?.loss_member_count) + invalidNote,
       emptyText: `No member has reported a loss${invalidNote}.`,
     }),
     createCurveCard("Held-out loss", held_out.map((point) => [point.model_version, point.held_out_loss]), {
       formatX: (version) => `version ${formatCount(version)}`,
-      isFitted: true,
+      ...LOSS_AXIS,
       note: describeMedian(held_out.at(-1)?.member_count),
       emptyText: "No member has run bodega evaluate.",
     }),
     createCurveCard("Learning rate", listByWork("learning_rate"), { formatX: formatWork, emptyText: "No update was accepted under a schedule." }),
-    createCurveCard(`Accepted ${work_unit} per second`, listByTime("work_per_second")),
+    createCurveCard(`Accepted ${work_unit} per second`, listByTime("work_per_second"), { note: "at the last update", clipsOutliers: true }),
     createCurveCard("Staleness", listByTime("staleness_versions"), { note: "versions, median over the members" }),
     createCurveCard("Refused updates", listByTime("refused_update_count"), { note: "outliers in total" }),
   );

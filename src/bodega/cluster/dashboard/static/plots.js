@@ -3,7 +3,7 @@
 import { formatTime } from "./dom.js";
 
 const PLOT = { width: 300, height: 130, left: 44, right: 296, top: 8, bottom: 112 };
-const MAX_MEDIAN_RATIO = 10; // A fitted axis leaves out the values that exceed the median magnitude by more.
+const MAX_MEDIAN_RATIO = 10; // An outlier exceeds the median magnitude by more than this factor.
 
 const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 4 });
 export const formatCompact = (value) => (value && Math.abs(value) < 0.01 ? value.toExponential(1) : compactFormat.format(value));
@@ -22,19 +22,22 @@ function computeRangeFromZero(values) {
 }
 
 // A point that only one member has reported may have any value, which must not flatten the others.
-function computeFittedRange(values) {
+function removeOutliers(values) {
   const median = values.map(Math.abs).sort((first, second) => first - second)[(values.length - 1) >> 1];
-  const inliers = values.filter((value) => !median || Math.abs(value) <= MAX_MEDIAN_RATIO * median);
-  const [low, high] = [Math.min(...inliers), Math.max(...inliers)];
-  const step = 2 * 10 ** Math.floor(Math.log10(Math.max(high - low, median / 100) / 4 || 1));
+  return values.filter((value) => !median || Math.abs(value) <= MAX_MEDIAN_RATIO * median);
+}
+
+export function computeFittedRange(values) {
+  const [low, high] = [Math.min(...values), Math.max(...values)];
+  const step = 2 * 10 ** Math.floor(Math.log10(Math.max(high - low, Math.abs(high) / 100) / 4 || 1));
   return [step * Math.floor(low / step), step * (Math.floor(high / step) + 1)];
 }
 
-export function createPlot(title, points, { formatX = formatTime, isFitted = false } = {}) {
+export function createPlot(title, points, { formatX = formatTime, computeRange = computeRangeFromZero, clipsOutliers = false } = {}) {
   const positions = points.map(([x]) => x);
   const [start, end] = [Math.min(...positions), Math.max(...positions)];
   const values = points.map(([, y]) => y).filter((y) => y !== null);
-  const [low, high] = isFitted ? computeFittedRange(values) : computeRangeFromZero(values);
+  const [low, high] = computeRange(clipsOutliers ? removeOutliers(values) : values);
   const clipY = (y) => Math.min(high, Math.max(low, y));
   const scaleX = (x) => PLOT.left + ((PLOT.right - PLOT.left) * (x - start)) / (end - start || 1);
   const scaleY = (y) => PLOT.bottom - ((PLOT.bottom - PLOT.top) * (clipY(y) - low)) / (high - low);
