@@ -4,7 +4,9 @@ import asyncio
 import concurrent.futures
 import os
 from collections.abc import Iterable
+from pathlib import Path
 
+from bodega.cluster.access.operator_file import open_cluster
 from bodega.cluster.curves import RunCurves, build_run_curves
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.upgrades.releases import require_cluster_version
@@ -20,10 +22,10 @@ _LEDGER_TIMEOUT_SECONDS = 30.0
 
 
 class RunControl:
-    """Steers the running cluster of the operator's directory. Each method blocks until the ledger answers."""
+    """`cluster` is the cluster directory or a named operator's file. Each method waits for the ledger."""
 
     def __init__(self, cluster: str | os.PathLike[str] | ClusterDirectory) -> None:
-        self._cluster = cluster if isinstance(cluster, ClusterDirectory) else ClusterDirectory(cluster)
+        self._cluster = cluster if isinstance(cluster, ClusterDirectory) else open_cluster(Path(cluster))
 
     def fetch_curves(self) -> RunCurves:
         return build_run_curves(self._cluster, self._call_ledger(GetCurves(), "reading the curves"))
