@@ -32,9 +32,10 @@ from bodega.transport.tls import bind_to_run, create_runtime
 _DEFAULT_SERVER_COUNT = 9
 _ZONE_COUNT = 3
 _MAX_LOAD_CPU_COUNT = 20
-_WARMUP_DURATION_FRACTION = 5.0
+_WARMUP_DURATION_FRACTION = 4.0
 _FAULT_DURATION_FRACTION = 0.7  # 8.4 s by default: a stall that lasts until the repair is far above 4 s.
 _PEAK_LEAD_DURATION_FRACTION = 0.2
+_RESTORE_LOAD_FRACTION = 0.05  # Between the faults, which is not measured.
 _REBALANCE_TIMEOUT_SECONDS = 60.0
 _POLL_SECONDS = 0.25
 _PROBE_INTERVAL_SECONDS = 0.05
@@ -177,7 +178,8 @@ async def _measure_failover(testbed: Testbed, options: BenchOptions) -> dict[str
     site = [node for node in nodes.servers if zones[node] == leader.zone]
     # By target: its nodes, and the share of the peak rate to which `load_fraction` applies.
     targets = {"server": ([leader.node], 1.0), "site": (site, 1 - len(site) / len(nodes.servers))}
-    start_times, probe_stalls, rebalance_seconds = {}, {}, [await wait_until_balanced(testbed)]
+    lead_seconds = options.duration_seconds * _PEAK_LEAD_DURATION_FRACTION
+    intervals, probe_stalls, rebalance_seconds = {}, {}, [await wait_until_balanced(testbed)]
     async with start_population(testbed, options, 1) as population:
         await population.start_load(options.duration_seconds * _WARMUP_DURATION_FRACTION)
         async with start_stall_probe(testbed) as probe:
@@ -185,23 +187,31 @@ async def _measure_failover(testbed: Testbed, options: BenchOptions) -> dict[str
                 target_nodes, peak_fraction = targets[target]
                 load_fraction = options.load_fraction * peak_fraction
                 await population.set_load(load_fraction)
-                await asyncio.sleep(options.duration_seconds * _PEAK_LEAD_DURATION_FRACTION)
+                await asyncio.sleep(lead_seconds)
                 phase = f"{fault}_{target}"
-                start_times[phase] = time.monotonic()
+                start_time = time.monotonic()
                 with population.measure_interval(phase):
                     await nodes.inject_fault(
                         fault, target_nodes, options.duration_seconds * _FAULT_DURATION_FRACTION
                     )
                     await population.set_load(min(0.5, load_fraction))
                     rebalance_seconds.append(await wait_until_balanced(testbed))
-                probe_stalls[phase] = probe.compute_stall_seconds(start_times[phase])
-            start_times["reconnect"] = time.monotonic()
+                    await asyncio.sleep(lead_seconds)
+                intervals[phase] = Interval(start_time, time.monotonic())
+                probe_stalls[phase] = probe.compute_stall_seconds(start_time)
+                await population.set_load(_RESTORE_LOAD_FRACTION)
+                await asyncio.gather(
+                    *(worker.call_method(BackgroundLoad.restore_connections) for worker in population.workers)
+                )
+            await population.set_load(min(0.5, options.load_fraction))
+            await asyncio.sleep(lead_seconds)
+            reconnect_time = time.monotonic()
             with population.measure_interval("reconnect"):
                 await asyncio.gather(
                     *(worker.call_method(BackgroundLoad.reconnect_sessions) for worker in population.workers)
                 )
             rebalance_seconds.append(await wait_until_balanced(testbed))
-            probe_stalls["reconnect"] = probe.compute_stall_seconds(start_times["reconnect"])
+            probe_stalls["reconnect"] = probe.compute_stall_seconds(reconnect_time)
         summary = await testbed.router.call_leader(GetLedgerSummary())
         mismatches = {
             "healthy_session_expired": max(
@@ -211,12 +221,12 @@ async def _measure_failover(testbed: Testbed, options: BenchOptions) -> dict[str
             "leaders_not_rebalanced": sum(s >= _REBALANCE_TIMEOUT_SECONDS for s in rebalance_seconds),
         }
         figures = await population.finish_load([], {kind: n for kind, n in mismatches.items() if n})
-    # A fault's phase lasts until the next one, so it includes the return of the node and of its leaderships.
+    # A fault's phase includes the return of the node and of its leaderships.
     stalls = {
         f"{phase}_stall_seconds": max(
-            probe_stalls[phase], population.compute_stall_seconds(Interval(*times), start_times["reconnect"])
+            probe_stalls[phase], population.compute_stall_seconds(interval, reconnect_time)
         )
-        for phase, times in zip(start_times, itertools.pairwise(start_times.values()), strict=False)
+        for phase, interval in intervals.items()
     }
     # Only the probe stays connected. The other sessions' wait is `reconnect_seconds`.
     stalls["reconnect_stall_seconds"] = probe_stalls["reconnect"]

@@ -29,6 +29,7 @@ _RECORDS_PER_SHARD_VISIT = 50_000  # A client walks its corpus shard by shard.
 _MAX_SUBMISSIONS_PER_SESSION = 2
 _RETRY_DELAY_SECONDS = 0.05
 _SAVE_WAIT_SECONDS = 5.0
+_TIMER_ERROR_SECONDS = 0.0005  # The event loop rounds to milliseconds.
 
 
 class LoadConfig(msgspec.Struct):
@@ -77,20 +78,35 @@ class _Schedule:
     def __init__(self, phase: LoadPhase, generator: random.Random) -> None:
         self._phase = phase
         self._generator = generator
-        self._arrival_time = phase.start_time
+        self._arrival_time = phase.start_time + self._draw_interval()  # The next one.
+        # Only that one is drawn ahead, so that a new rate applies at once however many sessions are free.
+        self._free_sessions: collections.deque[asyncio.Future[float | None]] = collections.deque()
 
     async def wait_for_arrival(self) -> float | None:
         """Return when the next claim was due, or None if the phase is over."""
         phase = self._phase
         if phase.claims_per_second is None:
-            self._arrival_time = max(phase.start_time, time.monotonic())
-        else:
-            self._arrival_time += self._generator.expovariate(phase.claims_per_second)
-        if (arrival_time := self._arrival_time) >= phase.start_time + phase.duration_seconds:
-            return None
-        if (delay_seconds := arrival_time - time.monotonic()) > 0:
-            await asyncio.sleep(delay_seconds)
-        return min(arrival_time, time.monotonic())
+            if (delay_seconds := phase.start_time - time.monotonic()) > 0:
+                await asyncio.sleep(delay_seconds)
+            return now if (now := time.monotonic()) < phase.start_time + phase.duration_seconds else None
+        arrival: asyncio.Future[float | None] = asyncio.get_running_loop().create_future()
+        self._free_sessions.append(arrival)
+        if len(self._free_sessions) == 1:
+            self._release_arrivals()
+        return await arrival
+
+    def _release_arrivals(self) -> None:
+        end_time = self._phase.start_time + self._phase.duration_seconds
+        while self._free_sessions:
+            if (now := time.monotonic()) + _TIMER_ERROR_SECONDS < self._arrival_time < end_time:
+                asyncio.get_running_loop().call_later(self._arrival_time - now, self._release_arrivals)
+                return
+            if not (arrival := self._free_sessions.popleft()).cancelled():
+                arrival.set_result(min(self._arrival_time, now) if self._arrival_time < end_time else None)
+                self._arrival_time += self._draw_interval()
+
+    def _draw_interval(self) -> float:
+        return self._generator.expovariate(rate) if (rate := self._phase.claims_per_second) else 0.0
 
 
 class _LoadSession:
@@ -131,6 +147,9 @@ class _LoadSession:
             if not self.session.has_ended:
                 return
             await self._replace_session()
+
+    def shuffle_shards(self) -> None:
+        self.router.runtime.random.shuffle(self._shard_order)
 
     def _create_session(self) -> Session:
         return Session(self.router, self._test_tag, is_waiting=lambda: True)

@@ -27,6 +27,7 @@ from bodega.protocol.health_messages import Ping
 from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.tasks import cancel_tasks
+from bodega.transport.gateway_links import GatewayLink, GatewayLinks
 from bodega.transport.member_router import MemberRouter
 
 logger = logging.getLogger(__name__)
@@ -78,14 +79,31 @@ class BackgroundLoad(SteadyLoad):
     async def __aenter__(self) -> Self:
         self._stores = self._sessions[0].router.topology.get_process_names(ProcessRole.STORE)
         await open_sessions([(load.session, load.router) for load in self._sessions], self._stores)
-        # Otherwise the standbys' handshakes would lower the peak rate, from which the load is derived.
+        return self
+
+    async def wait_for_standbys(self) -> None:
+        """Their handshakes would lower the peak rate, from which the load is derived."""
+        self._initial_links: dict[GatewayLinks, list[GatewayLink]] = {}
         deadline = time.monotonic() + _CONNECT_TIMEOUT_SECONDS
-        for links in (load.router.gateways.links for load in self._sessions):
+        for gateways in (load.router.gateways for load in self._sessions):
+            links = gateways.links
             while (
                 sum(link.is_connected for link in links) < min(3, len(links)) and time.monotonic() < deadline
             ):
                 await asyncio.sleep(0.25)
-        return self
+            self._initial_links[gateways] = [link for link in links if link.is_connected]
+
+    async def restore_connections(self) -> None:
+        """Members take minutes to return to a gateway or shard, whose next fault would affect fewer."""
+        for load in self._sessions:
+            load.shuffle_shards()
+        for gateways, links in self._initial_links.items():
+            for link in reversed(links):
+                with contextlib.suppress(RetryableError):
+                    if not link.is_connected:
+                        await link.get_channel(is_bulk=False).start_call(Ping())
+                    if link is links[0]:
+                        gateways.select_link(link)
 
     async def __aexit__(self, *exception_info: object) -> None:
         await cancel_tasks(filter(None, [self._phase_task]))
@@ -136,6 +154,7 @@ class Population:
         if warmup_seconds:
             phase = LoadPhase(time.monotonic(), warmup_seconds, max_session_count=active_count)
             await asyncio.gather(*(w.call_method(SteadyLoad.run_phase, phase) for w in self.workers))
+        await asyncio.gather(*(w.call_method(BackgroundLoad.wait_for_standbys) for w in self.workers))
         start_cpu_seconds = self._testbed.read_cpu_seconds()
         phase = LoadPhase(
             time.monotonic(), duration_seconds * _PEAK_DURATION_FRACTION, max_session_count=active_count
