@@ -31,6 +31,7 @@ from bodega.runtime.tasks import cancel_tasks
 from bodega.simulation.deterministic.network import Endpoint, VirtualNetwork
 from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler
 from bodega.transport.blobs import BlobReader
+from bodega.transport.channel import Channel
 from bodega.transport.framing import HEADER, FrameKind, encode_frame
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.server import RpcServer
@@ -273,6 +274,50 @@ def test_only_surviving_gateway_gets_a_bounded_number_of_connections(monkeypatch
 
     monkeypatch.setattr("bodega.transport.gateway_links._FULL_GATEWAY_CONNECTION_COUNT", 10)
     check_deployment(run_scenario, is_balanced=True)
+
+
+@pytest.mark.parametrize(
+    ("connection_count", "failed_names", "is_spread"),
+    [(0, "a", False), (2000, "a", True), (2000, "ab", False)],
+)
+def test_busy_gateways_spread_the_handshakes_of_members_that_still_have_a_standby(
+    connection_count, failed_names, is_spread, monkeypatch
+):
+    async def run_scenario(deployment):
+        for server in deployment.servers:
+            server.report = HealthReport(connection_count=connection_count)
+        topology = deployment.router.topology
+        routers = [
+            MemberRouter(Runtime(deployment, None, random.Random(seed)), topology) for seed in range(30)
+        ]
+        await asyncio.gather(*(router.call_gateway(Ping()) for router in routers), asyncio.sleep(60))
+        first_links = [router.gateways.current for router in routers]
+        deployment.dial_count, lost_count = 0, len(routers) * len(failed_names)
+        for server in deployment.servers[: len(failed_names)]:
+            for connection in list(server.connections):
+                connection.abort_connection()
+        await asyncio.sleep(16)
+        assert deployment.dial_count <= lost_count / 5 if is_spread else deployment.dial_count == lost_count
+        await asyncio.sleep(135)
+        assert deployment.dial_count == lost_count
+        assert [router.gateways.current for router in routers] == first_links
+        await asyncio.gather(*(router.close() for router in routers))
+
+    monkeypatch.setattr(RpcServer, "update_connection_count", lambda _: None)
+    check_deployment(run_scenario)
+
+
+def test_gateway_reports_its_connection_count_after_a_large_change():
+    async def run_scenario(deployment):
+        await deployment.open_standbys()
+        link = deployment.links.current
+        channels = [Channel(deployment, link.process) for _ in range(300)]
+        await asyncio.gather(*(channel.start_call(Ping()) for channel in channels))
+        deployment.servers["abc".index(link.name)].publish_report(HealthReport(suspects=("store",)))
+        await deployment.router.call_gateway(Ping())
+        assert link.report == HealthReport(suspects=("store",), connection_count=257)
+
+    check_deployment(run_scenario)
 
 
 def test_report_that_arrives_with_the_reply_to_a_ping_is_kept():

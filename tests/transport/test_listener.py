@@ -1,4 +1,4 @@
-"""The accept loop when the process has no free file descriptor."""
+"""The accept loop without free file descriptors, and in a mass reconnection."""
 
 import asyncio
 import contextlib
@@ -34,3 +34,29 @@ def test_listener_pauses_without_descriptors_and_then_accepts_the_backlog(caplog
     first_bytes = []
     uvloop.run(run_scenario())
     assert caplog.text.count("cannot accept") < 100  # A busy loop would fail once per iteration.
+
+
+def test_tls_handshakes_start_a_few_per_iteration(monkeypatch):
+    async def start_connection(tcp_socket, first_byte):
+        tcp_socket.close()
+        counts[-1] += 1
+
+    async def run_scenario():
+        with (
+            contextlib.closing(SocketListener(start_connection)) as listener,
+            contextlib.ExitStack() as stack,
+        ):
+            await listener.bind_address("127.0.0.1", 0)
+            for _ in range(50):
+                stack.enter_context(socket.create_connection(listener.sockets[0].getsockname())).sendall(
+                    b"\x16"
+                )
+            async with asyncio.timeout(60):
+                while sum(counts) < 50:
+                    counts.append(0)
+                    await asyncio.sleep(0)
+
+    monkeypatch.setattr("bodega.transport.listener._MIN_HANDSHAKES_PER_SECOND", 0)
+    counts = []  # By iteration.
+    uvloop.run(run_scenario())
+    assert max(counts) == 4

@@ -20,7 +20,7 @@ from bodega.node.start_refusals import ReportedRefusals, clear_refusal
 from bodega.protocol.bulk_messages import BulkTicket, IssueBulkTicket
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InputError
-from bodega.protocol.health_messages import FindLeaders, GetSyncSeconds
+from bodega.protocol.health_messages import FindLeaders, GetSyncSeconds, HealthReport
 from bodega.protocol.identity import Peer
 from bodega.protocol.process_messages import (
     MIN_PARTITION_SECONDS,
@@ -177,10 +177,10 @@ class ServerProcess:
         )
 
     async def _publish_reports(self) -> None:
-        health = self.context.router.health
+        health, report = self.context.router.health, HealthReport()
         while True:
-            await health.changed.wait_until(lambda: health.own_report != self.rpc_server.report)
-            self.rpc_server.publish_report(health.own_report)
+            await health.changed.wait_until(lambda: health.own_report != report)
+            self.rpc_server.publish_report(report := health.own_report)
             if self.registry:
                 self.registry.host.has_defect = bool(health.own_report.defects)
 

@@ -23,7 +23,8 @@ class HealthReport(msgspec.Struct, frozen=True, omit_defaults=True):
 
     defects: tuple[Defect, ...] = ()
     suspects: tuple[str, ...] = ()  # From a gateway: the stores to avoid.
-    connection_count: int = 0  # Only in the answer to a member's ping, and only with a defect.
+    # Of a gateway, within 256 or a quarter. With a defect, it is exact in the answer to a member's ping.
+    connection_count: int = 0
 
 
 class Ping(Request[HealthReport]):

@@ -7,7 +7,8 @@ judged by its own bytes: a middlebox may drop only one, and a load balancer lead
 A failure moves thousands of members at once, and a TLS handshake costs as much as 15 claims. So each member
 keeps idle *standby* connections to two other gateways, and a failover needs no handshake. The handshakes
 that restore the usual state follow at random times: a connection for bulk transfers, a new standby, and the
-return to the first choice, without which failures would leave all members on one gateway.
+return to the first choice, without which failures would leave all members on one gateway. The more
+connections the gateways have, the longer the last two are spread (journal/failover-backlog.md).
 """
 
 import asyncio
@@ -35,6 +36,8 @@ _MAX_HANDSHAKE_COUNT = 2  # The loser of two becomes the standby, so neither is 
 _OVERDUE_HANDSHAKE_SECONDS = 2 * CALL_TIMEOUT_SECONDS  # Then another may start.
 # Optional handshakes wait up to this multiple of the time for which the first one queued at the gateway.
 _HANDSHAKE_BACKOFF_FACTOR = 40
+# Per connection of a gateway. Replacing all of them then takes 6% of one core, at 4 ms each.
+_HANDSHAKE_SPACING_SECONDS = 0.07
 # A connection to a load balancer is replaced at an age of this fraction of the time for which a defect has
 # lasted, so that a defect of all gateways causes few handshakes.
 _REBALANCE_BACKOFF_FRACTION = 0.25
@@ -141,6 +144,7 @@ class GatewayLinks:
         self._has_connected = False
         self._standby_time = -math.inf  # Until then, no standby is opened.
         self._handshake_backoff_fraction = runtime.random.random()
+        self._incomplete_time = math.inf  # Since when a standby or the first choice has lacked a connection.
         self._sharing_end_time = -math.inf  # Until then, no bulk connection is opened.
         self._defect_time = math.inf  # Since when the gateway in use has reported a defect.
         self._retired_channels: list[Channel] = []  # Oldest first.
@@ -521,22 +525,39 @@ class GatewayLinks:
                 self._health.record_failure(link.name)
                 if not link.is_in_handshake:
                     link.close(OutcomeUnknownError(f"{link.process.name} does not respond"))
-        first_link = self._first_link
-        if first_link is not None and first_link in self.links[1:]:
-            self._ping_link(first_link).add_done_callback(functools.partial(self._return_to_link, first_link))
-            self._schedule_maintenance()
-        for standby in self._rank_other_links()[:_STANDBY_COUNT]:
-            if standby is not first_link and not standby.is_connected:
-                if now >= self._standby_time:
-                    self._ping_link(standby)
-                self._schedule_maintenance()
+        self._restore_links(now)
         if self.current.report.defects:
             self._start_search()
             self._schedule_maintenance()
         else:
             for link in self._rank_other_links()[_STANDBY_COUNT:]:
-                if link is not first_link and not any(c.has_calls for c in link.channels.values()):
+                if link is not self._first_link and not any(c.has_calls for c in link.channels.values()):
                     link.close(OutcomeUnknownError(f"the connection to {link.process.name} is not needed"))
+
+    def _restore_links(self, now: float) -> None:
+        """Return to the first choice, and connect the missing standbys."""
+        first_link = self._first_link if self._first_link in self.links[1:] else None
+        standbys = self._rank_other_links()[:_STANDBY_COUNT]
+        missing_links = [link for link in standbys if link is not first_link and not link.is_connected]
+        if first_link or missing_links:
+            self._schedule_maintenance()
+        is_incomplete = missing_links or (first_link and not first_link.is_connected)
+        self._incomplete_time = min(self._incomplete_time, now) if is_incomplete else math.inf
+        if may_connect := now >= self._incomplete_time + self._compute_handshake_delay():
+            self._incomplete_time = math.inf
+        if first_link and (may_connect or first_link.is_connected):
+            self._ping_link(first_link).add_done_callback(functools.partial(self._return_to_link, first_link))
+        if may_connect and now >= self._standby_time:
+            for link in missing_links:
+                self._ping_link(link)
+
+    def _compute_handshake_delay(self) -> float:
+        """A failed gateway's connections must not all be replaced while the others drain its backlog."""
+        if not any(link.is_connected and not self._health.is_suspect(link.name) for link in self.links[1:]):
+            return 0.0  # Without any standby, the next failure would need handshakes at once.
+        connection_count = max(link.report.connection_count for link in self.links)
+        max_seconds = min(_HANDSHAKE_SPACING_SECONDS * connection_count, IDLE_TIMEOUT_SECONDS)
+        return self._handshake_backoff_fraction * max_seconds
 
     def _is_rebalance_due(self, link: GatewayLink, now: float) -> bool:
         """Only a new connection to a load balancer can lead to a gateway without a defect."""

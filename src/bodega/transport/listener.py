@@ -1,6 +1,7 @@
 """Accepts TCP connections as plain sockets, so that one port can serve TLS and bulk connections."""
 
 import asyncio
+import collections
 import contextlib
 import logging
 import os
@@ -12,9 +13,12 @@ from bodega.protocol.limits import HANDSHAKE_TIMEOUT_SECONDS
 logger = logging.getLogger(__name__)
 
 _LISTEN_BACKLOG = 4096
-# With one per iteration, a gateway at peak load accepts a few connections per second, and handshakes time
-# out. This many TLS handshakes lengthen an iteration by at most about 0.1 s.
+_TLS_FIRST_BYTE = b"\x16"
 _ACCEPTS_PER_ITERATION = 32
+# A TLS handshake takes about 4 ms, and a claim needs several iterations of the event loop, so few handshakes
+# start in each. Long iterations get more, or the handshakes of a gateway at peak load would time out.
+_MIN_HANDSHAKES_PER_ITERATION = 4
+_MIN_HANDSHAKES_PER_SECOND = 64
 _ACCEPT_RETRY_SECONDS = 1.0
 
 
@@ -40,6 +44,7 @@ class SocketListener:
         self._start_connection = start_connection
         self._loop = asyncio.get_running_loop()
         self._handshakes: dict[asyncio.Task[None], None] = {}
+        self._waiting_handshakes: collections.deque[asyncio.Event] = collections.deque()
 
     async def bind_address(self, host: str, port: int) -> None:
         infos = await self._loop.getaddrinfo(
@@ -84,7 +89,24 @@ class SocketListener:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
                 with close_on_error(tcp_socket):
                     first_byte = await self._peek_byte(tcp_socket)
+                    if first_byte == _TLS_FIRST_BYTE:
+                        await self._wait_for_admission()
                 await self._start_connection(tcp_socket, first_byte)
+
+    async def _wait_for_admission(self) -> None:
+        """Limiting the accepts is not enough: many accepted sockets may get their ClientHello at once."""
+        if not self._waiting_handshakes:
+            self._loop.call_soon(self._admit_handshakes, self._loop.time())
+        self._waiting_handshakes.append(is_admitted := asyncio.Event())
+        await is_admitted.wait()
+
+    def _admit_handshakes(self, previous_time: float) -> None:
+        now, waiting = self._loop.time(), self._waiting_handshakes
+        count = max(_MIN_HANDSHAKES_PER_ITERATION, int((now - previous_time) * _MIN_HANDSHAKES_PER_SECOND))
+        for _ in range(min(count, _ACCEPTS_PER_ITERATION, len(waiting))):
+            waiting.popleft().set()
+        if waiting:
+            self._loop.call_soon(self._admit_handshakes, now)
 
     async def _peek_byte(self, tcp_socket: socket.socket) -> bytes:
         while True:

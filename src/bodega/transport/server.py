@@ -68,6 +68,7 @@ _MAX_INCOMPLETE_BYTES_PER_MEMBER = 256 * 2**20  # Of the frames that are still a
 _HANDLER_OVERHEAD_BYTES = 4096  # Counted with each running handler of a forwarded request.
 _NODE_CREDIT_BYTES = 64 * 2**20
 _REFUSAL_RETRY_SECONDS = 0.05
+_MIN_REPORTED_COUNT_CHANGE = 256
 _RUN_INDEPENDENT_TYPES = ("DescribeRun", "GetTopology", "Ping")  # `bodega refresh` sends them.
 
 _decode_peer = msgspec.msgpack.Decoder(Peer).decode
@@ -148,6 +149,7 @@ class RpcServer:
                 await asyncio.sleep(limits.IDLE_TIMEOUT_SECONDS)
                 for connection in list(self.connections):
                     connection.close_if_idle()
+                self.update_connection_count()
         finally:
             listener.close()
             for connection in list(self.connections):
@@ -162,10 +164,19 @@ class RpcServer:
 
     def publish_report(self, report: HealthReport) -> None:
         """Writing to thousands of members takes long, so idle ones get new suspects at their next call."""
-        has_new_defects, self.report = report.defects != self.report.defects, report
+        has_new_defects = report.defects != self.report.defects
+        self.report = msgspec.structs.replace(report, connection_count=self.report.connection_count)
         for connection in self.connections:
             if has_new_defects or connection.call_count or connection.peer.role != Role.MEMBER:
                 connection.send_report()
+
+    def update_connection_count(self) -> None:
+        """Members spread their optional handshakes by a gateway's count. Each gets it at its next call."""
+        count, reported_count = len(self.connections), self.report.connection_count
+        if self.forwarder and abs(count - reported_count) > max(
+            _MIN_REPORTED_COUNT_CHANGE, reported_count / 4
+        ):
+            self.report = msgspec.structs.replace(self.report, connection_count=count)
 
     async def _answer_ping(self, peer: Peer, request: Ping) -> HealthReport:
         if self.report.defects and peer.role == Role.MEMBER:
@@ -206,6 +217,7 @@ class ServerConnection(FramedConnection):
             self.fail_connection(error)
             return
         self._server.connections[self] = None
+        self._server.update_connection_count()
         if self.peer.role == Role.NODE:
             self.credits = self._server.node_credits
         if self.peer.role in (Role.MEMBER, Role.APPLICANT):
