@@ -23,6 +23,16 @@ def test_new_sender_overtakes_the_backlog_of_a_busy_one():
     assert queue.queued_cost == 0
 
 
+def test_backlog_of_many_senders_drains_in_arrival_order_with_a_minimum_charge():
+    started = []
+    queue = FairQueue(0, started.append, min_charge=1000)
+    for number in range(200):
+        queue.add_item(number, number, 1000 if number % 7 == 3 else 100 + number % 5)
+        if number >= 20:
+            queue.remove_item(started[-1])
+    assert started == list(range(181))
+
+
 def test_senders_get_equal_cost_whatever_their_sizes_and_urgency():
     queue, started = create_serial_queue()
     for sender, cost, is_urgent in [

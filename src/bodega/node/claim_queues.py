@@ -6,10 +6,14 @@ answer shows that, whatever else a claim holds. So while many members lose, thei
 
 import collections
 
+from bodega.protocol.limits import MAX_CLAIM_TAGS
 from bodega.protocol.shard_messages import ClaimResult
+from bodega.protocol.tags import TAG_BYTES
 from bodega.transport.credits import CallQueue, CreditPool
 
 _RUNNING_CLAIM_BYTES = 2 * 2**20  # Per shard.
+# Above the cost of any claim, so members take turns, and a backlog drains in the order of its arrival.
+_CLAIM_CHARGE_BYTES = 2 * MAX_CLAIM_TAGS * TAG_BYTES
 _MIN_CONTESTED_FRACTION = 0.25  # Of the tags of a losing claim.
 _MIN_CONTESTED_COUNT = 256  # Every member now and then repeats a few contested tags.
 _LOSER_SECONDS = 1.0  # A member that pauses for this long, as before a takeover, is not racing.
@@ -21,7 +25,7 @@ class ClaimQueues:
         self.bulk_claim_count = 0
         self._credits = credits
         self._shard_queues: dict[int, CallQueue] = collections.defaultdict(
-            lambda: credits.create_queue(_RUNNING_CLAIM_BYTES)
+            lambda: credits.create_queue(_RUNNING_CLAIM_BYTES, min_charge=_CLAIM_CHARGE_BYTES)
         )
         self._loss_times: collections.OrderedDict[int, float] = collections.OrderedDict()  # By member.
 

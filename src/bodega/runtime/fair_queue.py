@@ -21,7 +21,12 @@ _MIN_PRUNED_COUNT = 1024
 class FairQueue(Generic[ItemT]):
     """Starts items while their total cost fits `capacity`. An item above `capacity` runs alone."""
 
-    def __init__(self, capacity: int, start_item: Callable[[ItemT], None]) -> None:
+    def __init__(self, capacity: int, start_item: Callable[[ItemT], None], min_charge: int = 0) -> None:
+        """Items that cost up to `min_charge` are ordered as if they cost that, and so by their arrival.
+
+        Otherwise, if new senders keep arriving, an item of k times their cost waits k times as long.
+        """
+        self._min_charge = min_charge
         self.capacity = capacity
         self.running_cost = 0
         self.queued_cost = 0
@@ -39,7 +44,7 @@ class FairQueue(Generic[ItemT]):
 
         Without a `sender`, it is ordered like the first item of a new one.
         """
-        finish_time = max(self._virtual_time, self._finish_times.get(sender, 0)) + cost
+        finish_time = max(self._virtual_time, self._finish_times.get(sender, 0)) + max(cost, self._min_charge)
         if not self._queued_costs:  # Service that nobody else waited for is not held against the sender.
             self._virtual_time = finish_time
         if sender is not None:

@@ -66,6 +66,7 @@ logger = logging.getLogger(__name__)
 _MAX_GRANTED_COUNT = 2**32 - 1 - limits.MAX_CLAIM_TAGS
 _DISK_CHECK_SECONDS = 1.0
 _REFUSAL_RETRY_SECONDS = 1.0
+_LOAD_TIMEOUT_FACTOR = 4  # By default, this stays below a call's timeout of 5 s.
 
 
 class ShardLeader:
@@ -158,8 +159,10 @@ class ShardLeader:
         self._progress_signal.notify_waiters()
 
     async def wait_until_ready(self) -> None:
+        """The oldest claims of a backlog wait here, and a refusal would put them at its end."""
         await self._progress_signal.wait_until(
-            lambda: self.is_ready or self._has_ended, self._settings.readiness_timeout_seconds
+            lambda: self.is_ready or self._has_ended,
+            _LOAD_TIMEOUT_FACTOR * self._settings.readiness_timeout_seconds,
         )
         self._check_term()
         if not self.is_ready:

@@ -18,7 +18,7 @@ class ShardSettings(msgspec.Struct, frozen=True):
     # A checkpoint frees the memtables after this long without a new entry, and a merge's inputs within it.
     idle_checkpoint_seconds: float = 60.0
     slice_tag_count: int = 16_384  # Claim table work between two yields to the event loop.
-    readiness_timeout_seconds: float = 1.0  # Wait for a new leader's claim table or an unknown session.
+    readiness_timeout_seconds: float = 1.0  # Wait for an unknown session; 4 times this for a claim table.
 
     # Concurrent claims form one batch per interval, or sooner once it is full.
     batch_interval_seconds: float = 0.008

@@ -104,9 +104,9 @@ class CreditPool:
         )
         self._check_timer: asyncio.TimerHandle | None = None
 
-    def create_queue(self, capacity: int) -> CallQueue:
+    def create_queue(self, capacity: int, min_charge: int = 0) -> CallQueue:
         """Return a queue for `add_request` whose handlers start without waiting for the scheduler."""
-        return FairQueue(capacity, self._start_call)
+        return FairQueue(capacity, self._start_call, min_charge)
 
     def request_credit(self, credit: QueuedCall) -> None:
         if self._add_waiting_call(credit):
