@@ -68,6 +68,7 @@ Lengthening the failover phase to 40 s raised the restart time from 1.5 to 21 s.
 follower for only 30 s, so the node copied all 18 GB of runs. At the target size, a reboot would copy 270 GB.
 `follower_retention_ticks` is now 5 minutes, the time after which a dead node is replaced, and the same restart takes
 2.3 s. The price is up to 5 minutes of log on the leader's disk, within `max_retained_log_bytes`.
+[Longer outages](dense-machines.md) were covered later.
 
 ## The claim table
 

@@ -11,7 +11,7 @@ each done tag of a claim cost a disk read.
 | The successor maintains a claim table | Every tag is inserted twice, in the path whose cost is the main goal. Not built. |
 | Serve while the table loads, by scanning the unloaded rows | On paper a scan takes 60 ms per batch, so the queue would grow as much. Not built. |
 | The successor keeps the table's pages allocated | Built. It costs the memory of one table. |
-| The successor keeps the done index and its filters cached | Built, within a quarter of the RAM. The registrants stay cold, since no trainer waits for them. |
+| The successor keeps the done index and its filters cached | Built, within a quarter of the RAM. A [memory budget](dense-machines.md) later replaced that limit. |
 
 | One run each | Before | Both |
 |---|---|---|
