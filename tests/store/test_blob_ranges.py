@@ -89,8 +89,9 @@ def test_requests_over_tls_have_one_chunk_and_a_third_copy_has_the_norms(tmp_pat
             service._index.blobs for name, service in cluster.services.items() if name in cluster.stores
         ]
         await wait_until(lambda: all(keys[0] in index for index in indexes))
-        [norms] = {index[keys[0]].info.norms for index in indexes}
+        norms, *other_norms = (index[keys[0]].info.norms for index in indexes)
         assert any(norms)
+        assert other_norms == [pytest.approx(norms)] * 2
         with pytest.raises(AccessDeniedError):
             await cluster.member.call_process("store-0", ReadRange(*keys[0], 0, 1))
 

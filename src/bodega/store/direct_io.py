@@ -22,12 +22,13 @@ def read_at(descriptor: int, byte_count: int, offset: int, uses_page_cache: bool
 def write_uncached(disk: Disk, descriptor: int, parts: Mapping[int, memoryview]) -> None:
     """Write `parts`, by file offset, to a newly opened descriptor, which is in direct mode afterwards.
 
-    An incomplete last block goes through the page cache, and so does a part at an unaligned offset.
-    The data still needs `sync_file`.
+    An incomplete last block goes through the page cache, and so does a part at an unaligned offset
+    or of a single block, which saves a wait for the disk. The data still needs `sync_file`.
     """
     aligned_parts = {}
     for offset, data in parts.items():
-        aligned_count = 0 if offset % DIRECT_BLOCK_BYTES else len(data) - len(data) % DIRECT_BLOCK_BYTES
+        is_direct = len(data) > DIRECT_BLOCK_BYTES and not offset % DIRECT_BLOCK_BYTES
+        aligned_count = len(data) - len(data) % DIRECT_BLOCK_BYTES if is_direct else 0
         aligned_parts[offset] = data[:aligned_count]
         if tail := data[aligned_count:]:
             disk.write_at(descriptor, tail, offset + aligned_count)

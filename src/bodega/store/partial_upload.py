@@ -79,8 +79,8 @@ class PartialUpload:
             self._checksums += compute_checksum(chunk)
             if self.info.session_id is not None:
                 self._block_checksums += compute_checksums(chunk, RANGE_BLOCK_BYTES)
-            if self._validator is not None:
-                self._validator.check_bytes(chunk)
+        if self._validator is not None:
+            self._validator.check_bytes(data)
         if self.next_offset + len(data) == self.info.byte_count:
             check_digest(self.info, self._hasher.compute_digest())
         self._unwritten_parts[self._data_offset + self.next_offset] = data
