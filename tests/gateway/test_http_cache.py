@@ -106,8 +106,8 @@ async def serve_cache(config, monkeypatch):
         yield objects, session
 
 
-def test_member_without_a_cache_downloads_through_the_relay(config):
-    assert asyncio.run(measure_download(config, "relayed_bytes_total")) > WEIGHTS.nbytes - 2**20
+def test_member_without_a_cache_downloads_on_a_bulk_connection(config):
+    assert asyncio.run(measure_download(config, "handed_over_connections_total")) == 1
 
 
 def test_cache_holds_only_ciphertext_and_cannot_change_a_download(config, monkeypatch, caplog):
@@ -122,7 +122,7 @@ def test_cache_holds_only_ciphertext_and_cannot_change_a_download(config, monkey
             objects[paths[1]] = objects[paths[2]]
             assert await measure_download(config, "cache_objects_total") == 0
             assert "failed authentication" in caplog.text
-        assert await measure_download(config, "relayed_bytes_total") > 0  # The cache has stopped.
+        assert await measure_download(config, "handed_over_connections_total") > 0  # The cache has stopped.
 
     asyncio.run(run_scenario())
 
@@ -195,7 +195,7 @@ def test_nginx_fetches_each_chunk_once(config, monkeypatch, tmp_path):
     async def run_scenario():
         await wait_until((tmp_path / "nginx.pid").exists)
         assert [await measure_download(config, "cache_objects_total") for _ in range(2)] == [CHUNK_COUNT, 0]
-        assert await measure_download(config, "relayed_bytes_total") == 0
+        assert await measure_download(config, "handed_over_connections_total") == 0
 
     address, config_path = f"127.0.0.1:{reserve_port_range(1)}", tmp_path / "nginx.conf"
     text = (Path(__file__).parents[2] / "deploy/nginx-cache.conf").read_text().replace("8080", address)

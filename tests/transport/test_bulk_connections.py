@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import os
 import random
 import socket
 import struct
 import time
+from collections import deque
 
 import msgspec
 import pytest
@@ -22,6 +24,7 @@ from bodega.transport import server
 from bodega.transport.bulk import relay
 from bodega.transport.bulk.channels import BulkChannel
 from bodega.transport.bulk.tickets import MAX_TICKETS_PER_PEER
+from bodega.transport.framing import encode_request_frame
 from bodega.transport.router import Router
 from tests.transport.loopback import MEMBER, create_peer_runtime, describe_process, serve_handlers
 from tests.waiting import wait_until
@@ -50,6 +53,9 @@ class Deployment:
         self.store_server = await cleanup.enter_async_context(serve_handlers(self.store, handlers))
         gateway_server = await cleanup.enter_async_context(serve_handlers(self.gateway, {}, Role.GATEWAY))
         gateway_server.network.enable_relay(lambda _: self.store)
+        self.enable_handover = lambda: gateway_server.network.enable_relay(
+            lambda _: self.store, self.store.node
+        )
         self.get_relay_metrics = gateway_server.network.get_relay_metrics
         self.router = Router(create_peer_runtime(MEMBER), Topology(1, {"store": self.store}, {}))
         self.router.get_first_hop = lambda _: self.gateway
@@ -89,6 +95,52 @@ def test_large_chunks_are_relayed_in_both_directions_as_the_tickets_holder():
     check_deployment(run_scenario)
 
 
+@pytest.mark.parametrize("is_same_user", [True, False])
+def test_gateway_hands_a_connection_only_to_a_local_store_of_its_user(monkeypatch, is_same_user):
+    async def run_scenario(deployment):
+        deployment.enable_handover()
+        assert await deployment.router.call_process("store", UPLOAD) == UploadProgress(
+            len(DATA), replica=MEMBER.name
+        )
+        metrics = deployment.get_relay_metrics()
+        assert metrics["handed_over_connections_total"] == is_same_user
+        assert metrics["relayed_connection_count"] == (not is_same_user)
+        await deployment.router.close()
+        await wait_until(lambda: not deployment.store_server.connections)
+
+    if not is_same_user:
+        monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
+    check_deployment(run_scenario)
+
+
+def test_store_reads_a_trickling_record_in_large_pieces_but_reports_its_progress(monkeypatch):
+    async def run_scenario(deployment):
+        deployment.enable_handover()
+        await (channel := deployment.open_channel(deployment.issue_ticket())).start_call(READ)
+        (connection,) = deployment.store_server.connections
+        member_socket, store_socket = (
+            end.transport.get_extra_info("socket") for end in (channel, connection)
+        )
+        frames = deque([encode_request_frame(99, UploadChunk("blob", bytes(32), 30_000, 0, bytes(30_000)))])
+        [record] = channel.transport._encoder.iter_pieces(frames, memoryview(bytearray(2**16)))
+
+        async def send_piece(start, stop):
+            member_socket.sendall(record[start:stop])
+            await wait_until(
+                lambda: store_socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT) == len(record) - stop
+            )
+
+        for offset in range(0, 3000, 1000):  # All but the first piece stay below the low-water mark.
+            await send_piece(offset, offset + 1000)
+        member_socket.sendall(record[3000:])
+        await wait_until(lambda: channel.last_reply[0] == 99)
+        assert store_socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT) == 1
+        assert channel.slow_transfer_time > channel.connect_time
+
+    monkeypatch.setattr("bodega.transport.framing.SLOW_TRANSFER_SECONDS", 0.0)
+    check_deployment(run_scenario)
+
+
 def test_calls_use_tls_if_a_middlebox_ends_bulk_connections():
     async def run_scenario(deployment):
         deployment.gateway = describe_process("middlebox")
@@ -120,8 +172,11 @@ def test_calls_use_tls_if_a_middlebox_passes_only_the_handshake(monkeypatch, is_
     check_deployment(run_scenario)
 
 
-def test_used_and_unknown_tickets_and_wrong_keys_open_no_connection():
+@pytest.mark.parametrize("is_local", [False, True])
+def test_used_and_unknown_tickets_and_wrong_keys_open_no_connection(is_local):
     async def run_scenario(deployment):
+        if is_local:
+            deployment.enable_handover()
         await deployment.open_channel(used_ticket := deployment.issue_ticket()).start_call(READ)
         wrong_key_ticket = BulkTicket(deployment.issue_ticket().ticket_id, bytes(32))
         for ticket in (used_ticket, BulkTicket(bytes(32), used_ticket.key), wrong_key_ticket):
@@ -144,8 +199,11 @@ def test_unused_tickets_are_bounded_per_peer():
     check_deployment(run_scenario)
 
 
-def test_revocation_ends_a_connection_and_voids_an_unused_ticket():
+@pytest.mark.parametrize("is_local", [False, True])
+def test_revocation_ends_a_connection_and_voids_an_unused_ticket(is_local):
     async def run_scenario(deployment):
+        if is_local:
+            deployment.enable_handover()
         channel, unused_ticket = deployment.open_channel(deployment.issue_ticket()), deployment.issue_ticket()
         await channel.start_call(READ)
         deployment.store_server.revoke_members([MEMBER.member_number])

@@ -56,7 +56,7 @@ class GatewayService:
             context.router, self._leaders, context.scheduler, frozenset(t.__name__ for t in local_types)
         )
         self._leaders.on_change = self.forwarder.handle_leader_change
-        context.runtime.network.enable_relay(self._find_ticket_issuer)
+        context.runtime.network.enable_relay(self._find_ticket_issuer, context.config.name)
         self._cache_origin = CacheOrigin(context.router)
         if context.config.get_settings("gateway", GatewaySettings).serves_http_caches:
             context.runtime.network.enable_http(self._cache_origin.create_protocol)

@@ -12,6 +12,7 @@ BULK_MAGIC = b"BDGBULK1"  # A bulk connection starts with this and the ticket's 
 TICKET_ID_BYTES = 32
 TICKET_KEY_BYTES = 32
 TICKET_PREFIX_BYTES = 16
+TICKET_PROCESS_ID_BYTES = 6  # They follow the prefix; see transport/bulk/handover.py.
 MAX_UNIX_TIME = 2**53 - 1
 
 

@@ -33,8 +33,11 @@ class Network(Protocol):
     def issue_ticket(self, store: str, peer: Peer, expiry_unix_time: int) -> BulkTicket:
         """Let `peer` open one bulk connection to the listener of this process, whose name is `store`."""
 
-    def enable_relay(self, find_issuer: Callable[[bytes], ProcessInfo | None]) -> None:
-        """Relay each incoming bulk connection to the store that `find_issuer` returns for its ticket id."""
+    def enable_relay(self, find_issuer: Callable[[bytes], ProcessInfo | None], node: str = "") -> None:
+        """Relay each incoming bulk connection to the store that `find_issuer` returns for its ticket id.
+
+        A store on this process's `node` may take over the connection instead.
+        """
 
     def enable_http(self, protocol_factory: ProtocolFactory) -> None:
         """Serve the incoming connections that start with an HTTP GET request, without authentication."""

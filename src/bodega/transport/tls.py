@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING
 import aiohappyeyeballs
 import msgspec
 
-from bodega.protocol.bulk_messages import BULK_MAGIC, BulkTarget, BulkTicket
+from bodega.protocol.bulk_messages import BULK_MAGIC, TICKET_PROCESS_ID_BYTES, BulkTarget, BulkTicket
 from bodega.protocol.config import Credentials, NodeConfig
 from bodega.protocol.errors import AccessDeniedError, InputError, TagKeyMismatchError
 from bodega.protocol.identity import SERVER_ROLES, SHARED_SERVER_NAMES, LedgerKeys, Peer, Role, TlsIdentity
@@ -94,8 +94,9 @@ class TlsNetwork:
         self._role = role
         self.resolver = Resolver()
         self._dialed_addresses: set[str] = set()
-        self._tickets = TicketTable(secrets.token_bytes)
+        self._tickets = TicketTable(secrets.token_bytes, secrets.token_bytes(TICKET_PROCESS_ID_BYTES))
         self._find_issuer: Callable[[bytes], ProcessInfo | None] = lambda _: None
+        self._relay_node = ""
         self._http_protocol_factory: ProtocolFactory | None = None
         self._bulk_endpoint: BulkEndpoint | None = None
         self._client_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
@@ -188,6 +189,7 @@ class TlsNetwork:
             with contextlib.ExitStack() as cleanup:
                 cleanup.callback(bulk_endpoint.close_relay)
                 cleanup.callback(listener.close)
+                cleanup.callback(bulk_endpoint.listen_for_handovers(protocol_factory).close)
                 host, port = split_address(address)
                 await listener.bind_address(await resolve_listen_host(host), port)
                 for listening_socket in listener.sockets:  # Accepted sockets inherit the options.
@@ -199,8 +201,8 @@ class TlsNetwork:
     def issue_ticket(self, store: str, peer: Peer, expiry_unix_time: int) -> BulkTicket:
         return self._tickets.issue_ticket(store, peer, expiry_unix_time)
 
-    def enable_relay(self, find_issuer: Callable[[bytes], ProcessInfo | None]) -> None:
-        self._find_issuer = find_issuer
+    def enable_relay(self, find_issuer: Callable[[bytes], ProcessInfo | None], node: str = "") -> None:
+        self._find_issuer, self._relay_node = find_issuer, node
 
     def enable_http(self, protocol_factory: ProtocolFactory) -> None:
         self._http_protocol_factory = protocol_factory
@@ -210,6 +212,7 @@ class TlsNetwork:
         return {
             "relayed_bytes_total": relay.byte_count if relay else 0,
             "relayed_connection_count": relay.connection_count if relay else 0,
+            "handed_over_connections_total": self._get_bulk_endpoint().handover_count,
         }
 
     def get_certificate(self) -> str:
@@ -247,8 +250,13 @@ class TlsNetwork:
         # The import is late to keep NumPy and the ciphers out of the lease renewal process.
         from bodega.transport.bulk.endpoint import BulkEndpoint
 
-        self._bulk_endpoint = self._bulk_endpoint or BulkEndpoint(self._tickets, self._connect_to_issuer)
+        self._bulk_endpoint = self._bulk_endpoint or BulkEndpoint(
+            self._tickets, self._connect_to_issuer, self._has_local_issuer
+        )
         return self._bulk_endpoint
+
+    def _has_local_issuer(self, ticket_id: bytes) -> bool:
+        return (store := self._find_issuer(ticket_id)) is not None and store.node == self._relay_node
 
     async def _connect_to_issuer(self, ticket_id: bytes) -> socket.socket:
         if (store := self._find_issuer(ticket_id)) is None:

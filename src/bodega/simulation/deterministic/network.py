@@ -124,7 +124,7 @@ class Endpoint:
     def issue_ticket(self, store: str, peer: Peer, expiry_unix_time: int) -> BulkTicket:
         return self._tickets.issue_ticket(store, peer, expiry_unix_time)
 
-    def enable_relay(self, find_issuer: Callable[[bytes], ProcessInfo | None]) -> None:
+    def enable_relay(self, find_issuer: Callable[[bytes], ProcessInfo | None], node: str = "") -> None:
         self._find_issuer = find_issuer
 
     def enable_http(self, protocol_factory: ProtocolFactory) -> None:

@@ -20,6 +20,10 @@ from bodega.transport.listener import check_socket_error
 
 _SCRATCH_BYTES = 2**18 + 2**10  # Four pieces hold a chunk with its frame.
 _PIECES_PER_ITERATION = 4  # Per connection and direction. Then the event loop serves the other connections.
+# Within a record, a store waits for this many bytes, but no longer than the interval, which is below
+# SLOW_TRANSFER_SECONDS. Otherwise each packet of a member's link would wake the event loop.
+_MAX_LOW_WATER_BYTES = 2**18
+_POLL_INTERVAL_SECONDS = 0.1
 _HIGH_WATER_BYTES = 2**16
 _MAX_QUEUED_FRAMES = 1024  # Four times the calls that a connection may have, so its peer is not reading.
 
@@ -62,6 +66,9 @@ class BulkTransport(asyncio.Transport):
         self._unsent_byte_count = 0
         self._is_waiting_to_send = self._is_protocol_paused = self._is_authenticated = False
         self._handshake_ended = asyncio.Event()
+        self._max_low_water_bytes = _MAX_LOW_WATER_BYTES if is_store else 1  # Members need not run Linux.
+        self._low_water_bytes = 1  # SO_RCVLOWAT.
+        self._is_poll_scheduled = False
 
     async def perform_handshake(self) -> None:
         """Call the protocol's `connection_made`, or close the socket and raise ConnectionError."""
@@ -163,11 +170,26 @@ class BulkTransport(asyncio.Transport):
                     if byte_count < len(scratch) or self._protocol is None:
                         break
             check_socket_error(self._socket)
+            self._set_low_water_mark()
         except OSError:
             self.abort()
         except BaseException:
             self.abort()
             raise
+
+    def _set_low_water_mark(self) -> None:
+        byte_count = max(1, min(self._decoder.missing_byte_count, self._max_low_water_bytes))
+        if byte_count != self._low_water_bytes:
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
+            self._low_water_bytes = byte_count
+        if byte_count > 1 and not self._is_poll_scheduled:
+            self._is_poll_scheduled = True
+            self._loop.call_later(_POLL_INTERVAL_SECONDS, self._poll_socket)
+
+    def _poll_socket(self) -> None:
+        self._is_poll_scheduled = False
+        if self._protocol is not None and self._low_water_bytes > 1:
+            self._receive_pieces()
 
     def _decode_frames(self, data: memoryview) -> None:
         while data and (protocol := self._protocol) is not None:

@@ -1,6 +1,7 @@
 """Opens, accepts and relays the bulk connections of one process."""
 
 import asyncio
+import functools
 import socket
 import sys
 from collections.abc import Awaitable, Callable
@@ -11,6 +12,7 @@ from bodega.protocol.identity import Peer, Role
 from bodega.protocol.limits import IDLE_TIMEOUT_SECONDS
 from bodega.runtime.network import ProtocolFactory
 from bodega.transport.bulk.connection import BulkTransport, ThreadBuffers
+from bodega.transport.bulk.handover import HandoverListener, hand_over_socket
 from bodega.transport.bulk.records import KEY_SHARE_BYTES, KeyExchange
 from bodega.transport.bulk.relay import Relay
 from bodega.transport.bulk.tickets import TicketTable
@@ -20,12 +22,20 @@ from bodega.transport.listener import close_on_error
 
 class BulkEndpoint:
     def __init__(
-        self, tickets: TicketTable, connect_to_issuer: Callable[[bytes], Awaitable[socket.socket]]
+        self,
+        tickets: TicketTable,
+        connect_to_issuer: Callable[[bytes], Awaitable[socket.socket]],
+        has_local_issuer: Callable[[bytes], bool],
     ) -> None:
-        """`connect_to_issuer` takes the id of another process's ticket, and raises OSError to refuse it."""
+        """`connect_to_issuer` takes the id of another process's ticket, and raises OSError to refuse it.
+
+        `has_local_issuer` tells whether this process is a gateway, and the ticket's store is on its node.
+        """
         self.relay: Relay | None = None
+        self.handover_count = 0
         self._tickets = tickets
         self._connect_to_issuer = connect_to_issuer
+        self._has_local_issuer = has_local_issuer
         self._buffers = ThreadBuffers()
 
     async def open_connection(
@@ -47,6 +57,17 @@ class BulkEndpoint:
             if await _receive_bytes(tcp_socket, len(BULK_MAGIC)) != BULK_MAGIC:
                 raise ConnectionError(f"the connection does not start with {BULK_MAGIC!r}")
             ticket_id = await _receive_bytes(tcp_socket, TICKET_ID_BYTES)
+        await self._accept_ticket(protocol_factory, tcp_socket, ticket_id)
+
+    def listen_for_handovers(self, protocol_factory: ProtocolFactory) -> HandoverListener:
+        return HandoverListener(
+            self._tickets.process_id, functools.partial(self._accept_ticket, protocol_factory)
+        )
+
+    async def _accept_ticket(
+        self, protocol_factory: ProtocolFactory, tcp_socket: socket.socket, ticket_id: bytes
+    ) -> None:
+        with close_on_error(tcp_socket):
             if (issued := self._tickets.redeem_ticket(ticket_id)) is None:
                 await self._relay_connection(tcp_socket, ticket_id)
                 return
@@ -62,12 +83,15 @@ class BulkEndpoint:
         await transport.perform_handshake()
 
     async def _relay_connection(self, tcp_socket: socket.socket, ticket_id: bytes) -> None:
+        # While a member does not read, the relay cannot see that the store has closed.
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(1000 * IDLE_TIMEOUT_SECONDS))
+        if self._has_local_issuer(ticket_id) and hand_over_socket(tcp_socket, ticket_id):
+            self.handover_count += 1
+            tcp_socket.close()
+            return
         with close_on_error(await self._connect_to_issuer(ticket_id)) as store_socket:
             _configure_socket(store_socket)
             store_socket.sendall(BULK_MAGIC + ticket_id)
-            # While a member does not read, the relay cannot see that the store has closed.
-            timeout_ms = round(1000 * IDLE_TIMEOUT_SECONDS)
-            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)
             self.relay = self.relay or Relay()
             self.relay.add_connection(tcp_socket, store_socket)
 

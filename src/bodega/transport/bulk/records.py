@@ -136,6 +136,11 @@ class RecordDecoder:
         """The full size of the frame that is arriving."""
         return len(self._frame)
 
+    @property
+    def missing_byte_count(self) -> int:
+        """Of the record that is arriving, or 0 until its header is complete."""
+        return len(self._unfilled_part) + TAG_BYTES - len(self._field) if self._decryptor else 0
+
     def decode_frame(self, data: memoryview, max_frame_bytes: int) -> tuple[memoryview | None, memoryview]:
         """Return the frame that `data` completes, if any, and the rest of `data`. Raise ConnectionError."""
         try:

@@ -8,7 +8,6 @@ from typing import NamedTuple
 from bodega.protocol.bulk_messages import (
     TICKET_ID_BYTES,
     TICKET_KEY_BYTES,
-    TICKET_PREFIX_BYTES,
     BulkTicket,
     compute_ticket_prefix,
 )
@@ -29,7 +28,9 @@ class IssuedTicket(NamedTuple):
 class TicketTable:
     """A ticket is valid once and only in this process, so a recorded connection cannot be replayed."""
 
-    def __init__(self, generate_secret: Callable[[int], bytes]) -> None:
+    def __init__(self, generate_secret: Callable[[int], bytes], process_id: bytes = b"") -> None:
+        """`process_id` follows the prefix in each ticket's id; see handover.py."""
+        self.process_id = process_id
         self._generate_secret = generate_secret
         self._tickets: dict[bytes, IssuedTicket] = {}
         self._ticket_counts: collections.Counter[Peer] = collections.Counter()
@@ -38,8 +39,9 @@ class TicketTable:
         if self._ticket_counts[peer] >= MAX_TICKETS_PER_PEER:
             message = f"{peer.name} has {MAX_TICKETS_PER_PEER} unused tickets of {store}"
             raise RequestRefusedError(message, retry_after_seconds=1.0)
-        suffix = self._generate_secret(TICKET_ID_BYTES - TICKET_PREFIX_BYTES)
-        ticket = BulkTicket(compute_ticket_prefix(store) + suffix, self._generate_secret(TICKET_KEY_BYTES))
+        prefix = compute_ticket_prefix(store) + self.process_id
+        suffix = self._generate_secret(TICKET_ID_BYTES - len(prefix))
+        ticket = BulkTicket(prefix + suffix, self._generate_secret(TICKET_KEY_BYTES))
         loop = asyncio.get_running_loop()
         timer = loop.call_later(HANDSHAKE_TIMEOUT_SECONDS, self.redeem_ticket, ticket.ticket_id)
         self._tickets[ticket.ticket_id] = IssuedTicket(peer, ticket.key, expiry_unix_time, timer)
