@@ -117,6 +117,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Two bits per parameter](rotated-blocks.md)
 - [The store's disk path](store-disk-path.md)
 - [When a model version is due](version-cadence.md)
+- [Weights that must not change](masked-blocks.md)
 
 ## Scale
 
@@ -151,6 +152,13 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Rolling upgrades](rolling-upgrades.md)
 - [An edit of node.toml destroyed a run](run-parameters.md)
 - [Changing the lease of a running cluster](run-settings.md)
+- [Monitoring from one place](central-monitoring.md)
+- [Curves, one schedule and a pause](curves-and-steering.md)
+- [Dense machines: budgets per process and per disk](dense-machines.md)
+- [Exclusions](exclusions.md)
+- [Growth over a month](growth.md)
+- [Named operators, renewal and the replacement of keys](operator-credentials.md)
+- [The re-replication timer survives elections](replacement-timer.md)
 
 ## Verification
 
