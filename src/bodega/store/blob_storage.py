@@ -26,6 +26,7 @@ from bodega.store.blob_format import DAMAGE_ERRNOS, STORE_FORMAT_VERSION, BlobIn
 from bodega.store.blob_index import BlobIndex
 from bodega.store.blob_log import SEGMENT_SUFFIX, BlobLog
 from bodega.store.chunk_cache import ChunkCache
+from bodega.store.direct_io import DirectWriter
 from bodega.store.partial_upload import BLOB_SUFFIX, PARTIAL_SUFFIX, PartialUpload, check_digest
 from bodega.store.read_timeout import ReadTimeout
 from bodega.store.settings import StoreSettings
@@ -73,6 +74,7 @@ class BlobStorage:
         self.suspect_files: dict[Path, SuspectFile] = {}
         self._directory = data_directory / "blobs"
         self._disk = disk
+        self._writer = DirectWriter(disk)
         self._schema = schema
         self.optional_buffer_names: tuple[str, ...] | None = None  # From the ledger; see RaiseClusterVersion.
         self._max_update_bytes = compute_max_update_bytes(schema)
@@ -400,7 +402,7 @@ class BlobStorage:
     def _start_upload(self, info: BlobInfo, min_free_bytes: int, rules: UpdateRules | None) -> None:
         self._reserve_space(info, min_free_bytes)
         path = self._directory / self.index.allocate_file_name(PARTIAL_SUFFIX)
-        upload = PartialUpload(info, path, self._disk, self._create_validator(info, rules))
+        upload = PartialUpload(info, path, self._writer, self._create_validator(info, rules))
         self.partial_uploads[info.key, info.byte_count] = upload
         self.index.member_byte_counts[info.member_number] += info.byte_count
 

@@ -1,12 +1,15 @@
 """Reads and writes of chunks that bypass the page cache (journal/store-disk-path.md). They block."""
 
 import os
+import threading
 from collections.abc import Mapping
 
 import numpy as np
 
 from bodega.runtime.buffer_pool import BufferPool
 from bodega.runtime.disk import DIRECT_BLOCK_BYTES, Disk, enable_direct_io
+
+_MAX_WRITE_BYTES = 2**20
 
 _aligned_buffers = BufferPool()
 
@@ -19,23 +22,39 @@ def read_at(descriptor: int, byte_count: int, offset: int, uses_page_cache: bool
     return buffer[: min(byte_count, os.preadv(descriptor, [buffer], offset))].toreadonly()
 
 
-def write_uncached(disk: Disk, descriptor: int, parts: Mapping[int, memoryview]) -> None:
-    """Write `parts`, by file offset, to a newly opened descriptor, which is in direct mode afterwards.
+class DirectWriter:
+    """Keeps at most one chunk of a store's large blobs in the disk's queue.
 
-    An incomplete last block goes through the page cache, and so does a part at an unaligned offset
-    or of a single block, which saves a wait for the disk. The data still needs `sync_file`.
+    The sync of a Raft log on the same disk waits for all bytes in that queue, and so does every claim.
     """
-    aligned_parts = {}
-    for offset, data in parts.items():
-        is_direct = len(data) > DIRECT_BLOCK_BYTES and not offset % DIRECT_BLOCK_BYTES
-        aligned_count = len(data) - len(data) % DIRECT_BLOCK_BYTES if is_direct else 0
-        aligned_parts[offset] = data[:aligned_count]
-        if tail := data[aligned_count:]:
-            disk.write_at(descriptor, tail, offset + aligned_count)
-    enable_direct_io(descriptor)
-    for offset, blocks in aligned_parts.items():
-        if blocks:
-            if np.frombuffer(blocks, np.uint8).ctypes.data % DIRECT_BLOCK_BYTES:
-                unaligned_blocks, blocks = blocks, _aligned_buffers.allocate_buffer(len(blocks))
-                blocks[:] = unaligned_blocks
-            disk.write_at(descriptor, blocks, offset)
+
+    def __init__(self, disk: Disk) -> None:
+        self.disk = disk
+        self._lock = threading.Lock()
+
+    def write_parts(self, descriptor: int, parts: Mapping[int, memoryview]) -> None:
+        """Write `parts`, by file offset, to a newly opened descriptor, which is in direct mode afterwards.
+
+        An incomplete last block goes through the page cache, and so does a part at an unaligned offset
+        or of a single block, which saves a wait for the disk. The data still needs `sync_file`.
+        """
+        aligned_parts = {}
+        for offset, data in parts.items():
+            is_direct = len(data) > DIRECT_BLOCK_BYTES and not offset % DIRECT_BLOCK_BYTES
+            if aligned_count := len(data) - len(data) % DIRECT_BLOCK_BYTES if is_direct else 0:
+                aligned_parts[offset] = _align_buffer(data[:aligned_count])
+            if tail := data[aligned_count:]:
+                self.disk.write_at(descriptor, tail, offset + aligned_count)
+        enable_direct_io(descriptor)
+        with self._lock:
+            for offset, blocks in aligned_parts.items():
+                for start in range(0, len(blocks), _MAX_WRITE_BYTES):
+                    self.disk.write_at(descriptor, blocks[start : start + _MAX_WRITE_BYTES], offset + start)
+
+
+def _align_buffer(data: memoryview) -> memoryview:
+    if not np.frombuffer(data, np.uint8).ctypes.data % DIRECT_BLOCK_BYTES:
+        return data
+    buffer = _aligned_buffers.allocate_buffer(len(data))
+    buffer[:] = data
+    return buffer

@@ -10,7 +10,6 @@ from bodega.protocol.digests import BlobHasher
 from bodega.protocol.errors import InputError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.tensors import UpdateValidator
-from bodega.runtime.disk import Disk
 from bodega.runtime.waiting import ChangeSignal
 from bodega.store.blob_format import (
     CHECKSUM_BYTES,
@@ -21,7 +20,7 @@ from bodega.store.blob_format import (
     compute_checksums,
     encode_record_prefix,
 )
-from bodega.store.direct_io import write_uncached
+from bodega.store.direct_io import DirectWriter
 
 PARTIAL_SUFFIX = ".partial"
 BLOB_SUFFIX = ".blob"
@@ -38,7 +37,9 @@ def check_digest(info: BlobInfo, digest: bytes) -> None:
 class PartialUpload:
     """The holder of `lock` calls the methods; those that write, in a worker thread."""
 
-    def __init__(self, info: BlobInfo, path: Path, disk: Disk, validator: UpdateValidator | None) -> None:
+    def __init__(
+        self, info: BlobInfo, path: Path, writer: DirectWriter, validator: UpdateValidator | None
+    ) -> None:
         self.info = info
         self.path = path
         self.next_offset = 0
@@ -47,7 +48,8 @@ class PartialUpload:
         self.changed = ChangeSignal()  # After a chunk, and when the upload ends.
         self.last_activity_time = asyncio.get_running_loop().time()
         self.is_replicated = False  # From this store to another.
-        self._disk = disk
+        self._writer = writer
+        self._disk = writer.disk
         self._validator = validator  # None for a model, and for an update whose norms are known.
         self._synced_offset = 0
         self._unwritten_parts: dict[int, memoryview] = {}  # By file offset.
@@ -120,7 +122,7 @@ class PartialUpload:
     def _write_parts(self, parts: dict[int, memoryview], needs_sync: bool) -> None:
         descriptor = os.open(self.path, os.O_WRONLY | (0 if self.written_offset else os.O_CREAT), 0o600)
         try:
-            write_uncached(self._disk, descriptor, parts)
+            self._writer.write_parts(descriptor, parts)
             self.written_offset, self._unwritten_parts = self.next_offset, {}
             if needs_sync:
                 self._disk.sync_file(descriptor)

@@ -48,6 +48,7 @@ from bodega.shard.settings import ShardSettings
 from bodega.shard.storage import ShardStorage, derive_index_seed
 from bodega.store.blob_format import BlobInfo
 from bodega.store.blob_index import BlobIndex
+from bodega.store.direct_io import DirectWriter
 from bodega.store.partial_upload import PARTIAL_SUFFIX, PartialUpload
 
 _MAX_CONCURRENT_SHARD_COUNT = 4
@@ -109,7 +110,7 @@ class NodeDataWriter:
 
     def _write_blob(self, path: Path, location: BlobLocation, item: BackupObject) -> None:
         info = BlobInfo(*location.key, item.byte_count, None, member_number=0, collected_update_number=0)
-        upload = PartialUpload(info, path, self._disk, validator=None)
+        upload = PartialUpload(info, path, DirectWriter(self._disk), validator=None)
         for chunk in self._repository.iter_chunks(item, MAX_BLOB_CHUNK_BYTES):
             upload.add_chunks(chunk)
             upload.write_chunks()
