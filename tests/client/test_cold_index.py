@@ -1,11 +1,15 @@
 """A client against shards whose buckets are all on disk."""
 
+import asyncio
+
 import numpy as np
 import pytest
 
+from bodega.index.manifest import IndexKind
 from bodega.index.page_cache import ResidencySampler
-from bodega.protocol.shard_messages import ClaimTags
+from bodega.protocol.shard_messages import ClaimTags, RegisterTags
 from bodega.protocol.tags import decode_tags
+from bodega.protocol.topology import format_shard_group
 from tests.client.simulated import create_texts, simulate
 
 # One filter line per run, so most lookups of new tags are filter errors.
@@ -33,3 +37,44 @@ async def test_unread_records_are_trained_once(harness, unique_first):
     )
     assert len(first_tags & later_tags) > 500
     await harness.check_model(texts)
+
+
+@pytest.mark.parametrize("kills_leader", [False, True])
+@simulate(shard_count=1, settings={"shard": {"checkpoint_log_bytes": 4096}})
+async def test_only_a_large_join_waits_for_a_slow_sweep(harness, kills_leader):
+    def count_registered(client):
+        return client.get_statistics().registered_record_count
+
+    texts = create_texts(13_000)
+    async with harness.create_client(texts[:2000]) as first:
+        await harness.train_all(first, max_records=2000, batch_size=2000)
+    await asyncio.sleep(5)
+    leader = harness.cluster.find_leader(format_shard_group(0))
+    lock = leader.server.registry._index_resources.sweep_locks[IndexKind.DONE]
+    await lock.acquire()
+    async with harness.create_client(texts) as large, harness.create_client(texts[:3000]) as small:
+        await harness.wait_until(
+            lambda: (count_registered(large), count_registered(small)) == (4000, 3000), 5
+        )
+        await asyncio.sleep(40)  # Beyond the timeouts of the member and the gateway.
+        assert (count_registered(large), len(harness.list_requests(large, RegisterTags))) == (4000, 2)
+        if kills_leader:
+            leader.kill()
+        else:
+            leader.endpoint.loop.call_soon(lock.release)
+        await harness.wait_until(lambda: count_registered(large) == len(texts), 30)
+        assert large.get_statistics().skipped_record_count == 2000
+
+
+@simulate(shard_count=3, settings={"shard": {"checkpoint_log_bytes": 4096}})
+async def test_trainer_gets_records_while_its_registrations_wait_for_a_sweep(harness):
+    texts = create_texts(30_000)
+    async with harness.create_client(texts[:2000]) as first:
+        await harness.train_all(first, max_records=2000, batch_size=2000)
+    await asyncio.sleep(5)
+    for server in harness.cluster.servers.values():
+        if server.server.registry:
+            await server.server.registry._index_resources.sweep_locks[IndexKind.DONE].acquire()
+    async with harness.create_client(texts, max_registrations_in_flight=1) as client, asyncio.timeout(60):
+        task = await anext(client.iter_tasks(10_000))
+        assert len(await harness.train_task(task, batch_size=500, step_seconds=1.0)) == 10_000

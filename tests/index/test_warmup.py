@@ -19,6 +19,9 @@ def test_no_kernel_is_compiled_or_loaded_after_warmup(tmp_path):
             index.add_tags(chunk, 1)
             await index.flush_memtable()
             assert (await index.lookup_values(chunk)).all()
+        await index.sweep_unread_tags(
+            tags, index.probe_runs(tags)._replace(is_unread=np.ones(3000, np.bool_)), 1
+        )
         async with maintain_index(index):
             await wait_until(lambda: index.needs_checkpoint)
         await index.compute_digest()
@@ -35,6 +38,7 @@ def test_no_kernel_is_compiled_or_loaded_after_warmup(tmp_path):
         *(memtable._sort_tags, memtable._find_partition, memtable._gather_entries),
         *(run_format.encode_buckets, run_format.decode_buckets, run_format.find_invalid_line),
         *(run_set.compute_keys, run_set.list_mapped_lines, run_set.find_candidates, run_set.search_buckets),
+        run_set.coalesce_candidates,
         *(page_cache._find_uncached, page_cache._gather_extents, buffered_reader._read_ranges),
     ]
     assert [len(kernel.signatures) for kernel in kernels] == [1] * len(kernels)

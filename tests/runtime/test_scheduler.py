@@ -81,21 +81,22 @@ def test_claims_are_bulk_work_while_many_members_lose(racer_count, contested_cou
     ("tag_count", "slack_seconds", "member_count", "expected_times"),
     [
         (2000, 5.0, 4000, [0.25, 0.25, 0.25]),
-        (9000, 5.0, 4000, [0.1, 0.1, 0.45]),
+        (33_000, 5.0, 4000, [0.1, 0.1, 0.45]),
+        (16_384, 5.0, 4000, [0.0, 0.1, 0.2]),
         (2000, 0.0, 4000, [0.0, 0.1, 0.2]),
         (2000, 5.0, 1, [0.0, 0.1, 0.2]),
     ],
-    ids=["crowd", "full batch", "urgent", "one member"],
+    ids=["crowd", "full batch", "full request", "urgent", "one member"],
 )
 def test_registrations_wait_for_each_other_only_in_a_crowd(
     tag_count, slack_seconds, member_count, expected_times
 ):
     async def measure_start_times():
-        loop, batcher = asyncio.get_running_loop(), RegistrationBatcher()
+        loop, batcher = asyncio.get_running_loop(), RegistrationBatcher(None, None)
 
         async def register_at(arrival_time):
             await asyncio.sleep(arrival_time)
-            await batcher.wait_for_batch(tag_count, arrival_time + slack_seconds, member_count)
+            await batcher.wait_for_batch(range(tag_count), slack_seconds > 0, member_count)
             return loop.time()
 
         return await asyncio.gather(*map(register_at, [0.0, 0.1, 0.2]))

@@ -13,7 +13,7 @@ from bodega.protocol.shard_messages import LookupResult, LookUpTags, SavedPositi
 from bodega.protocol.topology import ProcessInfo, ProcessRole
 from bodega.simulation.deterministic.network import Endpoint, VirtualNetwork
 from bodega.transport import credits
-from bodega.transport.call_times import check_call_expiry
+from bodega.transport.call_times import check_call_expiry, current_request_suspender
 from bodega.transport.channel import Channel
 from bodega.transport.framing import encode_request_frame
 from bodega.transport.server import RpcServer
@@ -229,5 +229,66 @@ def test_member_that_ignores_credits_does_not_delay_the_credit_of_another():
             await asyncio.sleep(0.5)
             await server.open_channel(2).start_call(REQUEST)
             assert server.served_members.index(2) <= 3
+
+    run_in_virtual_time(run_scenario())
+
+
+def suspend_large_requests(server, may_resume):
+    """Return the list of the members whose requests have been suspended."""
+    suspended_members = []
+
+    async def serve_after_suspension(peer, request):
+        if len(request.tags) == REQUEST_BYTES:
+            async with current_request_suspender.get()():
+                suspended_members.append(peer.member_number)
+                await may_resume.wait()
+        await asyncio.sleep(server.service_seconds)
+        server.served_members.append(peer.member_number)
+        return LookupResult(b"")
+
+    server.rpc.handlers[LookUpTags] = serve_after_suspension
+    server.rpc.credits.max_suspended_bytes = 10 * REQUEST_BYTES
+    return suspended_members
+
+
+def test_suspended_requests_are_bounded_report_progress_and_delay_no_small_request():
+    async def run_scenario():
+        async with start_server() as server:
+            suspended_members = suspend_large_requests(server, may_resume := asyncio.Event())
+            channel = server.open_channel(1)
+            replies = asyncio.gather(*(channel.start_call(REQUEST, slack_seconds=5) for _ in range(30)))
+            await asyncio.sleep(60)
+            assert len(suspended_members) == 10 + BUFFER_BYTES // (REQUEST_BYTES + credits.REQUEST_COST_BYTES)
+            for call in channel._calls.values():
+                assert server.loop.time() - call.progress_time < limits.CALL_TIMEOUT_SECONDS
+            server.rpc.credits.buffer.capacity = server.rpc.credits.buffer.running_cost
+            small_request = LookUpTags(0, bytes(60_000))
+            await asyncio.wait_for(server.open_channel(2).start_call(small_request, slack_seconds=5), 1.5)
+            may_resume.set()
+            await asyncio.sleep(3.5)
+            assert server.served_members == [2, 1, 1, 1]  # They pass `bulk_queue` again, one at a time.
+            await replies
+
+    run_in_virtual_time(run_scenario())
+
+
+@pytest.mark.parametrize("closes_connection", [False, True])
+@pytest.mark.parametrize("is_queued_again", [False, True])
+def test_abandoned_suspended_requests_are_dropped(closes_connection, is_queued_again):
+    async def run_scenario():
+        async with start_server() as server:
+            suspend_large_requests(server, may_resume := asyncio.Event())
+            channel = server.open_channel(1)
+            calls = [channel.start_call(REQUEST, slack_seconds=5) for _ in range(30)]
+            await asyncio.sleep(5)
+            if is_queued_again:
+                may_resume.set()
+                await asyncio.sleep(0.5)
+            if closes_connection:
+                channel.close(OutcomeUnknownError("closed"))
+            for call in calls:
+                call.cancel()
+        assert server.served_members == [1] * is_queued_again
+        assert server.rpc.credits.get_metrics()["suspended_bytes"] == len(server.rpc.tasks) == 0
 
     run_in_virtual_time(run_scenario())

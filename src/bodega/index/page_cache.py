@@ -1,7 +1,7 @@
 """Reads of mapped runs on the event loop, which must neither wait for the disk nor raise SIGBUS.
 
-Each read is first tested with mincore(2). If a whole sample of a batch misses, the rest counts as uncached
-untested. Only the kernel accesses the mapping: a page that is evicted after its test may be on a bad sector.
+Each read is first tested with mincore(2). If a whole sample of a run's reads misses, the rest counts as
+uncached. Only the kernel accesses the mapping: a page that is evicted after its test may be on a bad sector.
 """
 
 import functools
@@ -32,6 +32,18 @@ _pwritev = types.ExternalFunction("pwritev", types.int64(types.int32, types.int6
 
 
 @compile_kernel
+def _is_sample_uncached(extents: ExtentArray) -> bool:
+    if len(extents) <= (_MIN_COLD_SAMPLE_COUNT - 1) * _SAMPLE_STRIDE:
+        return False
+    residency = np.zeros(1, np.uint8)
+    for row in range(0, len(extents), _SAMPLE_STRIDE):
+        _mincore(extents[row, 0] & -_PAGE_BYTES, 1, np.int64(residency.ctypes.data))
+        if residency[0] & 1:
+            return False
+    return True
+
+
+@compile_kernel
 def _find_uncached(extents: ExtentArray, rows: npt.NDArray[np.int64]) -> int:
     """List the uncached extents in `rows`, and return their count.
 
@@ -45,6 +57,11 @@ def _find_uncached(extents: ExtentArray, rows: npt.NDArray[np.int64]) -> int:
             end = max(end, extents[end_row, 0] + extents[end_row, 1])
             max_size = max(max_size, extents[end_row, 1])
             end_row += 1
+        if _is_sample_uncached(extents[start_row:end_row]):
+            for row in range(start_row, end_row):
+                rows[uncached_count + row - start_row] = row
+            uncached_count, start_row = uncached_count + end_row - start_row, end_row
+            continue
         start &= -_PAGE_BYTES
         is_dense = end - start <= (end_row - start_row) * _PAGES_PER_SYSTEM_CALL * _PAGE_BYTES
         residency = np.empty((end - start if is_dense else max_size) // _PAGE_BYTES + 2, np.uint8)
@@ -67,13 +84,6 @@ class ResidencySampler:
     def find_uncached(self, extents: ExtentArray) -> npt.NDArray[np.int64]:
         """Return the rows of the uncached extents."""
         rows = np.empty(len(extents), np.int64)
-        sample = extents[::_SAMPLE_STRIDE].copy()
-        if (
-            len(sample) >= _MIN_COLD_SAMPLE_COUNT
-            and _find_uncached(sample[:1], rows)
-            and _find_uncached(sample, rows) == len(sample)
-        ):
-            return np.arange(len(extents))
         return rows[: _find_uncached(extents, rows)]
 
 

@@ -1,9 +1,11 @@
 """What the indexes of one process share, so that its memory and disk use do not grow with their count."""
 
+import asyncio
 import collections
 import dataclasses
 from typing import NamedTuple
 
+from bodega.index.manifest import IndexKind
 from bodega.index.page_cache import GatherReader
 from bodega.index.scratch_buffer import ScratchBuffer
 from bodega.runtime.scheduler import Scheduler
@@ -23,6 +25,9 @@ class IndexResources:
     # Large merges run one at a time, because each holds a second copy of its runs and their filters.
     large_merge_owner: object | None = None
     gather_reader: GatherReader = dataclasses.field(default_factory=GatherReader)  # Only for the event loop.
+    sweep_locks: dict[IndexKind, asyncio.Lock] = dataclasses.field(
+        default_factory=lambda: collections.defaultdict(asyncio.Lock)
+    )
     idle_flush_buffers: collections.deque[tuple[ScratchBuffer, ScratchBuffer]] = dataclasses.field(
         default_factory=lambda: collections.deque(maxlen=_MAX_IDLE_BUFFER_COUNT)
     )

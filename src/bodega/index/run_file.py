@@ -94,6 +94,7 @@ class Run:
     def __init__(self, directory: RunDirectory, descriptor: RunDescriptor) -> None:
         self.descriptor = descriptor
         self.value_bound = directory.kind.max_value  # No value is larger. Its writer knows a tighter one.
+        self.flush_number = descriptor.number  # Of the newest flushed run whose entries it contains.
         self.path = directory.get_run_path(descriptor.number)
         self.layout = compute_layout(directory.kind, directory.seed, descriptor)
         data_end = compute_bucket_offset(self.layout, descriptor.bucket_count, descriptor.entry_count)

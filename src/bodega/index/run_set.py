@@ -5,9 +5,10 @@ overlap: probe one filter line per tag and run, then verify and scan the buckets
 """
 
 from collections.abc import Mapping, Sequence
-from typing import Any
+from typing import Any, NamedTuple, Self
 
 import numpy as np
+import numpy.typing as npt
 
 from bodega.index.buffered_reader import BufferedReader
 from bodega.index.cold_reader import ColdReader, RangeReader
@@ -37,6 +38,25 @@ _ADDRESS, _SIZE, _RUN_INDEX, _TAG_INDEX, _BUCKET = range(5)
 _LINE_GROUP_SIZE = 256
 _BUCKET_GROUP_SIZE = 48
 _NO_ADDRESSES = np.zeros(0, np.int64)
+_MAX_GAP_BYTES = 2**14  # Reading this much more costs a disk about as much as another request.
+_MAX_RANGE_BYTES = 2**18
+_MAX_IN_FLIGHT_BYTES = 2**20  # Of a sweep. The writes of the Raft log queue behind them.
+_BLOCK_BYTES = 4096  # What a read costs at least.
+
+
+class PartialLookup(NamedTuple):
+    """The result of a search of the runs up to `flush_number`. It stays valid, because runs only grow."""
+
+    values: WordArray
+    is_unread: npt.NDArray[np.bool_]  # Whether a tag has candidate buckets that were not searched.
+    flush_number: int
+
+    @classmethod
+    def create_empty(cls, tag_count: int, flush_number: int = 0) -> Self:
+        return cls(np.zeros(tag_count, np.uint64), np.zeros(tag_count, np.bool_), flush_number)
+
+    def select_rows(self, rows: slice | IntegerArray) -> "PartialLookup":
+        return PartialLookup(self.values[rows], self.is_unread[rows], self.flush_number)
 
 
 @compile_kernel
@@ -145,11 +165,37 @@ def search_buckets(
     return -1
 
 
+@compile_kernel
+def coalesce_candidates(candidates: ExtentArray, ranges: ExtentArray, range_indexes: IntegerArray) -> int:
+    """Cover a prefix of `candidates` with `ranges` that may be in flight together. Return its length."""
+    last = -1
+    byte_count = 0
+    for row in range(len(candidates)):
+        if last + 1 == len(ranges) or byte_count >= _MAX_IN_FLIGHT_BYTES:
+            return row
+        address, size, run_index = (
+            candidates[row, _ADDRESS],
+            candidates[row, _SIZE],
+            candidates[row, _RUN_INDEX],
+        )
+        offset = address - ranges[last, _ADDRESS] if row and ranges[last, _RUN_INDEX] == run_index else -1
+        if not 0 <= offset <= min(ranges[last, _SIZE] + _MAX_GAP_BYTES, _MAX_RANGE_BYTES):
+            last, offset = last + 1, 0
+            ranges[last, _ADDRESS], ranges[last, _SIZE], ranges[last, _RUN_INDEX] = address, 0, run_index
+            byte_count += _BLOCK_BYTES
+        added_bytes = max(0, offset + size - ranges[last, _SIZE])
+        ranges[last, _SIZE] += added_bytes
+        byte_count += added_bytes
+        range_indexes[row] = last
+    return len(candidates)
+
+
 class RunSet:
     """Holds references that keep every address in its layouts valid."""
 
     def __init__(self, runs: Sequence[Run], filters: Mapping[Run, ResidentFilter], seed: int) -> None:
         self.runs = tuple(runs)
+        self.flush_number = max((run.flush_number for run in runs), default=0)
         self._seed = np.uint64(seed)
         self._filters = [filters.get(run) for run in runs]
         self._layouts = np.empty(len(runs), LAYOUT_DTYPE)
@@ -168,7 +214,7 @@ class RunSet:
 
         Return the indexes of the tags that have other candidates, and the number of buckets read.
         """
-        keys = self._compute_keys(tags)
+        keys = self.compute_keys(tags)
         uncached, cached_count = self._search_cached_buckets(tags, keys, _NO_ADDRESSES, values, cold_reader)
         return uncached[:, _TAG_INDEX], cached_count
 
@@ -176,7 +222,7 @@ class RunSet:
         self, tags: TagArray, values: WordArray, cold_reader: ColdReader, is_bulk: bool
     ) -> int:
         """Combine the values of read-only `tags` into `values`. Return the number of buckets read."""
-        keys = self._compute_keys(tags)
+        keys = self.compute_keys(tags)
         line_addresses = _NO_ADDRESSES
         if not self.is_loaded:
             line_addresses, _line_reader = await self._read_lines(keys, cold_reader)
@@ -196,10 +242,37 @@ class RunSet:
             await cold_reader.run_with_reader(search_uncached, len(uncached), is_bulk)
         return cached_count + len(uncached)
 
-    def _compute_keys(self, tags: TagArray) -> WordArray:
+    def read_sorted_values(self, tags: TagArray, values: WordArray, reader: RangeReader) -> tuple[int, int]:
+        """Search for `tags`, which are sorted by key, with coalesced reads. The filters must be loaded.
+
+        Return the number and the total size of the reads. Blocks.
+        """
+        keys = self.compute_keys(tags)
+        candidates = self._find_candidates(keys, _NO_ADDRESSES)
+        range_buffer, range_indexes = (
+            np.empty((QUEUE_DEPTH, 3), np.int64),
+            np.empty(len(candidates), np.int64),
+        )
+        read_count = read_bytes = 0
+        while count := coalesce_candidates(candidates, range_buffer, range_indexes):
+            group, candidates = candidates[:count], candidates[count:]
+            ranges = range_buffer[: range_indexes[count - 1] + 1]
+            shifts = self._read_extents(reader, ranges) - ranges[:, _ADDRESS]
+            group[:, _ADDRESS] += shifts[range_indexes[:count]]
+            self._search_candidates(tags, keys, group, values)
+            read_count, read_bytes = read_count + len(ranges), read_bytes + int(ranges[:, _SIZE].sum())
+        return read_count, read_bytes
+
+    def compute_keys(self, tags: TagArray) -> WordArray:
         keys = np.empty(len(tags), np.uint64)
         compute_keys(tags, self._seed, self._key_shift, keys)
         return keys
+
+    def _find_candidates(self, keys: WordArray, line_addresses: IntegerArray) -> ExtentArray:
+        candidates = np.empty((len(keys) * len(self.runs), 5), np.int64)
+        if (count := find_candidates(self._layouts, keys, line_addresses, candidates)) < 0:
+            raise self._describe_corruption(candidates[0])
+        return candidates[:count]
 
     def _search_cached_buckets(
         self,
@@ -210,11 +283,8 @@ class RunSet:
         cold_reader: ColdReader,
     ) -> tuple[ExtentArray, int]:
         """Return the candidates that are not in the page cache, and the number of the others."""
-        candidates = np.empty((len(tags) * len(self.runs), 5), np.int64)
-        count = find_candidates(self._layouts, keys, line_addresses, candidates)
-        if count < 0:
-            raise self._describe_corruption(candidates[0])
-        rows = cold_reader.sampler.find_uncached(candidates := candidates[:count])
+        candidates = self._find_candidates(keys, line_addresses)
+        rows = cold_reader.sampler.find_uncached(candidates)
         cached = np.delete(candidates, rows, axis=0) if len(rows) else candidates
         for start in range(0, len(cached), MAX_GATHERED_EXTENT_COUNT):
             group = cached[start : start + MAX_GATHERED_EXTENT_COUNT]

@@ -207,6 +207,7 @@ class RunStore:
             merge = self._merges.pop(tier)
             if run := await self.workers.run_function(merge.advance, self._should_evict(merge.reader)):
                 run.value_bound = max(input_run.value_bound for input_run in merge.inputs)
+                run.flush_number = max(input_run.flush_number for input_run in merge.inputs)
                 await self.install_run(run, merge.inputs)
                 if merge.is_exclusive:
                     self._resources.large_merge_owner = None

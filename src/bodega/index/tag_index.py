@@ -22,9 +22,10 @@ from bodega.index.merge_policy import plan_merges
 from bodega.index.resources import CacheLimits, IndexResources
 from bodega.index.run_file import Run, RunDirectory, RunReader
 from bodega.index.run_format import PREFIX_COUNT
-from bodega.index.run_set import RunSet
+from bodega.index.run_set import PartialLookup, RunSet
 from bodega.index.run_store import RunStore, open_runs
 from bodega.index.scratch_buffer import ScratchBuffer
+from bodega.index.sweep import Sweeper
 from bodega.index.transfer import PartitionedRows, export_rows
 from bodega.protocol.errors import CorruptionError, InvariantError, NotLeaderError, check_format_version
 from bodega.protocol.limits import MAX_PAGE_ENTRY_COUNT
@@ -35,6 +36,7 @@ from bodega.runtime.tasks import run_blocking
 __all__ = ["SHARED_VALUE", "IndexKind", "IndexManifest", "IndexSettings", "TagIndex"]
 
 _LOOKUP_SLICE_TAG_COUNT = 4096
+_PROBE_SLICE_TAG_COUNT = 2**15
 _HASH_SLICE_TAG_COUNT = 2**15
 
 
@@ -52,6 +54,8 @@ class TagIndex:
         self._flush_lock = asyncio.Lock()
         self._mapped_filter_lock = asyncio.Lock()
         self._cold_reader = ColdReader(store.workers, store.counters, directory.settings, resources)
+        sweep_lock = resources.sweep_locks[directory.kind]
+        self._sweeper = Sweeper(store, self._cold_reader, resources.scheduler, sweep_lock)
 
     @classmethod
     async def open(
@@ -155,6 +159,7 @@ class TagIndex:
         self._are_lookups_enabled = self._is_memtable_hashed = False
         self._store.set_serving(False)
         self._memtable.drop_table()
+        self._sweeper.cancel_sweeps()
 
     def lookup_recent(self, tags: TagArray) -> WordArray:
         """Return each tag's value among the tags that are not in a run yet, or 0."""
@@ -183,10 +188,35 @@ class TagIndex:
         self._store.counters.update(lookup_count=len(tags), bucket_read_count=read_count)
         return values, indexes[values[indexes] == 0]
 
-    async def lookup_values(self, tags: TagArray, is_bulk: bool = False) -> WordArray:
+    def probe_runs(self, tags: TagArray) -> PartialLookup:
+        """Search the cached buckets, for a later `lookup_values`. Skip that while a filter is missing."""
+        self._require_lookups()
+        run_set = self._store.run_set
+        lookup = PartialLookup.create_empty(len(tags), run_set.flush_number if run_set.is_loaded else 0)
+        for start in range(0, len(tags) if lookup.flush_number else 0, _PROBE_SLICE_TAG_COUNT):
+            rows = slice(start, start + _PROBE_SLICE_TAG_COUNT)
+            indexes, read_count = run_set.probe_values(
+                view_read_only(tags[rows]), lookup.values[rows], self._cold_reader
+            )
+            lookup.is_unread[rows][indexes] = True
+            self._store.counters["bucket_read_count"] += read_count
+        return lookup
+
+    async def sweep_unread_tags(self, tags: TagArray, lookup: PartialLookup, member_count: int) -> None:
+        """Update `lookup` from the next sweep, which may take as long as a scan of the process's runs."""
+        self._require_lookups()
+        values = await self._sweeper.lookup_values(tags.compress(lookup.is_unread, axis=0), member_count)
+        if values is not None:
+            lookup.values[lookup.is_unread] = values
+            lookup.is_unread[:] = False
+            self._store.counters["bucket_read_count"] += len(values)
+
+    async def lookup_values(
+        self, tags: TagArray, is_bulk: bool = False, lookup: PartialLookup | None = None
+    ) -> WordArray:
         """Return each tag's value, or 0, as of the moment of return. Suspends only to read or rehash.
 
-        The reads of other lookups never queue behind those with `is_bulk`.
+        The reads of other lookups never queue behind those with `is_bulk`. `lookup` is modified.
         """
         if self._is_memtable_hashed:
             await self.hash_memtable()
@@ -196,8 +226,8 @@ class TagIndex:
                 while self._store.is_loading_cheaper(len(tags)):
                     await self._store.load_filters()
                 if not self._store.run_set.is_loaded:
-                    return await self._search_runs(tags, is_bulk)
-        return await self._search_runs(tags, is_bulk)
+                    return await self._search_runs(tags, is_bulk, lookup)
+        return await self._search_runs(tags, is_bulk, lookup)
 
     def flush_memtable(self) -> Coroutine[Any, Any, IndexManifest]:
         """Freeze the memtable now. The result names durable runs with exactly the tags added so far.
@@ -299,6 +329,7 @@ class TagIndex:
         counter_names = (
             *("lookup_count", "bucket_read_count", "disk_read_count", "flushed_bytes", "merged_bytes"),
             *("merge_count", "postponed_merge_count", "scrub_pass_count", "prefetched_bytes"),
+            *("sweep_count", "swept_bytes"),
         )
         return {
             "tag_count": self.tag_count,
@@ -316,33 +347,46 @@ class TagIndex:
     async def close(self) -> None:
         """Discard the memtable and wait for worker threads. Cancel maintenance and flushes first."""
         self.disable_lookups()
+        await self._sweeper.wait_until_idle()
         await self._store.close()
         await self._cold_reader.close()
 
-    async def _search_runs(self, tags: TagArray, is_bulk: bool) -> WordArray:
+    async def _search_runs(self, tags: TagArray, is_bulk: bool, lookup: PartialLookup | None) -> WordArray:
         self._require_lookups()
-        run_set = self._store.run_set
-        if not run_set.runs:
+        store = self._store
+        if not store.run_set.runs:
             return self.lookup_recent(tags)
-        tags = view_read_only(tags)
-        values = np.zeros(len(tags), np.uint64)
-        counters = self._store.counters
-        counters["lookup_count"] += len(tags)
-        while run_set.runs:
-            searched_runs = self._store.run_set.runs
-            for start in range(0, len(tags), _LOOKUP_SLICE_TAG_COUNT):
-                rows = slice(start, start + _LOOKUP_SLICE_TAG_COUNT)
-                read_count = await run_set.lookup_values(tags[rows], values[rows], self._cold_reader, is_bulk)
-                counters["bucket_read_count"] += read_count
-            if self._store.run_set.runs is searched_runs:
-                break
-            # A flush during a disk read may have moved tags from a memtable to a new run.
-            new_runs = [run for run in self._store.run_set.runs if run not in searched_runs]
-            run_set = RunSet(new_runs, self._store.filters, self._directory.seed)
+        store.counters["lookup_count"] += len(tags)
+        values, is_unread, flush_number = lookup or PartialLookup.create_empty(len(tags))
+        if unread_count := np.count_nonzero(is_unread):
+            unread_values = np.zeros(unread_count, np.uint64)
+            await self._search_run_set(
+                store.run_set, tags.compress(is_unread, axis=0), unread_values, is_bulk
+            )
+            values[is_unread] = unread_values
+        # A flush during a disk read may move tags from the memtable to a new run. A merge adds no tags.
+        while (run_set := store.run_set).flush_number > flush_number:
+            if flush_number:
+                new_runs = [run for run in run_set.runs if run.flush_number > flush_number]
+                run_set = RunSet(new_runs, store.filters, self._directory.seed)
+            await self._search_run_set(run_set, tags, values, is_bulk)
+            flush_number = run_set.flush_number
+        self._require_lookups()
+        if not self._is_memtable_hashed:
+            return values
         recent = self.lookup_recent(tags)
         if self._directory.kind is IndexKind.REGISTRANTS:
             return combine_registrants(values, recent)
         return np.maximum(values, recent, out=values)
+
+    async def _search_run_set(
+        self, run_set: RunSet, tags: TagArray, values: WordArray, is_bulk: bool
+    ) -> None:
+        tags = view_read_only(tags)
+        for start in range(0, len(tags), _LOOKUP_SLICE_TAG_COUNT):
+            rows = slice(start, start + _LOOKUP_SLICE_TAG_COUNT)
+            read_count = await run_set.lookup_values(tags[rows], values[rows], self._cold_reader, is_bulk)
+            self._store.counters["bucket_read_count"] += read_count
 
     async def hash_memtable(self) -> None:
         """Complete the hash table in slices. A flush and a resize both empty it."""

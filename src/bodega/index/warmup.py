@@ -31,6 +31,7 @@ def compile_kernels() -> None:
     run_set.list_mapped_lines(layout, words, extents)
     run_set.find_candidates(layout, words, np.zeros(0, np.int64), extents)
     run_set.search_buckets(layout, tags, words, extents, words)
+    run_set.coalesce_candidates(extents, extents, np.zeros(0, np.int64))
     no_rows = page_cache.ResidencySampler().find_uncached(extents)
     page_cache.GatherReader().gather_extents(extents)
     BufferedReader().read_ranges(no_rows, no_rows, no_rows)

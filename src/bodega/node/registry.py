@@ -58,6 +58,8 @@ from bodega.transport.server import Handlers, NotificationHandlers
 from bodega.transport.service import GroupService, ServiceContext
 from bodega.transport.tls import split_address
 
+# Of the memory budget, for the registrations that wait for a sweep. Their lookups take up to 3 times as much.
+_SUSPENDED_MEMORY_FRACTION = 1 / 32
 _INITIAL_BULK_BYTES = 2**20  # It grows while registrations commit quickly.
 _PAUSE_RETRY_SECONDS = 3.0
 _RELAY_TIMEOUT_SECONDS = 0.5  # Short, because the caller cannot ask this process again meanwhile.
@@ -84,6 +86,7 @@ class RegistryService:
         process_count = count_machine_registries(context.config.topology, context.process_name)
         default_memory_bytes = int(_DEFAULT_MEMORY_FRACTION * psutil.virtual_memory().total / process_count)
         self._memory_budget = MemoryBudget(settings.memory_bytes or default_memory_bytes)
+        context.credits.max_suspended_bytes = int(_SUSPENDED_MEMORY_FRACTION * self._memory_budget.byte_count)
         self._index_resources = IndexResources(
             context.scheduler, upload_reserve_bytes + settings.min_free_disk_bytes
         )

@@ -53,7 +53,7 @@ from bodega.shard.claim_table import ClaimTable, SessionTail
 from bodega.shard.feed import ShardFeed
 from bodega.shard.feed_subscription import FeedSubscription
 from bodega.shard.freed_tags import FreedTagFeed
-from bodega.shard.registration import RegistrationBatcher, classify_tags
+from bodega.shard.registration import RegistrationBatcher, classify_tags, finish_lookup
 from bodega.shard.settings import ShardSettings
 from bodega.shard.sharing_hints import SharingHints
 from bodega.shard.state import AddRegistrant, EventEffects, GrantTags, encode_command
@@ -95,7 +95,7 @@ class ShardLeader:
             storage.expiry_log, storage.registrants, self.claim_table, leadership, settings
         )
         self.sharing_hints = SharingHints(shard)
-        self._registrations = RegistrationBatcher()
+        self._registrations = RegistrationBatcher(storage.done, storage.registrants)
         self._batcher = ClaimBatcher(settings)
         self._last_commit: asyncio.Future[Any] | None = None  # Of the batch that is being evaluated.
         self.is_ready = False
@@ -198,17 +198,24 @@ class ShardLeader:
     async def register_tags(self, peer: Peer, request: RegisterTags) -> RegisterResult:
         tags = self.decode_own_tags(request.tags, limits.MAX_REGISTER_TAGS)
         member_count = self._context.scheduler.count_bulk_members()
-        await self._registrations.wait_for_batch(len(tags), get_call_times().needed_time, member_count)
+        has_slack = get_call_times().has_slack
+        batch, rows = await self._registrations.wait_for_batch(tags, has_slack, member_count)
         check_call_expiry()
-        done_values = await self._storage.done.lookup_values(tags, is_bulk=True)
+        done_lookup, registrants_lookup = batch.get_lookups(rows)
+        may_sweep = has_slack and len(request.tags) > limits.MAX_UNCREDITED_BYTES
+        done_values = await finish_lookup(self._storage.done, tags, done_lookup, may_sweep, member_count)
         self._check_term()
         states = self.claim_table.lookup_states(tags, done_values)
         ledger_position, excluded_indexes = self._state.progress.ledger_position, None
         if self._state.exclusions.entry_count:
             excluded_indexes = self._find_excluded_indexes(tags, states)
             states[excluded_indexes] = TagState.DONE.value
-        undone_tags = tags.compress(states != TagState.DONE.value, axis=0)
-        registrants = await self._storage.registrants.lookup_values(undone_tags, is_bulk=True)
+        undone_rows = (states != TagState.DONE.value).nonzero()[0]
+        undone_tags, lookup = tags.take(undone_rows, axis=0), registrants_lookup.select_rows(undone_rows)
+        registrants = await finish_lookup(
+            self._storage.registrants, undone_tags, lookup, may_sweep, member_count
+        )
+        self._check_term()
         self.feed.join_round()
         registrant_value = get_registrant_value(peer.member_number)
         sharing, new_tags, previous = classify_tags(states, undone_tags, registrants, registrant_value)

@@ -1,51 +1,103 @@
-"""Groups a shard's registrations into rounds of replication, and computes their answers.
+"""Groups a shard's registrations into batches, and computes their answers.
 
-A round costs the three replicas as much as several thousand registered tags. In a crowd a request has fewer,
-so requests with slack wait for each other.
+A batch shares a search of the cached buckets and a round of replication, which cost the three replicas as
+much as several thousand registered tags. In a crowd a request has fewer, so requests with slack wait for each
+other. A large request with slack also waits for a sweep, if it needs many disk reads.
 """
 
 import asyncio
+import functools
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from bodega.index.kernel import WordArray, compile_kernel, view_read_only
 from bodega.index.manifest import SHARED_VALUE
+from bodega.index.run_set import PartialLookup
+from bodega.index.tag_index import TagIndex
 from bodega.protocol.limits import MAX_REGISTER_TAGS
 from bodega.protocol.shard_messages import Sharing, TagState
 from bodega.protocol.tags import TagArray
+from bodega.transport.call_times import current_request_suspender
 
 _MAX_DELAY_SECONDS = 0.25
 _DELAY_SECONDS_PER_MEMBER = 0.002  # With few others registering, there is nothing to wait for.
+_MAX_BATCH_TAG_COUNT = 2**16
+_MIN_SWEPT_TAG_COUNT = 256  # Of one request. Fewer random reads are not worth the wait.
 _DONE_STATE, _DONE_SHARING = TagState.DONE.value, Sharing.DONE.value
 
 
+class RegistrationBatch:
+    def __init__(self, done: TagIndex, registrants: TagIndex) -> None:
+        self.is_due = asyncio.Event()
+        self.tag_count = 0
+        self._tag_arrays: list[TagArray] = []
+        self._done = done
+        self._registrants = registrants
+
+    def add_tags(self, tags: TagArray) -> slice:
+        """Return their rows in the batch."""
+        self._tag_arrays.append(tags)
+        self.tag_count += len(tags)
+        return slice(self.tag_count - len(tags), self.tag_count)
+
+    def get_lookups(self, rows: slice) -> tuple[PartialLookup, PartialLookup]:
+        """Return the lookups in the done index and, valid only for undone tags, in the registrants index."""
+        done_lookup, registrants_lookup = self._lookups
+        return done_lookup.select_rows(rows), registrants_lookup.select_rows(rows)
+
+    @functools.cached_property
+    def _lookups(self) -> tuple[PartialLookup, PartialLookup]:
+        arrays = self._tag_arrays
+        tags = np.concatenate(arrays) if len(arrays) > 1 else arrays[0]
+        done_lookup = self._done.probe_runs(tags)
+        undone_rows = np.flatnonzero(done_lookup.values == 0)
+        undone_lookup = self._registrants.probe_runs(tags.take(undone_rows, axis=0))
+        lookup = PartialLookup.create_empty(len(tags), undone_lookup.flush_number)
+        lookup.values[undone_rows], lookup.is_unread[undone_rows], _ = undone_lookup
+        return done_lookup, lookup
+
+
 class RegistrationBatcher:
-    def __init__(self) -> None:
+    def __init__(self, done: TagIndex, registrants: TagIndex) -> None:
         self._loop = asyncio.get_running_loop()
-        self._is_due = asyncio.Event()
-        self._tag_count = 0
+        self._indexes = done, registrants
+        self._batch = RegistrationBatch(*self._indexes)
         self._timer: asyncio.TimerHandle | None = None
 
-    async def wait_for_batch(self, tag_count: int, needed_time: float, member_count: int) -> None:
-        """The callers of one batch resume in one iteration of the event loop. `member_count` are joining."""
+    async def wait_for_batch(
+        self, tags: TagArray, has_slack: bool, member_count: int
+    ) -> tuple[RegistrationBatch, slice]:
+        """Also return the rows of `tags`. The callers of a batch resume in one iteration of the event loop.
+
+        A request that has spent its slack in a queue still waits, because an overload needs batches most.
+        """
         delay_seconds = min(_MAX_DELAY_SECONDS, _DELAY_SECONDS_PER_MEMBER * (member_count - 1))
-        self._tag_count += tag_count
-        is_due, has_waiters = self._is_due, self._timer is not None
-        if self._tag_count >= MAX_REGISTER_TAGS or not 0 < delay_seconds <= needed_time - self._loop.time():
+        batch, has_waiters = self._batch, self._timer is not None
+        rows = batch.add_tags(tags)
+        is_full = batch.tag_count >= _MAX_BATCH_TAG_COUNT or len(tags) == MAX_REGISTER_TAGS
+        if is_full or not has_slack or delay_seconds <= 0:
             self.start_batch()
-            if not has_waiters:
-                return
         elif not has_waiters:
             self._timer = self._loop.call_later(delay_seconds, self.start_batch)
-        await is_due.wait()
+        await batch.is_due.wait()
+        return batch, rows
 
     def start_batch(self) -> None:
-        self._tag_count = 0
         if self._timer is not None:
             self._timer.cancel()
-            self._is_due.set()
-            self._timer, self._is_due = None, asyncio.Event()
+        self._batch.is_due.set()
+        self._timer, self._batch = None, RegistrationBatch(*self._indexes)
+
+
+async def finish_lookup(
+    index: TagIndex, tags: TagArray, lookup: PartialLookup, may_sweep: bool, member_count: int
+) -> WordArray:
+    """Return the values as of the moment of return. `member_count` members are joining."""
+    if may_sweep and np.count_nonzero(lookup.is_unread) >= _MIN_SWEPT_TAG_COUNT:
+        async with current_request_suspender.get()():
+            await index.sweep_unread_tags(tags, lookup, member_count)
+    return await index.lookup_values(tags, is_bulk=True, lookup=lookup)
 
 
 class Registration(NamedTuple):

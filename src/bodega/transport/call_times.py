@@ -4,6 +4,7 @@ Both are relative on the wire, so no clocks are compared. They decide only the o
 """
 
 import asyncio
+import contextlib
 import contextvars
 import math
 import struct
@@ -21,6 +22,7 @@ class CallTimes(NamedTuple):
 
     needed_time: float  # An earlier answer gains the caller nothing. The arrival time if it is urgent.
     expiry_time: float  # The caller has given up by then.
+    has_slack: bool = False  # Whether `needed_time` was after the arrival.
 
 
 current_call_times = contextvars.ContextVar("current_call_times", default=CallTimes(-math.inf, math.inf))  # noqa: B039
@@ -28,6 +30,10 @@ current_call_times = contextvars.ContextVar("current_call_times", default=CallTi
 current_progress_reporter: contextvars.ContextVar[Callable[[], None]] = contextvars.ContextVar(
     "current_progress_reporter", default=lambda: None
 )
+# `CreditPool.suspend_request` for the bulk request that this task handles.
+current_request_suspender: contextvars.ContextVar[
+    Callable[[], contextlib.AbstractAsyncContextManager[None]]
+] = contextvars.ContextVar("current_request_suspender", default=contextlib.nullcontext)
 
 
 def get_call_times() -> CallTimes:

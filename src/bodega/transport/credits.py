@@ -15,10 +15,11 @@ credit may have expired on a slow link, or have come from the group's previous l
 
 import asyncio
 import collections
+import contextlib
 import dataclasses
 import math
-from collections.abc import Callable, Hashable
-from typing import TYPE_CHECKING, TypeAlias
+from collections.abc import AsyncIterator, Callable, Hashable
+from typing import TYPE_CHECKING, Any, TypeAlias
 
 from bodega.protocol.errors import RequestRefusedError
 from bodega.protocol.limits import CREDIT_SECONDS, MAX_UNCREDITED_BYTES
@@ -32,6 +33,7 @@ if TYPE_CHECKING:
 REQUEST_COST_BYTES = 8192  # The fixed work of a request, as a number of bytes that cause as much.
 
 _BUFFER_BYTES = 32 * 2**20
+_RESERVE_BUFFER_BYTES = 8 * 2**20
 _RUNNING_BYTES = 16 * 2**20
 _MIN_RUNNING_BYTES = 2**18
 _MAX_COMMIT_SECONDS = 0.3  # Well below the second after which a leader with a stalled disk steps down.
@@ -62,6 +64,7 @@ class QueuedCall:
     credit: "QueuedCall | None" = None  # The item of `buffer` that covers this request.
     expiry_time: float = math.inf  # Of a granted credit.
     step: Step | None = None  # In the scheduler.
+    suspended_task: asyncio.Task[Any] | None = None  # Its handler, inside `suspend_request`.
 
     @property
     def cost(self) -> int:
@@ -92,8 +95,12 @@ class CreditPool:
     def __init__(self) -> None:
         self.scheduler = Scheduler()
         self.buffer: CallQueue = FairQueue(_BUFFER_BYTES, self._grant_credit)
+        # Replaces `buffer` for small or urgent requests while suspended requests may fill that.
+        self._reserve_buffer: CallQueue = FairQueue(_RESERVE_BUFFER_BYTES, self._grant_credit)
         self.bulk_queue: CallQueue = FairQueue(_RUNNING_BYTES, self._schedule_call)
         self.small_queue = self.create_queue(_RUNNING_BYTES)
+        self.max_suspended_bytes = 0  # Suspended requests beyond this keep their share of `buffer`.
+        self._suspended_byte_count = 0
         self._accounts: dict[Hashable, _Account] = collections.defaultdict(_Account)
         self._granted: dict[QueuedCall, None] = {}  # In the order of expiry.
         self._waiting: dict[ServerConnection, _WaitingCalls] = {}
@@ -141,7 +148,36 @@ class CreditPool:
             call.queue.remove_item(call)
         if call.credit is None:
             self._count_uncredited_bytes(call.sender, -call.byte_count)
-        self.buffer.remove_item(call.credit or call)
+        self._release_buffer(call.credit or call)
+
+    @contextlib.asynccontextmanager
+    async def suspend_request(self, call: QueuedCall) -> AsyncIterator[None]:
+        """Let other requests use the capacity of a running one while it waits, and queue it again afterwards.
+
+        Meanwhile its caller gets PROGRESS frames, and can cancel its handler.
+        """
+        if call.connection.transport is None or not self._add_waiting_call(call):
+            raise RequestRefusedError(
+                f"the connection has closed, or has another call with id {call.call_id}"
+            )
+        for queue in (self.small_queue, self.bulk_queue):
+            queue.remove_item(call)
+        moved_bytes = call.byte_count if self._suspended_byte_count < self.max_suspended_bytes else 0
+        self._suspended_byte_count += moved_bytes
+        if moved_bytes:
+            self._release_buffer(call.credit or call)
+        is_resumed = asyncio.Event()
+        call.queue, call.suspended_task = self.bulk_queue, asyncio.current_task()
+        call.start_handler = lambda _: is_resumed.set()
+        try:
+            yield
+            self.bulk_queue.add_item(call, call.sender, call.cost)
+            await is_resumed.wait()
+        finally:
+            self._suspended_byte_count -= moved_bytes
+            call.suspended_task = call.start_handler = None
+            if not is_resumed.is_set():
+                self._remove_waiting_call(call)
 
     def record_commit(self, byte_count: int, seconds: float) -> None:
         """Size `bulk_queue` like a congestion window, from how long a bulk request took to replicate.
@@ -157,8 +193,11 @@ class CreditPool:
             queue.capacity = min(_RUNNING_BYTES, queue.capacity + byte_count // 4)
 
     def cancel_call(self, connection: "ServerConnection", call_id: int) -> None:
-        """Drop a call whose caller has given up, unless it has started."""
+        """Drop a call whose caller has given up, unless its handler is running."""
         if (waiting := self._waiting.get(connection)) and (call := waiting.calls.get(call_id)):
+            if call.suspended_task is not None:
+                call.suspended_task.cancel()
+                return
             self._remove_waiting_call(call)
             connection.finish_call(call.frame_byte_count, None)
             if call.queue is None:
@@ -175,9 +214,10 @@ class CreditPool:
 
     def get_metrics(self) -> dict[str, float]:
         return {
-            "credited_bytes": self.buffer.running_cost,
-            "requested_credit_bytes": self.buffer.queued_cost,
+            "credited_bytes": self.buffer.running_cost + self._reserve_buffer.running_cost,
+            "requested_credit_bytes": self.buffer.queued_cost + self._reserve_buffer.queued_cost,
             "uncredited_bytes": self._uncredited_byte_count,
+            "suspended_bytes": self._suspended_byte_count,
             **self._counters,
             **self.scheduler.get_metrics(),
         }
@@ -187,7 +227,11 @@ class CreditPool:
             credit = next(iter(account.deferred))
             del account.deferred[credit]
             account.cost += credit.cost
-            self.buffer.add_item(credit, credit.sender, credit.cost, credit.is_urgent)
+            may_be_suspended = credit.byte_count > MAX_UNCREDITED_BYTES and not credit.is_urgent
+            buffer = (
+                self._reserve_buffer if self._suspended_byte_count and not may_be_suspended else self.buffer
+            )
+            buffer.add_item(credit, credit.sender, credit.cost, credit.is_urgent)
 
     def _grant_credit(self, credit: QueuedCall) -> None:
         connection = credit.connection
@@ -206,8 +250,13 @@ class CreditPool:
                 return credit
         return None
 
+    def _release_buffer(self, call: QueuedCall) -> None:
+        self.buffer.remove_item(call)
+        if self._reserve_buffer.running_cost:
+            self._reserve_buffer.remove_item(call)
+
     def _drop_credit(self, credit: QueuedCall) -> None:
-        self.buffer.remove_item(credit)
+        self._release_buffer(credit)
         self._settle_credit(credit)
 
     def _settle_credit(self, credit: QueuedCall) -> None:

@@ -39,6 +39,7 @@ from bodega.transport.call_times import (
     CallTimes,
     current_call_times,
     current_progress_reporter,
+    current_request_suspender,
     decode_times,
 )
 from bodega.transport.credits import CallQueue, CreditPool, QueuedCall
@@ -410,7 +411,7 @@ class ServerConnection(FramedConnection):
 
         def start_handler(call: QueuedCall | None) -> None:
             """The caller has had PROGRESS frames until now, so its timeout starts here."""
-            times = CallTimes(needed_time, self.loop.time() + timeout_seconds)
+            times = CallTimes(needed_time, self.loop.time() + timeout_seconds, slack_seconds > 0)
             task = self.loop.create_task(
                 self._answer_request(peer, call_id, request, frame_byte_count, times, call)
             )
@@ -485,6 +486,8 @@ class ServerConnection(FramedConnection):
             current_progress_reporter.set(
                 lambda: self.send_frame(FrameKind.PROGRESS, CONNECTION_CALL_ID, [call_id])
             )
+            if call is not None:
+                current_request_suspender.set(lambda: self.credits.suspend_request(call))
         forwarded_byte_counts = self._server.forwarded_byte_counts
         is_bounded = peer is self.peer or call is not None  # By `_check_capacity`, or by its queue.
         forwarded_byte_count = 0 if is_bounded else byte_count + _HANDLER_OVERHEAD_BYTES

@@ -75,7 +75,7 @@ class Registrar:
         self._token_count = max(0, self._token_count - 1)
         stall_seconds = settings.stall_seconds * (1 + len(entries) // _TAGS_PER_STALL_TIMEOUT)
         call = self.calls.add_call(shard, entries, stall_seconds)
-        if self._is_short_of_records() and self._urgent_call not in self.calls.calls:
+        if self._needs_urgent_call():
             self._urgent_call = call
             return call, 0.0
         return call, _SLACK_SECONDS
@@ -92,14 +92,21 @@ class Registrar:
         counts = self._backlog.total_counts
         return counts[Stage.UNIQUE] + counts[Stage.SHARED] < 2 * self._settings.claim_tag_count
 
+    def _needs_urgent_call(self) -> bool:
+        return self._is_short_of_records() and self._urgent_call not in self.calls.calls
+
     def _has_enough_calls(self) -> bool:
-        """Stalled calls do not count, unless some wait for credit: all members would call every shard."""
+        """Stalled calls do not count, unless some wait for credit: all members would call every shard.
+
+        A queued call may wait a minute for a sweep, so an urgent one is then allowed beyond the limit.
+        """
         max_count = self._settings.max_registrations_in_flight
         now = asyncio.get_running_loop().time()
         if self._router.has_queued_call(RegisterTags, self._settings.stall_seconds):
             self._overload_end_time = now + _OVERLOAD_MEMORY_SECONDS
-        call_count = len(self.calls.calls) if now < self._overload_end_time else self.calls.active_call_count
-        return call_count >= max_count
+        if now < self._overload_end_time:
+            return len(self.calls.calls) >= max_count + self._needs_urgent_call()
+        return self.calls.active_call_count >= max_count
 
     def _choose_shard(self) -> int | None:
         backlog, settings = self._backlog, self._settings
