@@ -210,20 +210,23 @@ def test_wrapped_split_row_uses_the_tagged_field_and_a_direct_call_must_name_it(
     assert loaded.split_row(row, text_field="clean") == expected
 
 
-@pytest.mark.parametrize("record_count", [1, 40])
-def test_diverged_recipe_task_is_refused_with_advice_for_recipes(monkeypatch, record_count):
+@pytest.mark.parametrize(("record_count", "learning_rate"), [(1, 30.0), (40, 0.03)])
+def test_diverged_recipe_task_is_refused_with_advice_for_recipes(monkeypatch, record_count, learning_rate):
     write_chats(f"{index} of {record_count}" for index in range(record_count))
-    create_optimizer = RecipeTrainer._create_optimizer
+    create_optimizer, weights = RecipeTrainer._create_optimizer, []
 
     def create_ascending_optimizer(trainer, parameters):
         optimizer = create_optimizer(trainer, parameters)
-        optimizer.param_groups[0].update(lr=0.03, maximize=True)
+        optimizer.param_groups[0].update(lr=learning_rate, maximize=True)
+        weights.extend(optimizer.param_groups[0]["params"])
         return optimizer
 
     def scale_logits(module, _, output):
-        """The random base model's logits are too small for an adapter to raise its loss by much."""
+        """The random base model's final norm bounds its loss, so let the logits grow with the adapter."""
         is_head = isinstance(module, torch.nn.Linear) and module.out_features == vocabulary_size
-        return 30 * output if is_head else None
+        if not is_head:
+            return None
+        return 30 * max([1, *(weight.abs().max().item() for weight in weights)]) * output
 
     vocabulary_size = create_chat_model().config.vocab_size
     with torch.nn.modules.module.register_module_forward_hook(scale_logits):
@@ -232,6 +235,7 @@ def test_diverged_recipe_task_is_refused_with_advice_for_recipes(monkeypatch, re
             error = train_rows(expected_exit_code=2)["error"]
         assert re.search(r"has diverged.*optimizer\.learning_rate below 0\.001", error)
         assert "allow_rising_loss" not in error
+        weights.clear()
         assert train_rows()["trained_record_count"] == record_count
 
 
