@@ -5,6 +5,7 @@ import ml_dtypes
 import numpy as np
 import pytest
 
+from bodega.codec.deltas import rotate_delta, rotate_deltas
 from bodega.codec.rotation import decode_blocks, encode_blocks, round_values
 from bodega.protocol.errors import InvariantError
 from bodega.protocol.rotated_blocks import MAX_SCALE, ROTATED_DTYPES, compute_rotated_norm
@@ -157,3 +158,20 @@ def test_16_bit_conversions_match_numpy_for_every_value_and_tie(dtype_name, max_
         assert round_values(apply_sign(values), np.empty_like(expected)).tobytes() == expected.tobytes()
         decoded = decode_blocks(zero_blocks, b"seed", np.empty_like(wide), base=apply_sign(narrow))
         np.testing.assert_array_equal(decoded, apply_sign(wide))
+
+
+@pytest.mark.parametrize("has_bases", [False, True])
+def test_joined_tensors_get_the_blocks_of_separate_calls(has_bases):
+    random, dtypes = np.random.default_rng(0), [get_dtype(name) for name in ("F32", "BF16", "F16")]
+    sizes = [20_000, 256, *random.integers(1, 1000, 150)]
+    tensors = {
+        str(index): random.normal(size=size).astype(dtypes[index % 3]) for index, size in enumerate(sizes)
+    }
+    bases = {name: values[::-1] for name, values in tensors.items() if has_bases}
+    bit_counts = {name: 2 + int(name) % 2 for name in tensors}
+    blocks = rotate_deltas(tensors, bit_counts, b"seed", bases)
+    for name, values in tensors.items():
+        assert (
+            blocks[name].tobytes()
+            == rotate_delta(name, values, bit_counts[name], b"seed", bases.get(name)).tobytes()
+        )

@@ -20,11 +20,12 @@ from bodega.transport.blobs import BlobReader
 
 logger = logging.getLogger(__name__)
 
-_MAX_CACHE_BYTES = 384 * 2**20
-
 
 class AnchorWriter:
-    def __init__(self, reader: BlobReader, layout: ModelLayout, manifest: RunManifest) -> None:
+    def __init__(
+        self, reader: BlobReader, layout: ModelLayout, manifest: RunManifest, max_cache_bytes: int
+    ) -> None:
+        self._max_cache_bytes = max_cache_bytes
         self._reader = reader
         self._layout = layout
         self._encoded_names = differences.find_encoded_names(layout.schema, manifest.model_metadata)
@@ -86,5 +87,5 @@ class AnchorWriter:
 
     def _cache_anchor(self, index: int, digest: bytes, anchor: memoryview) -> None:
         self._cache.pop(index, None)
-        if len(anchor) + sum(len(cached) for _, cached in self._cache.values()) <= _MAX_CACHE_BYTES:
+        if len(anchor) + sum(len(cached) for _, cached in self._cache.values()) <= self._max_cache_bytes:
             self._cache[index] = digest, anchor

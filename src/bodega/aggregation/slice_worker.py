@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from bodega.aggregation.anchor_writer import AnchorWriter
 from bodega.aggregation.folding import UpdateAccumulator, list_weights
+from bodega.aggregation.memory_budget import plan_memory
 from bodega.aggregation.progress_reporter import ProgressReporter
 from bodega.aggregation.round_state import StoredState, join_state, split_state
 from bodega.aggregation.update_reader import UpdateReader
@@ -33,11 +34,6 @@ from bodega.transport.service import INITIAL_MODEL_FILE_NAME, ServiceContext
 from bodega.transport.tensors import TensorReader
 from bodega.transport.uploads import upload_blob
 
-# Some slices are folded while others wait for the stores. At least two are in progress.
-_MAX_CONCURRENT_SLICES = 4
-_MAX_CONCURRENT_BYTES = 64 * 2**20
-_MAX_CACHE_BYTES = 256 * 2**20
-
 
 class _CachedSlice(NamedTuple):
     digests: list[bytes | None]  # Of the weights, the state and the round state.
@@ -51,16 +47,17 @@ class SliceWorker:
         self.layout = ModelLayout(context.config.model_schema)
         self._router = context.router
         self._reader = TensorReader(context.router)
-        self._anchors = AnchorWriter(self._reader.blob_reader, self.layout, context.config.manifest)
+        self._budget = plan_memory(self.layout)
+        self._anchors = AnchorWriter(
+            self._reader.blob_reader, self.layout, context.config.manifest, self._budget.anchor_cache_bytes
+        )
         self._initial_model_path = context.node_directory / INITIAL_MODEL_FILE_NAME
         self._unverified_digest = context.config.manifest.initial_model_digest
         self._aggregation = context.config.manifest.aggregation
         self._rounded_names = find_rounded_names(self.layout.schema, context.config.manifest)
         self._updates = UpdateReader(self._reader, self.layout, self._aggregation)
         self._node = context.config.name
-        self.slot_count = min(
-            max(2, _MAX_CONCURRENT_BYTES // self.layout.slice_byte_count), _MAX_CONCURRENT_SLICES
-        )
+        self.slot_count = self._budget.slot_count
         self._slots = asyncio.Semaphore(self.slot_count)
         # The last results, by slice index. They are usually the base of the next version.
         self._cache: dict[int, _CachedSlice] = {}
@@ -109,7 +106,10 @@ class SliceWorker:
             finally:
                 cancel_futures(uploads)
         byte_count = sum(values.nbytes for tensors in (model, *state) for values in tensors.values())
-        if byte_count + sum(cached.byte_count for cached in self._cache.values()) <= _MAX_CACHE_BYTES:
+        if (
+            byte_count + sum(cached.byte_count for cached in self._cache.values())
+            <= self._budget.slice_cache_bytes
+        ):
             round_digest = round_blob.digest if round_blob else kept_digest
             digests = [weights_blob.digest, state_blob.digest if state_blob else None, round_digest]
             self._cache[index] = _CachedSlice(digests, byte_count, model, state)

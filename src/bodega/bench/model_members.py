@@ -88,6 +88,7 @@ class _Trainer:
         async with self.client, asyncio.TaskGroup() as submissions:
             async for task in self.client.iter_tasks(self._options.model.records_per_task):
                 await task.load_model()
+                task_model = self.client._get_engine().models.model
                 start_time, sent_count, received_count = totals = (time.monotonic(), *self.link.count_bytes())
                 if previous_totals and worker.measurement_started.is_set():
                     previous_time, previous_sent_count, previous_received_count = previous_totals
@@ -105,13 +106,14 @@ class _Trainer:
                 else:
                     await self._record_verdict(task.submit(delta))
                 if worker.config.passive_members:
-                    self._discard_downloads()
+                    self._discard_downloads(task_model)
         worker.log.records.lost_lease_count += self.client.get_statistics().session_count - 1
 
-    def _discard_downloads(self) -> None:
+    def _discard_downloads(self, task_model: object) -> None:
         """Each task stands for that of another member, whose previous download is one round old."""
         models = self.client._get_engine().models
-        models.model = None
+        if models.model is task_model:  # Otherwise a prefetch has already made the next download.
+            models.model = None
         if not isinstance(models._anchors, LaggingAnchorCache):
             models._anchors = LaggingAnchorCache(models._router, models._directory)
 

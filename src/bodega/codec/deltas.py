@@ -1,16 +1,22 @@
 """Encodes the delta of one tensor of an update, and decodes it."""
 
+import collections
 import zlib
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from bodega.codec.rotation import decode_blocks, encode_blocks
+from bodega.codec.rotation import decode_blocks, encode_blocks, encode_sequences
 from bodega.protocol.encodings import ROTATED_BIT_COUNTS, describe_upload, round_to_bf16
 from bodega.protocol.manifest import Encoding, TensorSpec
 from bodega.protocol.quantization import dequantize_blocks, quantize_values
 from bodega.protocol.rotated_blocks import compute_tensor_start, is_rotated
+from bodega.protocol.tensors import Tensors
+
+_MAX_JOINED_ELEMENTS = 2**14  # Per tensor. Copying a larger one costs more than a kernel call of its own.
+_JOINED_TENSOR_COUNT = 64
 
 
 def encode_delta(
@@ -34,6 +40,34 @@ def rotate_delta(
     return encode_blocks(
         values, bit_count, seed, is_unbiased=True, base=base, start=compute_tensor_start(name)
     )
+
+
+def rotate_deltas(
+    tensors: Mapping[str, NDArray[Any]],
+    bit_counts: Mapping[str, int],
+    seed: bytes,
+    bases: Tensors | None = None,
+) -> Tensors:
+    """Return `rotate_delta` of each tensor in `bit_counts`. Small tensors share a kernel call."""
+    blocks, groups = {}, collections.defaultdict(list)
+    for name, bit_count in bit_counts.items():
+        if tensors[name].size > _MAX_JOINED_ELEMENTS:
+            blocks[name] = rotate_delta(name, tensors[name], bit_count, seed, bases[name] if bases else None)
+        else:
+            groups[bit_count].append(name)
+    for bit_count, group in groups.items():
+        for start in range(0, len(group), _JOINED_TENSOR_COUNT):
+            names = group[start : start + _JOINED_TENSOR_COUNT]
+            sequences = [(compute_tensor_start(name), tensors[name].size) for name in names]
+            values, base = _join_tensors(tensors, names), _join_tensors(bases, names) if bases else None
+            blocks.update(
+                zip(names, encode_sequences(values, base, sequences, bit_count, seed, True), strict=True)
+            )
+    return blocks
+
+
+def _join_tensors(tensors: Mapping[str, NDArray[Any]], names: list[str]) -> NDArray[np.float32]:
+    return np.concatenate([np.asarray(tensors[name]).ravel() for name in names], dtype=np.float32)
 
 
 def decode_delta(name: str, data: NDArray[Any], element_count: int, seed: bytes) -> NDArray[Any]:

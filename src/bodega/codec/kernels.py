@@ -41,39 +41,45 @@ def encode_range(
     value_type: int,
     base: Bytes,
     base_type: int,
-    element_count: int,
+    sequences: NDArray[np.int64],
     block_bytes: Bytes,
     bit_count: int,
     sign_bits: Bytes,
-    start: int,
     steps: NDArray[np.float32],
     is_unbiased: bool,
     masks_only_zeros: bool,
 ) -> None:
+    """Each row of `sequences` has the `start` and the element count of one consecutive part of `values`."""
     zeros, partial_values, partial_base = allocate_block(), allocate_block(), allocate_block()
     wide_values, wide_base = allocate_block(), allocate_block()
-    byte_offset = 0
-    for offset in range(0, element_count, ROTATED_BLOCK_ELEMENTS):
-        value_count = min(element_count - offset, ROTATED_BLOCK_ELEMENTS)
-        minuend = load_values(values, value_type, offset, value_count, wide_values)
-        subtrahend = load_values(base, base_type, offset, value_count, wide_base) if len(base) else zeros
-        if value_count < ROTATED_BLOCK_ELEMENTS:
-            for index in range(value_count):
-                partial_values[index], partial_base[index] = minuend[index], subtrahend[index]
-            minuend, subtrahend = partial_values, partial_base
-        encode_block(
-            minuend,
-            subtrahend,
-            value_count,
-            get_pointer(block_bytes, byte_offset),
-            bit_count,
-            get_pointer(sign_bits, 0),
-            get_pointer(sign_bits, _get_outer_sign_offset(start + offset)),
-            get_pointer(steps, 0),
-            is_unbiased,
-            masks_only_zeros,
-        )
-        byte_offset += SCALE_BYTES + bit_count * PLANE_BYTES
+    byte_offset = first = 0
+    for start, element_count in sequences:
+        for offset in range(0, element_count, ROTATED_BLOCK_ELEMENTS):
+            value_count = min(element_count - offset, ROTATED_BLOCK_ELEMENTS)
+            minuend = load_values(values, value_type, first + offset, value_count, wide_values)
+            subtrahend = (
+                load_values(base, base_type, first + offset, value_count, wide_base) if len(base) else zeros
+            )
+            if value_count < ROTATED_BLOCK_ELEMENTS:
+                for index in range(value_count):
+                    partial_values[index], partial_base[index] = minuend[index], subtrahend[index]
+                for index in range(value_count, ROTATED_BLOCK_ELEMENTS):
+                    partial_values[index] = partial_base[index] = np.float32(0)
+                minuend, subtrahend = partial_values, partial_base
+            encode_block(
+                minuend,
+                subtrahend,
+                value_count,
+                get_pointer(block_bytes, byte_offset),
+                bit_count,
+                get_pointer(sign_bits, 0),
+                get_pointer(sign_bits, _get_outer_sign_offset(start + offset)),
+                get_pointer(steps, 0),
+                is_unbiased,
+                masks_only_zeros,
+            )
+            byte_offset += SCALE_BYTES + bit_count * PLANE_BYTES
+        first += element_count
 
 
 @compile_kernel

@@ -6,6 +6,7 @@ contiguous F32, BF16 or F16. `start` is the index, in the whole sequence, of a c
 
 import functools
 import importlib
+import itertools
 from collections.abc import Sequence
 from types import ModuleType
 from typing import Any, NamedTuple
@@ -62,20 +63,36 @@ def encode_blocks(
     """
     if start % ROTATED_BLOCK_ELEMENTS:
         raise InvariantError(f"{start=} is not a multiple of {ROTATED_BLOCK_ELEMENTS}")
-    blocks = np.empty(count_rotated_blocks(values.size), ROTATED_DTYPES[bit_count])
+    sequences = [(start, values.size)]
+    return encode_sequences(values, base, sequences, bit_count, seed, is_unbiased, masks_only_zeros)[0]
+
+
+def encode_sequences(
+    values: NDArray[Any],
+    base: NDArray[Any] | None,
+    sequences: Sequence[tuple[int, int]],
+    bit_count: int,
+    seed: bytes,
+    is_unbiased: bool,
+    masks_only_zeros: bool = False,
+) -> list[NDArray[Any]]:
+    """Like `encode_blocks` for consecutive parts of `values`. `sequences` has each one's `start` and size."""
+    if (element_count := sum(size for _, size in sequences)) != values.size:
+        raise InvariantError(f"sequences have {element_count} values, expected {values.size}")
+    block_offsets = [0, *itertools.accumulate(count_rotated_blocks(size) for _, size in sequences)]
+    blocks = np.empty(block_offsets[-1], ROTATED_DTYPES[bit_count])
     _load_kernels().encode_range(
         *_view_values(values),
         *_view_values(_check_base(base, values.size)),
-        values.size,
+        np.array(sequences, np.int64),
         blocks.view(np.uint8),
         bit_count,
         derive_sign_bits(seed),
-        start,
         _STEPS_BY_BIT_COUNT,
         is_unbiased,
         masks_only_zeros,
     )
-    return blocks
+    return [blocks[start:stop] for start, stop in itertools.pairwise(block_offsets)]
 
 
 def decode_blocks(

@@ -41,9 +41,9 @@ def choose_encodings(
     schema: Mapping[str, TensorSpec], aggregation: Aggregation, upload: str | None, download: str | None
 ) -> tuple[Encoding, str]:
     """Fill in the defaults of a new run (journal/update-encodings.md), and check the operator's choice."""
-    is_encoded = aggregation == Aggregation.MEAN and count_tensor_bytes(schema) > _MAX_EXACT_MODEL_BYTES
-    upload = upload or (Encoding.ROTATED2 if is_encoded else Encoding.EXACT)
-    download = download or (DIFFERENCES if is_encoded else Encoding.EXACT)
+    is_lossy = aggregation == Aggregation.MEAN and count_tensor_bytes(schema) > _MAX_EXACT_MODEL_BYTES
+    upload = upload or (Encoding.ROTATED2 if is_lossy else Encoding.EXACT)
+    download = download or (DIFFERENCES if is_lossy else Encoding.EXACT)
     if upload not in tuple(Encoding):
         raise InputError(f"--upload-encoding is {upload!r}, expected one of {', '.join(Encoding)}")
     if download not in (Encoding.EXACT, Encoding.BF16, DIFFERENCES):
@@ -90,17 +90,25 @@ def get_download_option(manifest: RunManifest, enabled_features: Collection[str]
     return DIFFERENCES if has_feature else manifest.download_encoding
 
 
-def describe_upload(spec: TensorSpec, encoding: Encoding) -> TensorSpec:
-    """Return the dtype and shape with which the delta of a tensor is uploaded, unless it is a buffer."""
+def is_encoded(spec: TensorSpec, encoding: Encoding) -> bool:
+    """Return whether `encoding` applies to a tensor that is not a buffer."""
     dtype_names = ("F32",) if encoding == Encoding.BF16 else ("F32", "F16", "BF16")
-    element_count = math.prod(spec.shape)
     # An adapter of low rank, or one for many experts, consists of small matrices.
     is_rotated_matrix = encoding in ROTATED_BIT_COUNTS and len(spec.shape) > 1
     min_element_count = ROTATED_BLOCK_ELEMENTS if is_rotated_matrix else MIN_ENCODED_ELEMENTS
-    if encoding == Encoding.EXACT or spec.dtype not in dtype_names or element_count < min_element_count:
+    return (
+        encoding != Encoding.EXACT
+        and spec.dtype in dtype_names
+        and math.prod(spec.shape) >= min_element_count
+    )
+
+
+def describe_upload(spec: TensorSpec, encoding: Encoding) -> TensorSpec:
+    """Return the dtype and shape with which the delta of a tensor is uploaded, unless it is a buffer."""
+    if not is_encoded(spec, encoding):
         return spec
     dtype_name = _DTYPE_NAMES[encoding]
-    shape = spec.shape if encoding == Encoding.BF16 else [count_blocks(element_count, dtype_name)]
+    shape = spec.shape if encoding == Encoding.BF16 else [count_blocks(math.prod(spec.shape), dtype_name)]
     return TensorSpec(dtype_name, shape)
 
 
@@ -114,15 +122,13 @@ def find_rotated_bit_counts(
     return {
         name: ROTATED_BIT_COUNTS[encoding]
         for name, spec in schema.items()
-        if name not in buffer_names and describe_upload(spec, encoding) is not spec
+        if name not in buffer_names and is_encoded(spec, encoding)
     }
 
 
 def find_rounded_names(schema: Mapping[str, TensorSpec], manifest: RunManifest) -> frozenset[str]:
     """Return the tensors that tasks download as BF16."""
-    names = (
-        name for name, spec in schema.items() if describe_upload(spec, manifest.download_encoding) != spec
-    )
+    names = (name for name, spec in schema.items() if is_encoded(spec, manifest.download_encoding))
     return frozenset(names).difference(list_buffer_names(schema, manifest.model_metadata))
 
 

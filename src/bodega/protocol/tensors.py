@@ -116,7 +116,7 @@ def view_bytes(tensor: NDArray[Any]) -> memoryview:
     """Copies only a tensor that is big-endian or not contiguous."""
     if tensor.dtype.byteorder == ">":
         tensor = tensor.astype(tensor.dtype.newbyteorder("<"))
-    return np.ascontiguousarray(tensor).reshape(-1).view(np.uint8).data
+    return np.asarray(tensor).ravel().view(np.uint8).data
 
 
 @functools.lru_cache
@@ -175,15 +175,15 @@ def encode_update(
     return bytes(view_update(delta, salt, buffer_names))
 
 
-def view_tensors(data: TensorBuffer) -> Tensors:
-    """Return arrays that share memory with `data`."""
-    data_start, entries, *_ = parse_header(data, len(data))
+def view_tensors(data: TensorBuffer, header: Header | None = None) -> Tensors:
+    """Return arrays that share memory with `data`. `header` saves parsing it again."""
+    data_start, entries, *_ = header or parse_header(data, len(data))
     return {name: _view_tensor(data, data_start, name, entry) for name, entry in entries.items()}
 
 
-def decode_tensors(data: TensorBuffer) -> Tensors:
+def decode_tensors(data: TensorBuffer, header: Header | None = None) -> Tensors:
     """Return writable copies."""
-    return {name: tensor.copy() for name, tensor in view_tensors(data).items()}
+    return {name: tensor.copy() for name, tensor in view_tensors(data, header).items()}
 
 
 def read_schema(data: TensorBuffer) -> dict[str, TensorSpec]:

@@ -18,7 +18,8 @@ from bodega.client.models.file_pool import ModelFile, ModelFilePool
 from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.ledger_messages import GetAggregationState, GetModelVersion, ModelVersion
 from bodega.protocol.limits import MAX_WAIT_SECONDS
-from bodega.protocol.tensors import Tensors, decode_tensors, read_schema, view_tensors
+from bodega.protocol.manifest import TensorSpec
+from bodega.protocol.tensors import Tensors, decode_tensors, parse_header, view_tensors
 from bodega.runtime.disk import Disk
 from bodega.transport.router import Router
 from bodega.transport.tensors import download_model, download_model_file
@@ -40,29 +41,33 @@ class Model:
         self.last_update_number = published.last_update_number
         self.has_anchor = published.anchor is not None
         self.data = data  # In the safetensors format; not to be changed.
-        self.schema = read_schema(data)
+        self._header = parse_header(data, len(data))
+        self.schema = {
+            name: TensorSpec(entry.dtype, entry.shape) for name, entry in self._header.entries.items()
+        }
         self._file = file
-        self._created_arrays: dict[str, list[weakref.ref[npt.NDArray[Any]]]] = {}
+        self._created_arrays: list[dict[str, weakref.ref[npt.NDArray[Any]]]] = []  # One item per call.
 
     @functools.cached_property
     def tensors(self) -> Tensors:
         """Views of `data`; not to be changed."""
-        return view_tensors(self.data)
+        return view_tensors(self.data, self._header)
 
     def create_arrays(self) -> Tensors:
         """Return new writable arrays. Those of a file get their own memory page by page, when written."""
         if self._file is None:
-            arrays = decode_tensors(self.data)
+            arrays = decode_tensors(self.data, self._header)
         else:
-            arrays = view_tensors(self._file.create_mapping(mmap.ACCESS_COPY))
-        for name, array in arrays.items():
-            self._created_arrays[name] = list(map(weakref.ref, [*self.list_created_arrays(name), array]))
+            arrays = view_tensors(self._file.create_mapping(mmap.ACCESS_COPY), self._header)
+        self._created_arrays = [
+            *(part for part in self._created_arrays if any(item() is not None for item in part.values())),
+            {name: weakref.ref(array) for name, array in arrays.items()},
+        ]
         return arrays
 
     def list_created_arrays(self, name: str) -> list[npt.NDArray[Any]]:
         """Return those of tensor `name` that a trainer still has."""
-        references = self._created_arrays.get(name, ())
-        return [array for reference in references if (array := reference()) is not None]
+        return [array for part in self._created_arrays if (array := part[name]()) is not None]
 
 
 async def wait_for_base_version(

@@ -10,7 +10,7 @@ import numpy as np
 import numpy.typing as npt
 
 from bodega.client.models.model_copy import MAX_COPIED_BYTES, Model
-from bodega.codec.deltas import encode_delta, rotate_delta
+from bodega.codec.deltas import encode_delta, rotate_deltas
 from bodega.protocol.buffers import BlobData
 from bodega.protocol.encodings import (
     ROTATED_BIT_COUNTS,
@@ -130,12 +130,12 @@ def encode_change(change: WeightChange, model: Model, manifest: RunManifest) -> 
     if bit_counts := find_rotated_bit_counts(model.schema, manifest, encoding):
         # Blocks are validated instead of their values, since a value that is not finite gives a NaN scale.
         seed, exact_names = seed or create_seed(), list_exact_names(change.buffer_names)
-        delta = {
-            name: rotate_delta(name, delta[name], bit_counts[name], seed)
-            if name in bit_counts and name not in exact_names and is_valid_delta(spec, model.schema[name])
-            else delta[name]
+        valid_bit_counts = {
+            name: bit_counts[name]
             for name, spec in describe_tensors(delta).items()
+            if name in bit_counts and name not in exact_names and is_valid_delta(spec, model.schema[name])
         }
+        delta = {**delta, **rotate_deltas(delta, valid_bit_counts, seed)}
     update = view_update(delta, salt, (), seed)
     validate_update(model.schema, update)
     names = _choose_buffer_names(change, model, manifest)

@@ -18,7 +18,7 @@ from bodega.client.training.update_encoding import (
     is_nonzero,
     list_exact_names,
 )
-from bodega.codec.deltas import rotate_delta
+from bodega.codec.deltas import rotate_deltas
 from bodega.protocol.encodings import find_rotated_bit_counts, get_upload_encoding
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import Aggregation
@@ -106,15 +106,15 @@ def _subtract_base(weights: Delta, model: Model, bit_counts: Mapping[str, int], 
             f"{[name for name in names if name not in weights]}, "
             f"unexpected {[name for name in names if name in weights]}"
         )
-    delta = {}
+    delta, rotated_bit_counts = {}, {}
     for name, base in model.tensors.items():
         if (values := weights[name]).shape != base.shape:  # Broadcasting would hide it.
             raise InputError(f"tensor {name!r} of weights has shape {values.shape}, expected {base.shape}")
         if name in bit_counts and np.can_cast(values.dtype, base.dtype):
-            delta[name] = rotate_delta(name, values, bit_counts[name], seed, base)
+            rotated_bit_counts[name] = bit_counts[name]
         else:
             delta[name] = np.asarray(values > base if base.dtype == np.bool_ else values - base)
-    return delta
+    return delta | rotate_deltas(weights, rotated_bit_counts, seed, model.tensors)
 
 
 def _check_covered_records(state: TaskState, arguments: SubmitArguments, delta: Delta) -> None:
