@@ -46,6 +46,8 @@ _DEFAULT_ENVIRONMENT = {
     # Otherwise glibc returns the buffer of each blob chunk to the kernel, and faults it in for the next.
     "MALLOC_MMAP_THRESHOLD_": str(32 * 2**20),
     "MALLOC_TRIM_THRESHOLD_": str(64 * 2**20),
+    # With an arena per thread, the free blocks in each add up to 300 MiB in an aggregator.
+    "MALLOC_ARENA_MAX": "1",
 }
 
 

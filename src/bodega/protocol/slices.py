@@ -16,8 +16,8 @@ from bodega.protocol.tensors import (
     count_tensor_bytes,
     encode_header,
     get_dtype,
+    list_buffers,
     sort_tensor_names,
-    view_bytes,
 )
 
 # These are part of the stored format: a slice of one version is computed from that of the previous one.
@@ -56,7 +56,7 @@ class ModelLayout:
             free_byte_count -= (element_count - start) * item_size
 
     def encode_slice(self, index: int, values: Tensors) -> BufferList:
-        """Return the blob of a slice. It shares memory with `values`, which has an array for each range."""
+        """Return the blob of a slice. It may share memory with `values`, which has an array per range."""
         parts: list[bytes | memoryview] = [] if index else [self.header]
         for name, start, stop in self.slices[index]:
             if values[name].size != stop - start or values[name].dtype != get_dtype(self.schema[name].dtype):
@@ -64,8 +64,7 @@ class ModelLayout:
                     f"slice {index} of {name!r} has {values[name].size} values of {values[name].dtype}, "
                     f"expected {stop - start} of {self.schema[name].dtype}"
                 )
-            parts.append(view_bytes(values[name]))
-        return BufferList(parts)
+        return BufferList(parts + list_buffers(values[part.name] for part in self.slices[index]))
 
     def encode_rounded_slice(self, index: int, values: Tensors, rounded_names: Collection[str]) -> BufferList:
         tensors = {part.name: values[part.name] for part in self.slices[index]}

@@ -7,6 +7,7 @@ here, and tensors and bytes are views of each other. An update may also have the
 import array
 import functools
 import importlib
+import itertools
 import math
 import mmap
 import sys
@@ -45,6 +46,7 @@ _BLOCK_DTYPE_NAMES = {dtype: name for name, dtype in BLOCK_DTYPES.items()}
 _METADATA_KEY = "__metadata__"
 _LENGTH_BYTES = 8
 MAX_HEADER_BYTES = 16 * 2**20
+_MAX_COPIED_TENSOR_BYTES = 2048
 _BLOCK_BYTES = 2**20
 _MAX_JOINED_PART_BYTES = 2**16
 # Below this, a sum of squares in F32 may have lost its terms to underflow.
@@ -119,6 +121,17 @@ def view_bytes(tensor: NDArray[Any]) -> memoryview:
     return np.asarray(tensor).ravel().view(np.uint8).data
 
 
+def list_buffers(tensors: Iterable[NDArray[Any]]) -> list[bytes | memoryview]:
+    """Return the tensors' bytes. Adjacent small tensors are copied into one buffer, which is cheaper."""
+    buffers: list[bytes | memoryview] = []
+    for is_small, group in itertools.groupby(
+        tensors, lambda tensor: tensor.nbytes <= _MAX_COPIED_TENSOR_BYTES
+    ):
+        views = map(view_bytes, group)
+        buffers += [b"".join(map(bytes, views))] if is_small else views
+    return buffers
+
+
 @functools.lru_cache
 def _find_dtype_name(dtype: np.dtype[Any]) -> str | None:
     """Cached, because NumPy computes `dtype.name` in Python."""
@@ -129,6 +142,7 @@ def describe_tensors(tensors: Mapping[str, NDArray[Any]]) -> dict[str, TensorSpe
     if not isinstance(tensors, Mapping):
         raise InputError(f"expected a dict of tensor names to NumPy arrays, got {type(tensors).__name__}")
     schema = {}
+    specs: dict[tuple[str, tuple[int, ...]], TensorSpec] = {}  # Sharing them avoids garbage collections.
     for name, tensor in tensors.items():
         if not isinstance(name, str) or name == _METADATA_KEY:
             raise InputError(f"{name!r} is not a valid tensor name")
@@ -138,15 +152,17 @@ def describe_tensors(tensors: Mapping[str, NDArray[Any]]) -> dict[str, TensorSpe
             raise InputError(
                 f"tensor {name!r} has dtype {tensor.dtype}, expected one of {', '.join(DTYPE_NAMES.values())}"
             )
-        schema[name] = TensorSpec(dtype_name, list(tensor.shape))
+        if (key := (dtype_name, tensor.shape)) not in specs:
+            specs[key] = TensorSpec(dtype_name, list(tensor.shape))
+        schema[name] = specs[key]
     return schema
 
 
 def view_file(tensors: Mapping[str, NDArray[Any]], metadata: dict[str, str] | None = None) -> BufferList:
-    """Return a safetensors file that shares memory with `tensors`."""
+    """Return a safetensors file that shares memory with the large `tensors`."""
     schema = describe_tensors(tensors)
     return BufferList(
-        [encode_header(schema, metadata), *(view_bytes(tensors[name]) for name in sort_tensor_names(schema))]
+        [encode_header(schema, metadata), *list_buffers(tensors[name] for name in sort_tensor_names(schema))]
     )
 
 
