@@ -1,6 +1,7 @@
 import asyncio
 import collections
 import types
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -56,7 +57,7 @@ def create_update(blob_reader, number, encoding):
 @pytest.mark.parametrize("slice_bytes", [2**17, 2**23])
 def test_batches_of_mixed_encodings_fold_like_their_decoded_deltas(monkeypatch, slice_bytes):
     monkeypatch.setattr(slices, "MIN_SLICE_BYTES", slice_bytes)
-    layout, tensor_reader = slices.ModelLayout(SCHEMA), TensorReader(None)
+    layout, tensor_reader = slices.ModelLayout(SCHEMA), TensorReader(mock.Mock())
     tensor_reader.blob_reader = blob_reader = MemoryBlobReader()
     encodings = [*[Encoding.ROTATED2] * 5, None, Encoding.ROTATED4, Encoding.EXACT, Encoding.INT4] * 2
     updates, deltas = zip(*(create_update(blob_reader, *item) for item in enumerate(encodings)), strict=True)

@@ -222,6 +222,7 @@ class BlobReader:
                 while start < stop:
                     request_bytes = window.choose_request_bytes(allows_ranges := self._allows_ranges())
                     if sum(reads.values()) + min(request_bytes, stop - start) > window.byte_count:
+                        yield await pop_read()
                         # The requests that refill half of the window then share one packet.
                         while sum(reads.values()) > window.byte_count // 2:
                             yield await pop_read()
