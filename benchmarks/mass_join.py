@@ -13,9 +13,10 @@ import tomllib
 import click
 import numpy as np
 
+from bodega import ClientSettings
 from bodega.bench.crowd import plan_workers
 from bodega.bench.crowd_check import find_violations
-from bodega.bench.crowd_clients import CrowdWorker
+from bodega.bench.crowd_clients import CrowdMember, CrowdWorker
 from bodega.bench.options import BenchOptions, parse_cpu_list
 from bodega.bench.testbed import start_testbed
 from bodega.bench.workers import start_workers
@@ -32,7 +33,7 @@ async def measure_join(options, start_seconds):
         configs = plan_workers(testbed, options, len(options.client_cpus), replace_killed=False)
         for config in configs:
             config.members[:] = [
-                type(member)(
+                CrowdMember(
                     member.number, member.credentials, start_seconds * member.number / options.session_count
                 )
                 for member in config.members
@@ -70,10 +71,12 @@ async def measure_join(options, start_seconds):
 @click.option("--members", "session_count", default=4000)
 @click.option("--records", "record_count", default=150_000, help="Of each member.")
 @click.option("--shards", "shard_count", default=67)
+@click.option("--request-tags", "request_tag_count", default=16_384, help="Lower it to imitate more shards.")
 @click.option("--start-seconds", default=30.0, help="The members start within this time.")
 @click.option("--set", "lines", multiple=True, metavar="SECTION.KEY=VALUE")
-def main(start_seconds, lines, **fields):
-    options = BenchOptions(settings=tomllib.loads("\n".join(lines)), **fields)
+def main(start_seconds, request_tag_count, lines, **fields):
+    client = ClientSettings(register_tag_count=request_tag_count)
+    options = BenchOptions(client=client, settings=tomllib.loads("\n".join(lines)), **fields)
     results = asyncio.run(measure_join(options, start_seconds))
     print(json.dumps({name: round(value, 3) for name, value in results.items()}))
     if results["violation_count"]:

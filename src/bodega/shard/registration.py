@@ -22,7 +22,7 @@ from bodega.transport.call_times import current_request_suspender
 
 _MAX_DELAY_SECONDS = 0.25
 _DELAY_SECONDS_PER_MEMBER = 0.002  # With few others registering, there is nothing to wait for.
-_MAX_BATCH_TAG_COUNT = 2**16
+_MAX_BATCH_TAG_COUNT = 3 * 2**14  # With its last request, a batch then fits one Raft message of 1 MiB.
 _MIN_SWEPT_TAG_COUNT = 256  # Of one request. Fewer random reads are not worth the wait.
 _DONE_STATE, _DONE_SHARING = TagState.DONE.value, Sharing.DONE.value
 
