@@ -131,6 +131,23 @@ def test_new_leader_prefetches_buckets_only_if_they_fit_in_memory(tmp_path, cach
     asyncio.run(run_scenario())
 
 
+@pytest.mark.usefixtures("cold_page_cache")
+def test_disk_reads_of_lookups_enlarge_the_next_prefetch_step(tmp_path):
+    async def run_scenario():
+        settings = IndexSettings(
+            eviction_entry_count=1, prefetch_step_bytes=100, sequential_bytes_per_read=200
+        )
+        index, _ = await write_index(tmp_path, IndexKind.DONE, settings)
+        await index.lookup_values(TAGS[:40])
+        for _ in range(2):
+            await index._store.prefetch_buckets()
+        metrics = index.get_metrics()
+        assert metrics["prefetched_bytes"] == 200 * metrics["disk_read_count"] + 100 > 1000
+        await index.close()
+
+    asyncio.run(run_scenario())
+
+
 def test_direct_read_beyond_the_end_of_a_file_is_refused(tmp_path):
     (tmp_path / "file").write_bytes(bytes(5000))
     descriptor = os.open(tmp_path / "file", os.O_RDONLY | os.O_DIRECT)

@@ -28,6 +28,7 @@ _logger = logging.getLogger(__name__)
 # 0.2 cores for the 834 indexes of 139 shards.
 _MIN_SCRUB_STEP_COUNT = 100
 _STEP_BYTES_PER_ENTRY = 2  # Writing an entry costs as much as this many bytes of a registration.
+_MAX_PREFETCH_STEP_BYTES = 64 * 2**20
 _MAX_PAUSE_FACTOR = 3  # Of `step_pause_ratio`, without any backlog.
 # A merge leaves at most this multiple of its size free, so small runs still merge on a nearly full disk.
 _MAX_RESERVE_FACTOR = 64
@@ -76,6 +77,7 @@ class RunStore:
         self._generation = generation
         self._last_run_number = max((run.descriptor.number for run in runs), default=0)
         self._is_serving = False
+        self._prefetch_read_count = 0  # The counter disk_read_count at the last step of the prefetch.
         self._assigned_limits: CacheLimits | None = None
         self.evicted_bytes: dict[Run, int] = {}  # Of each run's buckets, what a leader has yet to prefetch.
         self._merges: dict[int, _Merge] = {}  # In progress, by tier.
@@ -181,14 +183,26 @@ class RunStore:
         return byte_count < tag_count * len(pending) * self._settings.sequential_bytes_per_read
 
     async def prefetch_buckets(self) -> bool:
-        """Read one step of the evicted buckets, newest run first. Return False if none are left to read."""
+        """Read one step of the evicted buckets, newest run first. Return False if none are left to read.
+
+        A step costs about as much as the lookups' disk reads since the previous one, since it ends those.
+        """
+        settings, read_count = self._settings, self.counters["disk_read_count"] - self._prefetch_read_count
+        self._prefetch_read_count += read_count
         if not self.evicted_bytes:
             return False
         run, remaining_bytes = self.evicted_bytes.popitem()
-        step_bytes = min(remaining_bytes, self._settings.prefetch_step_bytes)
+        demand_bytes = min(read_count * settings.sequential_bytes_per_read, _MAX_PREFETCH_STEP_BYTES)
+        step_bytes = min(remaining_bytes, max(settings.prefetch_step_bytes, demand_bytes))
         if remaining_bytes > step_bytes:
             self.evicted_bytes[run] = remaining_bytes - step_bytes
-        await self.workers.run_function(run.cache_buckets, run.bucket_bytes - remaining_bytes, step_bytes)
+
+        def read_step() -> None:
+            start = run.bucket_bytes - remaining_bytes
+            for offset in range(0, step_bytes, settings.prefetch_step_bytes):
+                run.cache_buckets(start + offset, min(settings.prefetch_step_bytes, step_bytes - offset))
+
+        await self.workers.run_function(read_step)
         self.counters["prefetched_bytes"] += step_bytes
         return True
 
@@ -229,7 +243,9 @@ class RunStore:
             if start_time >= scrub_time:
                 await self._scrub_range(*next(scrub_steps))
                 scrub_time = loop.time() + self._settings.scrub_interval_seconds
-            has_prefetched = await self.prefetch_buckets()
+            is_demanded = self.counters["disk_read_count"] > self._prefetch_read_count
+            if (has_prefetched := await self.prefetch_buckets()) and is_demanded:
+                continue  # A merge or a pause would prolong the load that the prefetch ends.
             if await self.advance_merges() or has_prefetched:
                 await self.pause_after_step(start_time, len(self.run_set.runs) / self._settings.max_run_count)
                 continue
