@@ -8,6 +8,8 @@ from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from bodega.client.async_client import AsyncClient
+    from bodega.client.attestation import attest_records, attest_records_async
+    from bodega.client.attestation_file import Attestation, VerificationError, verify_attestation
     from bodega.client.blocking_client import Client, download_model
     from bodega.client.evaluation import EvaluationResult, evaluate_model, iter_evaluations
     from bodega.client.exclusion import ExclusionReport, exclude_records, exclude_records_async
@@ -50,6 +52,11 @@ _EXPORT_MODULES = {
     "TagKeyMismatchError": "bodega.protocol.errors",
     "Task": "bodega.client.task",
     "Texts": "bodega.client.sources.sequence_source",
+    "attest_records": "bodega.client.attestation",
+    "attest_records_async": "bodega.client.attestation",
+    "Attestation": "bodega.client.attestation_file",
+    "VerificationError": "bodega.client.attestation_file",
+    "verify_attestation": "bodega.client.attestation_file",
     "download_model": "bodega.client.blocking_client",
     "evaluate_model": "bodega.client.evaluation",
     "iter_evaluations": "bodega.client.evaluation",
@@ -61,6 +68,7 @@ __all__ = [
     "AccessDeniedError",
     "AsyncClient",
     "AsyncTask",
+    "Attestation",
     "Batch",
     "BodegaError",
     "Client",
@@ -78,11 +86,15 @@ __all__ = [
     "TagKeyMismatchError",
     "Task",
     "Texts",
+    "VerificationError",
+    "attest_records",
+    "attest_records_async",
     "download_model",
     "evaluate_model",
     "exclude_records",
     "exclude_records_async",
     "iter_evaluations",
+    "verify_attestation",
 ]
 
 

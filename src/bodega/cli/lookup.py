@@ -10,7 +10,8 @@ from pathlib import Path
 import click
 
 from bodega.cli.member_options import credentials_option
-from bodega.cli.options import json_option
+from bodega.cli.options import PATH, json_option
+from bodega.client.attestation_file import Attestation, verify_attestation
 from bodega.client.connection.outage_monitor import log_outages
 from bodega.client.opening import load_credentials, open_tagger
 from bodega.client.queries import look_up_tags
@@ -20,15 +21,16 @@ from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import Normalization
 from bodega.protocol.shard_messages import TagState
-from bodega.tagging.keys import derive_tags
+from bodega.tagging.keys import derive_tags, get_cache_identity
 
-# Most advanced first.
 _STATE_NAMES = {
     TagState.DONE: "done",
     TagState.CONTESTED: "claimed",
     TagState.EXCLUDED: "excluded",
     TagState.UNCLAIMED: "unclaimed",
 }
+# A TEXT with several identities gets the first of these states that any of them has.
+_STATE_ORDER = (*_STATE_NAMES.values(), "contained", "unknown", "unlisted", "absent")
 _PREVIEW_LENGTH = 60
 
 
@@ -49,12 +51,20 @@ _PREVIEW_LENGTH = 60
     help="Each TEXT is a whole row as a JSON object, and this field identifies it, as in `bodega train`. "
     "Repeat it for several fields.",
 )
+@click.option(
+    "--attestation",
+    "attestation_path",
+    type=PATH,
+    metavar="FILE",
+    help="Verify this statement of `bodega attest`, and print the states that it lists.",
+)
 @json_option
 def look_up_records(
     credentials: Path,
     texts: tuple[str, ...],
     is_structured: bool,
     field_paths: tuple[str, ...],
+    attestation_path: Path | None,
     as_json: bool,
 ) -> None:
     """Tell whether each TEXT is done (in an accepted update), claimed, excluded or unclaimed.
@@ -72,10 +82,9 @@ def look_up_records(
     except (UnicodeError, InvalidRecordError) as error:
         expected_form = "UTF-8 JSON" if is_structured or field_paths else "UTF-8"
         raise InputError(f"a TEXT is not a valid {expected_form} record: {error}") from error
-    answers = iter(asyncio.run(_fetch_states(member, list(chain.from_iterable(groups)))))
-    states = [
-        _STATE_NAMES[min(islice(answers, len(group)), key=list(_STATE_NAMES).index)] for group in groups
-    ]
+    attestation = _load_attestation(attestation_path, member) if attestation_path else None
+    answers = iter(asyncio.run(_fetch_states(member, list(chain.from_iterable(groups)), attestation)))
+    states = [min(islice(answers, len(group)), key=_STATE_ORDER.index) for group in groups]
     if as_json:
         rows = [{"text": text, "state": state} for text, state in zip(records, states, strict=True)]
         click.echo(json.dumps(rows))
@@ -103,9 +112,23 @@ def _list_identities(
     return sorted(identities)
 
 
-async def _fetch_states(credentials: Credentials, texts: list[bytes]) -> list[TagState]:
+def _load_attestation(path: Path, credentials: Credentials) -> Attestation:
+    attestation = verify_attestation(path, credentials)
+    if get_cache_identity(attestation.statement.tag_manifest) != get_cache_identity(
+        credentials.manifest.tags
+    ):
+        raise InputError(f"the run of {path} has another tag key or normalization than --credentials")
+    return attestation
+
+
+async def _fetch_states(
+    credentials: Credentials, texts: list[bytes], attestation: Attestation | None
+) -> list[str]:
     manifest = credentials.manifest
     async with open_tagger(credentials, worker_count=0) as (router, tagger), log_outages(router, tagger):
-        tags = derive_tags(await tagger.compute_record_keys(texts), manifest.tags.run_salt)
+        tag_manifest = attestation.statement.tag_manifest if attestation else manifest.tags
+        tags = derive_tags(await tagger.compute_record_keys(texts), tag_manifest.run_salt)
+        if attestation:
+            return attestation.get_states(tags.tobytes())
         states = await look_up_tags(router, manifest.shard_count, tags)
-    return list(map(TagState, states.tolist()))
+    return [_STATE_NAMES[state] for state in states.tolist()]

@@ -48,6 +48,8 @@ _COMMANDS = {
     "overlap": ("overlap:report_overlap", "Count unique, shared and done records."),
     "exclude": ("exclude:exclude_records", "Keep records out of every member's training."),
     "exclusions": ("exclusions:manage_exclusions", "Permit, list and lift members' exclusions."),
+    "attest": ("attest:attest_records", "Get a signed list of a model version's records."),
+    "attestation": ("attest:manage_attestations", "Verify or permit an attestation."),
     "lookup": ("lookup:look_up_records", "Tell whether a record has been trained."),
     "simulate": ("simulate:run_simulation", "Run a workload and check every promise."),
     "workload": ("simulate:write_workload", "Generate a workload for simulate."),

@@ -5,7 +5,6 @@ import contextlib
 import dataclasses
 import logging
 from collections.abc import AsyncIterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import numpy as np
@@ -13,7 +12,7 @@ import numpy.typing as npt
 
 from bodega.client.connection.outage_monitor import log_outages
 from bodega.client.opening import PathArgument, load_credentials, open_member_corpus
-from bodega.client.queries import ask_shards
+from bodega.client.queries import ask_shards, run_query
 from bodega.client.recipe import choose_text_field
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.source import Source
@@ -50,15 +49,7 @@ def exclude_records(
     credentials: PathArgument | Credentials, source: Source, **options: Any
 ) -> ExclusionReport:
     """Call `exclude_records_async`, and block. It also works where an event loop runs, as in a notebook."""
-    coroutine = exclude_records_async(credentials, source, **options)
-    try:
-        asyncio.get_running_loop()
-    except RuntimeError:
-        pass
-    else:
-        with ThreadPoolExecutor(1) as pool:
-            return pool.submit(asyncio.run, coroutine).result()
-    return asyncio.run(coroutine)
+    return run_query(exclude_records_async(credentials, source, **options))
 
 
 async def exclude_records_async(

@@ -1,7 +1,9 @@
 """Questions about a member's records that need no session."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
 
 import numpy as np
 import numpy.typing as npt
@@ -15,6 +17,20 @@ from bodega.runtime.tasks import unwrap_exception_group
 from bodega.transport.router import Router
 
 _MAX_CALLS_IN_FLIGHT = 16
+
+ResultT = TypeVar("ResultT")
+
+
+def run_query(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
+    """Block until `coroutine` returns. It also works where an event loop runs, as in a notebook."""
+    try:
+        asyncio.get_running_loop()
+    except RuntimeError:
+        pass
+    else:
+        with ThreadPoolExecutor(1) as pool:
+            return pool.submit(asyncio.run, coroutine).result()
+    return asyncio.run(coroutine)
 
 
 async def register_tags(router: Router, shard_count: int, tags: TagArray) -> npt.NDArray[np.uint8]:

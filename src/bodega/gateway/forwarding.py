@@ -63,7 +63,7 @@ _OVERLOAD_RETRY_SECONDS = 2.0
 _DOWNLOAD_BYTES_PER_STORE = 16 * MAX_BLOB_CHUNK_BYTES  # Asked for and not received yet.
 _BYTES_PER_STEP_BYTE = 4  # Passing a byte on is this much cheaper than what a registry does with it.
 
-_LOOKUP_TYPES = frozenset({"RegisterTags", "LookUpTags", "ExcludeTags"})
+_LOOKUP_TYPES = frozenset({"RegisterTags", "LookUpTags", "ExcludeTags", "AttestTags"})
 _MAX_UNPACED_READ_BYTES = 2**16
 _MAX_BATCHED_BYTES = 2**17  # A larger request gains nothing from sharing a wake-up.
 

@@ -168,6 +168,9 @@ class TagIndex:
             self._memtable.lookup_values(tags) if self._is_memtable_hashed else np.zeros(len(tags), np.uint64)
         )
 
+    def list_unflushed_chunks(self) -> list[Chunk]:
+        return list(self._memtable.chunks)
+
     def list_unflushed_tags(self) -> list[TagArray]:
         return [tags for tags, _ in self._memtable.chunks]
 

@@ -5,9 +5,10 @@ import contextlib
 import math
 from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Self, get_args
 
 from bodega.ledger import access
+from bodega.ledger.attestations import AttestationHandler, AttestationRequest
 from bodega.ledger.change_log import LoggingLeadership, attribute_request
 from bodega.ledger.commands import (
     CloseCommand,
@@ -88,7 +89,12 @@ _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awa
     ListMemberNames: LedgerLeader.list_member_names,
     messages.GetLedgerSummary: LedgerLeader.get_summary,
 }
-REQUEST_TYPES: tuple[type[GroupRequest[Any]], ...] = (*_HANDLERS, *access.HANDLERS, ReadLedgerCut)
+REQUEST_TYPES: tuple[type[GroupRequest[Any]], ...] = (
+    *_HANDLERS,
+    *access.HANDLERS,
+    ReadLedgerCut,
+    *get_args(AttestationRequest),
+)
 _SCRUB_BYTES_PER_SECOND = 128 * 2**20
 # Checkpoints are this much rarer beside release 0.4.0, since one would keep the effects of an edited lease.
 _UPGRADE_CHECKPOINT_FACTOR = 16
@@ -112,6 +118,7 @@ class LedgerService:
         self._leader: LedgerLeader | None = None
         self._comparison: LeaderComparison | None = None
         self._cuts: LedgerCuts | None = None  # While it leads.
+        self._attestations: AttestationHandler | None = None  # While it leads.
         self._access: access.AccessControl | None = None  # Of the last term that it has led.
         self._schedule = VersionSchedule(self._state.live, context.config.manifest.aggregation)
         self._has_new_checkpoint = asyncio.Event()
@@ -231,12 +238,13 @@ class LedgerService:
         self._leader = LedgerLeader(
             self._context, self._settings, self._state, self._database, leadership, self._schedule
         )
+        self._attestations = AttestationHandler(self._context, self._state.live, self._database, leadership)
         self._cuts = LedgerCuts(self._state, leadership)
         self._context.groups_changed.notify_waiters()
         try:
             await self._leader.run()
         finally:
-            self._leader = self._cuts = None
+            self._leader = self._cuts = self._attestations = None
             self._context.groups_changed.notify_waiters()
 
     async def close(self) -> None:
@@ -252,6 +260,8 @@ class LedgerService:
         leader, cuts = self._leader, self._cuts
         if leader is None or cuts is None:
             raise NotLeaderError("this replica does not lead the ledger")
+        if self._attestations and isinstance(request, AttestationRequest):
+            return await self._attestations.handle_request(peer, request)
         if isinstance(request, ReadLedgerCut):
             return await cuts.read_page(request)
         response = await _HANDLERS[type(request)](leader, peer, request)

@@ -12,7 +12,7 @@ RECEIPT_BYTES = 16
 
 def sign_claims(receipt_key: bytes, session_id: int, shard: int, granted_count: int) -> bytes:
     """Vouch that `shard` has committed grants of offsets 0 to `granted_count` - 1 to the session."""
-    return _compute_mac(receipt_key, ("claims", session_id, shard, granted_count))
+    return compute_mac(receipt_key, ("claims", session_id, shard, granted_count))
 
 
 def sign_blob(
@@ -24,7 +24,7 @@ def sign_blob(
 ) -> BlobReceipt:
     """`key` is the blob's name and digest. Missing `norms` are 0."""
     norm, buffer_norm, integer_norm, *_ = *norms, 0.0, 0.0, 0.0
-    mac = _compute_mac(receipt_key, ("blob", *key, store, incarnation, norm, buffer_norm, integer_norm))
+    mac = compute_mac(receipt_key, ("blob", *key, store, incarnation, norm, buffer_norm, integer_norm))
     return BlobReceipt(store, incarnation, norm, buffer_norm, mac, integer_norm)
 
 
@@ -34,7 +34,7 @@ def is_valid_blob_receipt(receipt_key: bytes, key: tuple[str, bytes], receipt: B
     return hmac.compare_digest(receipt.mac, expected.mac)
 
 
-def _compute_mac(receipt_key: bytes, statement: tuple[object, ...]) -> bytes:
+def compute_mac(receipt_key: bytes, statement: tuple[object, ...]) -> bytes:
     return hashlib.blake2b(
         msgspec.msgpack.encode(statement), key=receipt_key, digest_size=RECEIPT_BYTES
     ).digest()

@@ -31,6 +31,16 @@ def select_distinct_tags(tags: TagArray) -> TagArray:
     return tags.compress(is_first, axis=0)
 
 
+def find_tag_indexes(table: TagArray, tags: TagArray) -> npt.NDArray[np.intp]:
+    """Return the index in `table` of each of `tags`, or -1."""
+    if not len(table) or not len(tags):
+        return np.full(len(tags), -1)
+    table_keys, keys = (array.view(f"S{TAG_BYTES}").ravel() for array in (table, tags))
+    order = table_keys.argsort()
+    indexes = order.take(table_keys[order].searchsorted(keys), mode="clip")
+    return np.where(table_keys[indexes] == keys, indexes, -1)
+
+
 def compute_fingerprints(tags: TagArray) -> npt.NDArray[np.uint32]:
     """Return each tag's bytes 0 to 3 as a little-endian integer."""
     return tags[:, 0].astype(FINGERPRINT_DTYPE)

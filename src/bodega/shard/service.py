@@ -11,6 +11,7 @@ import msgspec
 
 from bodega.index.resources import IndexResources
 from bodega.index.tag_index import IndexSettings
+from bodega.protocol.attestations import AttestTags
 from bodega.protocol.backup_messages import ReadDoneTags
 from bodega.protocol.errors import (
     BodegaError,
@@ -37,6 +38,7 @@ from bodega.protocol.takeover_messages import CountTakeovers
 from bodega.protocol.topology import format_shard_group
 from bodega.raft.interface import Leadership
 from bodega.runtime.tasks import unwrap_exception_group
+from bodega.shard.attestations import attest_tags
 from bodega.shard.done_export import read_done_tags
 from bodega.shard.exclusion_requests import ExclusionHandler, ExclusionRequest
 from bodega.shard.feed_subscription import FeedSubscription
@@ -58,6 +60,7 @@ REQUEST_TYPES: tuple[type[GroupRequest[Any]], ...] = (
     WaitUntilSaved,
     CountDoneTags,
     CountTakeovers,
+    AttestTags,
     ReadDoneTags,
     *get_args(ExclusionRequest),
 )
@@ -264,6 +267,8 @@ class ShardService:
             case CountDoneTags():
                 await leader.save_read_events()
                 return await self._storage.count_done_tags(request)
+            case AttestTags():
+                return await attest_tags(self._context, leader, self._storage, peer, request)
             case ReadDoneTags():
                 return await read_done_tags(leader, self._storage, request)
             case CountTakeovers():
