@@ -26,7 +26,13 @@ TEST_PATHS = [
     *(f"tests/{name}" for name in ("raft", "ledger", "shard", "index", "store", "aggregation", "durability")),
     *(
         f"tests/simulation/test_{name}.py"
-        for name in ("consensus_scenarios", "deterministic", "restore", "store_scenarios")
+        for name in (
+            "attestation_scenarios",
+            "consensus_scenarios",
+            "deterministic",
+            "restore",
+            "store_scenarios",
+        )
     ),
 ]
 # These plant bugs of their own, or run no code of the product in the test's process.

@@ -1,6 +1,7 @@
 """Attestations in the deterministic simulator: consistency with a version, failovers and invalid receipts."""
 
 import asyncio
+from unittest import mock
 
 import msgspec
 import pytest
@@ -15,7 +16,7 @@ from bodega.ledger.attestations import ATTESTATION_TIMEOUT_SECONDS
 from bodega.protocol import attestations as messages
 from bodega.protocol.errors import AccessDeniedError, ConflictError, HistoryLostError, InputError
 from bodega.protocol.history import HistoryMark
-from bodega.protocol.identity import Peer, Role
+from bodega.protocol.identity import LedgerKeys, Peer, Role
 from bodega.protocol.ledger_messages import ListUpdates
 from bodega.simulation.deterministic.cluster import ClusterShape
 from bodega.simulation.deterministic.exclusions import start_excluder
@@ -153,6 +154,12 @@ def test_modified_receipts_and_statements_are_refused():
         lost_receipt.mac = lost_receipt.compute_mac(receipt_key, statement.member_number, statement.model)
         with pytest.raises(HistoryLostError):
             await call_leader(messages.SignAttestation(1, [lost_receipt]))
+        for keys, expected_message in [(None, "node renew"), (LedgerKeys(b"", ""), "version 0.1.0")]:
+            with (
+                mock.patch.object(Endpoint, "get_ledger_keys", return_value=keys),
+                pytest.raises(InputError, match=expected_message),
+            ):
+                await call_leader(messages.SignAttestation(1, [receipt]))
 
         signed = await call_leader(messages.SignAttestation(1, [receipt]))
         assert verify_statement(signed, [batch]).get_states(tags) == ["contained"]
