@@ -364,6 +364,9 @@ def test_a_replaced_directory_reports_that_its_revocation_misses_the_restored_ru
     check_refusal(cluster.path)  # Only the backup can tell the stopped cluster.
     run_command("member", "revoke", cluster.path, "member", "--this-run-only")
     run_command("member", "revoke", restored.path, "member")
+    next_run = ["init", tmp_path / "next", "--previous-run", cluster.path]
+    assert "Give the restored directory" in run_command(*next_run, expected_exit_code=2).stderr
+    run_command(*next_run, "--this-run-only")
 
     # A truncated file of an old key node does not fail the restore, and resets no quota unnoticed.
     config_path = restored.get_node_directory("key-1") / "node.toml"

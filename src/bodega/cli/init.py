@@ -7,10 +7,12 @@ from typing import Any
 
 import click
 
+from bodega.cli.operator_options import this_run_only_option
 from bodega.cli.options import PATH, print_progress
 from bodega.cli.recipes import base_model_option, create_initial_model
 from bodega.client.recipe import Recipe, find_pinned_recipe
 from bodega.cluster.access.revocation import collect_revocations
+from bodega.cluster.backup.successors import find_successor_run_ids
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, check_empty, initialize_cluster
 from bodega.cluster.planning.machines import MachinesFile
@@ -83,6 +85,7 @@ from bodega.runtime.config_file import read_config_file
     is_flag=True,
     help="Confirm that members.toml of --previous-run has every revocation, if its ledger does not answer.",
 )
+@this_run_only_option
 @click.option("--lease-seconds", type=float, help=f"[default: {DEFAULT_LEASE_SECONDS:g}]")
 @click.option(
     "--progress-timeout-seconds",
@@ -133,6 +136,7 @@ def init_cluster(
     directory: Path,
     machines_path: Path | None,
     trust_members_file: bool,
+    this_run_only: bool,
     recipe_path: Path | None,
     base_model_path: Path | None,
     **arguments: Any,
@@ -148,6 +152,12 @@ def init_cluster(
         arguments |= {"machines": machines_file.machines, "settings": machines_file.settings}
     if "previous_run_path" in arguments:
         previous_run = ClusterDirectory(arguments["previous_run_path"])
+        if not this_run_only and (run_ids := asyncio.run(find_successor_run_ids(previous_run))):
+            raise InputError(
+                f"`bodega restore` has replaced the run in {previous_run.path} with run "
+                f"{', '.join(sorted(run_ids))}, whose revocations and exclusions it lacks. Give the restored "
+                "directory as --previous-run, or pass --this-run-only if you no longer use that run"
+            )
         if not (asyncio.run(collect_revocations(previous_run)) or trust_members_file):
             raise InputError(
                 f"the ledger of {previous_run.path} does not answer, so members.toml may lack revocations. "
@@ -155,8 +165,9 @@ def init_cluster(
                 "copy of the directory has revoked a member or permitted exclusions, "
                 "pass --trust-members-file"
             )
-    elif trust_members_file:
-        raise InputError("--trust-members-file has no effect without --previous-run")
+    elif trust_members_file or this_run_only:
+        option = "--trust-members-file" if trust_members_file else "--this-run-only"
+        raise InputError(f"{option} has no effect without --previous-run")
     with contextlib.ExitStack() as cleanup:
         if recipe := _choose_recipe(recipe_path, arguments):
             check_empty(directory)  # Before the download of the base model.
