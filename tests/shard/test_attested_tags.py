@@ -11,6 +11,7 @@ from tests.shard.shard_harness import create_tags, run_scenario
 
 def test_states_follow_update_numbers_and_wait_for_the_ledger_position(tmp_path, monkeypatch):
     monkeypatch.setattr(attestations, "_LEDGER_TIMEOUT_SECONDS", 0.01)
+    monkeypatch.setattr(attestations, "_SCAN_TAG_COUNT", 2)
 
     async def attest_tags(harness):
         scope = AttestationScope(AttestedModel(1, b"digest", 2), (2,), 4, START_MARK)

@@ -1,5 +1,7 @@
 """Looks up which tags a model version contains, and issues a receipt for the result."""
 
+import itertools
+
 import numpy as np
 
 from bodega.index.kernel import WordArray
@@ -24,6 +26,7 @@ from bodega.transport.service import ServiceContext
 
 _LEDGER_TIMEOUT_SECONDS = 2.0
 _FILTER_SLOT_COUNT = 2**22
+_SCAN_TAG_COUNT = 2**18  # Bounds the part of the memtable that a request copies at a time.
 
 
 async def attest_tags(
@@ -61,10 +64,16 @@ def _search_chunks(chunks: list[Chunk], tags: TagArray) -> WordArray:
     if not chunks:
         return np.zeros(len(tags), np.uint64)
     arrays, update_numbers = zip(*chunks, strict=True)
-    chunk_tags, slot_mask = np.concatenate(arrays), _FILTER_SLOT_COUNT - 1
-    is_requested = np.zeros(_FILTER_SLOT_COUNT, np.bool_)
+    is_requested, slot_mask = np.zeros(_FILTER_SLOT_COUNT, np.bool_), _FILTER_SLOT_COUNT - 1
     is_requested[tags[:, 0].view(np.int64) & slot_mask] = True
-    rows = np.flatnonzero(is_requested[chunk_tags[:, 0].view(np.int64) & slot_mask])
-    chunk_indexes = np.cumsum(list(map(len, arrays))).searchsorted(rows, side="right")
+    first_rows = np.cumsum([0, *map(len, arrays[:-1])])
+    _, group_starts = np.unique(first_rows // _SCAN_TAG_COUNT, return_index=True)
+    candidate_tags, candidate_rows = [], []
+    for start, stop in itertools.pairwise([*group_starts, len(arrays)]):
+        group_tags = np.concatenate(arrays[start:stop])
+        rows = np.flatnonzero(is_requested[group_tags[:, 0].view(np.int64) & slot_mask])
+        candidate_tags.append(group_tags[rows])
+        candidate_rows.append(first_rows[start] + rows)
+    chunk_indexes = first_rows.searchsorted(np.concatenate(candidate_rows), side="right") - 1
     values = np.append(np.array(update_numbers)[chunk_indexes], 0)  # Index -1 selects the 0.
-    return values.astype(np.uint64)[find_tag_indexes(chunk_tags[rows], tags)]
+    return values.astype(np.uint64)[find_tag_indexes(np.concatenate(candidate_tags), tags)]
