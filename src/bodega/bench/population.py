@@ -27,7 +27,6 @@ from bodega.protocol.health_messages import Ping
 from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.tasks import cancel_tasks
-from bodega.transport.gateway_links import GatewayLink, GatewayLinks
 from bodega.transport.member_router import MemberRouter
 
 logger = logging.getLogger(__name__)
@@ -37,6 +36,7 @@ DEFAULT_SESSION_COUNT = 4000
 _CONNECT_TIMEOUT_SECONDS = 60.0
 _SETTLE_TIMEOUT_SECONDS = 180.0
 _MAX_CONCURRENT_HANDSHAKES = 16  # Per load process.
+_MIN_STANDBY_FRACTION = 0.95  # Of the sessions. One whose first handshake was slow waits for minutes.
 _PEAK_DURATION_FRACTION = 0.4
 _QUIET_DURATION_FRACTION = 0.7
 _RAMP_DURATION_FRACTION = 0.2
@@ -83,15 +83,16 @@ class BackgroundLoad(SteadyLoad):
 
     async def wait_for_standbys(self) -> None:
         """Their handshakes would lower the peak rate, from which the load is derived."""
-        self._initial_links: dict[GatewayLinks, list[GatewayLink]] = {}
         deadline = time.monotonic() + _CONNECT_TIMEOUT_SECONDS
-        for gateways in (load.router.gateways for load in self._sessions):
-            links = gateways.links
-            while (
-                sum(link.is_connected for link in links) < min(3, len(links)) and time.monotonic() < deadline
-            ):
-                await asyncio.sleep(0.25)
-            self._initial_links[gateways] = [link for link in links if link.is_connected]
+        while True:
+            self._initial_links = {
+                gateways: [link for link in gateways.links if link.is_connected]
+                for gateways in (load.router.gateways for load in self._sessions)
+            }
+            ready_count = sum(len(links) > 1 for links in self._initial_links.values())
+            if ready_count >= _MIN_STANDBY_FRACTION * len(self._sessions) or time.monotonic() >= deadline:
+                return
+            await asyncio.sleep(0.25)
 
     async def restore_connections(self) -> None:
         """Members take minutes to return to a gateway or shard, whose next fault would affect fewer."""
