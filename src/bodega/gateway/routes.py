@@ -14,6 +14,12 @@ from bodega.runtime.tasks import cancel_futures
 from bodega.transport.health import CHECK_INTERVAL_SECONDS
 from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
 
+# The answers of followers that show a silent leader to be alive. One that has only stalled reaches its
+# followers and gateways at once, so the first answer proves nothing.
+_SILENT_ANSWER_COUNT = 2
+# A killed leader resets its connections at once, but its followers miss its heartbeat only after 0.5 s.
+_RESET_ANSWER_COUNT = 4
+
 
 class RouteReporter:
     def __init__(self, router: Router, leaders: LeaderTable) -> None:
@@ -59,12 +65,17 @@ class RouteReporter:
             await leaders.changed.wait_until(
                 lambda: leaders.reachable_group_count < len(router.topology.replicas)
             )
-            previous_answers: dict[str, str] = {}
+            answer_counts: dict[str, int] = {}  # By group, without interruption.
             while leaders.reachable_group_count < len(router.topology.replicas):
                 answers = await self._ask_followers()
-                # Twice, because a leader that has only stalled reaches its followers and gateways at once.
-                leaders.hidden_leaders = {g: name for g, name in answers.items() if g in previous_answers}
-                previous_answers = answers
+                answer_counts = {group: answer_counts.get(group, 0) + 1 for group in answers}
+                connected_names = {c.process.name for c in router.list_channels() if c.transport is not None}
+                leaders.hidden_leaders = {
+                    group: name
+                    for group, name in answers.items()
+                    if answer_counts[group]
+                    >= (_SILENT_ANSWER_COUNT if name in connected_names else _RESET_ANSWER_COUNT)
+                }
                 self._update_report()
 
     async def _ask_followers(self) -> dict[str, str]:
