@@ -36,7 +36,7 @@ Direct connections are cheaper, but members would have to reach every store, or 
 | The same with BBR | 9.9-12.5 | 5.7-7.0 | 0.8-1.1 | 8.0-10.4 |
 | Chunks of 4 MiB; one run, whose check was not recorded | 9.3 | 4.7 | 0.9 | 9.2 |
 
-The unit is CPU-ms per million parameters. Larger chunks are the next step. They are not shipped, because the stored checksums and the member protocol fix 1 MiB.
+The unit is CPU-ms per million parameters. The stored checksums and the member protocol fix chunks at 1 MiB, so [a request carries several](store-request-costs.md) instead.
 
 At the target's 730 MB/s of downloads, claims' p99 was 19, 19 and 31 ms, against 34, 29 and 14 ms when quiet. Over TLS it was 39, 27 and 42 against 14, 25 and 15. The noise is too large to confirm a factor of two.
 At that rate the servers took 1.4-1.8 CPU-ms per MB, and 1.8-2.1 over TLS. With saturated cores, the p99 was about three times the quiet one.

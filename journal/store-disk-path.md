@@ -35,7 +35,7 @@ The guess that the disk path was a large part of the stores' cost was wrong. Dir
 no longer compete with the tag index for the page cache; that effect was not measured.
 
 After the transport's change, `perf` attributes 7% of a store's time to file system calls, 4% to BLAKE3 and XXH3, 10% to the cipher library, 15% to socket calls and 39% to the interpreter.
-So what is left is mostly the cost per chunk, not per byte. Larger chunks are the next step, and were not tried.
+So what is left is mostly the cost per chunk, not per byte. [Several chunks per request](store-request-costs.md) followed.
 
 ## The third copy
 

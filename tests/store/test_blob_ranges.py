@@ -7,16 +7,19 @@ import pytest
 from msgspec.structs import replace
 
 from bodega.protocol.digests import hash_blob
-from bodega.protocol.errors import AccessDeniedError, InputError
+from bodega.protocol.errors import AccessDeniedError, InputError, NotFoundError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES, MAX_BLOB_RANGE_BYTES
 from bodega.protocol.store_messages import ReadRange
 from bodega.runtime.disk import Disk
 from bodega.store import blob_format, blob_storage
 from bodega.store.blob_format import RANGE_BLOCK_BYTES, BlobInfo
+from bodega.store.direct_io import DirectWriter
+from bodega.store.partial_upload import PartialUpload
 from bodega.store.settings import StoreSettings
 from bodega.store.uploads import UploadReceiver
 from bodega.transport.chunk_window import ChunkWindow
 from tests.store.store_cluster import LARGE_ELEMENT_COUNT, create_chunk, run_scenario
+from tests.store.test_retention import flip_last_bit
 from tests.virtual_time import run_in_virtual_time
 from tests.waiting import wait_until
 
@@ -125,3 +128,25 @@ def test_requests_shrink_to_one_chunk_after_two_slow_calls():
         assert request_sizes[-3:] == [MAX_BLOB_RANGE_BYTES, 2 * MAX_BLOB_CHUNK_BYTES, MAX_BLOB_CHUNK_BYTES]
 
     run_in_virtual_time(check_window())
+
+
+def test_incomplete_upload_is_not_finished(tmp_path):
+    async def finish_upload():
+        upload = PartialUpload(INFO, tmp_path / "1.partial", DirectWriter(Disk()), None)
+        upload.add_chunks(DATA[:MAX_BLOB_CHUNK_BYTES])
+        upload.finish_file()
+
+    with pytest.raises(InputError, match=f"expected {len(DATA)}"):
+        asyncio.run(finish_upload())
+
+
+def test_read_of_a_corrupt_range_withdraws_the_copy(tmp_path):
+    async def scenario(cluster):
+        _, key = await cluster.submit_update("a")
+        blob = cluster.services["store-0"]._index.blobs[key]
+        flip_last_bit(blob.path)
+        with pytest.raises(NotFoundError):
+            await cluster.node.call_process("store-0", ReadRange(*key, blob.info.byte_count - 10, 10))
+        assert cluster.get_metric("store-0", "corrupt_blobs_total") == 1
+
+    run_scenario(tmp_path, scenario, LARGE_ELEMENT_COUNT, store_count=1)
