@@ -348,11 +348,10 @@ async def compact_ledger_while_shard_is_down(cluster):
     assert (await member.router.call_leader(request)).accepted
     accepted_index = get_host(cluster.find_leader(LEDGER_GROUP)).get_status()[LEDGER_GROUP].commit_index
     async with (await ScriptedMember(cluster).open_session()).keep_renewing():
+        # The killed servers are voters of the ledger too, so it keeps its log until that exceeds a snapshot.
         await asyncio.sleep(60)
-    assert (
-        get_host(cluster.find_leader(LEDGER_GROUP))._get_replica(LEDGER_GROUP).core.log.base.index
-        > accepted_index
-    )
+        log = get_host(cluster.find_leader(LEDGER_GROUP))._get_replica(LEDGER_GROUP).core.log
+        await cluster.wait_until(lambda: log.base.index > accepted_index)
     cluster.clear_faults()
     late_client = start_client(cluster, TEXTS)
     await cluster.wait_until(lambda: late_client.has_settled)
