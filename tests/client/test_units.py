@@ -125,7 +125,11 @@ def test_every_export_resolves():
 
 @pytest.mark.parametrize(
     ("module", "excluded_module"),
-    [("bodega.client.connection.renewal_process", "numpy"), ("bodega.client.blocking_client", "numba")],
+    [
+        ("bodega.client.connection.renewal_process", "numpy"),
+        ("bodega.client.blocking_client", "numba"),
+        ("bodega.client.blocking_client", "ml_dtypes"),
+    ],
 )
 def test_imports_stay_light(module, excluded_module):
     program = f"import sys, {module}; print({excluded_module!r} in sys.modules)"

@@ -37,7 +37,8 @@ _ANCHOR_HEADER = struct.Struct("<Q")
 _SEED_BYTES = 8
 _VERSION_SEED = b"\xff" * _SEED_BYTES
 _SEGMENT_HEADER = struct.Struct("<BBxxI")  # The type, the bit count and `count`.
-_BYTE, _F32, _BF16, _F16 = _SEGMENT_DTYPES = tuple(map(get_dtype, ("U8", "F32", "BF16", "F16")))
+_SEGMENT_DTYPE_NAMES = ("U8", "F32", "BF16", "F16")  # Resolving BF16 imports ml_dtypes, which is slow.
+_BYTE, _F32, _F16 = map(get_dtype, ("U8", "F32", "F16"))
 _MAX_SAFE_SCALE = 2.0**80  # A decoded value is then too small to make a finite F32 value overflow.
 _PIECE_ELEMENTS = 2**17  # Keeps the F32 values in the L2 cache.
 
@@ -174,7 +175,7 @@ def _encode_segments(
         blocks = encode_blocks(
             values, bit_count, seed, is_unbiased=is_unbiased, base=base, start=start, masks_only_zeros=True
         )
-        type_index = _SEGMENT_DTYPES.index(values.dtype)
+        type_index = list(map(get_dtype, _SEGMENT_DTYPE_NAMES)).index(values.dtype)
         if abs(blocks["scale"]).max(initial=0) <= _MAX_SAFE_SCALE:  # False for a NaN.
             parts += (_SEGMENT_HEADER.pack(type_index, bit_count, values.size), blocks.view(np.uint8).data)
             start += count_rotated_blocks(values.size) * ROTATED_BLOCK_ELEMENTS
@@ -188,7 +189,8 @@ def _iter_segments(anchor: memoryview, difference: bytes | memoryview) -> Iterat
     offset, anchor_offset, start = _SEED_BYTES, _ANCHOR_HEADER.size, 0
     while offset < len(difference):
         type_index, bit_count, count = _SEGMENT_HEADER.unpack_from(difference, offset)
-        dtype, block_count = _SEGMENT_DTYPES[type_index], count_rotated_blocks(count) if bit_count else 0
+        dtype = get_dtype(_SEGMENT_DTYPE_NAMES[type_index])
+        block_count = count_rotated_blocks(count) if bit_count else 0
         offset += _SEGMENT_HEADER.size
         payload_dtype = ROTATED_DTYPES[bit_count] if bit_count else dtype
         payload = np.frombuffer(difference, payload_dtype, block_count or count, offset)
@@ -207,4 +209,4 @@ def _iter_anchor_arrays(anchor: memoryview, arrays: list[Array]) -> Iterator[Arr
 
 
 def _get_anchor_dtype(dtype: np.dtype[Any]) -> np.dtype[Any]:
-    return _F16 if dtype == _F16 else _BF16
+    return _F16 if dtype == _F16 else get_dtype("BF16")
