@@ -97,3 +97,14 @@ def test_lookup_is_repeated_if_a_flush_precedes_its_batch(tmp_path):
         assert (await harness.claim_tags(session_id, [1, 200])).states == [DONE, DONE]
 
     run_scenario(tmp_path, scenario)
+
+
+def test_done_tag_is_read_from_the_disk_only_once(tmp_path):
+    async def scenario(harness):
+        session_id, _, may_continue = await prepare_cold_index(harness)
+        may_continue.set()
+        assert (await harness.claim_tags(session_id, [1])).states == [DONE]
+        assert await claim_without_waiting(harness, session_id, [1]) == [DONE]
+        assert await claim_without_waiting(harness, session_id, [1, 2, 200]) == [DONE, UNREAD, WON]
+
+    run_scenario(tmp_path, scenario)

@@ -50,6 +50,7 @@ from bodega.shard.batching import ClaimBatcher, DoneLookup, PendingClaim, fail_c
 from bodega.shard.claim_kernels import DONE_VALUE, find_foreign_tag
 from bodega.shard.claim_outcomes import ClaimOutcomes
 from bodega.shard.claim_table import ClaimTable, SessionTail
+from bodega.shard.done_cache import DoneCache
 from bodega.shard.feed import ShardFeed
 from bodega.shard.feed_subscription import FeedSubscription
 from bodega.shard.freed_tags import FreedTagFeed
@@ -65,6 +66,7 @@ logger = logging.getLogger(__name__)
 
 _MAX_GRANTED_COUNT = 2**32 - 1 - limits.MAX_CLAIM_TAGS
 _DISK_CHECK_SECONDS = 1.0
+_DONE_CACHE_DIVISOR = 4  # Of `checkpoint_log_bytes`, which the memory budget bounds.
 _REFUSAL_RETRY_SECONDS = 1.0
 _LOAD_TIMEOUT_FACTOR = 4  # By default, this stays below a call's timeout of 5 s.
 
@@ -90,6 +92,7 @@ class ShardLeader:
         self._subscription = subscription
         seed = context.runtime.random.getrandbits(64)
         self.claim_table = ClaimTable(seed, self._state, storage.done, settings, counters)
+        self.done_cache = DoneCache(storage.done, seed, settings.checkpoint_log_bytes // _DONE_CACHE_DIVISOR)
         self.outcomes = ClaimOutcomes(self._state)
         self.freed_tags = FreedTagFeed(
             storage.expiry_log, storage.registrants, self.claim_table, leadership, settings
@@ -131,6 +134,7 @@ class ShardLeader:
             self._batcher.close()
             self._registrations.start_batch()
             self.claim_table.close()
+            self.done_cache.close()
             self._progress_signal.notify_waiters()
             self._storage.done.disable_lookups()
             self._storage.registrants.disable_lookups()
@@ -180,7 +184,9 @@ class ShardLeader:
             check_call_expiry()
             if result := await self._batcher.submit_claim(peer.member_number, request, lookup):
                 return result
-            lookup = DoneLookup(await done.lookup_values(decode_tags(request.tags)), done.flushed_chunk_count)
+            tags = decode_tags(request.tags)
+            lookup = DoneLookup(await done.lookup_values(tags), done.flushed_chunk_count)
+            self.done_cache.add_tags(tags, lookup.values)
 
     async def lookup_tags(self, request: LookUpTags) -> LookupResult:
         tags = self.decode_own_tags(request.tags, limits.MAX_CLAIM_TAGS)
@@ -251,7 +257,7 @@ class ShardLeader:
         tags = decode_tags(b"".join([claim.request.tags for claim in claims]))
         has_foreign_tags = self._find_foreign_tag(tags) >= 0
         await self.claim_table.wait_for_capacity(len(tags))
-        done_values, unread_indexes = await self._storage.done.probe_values(tags)
+        done_values, unread_indexes = await self.done_cache.probe_values(tags)
 
         # From here on is one event-loop step, in which `done_values` is current.
         known_values = self.claim_table.compute_known_values(tags, done_values)

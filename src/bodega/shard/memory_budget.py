@@ -27,7 +27,7 @@ logger = logging.getLogger(__name__)
 
 _WRITE_BUFFER_FRACTION = 0.25
 # Bytes of write buffers per byte of log between two checkpoints. A follower has the memtable that grows and
-# the one that is flushed. A leader also has two claim tables and the hash table of the registrants.
+# the one that is flushed. A leader also has two claim tables, the registrants' hash table and a DoneCache.
 _FOLLOWER_BUFFER_FACTOR = 2
 _LEADER_BUFFER_FACTOR = 10
 _MIN_CHECKPOINT_BYTES = 2**18
