@@ -103,3 +103,26 @@ async def test_only_a_late_commit_or_read_is_hedged(is_late, is_read):
         await asyncio.sleep(2 * group.settings.hedge_seconds)
         assert group.messages == []
     assert leadership._hedge is None
+
+
+@pytest.mark.parametrize("is_read", [False, True])
+@run_async
+async def test_hedge_delay_grows_only_while_hedges_are_useless(is_read):
+    group = start_deferring_group()
+    leadership = TermLeadership("group", group["a"], group["a"].leader, lambda: group.flush_core("a"))
+
+    def hedge_request(slow_peer):
+        leadership.confirm_leadership() if is_read else leadership.propose_command(b"")
+        leadership.update_hedge_timer()
+        leadership._hedge[0].cancel()
+        leadership._send_hedge()
+        messages = group.take_messages()
+        group.messages += [message for message in messages if message[1] != slow_peer]
+        group.exchange_messages()
+        leadership.update_hedge_timer()
+        group.messages += [message for message in messages if message[1] == slow_peer]
+        group.exchange_messages()
+        return leadership._hedge_factor
+
+    assert [hedge_request(slow_peer="c") for _ in range(4)] == [2, 4, 8, 8]
+    assert [hedge_request(slow_peer="b") for _ in range(4)] == [4, 2, 1, 1]

@@ -23,7 +23,7 @@ class RaftSettings(msgspec.Struct, frozen=True, kw_only=True):
     # Followers that a majority does not need get their entries in batches this far apart, or once a commit
     # has taken `hedge_seconds`. With 0 every follower gets them at once; see journal/raft-cost.md.
     max_deferral_ticks: int = 5
-    hedge_seconds: float = 0.005
+    hedge_seconds: float = 0.005  # Up to 8 times as long while hedges do not speed up the commits.
 
     max_append_bytes: int = 1 * MIB
     max_in_flight_bytes: int = 8 * MIB

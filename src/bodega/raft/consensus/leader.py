@@ -169,6 +169,14 @@ class Leader:
             or max(self.confirmed_read_sequence, self._due_read_sequence) < self.read_sequence
         )
 
+    def has_undeferred_majority(self, index: int, read_sequence: int) -> bool:
+        """Tell whether the leader and every follower that is not deferred have reached both values."""
+        return self._log.durable_index >= index and all(
+            progress.counted_index >= index and progress.counted_read_sequence >= read_sequence
+            for peer, progress in self.followers.items()
+            if peer not in self.deferred_peers
+        )
+
     def end_deferral(self) -> None:
         """Make `send_requests` send all entries and reads so far to the deferred followers too."""
         self._due_index, self._due_read_sequence = self._log.last_index, self.read_sequence

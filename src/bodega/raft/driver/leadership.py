@@ -20,6 +20,7 @@ from bodega.raft.consensus.leader import Leader
 from bodega.raft.settings import MAX_COMMAND_BYTES
 
 _RETRY_AFTER_SECONDS = 0.02
+_MAX_HEDGE_FACTOR = 8  # Of `hedge_seconds`.
 
 
 class TermLeadership:
@@ -33,6 +34,8 @@ class TermLeadership:
         self._reads: deque[tuple[int, int, asyncio.Future[None]]] = deque()  # Sequence, index, future.
         # The timer that ends the deferral, unless this index is committed and this sequence confirmed first.
         self._hedge: tuple[asyncio.TimerHandle, int, int] | None = None
+        self._sent_hedge: tuple[int, int] | None = None  # The same two values, until both are reached.
+        self._hedge_factor = 1
 
     @property
     def next_index(self) -> int:
@@ -92,6 +95,8 @@ class TermLeadership:
 
     def update_hedge_timer(self) -> None:
         core, leader = self._core, self.leader
+        if self._sent_hedge is not None:
+            self._adjust_hedge_factor(*self._sent_hedge)
         if self._hedge is not None:
             timer, index, sequence = self._hedge
             if core.commit_index < index or leader.confirmed_read_sequence < sequence:
@@ -99,10 +104,21 @@ class TermLeadership:
             timer.cancel()
             self._hedge = None
         if leader.is_deferral_delaying():
-            timer = self._loop.call_later(core.settings.hedge_seconds, self._send_hedge)
+            timer = self._loop.call_later(self._hedge_factor * core.settings.hedge_seconds, self._send_hedge)
             self._hedge = timer, core.log.last_index, leader.read_sequence
 
+    def _adjust_hedge_factor(self, index: int, sequence: int) -> None:
+        """Under load every commit is late, and a hedge that does not speed one up only adds to the load."""
+        if self._core.commit_index >= index and self.leader.confirmed_read_sequence >= sequence:
+            self._sent_hedge = None
+            if self.leader.has_undeferred_majority(index, sequence):
+                self._hedge_factor = min(2 * self._hedge_factor, _MAX_HEDGE_FACTOR)
+            else:
+                self._hedge_factor = max(self._hedge_factor // 2, 1)
+
     def _send_hedge(self) -> None:
+        if self._hedge is not None and self._sent_hedge is None:
+            self._sent_hedge = self._hedge[1:]
         self._hedge = None
         self.leader.end_deferral()
         self._request_flush()
