@@ -8,6 +8,7 @@ import asyncio
 import collections
 import math
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 import msgspec
 
@@ -19,8 +20,8 @@ from bodega.shard.settings import ShardSettings
 
 _BATCH_CLAIM_COUNT = 24
 _BATCH_TAG_COUNT = 16_384
-# After this many overlapping batches, one waits for the previous one, for at most two intervals.
-_SATURATION_BATCH_COUNT = 2
+_INTERVAL_PER_ROUND_DURATION = 3
+_MAX_INTERVAL_FACTOR = 2  # Of `batch_interval_seconds`.
 
 
 class DoneLookup(msgspec.Struct, gc=False):
@@ -49,7 +50,7 @@ class ClaimBatcher:
         self._timer: asyncio.TimerHandle | None = None
         self._batch: list[PendingClaim] = []  # The latest one.
         self._batch_time = -math.inf
-        self._overlap_count = 0  # Consecutive batches that were due before the previous one was answered.
+        self._interval_seconds = settings.batch_interval_seconds
 
     def submit_claim(
         self, member_number: int, request: ClaimTags, lookup: DoneLookup | None
@@ -57,12 +58,11 @@ class ClaimBatcher:
         reply: asyncio.Future[ClaimResult | None] = self._loop.create_future()
         self._queue.append(PendingClaim(member_number, request, lookup, reply))
         self._queued_tag_count += len(request.tags) // TAG_BYTES
-        settings = self._settings
         if self._is_full():
             self._is_due.set()
         elif self._timer is None:
             is_concurrent = len(self._batch) > 1 or not all(claim.reply.done() for claim in self._batch)
-            delay_seconds = self._batch_time + settings.batch_interval_seconds - self._loop.time()
+            delay_seconds = self._batch_time + self._interval_seconds - self._loop.time()
             if is_concurrent and delay_seconds > 0:
                 self._timer = self._loop.call_later(delay_seconds, self._is_due.set)
             else:
@@ -73,8 +73,8 @@ class ClaimBatcher:
         """Pass on batches, one at a time, until cancelled."""
         while True:
             await self._is_due.wait()
-            await self._wait_while_saturated()
             self._take_batch()
+            self._batch[-1].reply.add_done_callback(partial(self._adjust_interval, self._batch_time))
             await evaluate_batch(self._batch)
             if self._queue:
                 await asyncio.sleep(0)
@@ -86,16 +86,11 @@ class ClaimBatcher:
     def _is_full(self) -> bool:
         return len(self._queue) >= _BATCH_CLAIM_COUNT or self._queued_tag_count >= _BATCH_TAG_COUNT
 
-    async def _wait_while_saturated(self) -> None:
-        """If batches keep outlasting the interval, more of them would only queue behind each other."""
-        if not self._batch or self._batch[-1].reply.done():
-            self._overlap_count = 0
-            return
-        self._overlap_count += 1
-        settings = self._settings
-        if self._overlap_count >= _SATURATION_BATCH_COUNT and not self._is_full():
-            deadline = self._batch_time + 2 * settings.batch_interval_seconds
-            await asyncio.wait([self._batch[-1].reply], timeout=deadline - self._loop.time())
+    def _adjust_interval(self, batch_time: float, _reply: object) -> None:
+        """Slow rounds mean busy cores or disks, which more and smaller batches would only slow further."""
+        min_seconds = self._settings.batch_interval_seconds
+        seconds = _INTERVAL_PER_ROUND_DURATION * (self._loop.time() - batch_time)
+        self._interval_seconds = min(max(seconds, min_seconds), _MAX_INTERVAL_FACTOR * min_seconds)
 
     def _take_batch(self) -> None:
         if self._timer is not None:

@@ -20,7 +20,7 @@ class ShardSettings(msgspec.Struct, frozen=True):
     slice_tag_count: int = 16_384  # Claim table work between two yields to the event loop.
     readiness_timeout_seconds: float = 1.0  # Wait for an unknown session; 4 times this for a claim table.
 
-    # Concurrent claims form one batch per interval, or sooner once it is full.
+    # Concurrent claims form one batch per interval, or sooner once it is full. Slow rounds double it at most.
     batch_interval_seconds: float = 0.008
 
     # Freed tags are listed for this long, but only this many and the rest of the oldest one's session.
