@@ -24,7 +24,7 @@ def create_done_tags(start, stop):
     return view_read_only(np.column_stack([words, words + 1]))
 
 
-@pytest.mark.parametrize("max_byte_count", [0, 1000, 300_000])
+@pytest.mark.parametrize("max_byte_count", [0, 1000, 200_000])
 @run_async
 async def test_answers_equal_those_of_the_index(max_byte_count):
     index, generator = FakeIndex(), np.random.default_rng(0)

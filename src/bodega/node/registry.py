@@ -233,8 +233,11 @@ class RegistryService:
         group = request.group
         try:
             service = self._get_group_service(group)
-            with self._report_damage(group, service):
+            try:
                 return await service.handle_request(peer, request)
+            except Exception:  # A generator's context manager is too slow to enter for every request.
+                with self._report_damage(group, service):
+                    raise
         except NotLeaderError as error:
             raise NotLeaderError(str(error), leader=self.host.get_leader(group)) from None
         except CorruptionError:

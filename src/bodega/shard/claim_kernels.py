@@ -54,11 +54,24 @@ def claim_tags(
     one, each followed by its first offset.
     """
     table.check_capacity(len(tags))
-    result = _claim_tags(
-        table.slots, table.tags, table.values, table.seed, table.row_count, tags, known_values, own_claims
+    # Allocated here, because Numba calls into the interpreter for each array that a kernel returns.
+    states, offsets = np.empty(len(tags), np.uint8), np.empty(len(tags), np.uint32)
+    contested_ids = np.empty(len(tags), np.uint64)
+    won_count, contested_count, new_count = _claim_tags(
+        table.slots,
+        table.tags,
+        table.values,
+        table.seed,
+        table.row_count,
+        tags,
+        known_values,
+        own_claims,
+        states,
+        offsets,
+        contested_ids,
     )
-    table.row_count += result[-1]
-    return result
+    table.row_count += new_count
+    return states, offsets[:won_count], contested_ids[:contested_count], new_count
 
 
 @compile_kernel
@@ -71,7 +84,10 @@ def _claim_tags(
     tags: TagArray,
     known_values: WordArray,
     own_claims: WordArray,
-) -> tuple[Any, Any, WordArray, int]:
+    states: Any,
+    offsets: Any,
+    contested_ids: WordArray,
+) -> tuple[int, int, int]:
     claim_ids, first_offsets = own_claims[::2], own_claims[1::2]
     first_value = claim_ids[-1] << np.uint64(POSITION_BITS)
     new_first_offset = first_offsets[-1]
@@ -84,9 +100,7 @@ def _claim_tags(
     hashes = np.empty(index_count, np.uint64)
     for position in range(index_count):
         hashes[position] = all_hashes[indexes[position]]
-    states = np.full(len(tags), _DONE, np.uint8)
-    offsets = np.empty(len(tags), np.uint32)
-    contested_ids = np.empty(len(tags), np.uint64)
+    states[:] = _DONE
     won_count = contested_count = new_count = 0
     for position in range(index_count):
         if position % GROUP_SIZE == 0:
@@ -117,4 +131,4 @@ def _claim_tags(
                 states[index] = _CONTESTED
                 contested_ids[contested_count] = claim_id
                 contested_count += 1
-    return states, offsets[:won_count], contested_ids[:contested_count], new_count
+    return won_count, contested_count, new_count

@@ -68,12 +68,12 @@ class SessionTail(msgspec.Struct):
             self._claim_pairs = np.empty((2 * count + 1, 2), np.uint64)
             self._claim_pairs[:count, 0] = list(self.first_offsets)
             self._claim_pairs[:count, 1] = list(self.first_offsets.values())
-        self._claim_pairs[count] = new_claim_id, self.granted_count
+        self._claim_pairs[count, 0], self._claim_pairs[count, 1] = new_claim_id, self.granted_count
         return self._claim_pairs[: count + 1].reshape(-1)
 
     def add_claim(self, claim_id: int, first_offset: int) -> None:
-        if self._claim_pairs is not None and len(self.first_offsets) < len(self._claim_pairs):
-            self._claim_pairs[len(self.first_offsets)] = claim_id, first_offset
+        if self._claim_pairs is not None and (count := len(self.first_offsets)) < len(self._claim_pairs):
+            self._claim_pairs[count, 0], self._claim_pairs[count, 1] = claim_id, first_offset
         self.first_offsets[claim_id] = first_offset
 
     def remove_claim(self, claim_id: int) -> None:
@@ -218,9 +218,11 @@ class ClaimTable:
         """Give the unclaimed tags to `claim_id`. If `propose_grant` raises, they stay unclaimed."""
         table, start = self._table, self._table.row_count
         own_claims = tail.list_own_claims(claim_id)
-        known_values[skipped_indexes] = DONE_VALUE  # The kernel skips them.
+        if len(skipped_indexes):
+            known_values[skipped_indexes] = DONE_VALUE  # The kernel skips them.
         states, offsets, contested_ids, new_tag_count = claim_tags(table, tags, known_values, own_claims)
-        states[skipped_indexes] = TagState.UNREAD.value
+        if len(skipped_indexes):
+            states[skipped_indexes] = TagState.UNREAD.value
         if new_tag_count:
             try:
                 propose_grant(table.tags[start : table.row_count].data)
