@@ -43,6 +43,8 @@ CPU-ms per million parameters, for one F32 slice on a shared machine. Ranges are
 - NumPy converts to F16 in 4.0 ms and back in 2.4, so an F16 model costs several times as much. No kernel was written for it.
 - Writing the decoded model to a new file takes 1.0 ms, and overwriting one 0.15-0.18. The file is not reused, because a trainer may still have arrays that map it. The anchor's file is.
 
+The F16 kernel and the reuse of the model's file [came later](aggregator-and-member-cost.md#members).
+
 A member alone waits for a step, a whole anchor and a difference after each update. Uploading the three concurrently, and decoding three slices at a time, shortened its median `load_model` at 62 million parameters on four busy cores
 from 1.59, 1.54 and 1.68 s to 1.44, 1.24 and 1.14 s, in alternating runs. The two changes were not timed apart.
 At 124 million it still waits 1.9 to 2.5 s, plus 0.3 s for its submission, against a goal of 2 s. The aggregator takes 1.6 to 2.1 s, and the download 0.5 to 0.7 s, or 7 CPU-ms per million parameters, of which 3 are in the kernel.

@@ -50,4 +50,4 @@ With checkpoints, a lone member of 124 million parameters waited 3.4-4.5 s with 
 ## On an idle machine
 
 With 32 cores, the default scenario took 11.6-12.7 CPU-ms before checkpoints and 11.7-12.1 with them, in three alternating runs that counted no third copies.
-After their removal, and with third copies counted, it takes 13.8-14.0, and downloads have grown from 0.68-0.69 to 0.72-0.74 B per parameter. The cause of that growth is not traced.
+After their removal, and with third copies counted, it takes 13.8-14.0, and downloads have grown from 0.68-0.69 to 0.72-0.74 B per parameter. That growth had [a cause in the benchmark](aggregator-and-member-cost.md#the-whole-cycle). [Round states](round-state.md) later made versions smaller.

@@ -84,7 +84,7 @@ Very many small tensors remain slow: about 45 µs per tensor on the member, and 
 The default `model` scenario costs aggregators 3.2 CPU-ms per million parameters, ten times the fold. Two single runs with `--rounds 0 --active-members 16` on four shared cores gave 1.8 at 108 updates per version, and with `--sessions 200` 2.1 at 13. Only the second wrote exact weights for every version.
 
 In 8 s of the second run's warm-up, the event loop's thread used 1.12 s of user and 0.38 s of kernel time, and all worker threads 1.23 s and 0.19 s. So half of the time is outside the arithmetic.
-Of 803 py-spy samples, 130 were in the decoding kernel, 66 in the look-ahead, 51 in encrypting and sending, 21 in hashing and 6 in the copy of `read_deltas`. Another 361 were in the native code of the loop and the executor, and include waits.
+Of 803 py-spy samples, 130 were in the decoding kernel, 66 in the look-ahead, 51 in encrypting and sending, 21 in hashing and 6 in the copy of the received bytes. Another 361 were in the native code of the loop and the executor, and include waits.
 The look-ahead's share is unexplained: its kernel alone takes 0.11-0.20 ms per million values.
 
-Nothing was changed. Still to try: a native profile of the steady state, folding all prefetched updates in one thread call, and reading a slice of many updates in one store request.
+[Folding in batches](aggregator-and-member-cost.md) followed from this.

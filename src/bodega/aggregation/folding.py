@@ -23,7 +23,7 @@ from numpy.typing import NDArray
 
 from bodega.aggregation import outer_step, step_kernels
 from bodega.aggregation.block_kernel import add_quantized_range
-from bodega.codec.rotation import add_rotated_updates, decode_blocks
+from bodega.codec.rotation import add_rotated_updates, decode_blocks, round_values
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.quantization import Deltas, QuantizedRange
@@ -268,9 +268,12 @@ class _FloatTensor:
         self._add_lookahead(state, sign=1)
         if self._total is not None:
             step_kernels.add_to_weights(self._weights, self._view_input(self._total), 1.0, self._limit)
-        if self._weights.dtype != self._dtype:
-            state[self._name] = self._weights
-        return self._weights.astype(self._dtype, copy=False)
+        if self._weights.dtype == self._dtype:
+            return self._weights
+        state[self._name] = self._weights
+        if np.isfinite(self._weights).all():  # The kernel is several times as fast, but saturates.
+            return round_values(self._weights, np.empty_like(self._weights, self._dtype))
+        return self._weights.astype(self._dtype)
 
     def _add_lookahead(self, state: Tensors, sign: int) -> None:
         if _LOOKAHEAD_NAME in state and self._round_sum is not None:

@@ -57,7 +57,7 @@ def split_state(
         if (values := state[ROUND_SUM_PREFIX + name]).dtype == np.float32
         and values.size >= _MIN_DERIVED_ELEMENTS
     ]
-    if base and base.round_state:
+    if base and base.round_state and _has_same_momentum(state, base.round_state):
         derived_names = _list_names(base.round_state, _ORIGIN_PREFIX)
         base_factors = StepFactors(*base.version_state.get(_FACTORS_NAME, factors))
         total_factors = factors._replace(
@@ -78,6 +78,11 @@ def split_state(
         if not _is_derivable(name, model, state, round_state, factors):
             del round_state[_ORIGIN_PREFIX + name]
     return _create_stored_state(state, round_state, factors)
+
+
+def _has_same_momentum(state: Tensors, round_state: Tensors) -> bool:
+    names = (name for name in (*state, *round_state) if name.startswith(MOMENTUM_PREFIX))
+    return all(state.get(name) is round_state.get(name) for name in names)
 
 
 def _create_stored_state(state: Tensors, round_state: Tensors, factors: StepFactors) -> StoredState:
