@@ -43,13 +43,20 @@ with 4,000 of them, lease renewals and gateway searches were nearly half of a lo
 
 `--sessions 1000 --active-members 20 --rounds 0`. The earlier commit already has the stores' larger requests; the later ones have further changes to the transfers.
 
-CYCLE
+| Alternating runs | Before | After |
+|---|---|---|
+| Aggregators' CPU-ms per million parameters | 1.20, 1.26 | 1.20, 0.79, 0.92 |
+| Members' | 7.9, 9.3 | 6.2, 5.7, 5.7 |
+| Registries' | 1.22, 1.54 | 1.77, 1.04, 1.13 |
+| Million parameters/s | 256, 199 | 186, 321, 350 |
 
-**Registries** move no model bytes. Their largest part is sending Raft messages, and they used 0.33-0.36 cores at 114, 151, 186 and 286 million parameters/s.
+Our first comparison, 2.9 against 1.35, overstated the gain: its first run had 4,000 sessions, included kernel compilation, and predated the larger requests.
+
+**Registries** move no model bytes. Their largest part is sending Raft messages, and they used 0.30-0.39 cores at every rate from 114 to 350 million parameters/s.
 So their cost per parameter follows the rate, and nothing was changed there.
 
 **Downloads of 0.72 bytes per parameter** had a cause in the benchmark. It discards the cached model after each submission, and so also discarded a prefetch that had finished during the submission.
-A counter showed 11 such tasks in 782, in a run with 0.671 bytes, which explains two thirds of that run's excess. After the fix, one run had the computed 0.657.
+A counter showed 11 such tasks in 782, in a run with 0.671 bytes, which explains two thirds of that run's excess. Four runs before the fix had 0.657-0.671, and three after it the computed 0.657. The full 0.72 was not reproduced on six cores.
 
 ## Memory
 
@@ -59,10 +66,12 @@ The budget for slices of 64 MiB is arithmetic, and was not run.
 
 ## A member alone
 
-LONE
+At 90 million parameters, the wait was 2.9-7.1 s before and 2.3-4.9 s after, in one run of seven tasks each; the aggregator peaked at 1,220 and 960 MiB. A slice's weights, state and anchor are now uploaded concurrently.
+On tmpfs, 70 million took 1.4-2.9 s. The goal of 2 s at 124 million is not shown. Writing a whole anchor only every few rounds would save up to 30% of the bytes, and is not built.
 
 The slow fifth task is not explained. In a trace at 124 million parameters, every process's CPU use fell during the slow tasks while the shared disk stayed busy.
 At 62 million, the stores made no third copies, and their first deletions came 10 s after the first task, which is the fifth task on an idle machine. The file system was mounted with `discard`. Later deletions slowed nothing in that run.
 
 With 36,864 tensors, a member parsed the model's header three times and made a kernel call per tensor. It now parses once, encodes 64 small tensors per call, and joins their bytes.
-SMALL The aggregator's outer step still makes several calls per tensor, each of which releases the GIL.
+A task waits 2.9-3.9 s instead of 5.3-6.7, under varying load, and `init` peaks at 359 MiB instead of 254.
+The aggregator's outer step still makes several calls per tensor, each of which releases the GIL.

@@ -29,7 +29,8 @@ Its tolerance follows a tensor's largest weight, so one weight of 10,000 would h
 |---|---|---|
 | With `--task-seconds 2.5`, one run: server CPU-ms per million parameters | 21.4 | 21.4 |
 | There: updates per version; idle seconds per task | 5.4; 0.38 | 2.6; 0.18 |
-SATURATED
+| Saturated, two runs each: server CPU-ms per million parameters | 11.4, 15.0 | 12.7, 11.0 |
+| There: updates per version | 12.6, 9.7 | 10.7, 9.4 |
 
 We expected the cost per parameter to halve. Instead the aggregator, which had been behind its [schedule](version-cadence.md), published twice as often for the same cost.
 A saturated aggregator ends a round in nearly every second version, and then saves little. On schedule, a version's 4.4 bytes per two updates are eight times the uploads,
