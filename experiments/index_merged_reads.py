@@ -2,8 +2,9 @@
 
     python -m experiments.index_merged_reads LARGE_FILE
 
-Rejected: see journal/index-beyond-memory.md. Each row draws hits of 800 bytes, the size of a bucket, at one
-density. Both designs read with O_DIRECT in two threads; the merged one joins hits up to `--max-gap` apart.
+Rejected for a single join (journal/index-beyond-memory.md); index/sweep.py merges the reads of a mass join.
+Each row draws hits of 800 bytes, the size of a bucket, at one density. Both designs read with O_DIRECT in two
+threads; the merged one joins hits up to `--max-gap` apart.
 """
 
 import os

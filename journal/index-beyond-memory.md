@@ -55,6 +55,7 @@ a tag up to twice more by 540 million tags. That trade is by calculation only. A
 
 The method works, but the queue is never deep enough. A whole join of 50 million against 80 billion tags is one hit per 78 kB, and what the gateways let through at once is nearer 512 kB. Reaching 16 kB
 would hold five whole joins, 4 GB of tags, in the leaders for minutes. Reads are sorted and deduplicated within a request, and no more.
+Thousands of simultaneous joins do queue enough: see [registration-sweep.md](registration-sweep.md).
 
 ## Joins still disturb bystanders
 

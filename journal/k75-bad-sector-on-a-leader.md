@@ -14,3 +14,4 @@ A first fix still read cached pages through the mapping, so a page that was evic
 
 **Cost.** Two system calls per cached bucket. `mincore` took 0.6 µs in a microbenchmark. With `pread`, the lookup of a done tag among 4 million went from 1.2 to 1.6 µs
 (4.3 µs in the pass that faulted the pages in) to 1.8 to 1.9 µs. That of a new tag stayed at 0.06 µs.
+Batches now share those calls, and the kernel copies cached buckets from the mapping ([mass-join-cost.md](mass-join-cost.md)).

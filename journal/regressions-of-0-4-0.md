@@ -77,7 +77,7 @@ The failing test is `test_single_uncached_extent_is_found_after_any_number_of_hi
 But sampling has another cost: about 64 major faults block the event loop before the first miss is noticed, as in 0.3.0, and on a hung disk one is enough to stall it.
 With `pwritev` and a test of every bucket, all of `test_cold_reads.py` passes. That combination was not timed.
 
-**Recommendation.** Use `pwritev`, which gives up no safety. Restore sampling only after testing it against hung reads.
+**Recommendation.** Use `pwritev`, which gives up no safety. Restore sampling only after testing it against hung reads. [mass-join-cost.md](mass-join-cost.md) has what was built.
 
 ## `steady`
 

@@ -29,7 +29,7 @@ class ClientSettings(msgspec.Struct, frozen=True, kw_only=True):
     stall_seconds: float = 1.0
 
     register_tag_count: int = MAX_REGISTER_TAGS
-    max_registrations_in_flight: int = 8
+    max_registrations_in_flight: int = 8  # While servers queue them, an urgent one is sent in addition.
 
     # No new records are claimed while this many are contested.
     max_contested_record_count: int = 2_000_000
