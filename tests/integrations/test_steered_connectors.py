@@ -119,3 +119,45 @@ def test_groups_and_scheduler_behave_as_if_created_with_the_scheduled_rate(creat
 
     expected = train_parameters(torch.optim.SGD, [0.5, 0.05], None)
     assert train_parameters(DerivedOptimizer, [3.0, 0.3], 0.5) == pytest.approx(expected)
+
+
+def measure_step_rates(create_scheduler=None, assigned_rates=(None,) * 10):
+    """The optimizer is created with a rate of 1, and the run's rate is 0.1."""
+    parameter, step_rates = torch.zeros((), requires_grad=True), []
+    apply_learning_rate(optimizer := torch.optim.SGD([parameter], lr=1), 0.1)
+    scheduler = create_scheduler and create_scheduler(optimizer, cycle_momentum=False)
+    parameter.backward()
+    for rate in assigned_rates:
+        if rate is not None:
+            optimizer.param_groups[0]["lr"] = rate
+        parameter.data.zero_()
+        optimizer.step()
+        step_rates.append(-parameter.item())
+        if scheduler:
+            scheduler.step()
+    return step_rates
+
+
+@pytest.mark.parametrize(
+    "create_scheduler",
+    [
+        functools.partial(torch.optim.lr_scheduler.OneCycleLR, max_lr=100, total_steps=10),
+        functools.partial(torch.optim.lr_scheduler.OneCycleLR, max_lr=0.01, total_steps=10),
+        functools.partial(torch.optim.lr_scheduler.CyclicLR, base_lr=0.01, max_lr=5, step_size_up=5),
+    ],
+)
+def test_peak_of_a_later_scheduler_is_the_run_rate(create_scheduler):
+    assert max(measure_step_rates(create_scheduler)) == pytest.approx(0.1)
+
+
+@pytest.mark.parametrize(
+    ("assigned_rates", "expected_rates"),
+    [
+        pytest.param([0.1, 0.1, 0.05], [0.1, 0.1, 0.05], id="run rate"),
+        pytest.param([100, 100, 50], [0.1, 0.1, 0.05], id="higher rate"),
+        pytest.param([0.01, 0.01, 0.01], [0.001, 0.1, 0.1], id="lower rate"),
+        pytest.param([0, 0.5, 1, 0.5], [0, 0.05, 0.1, 0.05], id="warmup to the configured rate"),
+    ],
+)
+def test_peak_of_assigned_rates_is_the_run_rate(assigned_rates, expected_rates):
+    assert measure_step_rates(assigned_rates=assigned_rates) == pytest.approx(expected_rates)

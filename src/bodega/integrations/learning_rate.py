@@ -6,12 +6,16 @@ import torch
 
 from bodega.protocol.errors import InputError
 
+# OneCycleLR saves its peak as `max_lr`, and other schedulers the configured rate as `initial_lr`.
+_SCHEDULER_KEYS = ("max_lr", "initial_lr")
+_RATE_KEYS = ("lr",)
+
 
 def apply_learning_rate(optimizer: torch.optim.Optimizer, learning_rate: float | None) -> None:
     """Make `optimizer` step as if its highest configured learning rate were `learning_rate`.
 
     All parameter groups are scaled by one factor, and only during `step`. So their ratios stay, and a
-    scheduler of any class still shapes the rate within the task.
+    scheduler of any class still shapes the rate within the task. No step's rate exceeds `learning_rate`.
     """
     if learning_rate is None:
         return
@@ -19,23 +23,27 @@ def apply_learning_rate(optimizer: torch.optim.Optimizer, learning_rate: float |
         optimizer = wrapped
     if "_bodega_rate_scaler" in vars(optimizer):  # A task may have several loops over `iter_steps`.
         return
-    # A scheduler saves the configured rate as `initial_lr`, and OneCycleLR its peak as `max_lr`.
-    own_rates = (
-        group.get("max_lr", group.get("initial_lr", group.get("lr"))) for group in optimizer.param_groups
-    )
-    if not (own_rate := max(float(rate or 0) for rate in own_rates)):
+    if not (own_rate := _find_highest_rate(optimizer, _SCHEDULER_KEYS + _RATE_KEYS)):
         raise InputError(
             f"the run's schedule sets {learning_rate=:.3g}, but {type(optimizer).__name__} has no learning "
             "rate above 0 to scale; create it with lr=task.learning_rate"
         )
-    vars(optimizer)["_bodega_rate_scaler"] = scaler = _RateScaler(learning_rate / own_rate)
+    vars(optimizer)["_bodega_rate_scaler"] = scaler = _RateScaler(learning_rate, own_rate)
     optimizer.register_step_pre_hook(scaler.scale_rates)
     optimizer.register_step_post_hook(scaler.restore_rates)
 
 
+def _find_highest_rate(optimizer: torch.optim.Optimizer, keys: tuple[str, ...]) -> float:
+    return max(float(group.get(key) or 0) for group in optimizer.param_groups for key in keys)
+
+
 class _RateScaler:
-    def __init__(self, factor: float) -> None:
-        self._factor = factor
+    """Maps the peak of the member's own rates to `run_rate`. A scheduler may be created after this object."""
+
+    def __init__(self, run_rate: float, configured_rate: float) -> None:
+        self._run_rate = run_rate
+        self._expected_peak = configured_rate  # 0 once the member has replaced that rate by assignment.
+        self._observed_peak = 0.0
         self._own_rates: list[Any] = []
         self._step_depth = 0  # An optimizer may call the `step` of its base class.
 
@@ -43,8 +51,18 @@ class _RateScaler:
         self._step_depth += 1
         if self._step_depth == 1:
             self._own_rates = [group["lr"] for group in optimizer.param_groups]
+            factor = self._run_rate / self._update_peak_rate(optimizer)
             for group in optimizer.param_groups:
-                group["lr"] = group["lr"] * self._factor
+                group["lr"] = group["lr"] * factor
+
+    def _update_peak_rate(self, optimizer: torch.optim.Optimizer) -> float:
+        rate = _find_highest_rate(optimizer, _RATE_KEYS)
+        if scheduler_peak := _find_highest_rate(optimizer, _SCHEDULER_KEYS):
+            self._expected_peak = scheduler_peak
+        elif rate == self._run_rate or 0 < rate <= self._observed_peak:
+            self._expected_peak = 0.0  # Only a rising rate may be a warmup to the configured one.
+        self._observed_peak = max(self._observed_peak, rate)
+        return max(self._expected_peak, self._observed_peak)
 
     def restore_rates(self, optimizer: torch.optim.Optimizer, *_: object) -> None:
         self._step_depth -= 1
