@@ -62,3 +62,26 @@ With a tenth of the target's parameters and task duration, the trainers were idl
 - **I assumed that a slow download keeps its blobs,** as that of a BF16 copy does. Stores track reads per kind and version, and a download now has up to six of those. At 1 Mbit/s an anchor slice takes 34 s,
   in which the unread difference is deleted. The client now reads one byte of each every 6 s.
 - **A rebase across the enabling of the feature changed constant tensors,** by up to 1.6e-4 at a root mean square of 0.02, because it subtracted downloads of two encodings. Such an update is no longer rebased, as in 0.4.0.
+
+## Blocks with two scales
+
+I assumed that the 256 values of a block have one scale. In a trainable attention bias with an additive mask of -10⁹, the mask's BF16 rounding error was most of each block's difference, and the rotation
+spread its quantization error over weights of 0.02. A weight decay of the mask does the same to a step and to an upload.
+
+| Option | Result |
+|---|---|
+| Round the large values to BF16 first | Costs no bytes, but fails once such a value changes |
+| A list of exact values per block | A new format for every decoder, the aggregator and the device encoder |
+| **Exact segments for those blocks** | The format has them already |
+
+A block is *wide* if more of its nonzero values are below 1/64 of its maximum than between 1/64 and 1/8, and its RMS difference exceeds about 4 times that of those small values plus 1/32 of their RMS.
+The first condition needs no typical magnitude, so it also finds one weight among 255 masked ones. Values within a factor of 64 still share their error, and so does a block whose magnitudes are spread evenly.
+The error also remains proportional to the model's progress since the anchor, so a fast-moving model's exceeds that of BF16.
+
+| | Blocks | Wide at the checkpoint | Wide after noise of 0.001 | Search, CPU-ms per million (one run) |
+|---|---|---|---|---|
+| distilgpt2 | 344,307 | 2,799 | 0 | 0.38 |
+| SmolLM2-135M | 525,312 | 0 | 0 | 0.27 |
+
+An update has no segments, and a device encodes it before the host sees the delta. So a member decides from the task's weights: a tensor is uploaded exactly if a block with two scales has a magnitude of at least 64.
+Neither model has such a tensor, and the search costs 0.13 to 0.22 ms per million. A delta that is large in one ordinary weight still spreads its error, which is unbiased and bounded by the delta's norm.

@@ -79,6 +79,13 @@ def test_rotated_update_is_rebased_with_little_further_error():
     assert np.linalg.norm(rebased - expected) < 0.12 * np.linalg.norm(expected)
 
 
+def test_tensor_with_an_additive_mask_stays_exact_in_a_rotated_update():
+    base = create_model(bias=np.where(np.tri(64), 0.5, -1e9).astype(np.float32))
+    delta = -1e-4 * base.tensors["bias"]
+    data = bytes(rebase_update(view_update({"bias": delta}, b"", (), b"seed"), base, base, MANIFEST))
+    np.testing.assert_array_equal(view_tensors(data)["bias"], delta)
+
+
 def test_noise_of_difference_downloads_does_not_change_a_frozen_weight():
     delta, noise = np.random.default_rng(0).standard_normal((2, 50, 100), np.float32)
     delta[:, ::2] = 0

@@ -99,3 +99,29 @@ async def test_invalid_submissions_are_refused_and_leave_the_task_open(harness):
 async def test_sum_run_refuses_the_feature(harness):
     with pytest.raises(InputError, match="sum aggregation is exact"):
         await enable_feature(harness)
+
+
+@pytest.mark.parametrize("visible_rms", [0, 0.02])
+@pytest.mark.parametrize("argument_name", ["delta", "weights"])
+def test_weight_decay_of_an_additive_mask_adds_no_error_to_other_weights(
+    monkeypatch, argument_name, visible_rms
+):
+    weights, change = np.random.default_rng(1).standard_normal((2, 64, 64), np.float32)
+    is_visible = np.tri(64, dtype=bool)
+    initial = np.where(is_visible, visible_rms * weights, np.float32(-1e4))
+    trained = 0.9999 * initial + 0.001 * change
+    monkeypatch.setattr(cluster, "encode_tensors", lambda _: encode_tensors({"bias": initial}))
+
+    @simulate(aggregation=Aggregation.MEAN, node_count=1)
+    async def run_task(harness):
+        await enable_feature(harness)
+        async with harness.create_client(create_texts(10)) as client:
+            async for task in client.iter_tasks(10):
+                await task.load_model()
+                await harness.train_task(task)
+                values = trained if argument_name == "weights" else trained - initial
+                await task.submit(**{argument_name: {"bias": values}})
+        model = await fetch_model(harness.cluster.router, None, 1, is_exact=True)
+        np.testing.assert_allclose(model.tensors["bias"][is_visible], trained[is_visible], atol=1e-6)
+
+    run_task()

@@ -114,3 +114,32 @@ def test_small_tensors_share_a_segment_but_no_block():
     assert len(advance_anchor(anchor, tensors, tensors, 1)) == 8 + 3 * 8 + 2 * len(sizes) * 68
     for name, values in download_tensors(anchor, tensors, tensors).items():
         assert np.linalg.norm(values - tensors[name]) <= 0.15 * np.linalg.norm(tensors[name])
+
+
+@pytest.mark.parametrize("decay", [0, 0.003])
+@pytest.mark.parametrize("layout", ["causal", "diagonal", "single"])
+@pytest.mark.parametrize(
+    ("dtype_name", "large_value"),
+    [("F32", -1e9), ("F32", -1e4), ("F32", 30.06), ("BF16", -1e9), ("F16", -1e4)],
+)
+def test_large_values_do_not_add_errors_to_their_neighbors(dtype_name, large_value, layout, decay):
+    is_small = {
+        "causal": np.tri(300, dtype=bool).ravel(),
+        "diagonal": np.eye(300, dtype=bool).ravel(),
+        "single": np.arange(300**2) != 1000,
+    }[layout]
+    weights, anchor = np.random.default_rng(5).normal(0, 0.02, is_small.size), None
+    for version in range(1, 6):
+        values = np.where(is_small, weights, large_value) * (1 - decay) ** version
+        tensors = {"w": values.astype(get_dtype(dtype_name))}
+        anchor = anchor or differences.create_anchor(0, tensors, {"w"})
+        errors = download_tensors(anchor, tensors, {"w"})["w"].astype(float) - values
+        assert abs(errors[is_small]).max() < 0.0008  # Rounding to BF16 changes them by up to 0.00025.
+        advance_anchor(anchor, tensors, {"w"}, version)
+
+
+def test_only_the_block_of_a_large_value_is_exact():
+    tensors = {"w": np.random.default_rng(6).laplace(size=4096 * 256).astype(np.float32)}
+    tensors["w"][1000] = 1e9
+    difference = differences.encode_version(differences.create_anchor(0, tensors, {"w"}), tensors, {"w"})
+    assert len(difference) == 8 + 3 * 8 + 4095 * 100 + 1024

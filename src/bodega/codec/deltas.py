@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from bodega.codec.rotation import decode_blocks, encode_blocks, encode_sequences
+from bodega.codec.rotation import decode_blocks, encode_blocks, encode_sequences, find_wide_blocks
 from bodega.protocol.encodings import ROTATED_BIT_COUNTS, describe_upload, round_to_bf16
 from bodega.protocol.manifest import Encoding, TensorSpec
 from bodega.protocol.quantization import dequantize_blocks, quantize_values
@@ -17,6 +17,13 @@ from bodega.protocol.tensors import Tensors
 
 _MAX_JOINED_ELEMENTS = 2**14  # Per tensor. Copying a larger one costs more than a kernel call of its own.
 _JOINED_TENSOR_COUNT = 64
+# From about this magnitude, a weight decay of 0.01 to 0.1 changes a weight by more than an Adam step does.
+_MIN_LARGE_WEIGHT = 64.0
+
+
+def has_large_outliers(weights: NDArray[Any]) -> bool:
+    """Return whether a rotated delta of `weights` could corrupt small ones, as beside an additive mask."""
+    return bool(find_wide_blocks(weights, min_magnitude=_MIN_LARGE_WEIGHT).any())
 
 
 def encode_delta(

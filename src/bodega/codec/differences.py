@@ -10,10 +10,12 @@ A *difference* turns an anchor slice into the slice of a version, or into that o
 - otherwise the rotated blocks of `count` values. Each is added to the anchor's value in F32, and the sum is
   rounded to the nearest finite value of the type. Blocks are numbered through the whole difference.
 
+Wide blocks (see `find_wide_blocks`) are exact, so the error of a large value does not reach small ones.
 A weight that has always been 0 is 0 in every anchor and version.
 The functions block in proportion to a slice's size, and are deterministic.
 """
 
+import itertools
 import struct
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any, NamedTuple, TypeAlias
@@ -21,7 +23,7 @@ from typing import Any, NamedTuple, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from bodega.codec.rotation import decode_blocks, encode_blocks, round_values
+from bodega.codec.rotation import decode_blocks, encode_blocks, find_wide_blocks, round_values
 from bodega.protocol.encodings import describe_upload
 from bodega.protocol.manifest import Encoding, TensorSpec
 from bodega.protocol.model_metadata import list_buffer_names
@@ -41,6 +43,7 @@ _SEGMENT_DTYPE_NAMES = ("U8", "F32", "BF16", "F16")  # Resolving BF16 imports ml
 _BYTE, _F32, _F16 = map(get_dtype, ("U8", "F32", "F16"))
 _MAX_SAFE_SCALE = 2.0**80  # A decoded value is then too small to make a finite F32 value overflow.
 _PIECE_ELEMENTS = 2**17  # Keeps the F32 values in the L2 cache.
+_MAX_GAP_BLOCK_COUNT = 2  # So few blocks between two exact ranges are exact too, which saves two segments.
 
 
 class _Segment(NamedTuple):
@@ -166,7 +169,7 @@ def _encode_segments(
             parts.extend((_SEGMENT_HEADER.pack(0, 0, byte_count), *exact_parts))
         exact_parts.clear()
 
-    for values, base in pairs:
+    for values, base, is_wide in _split_wide_ranges(pairs):
         if base is None:
             exact_parts.append(view_bytes(values))
             continue
@@ -176,13 +179,28 @@ def _encode_segments(
             values, bit_count, seed, is_unbiased=is_unbiased, base=base, start=start, masks_only_zeros=True
         )
         type_index = list(map(get_dtype, _SEGMENT_DTYPE_NAMES)).index(values.dtype)
-        if abs(blocks["scale"]).max(initial=0) <= _MAX_SAFE_SCALE:  # False for a NaN.
+        if not is_wide and abs(blocks["scale"]).max(initial=0) <= _MAX_SAFE_SCALE:  # False for a NaN.
             parts += (_SEGMENT_HEADER.pack(type_index, bit_count, values.size), blocks.view(np.uint8).data)
             start += count_rotated_blocks(values.size) * ROTATED_BLOCK_ELEMENTS
         else:
             parts += (_SEGMENT_HEADER.pack(type_index, 0, values.size), view_bytes(values))
     end_exact_segment()
     return b"".join(parts)
+
+
+def _split_wide_ranges(
+    pairs: Iterable[tuple[Array, Array | None]],
+) -> Iterator[tuple[Array, Array | None, bool]]:
+    """Split each pair at block boundaries, and add to each part whether it is a range of wide blocks."""
+    for values, base in pairs:
+        if base is None or not (indexes := np.flatnonzero(find_wide_blocks(values, base))).size:
+            yield values, base, False
+            continue
+        groups = np.split(indexes, np.flatnonzero(np.diff(indexes) > _MAX_GAP_BLOCK_COUNT + 1) + 1)
+        offsets = (ROTATED_BLOCK_ELEMENTS * index for group in groups for index in (group[0], group[-1] + 1))
+        for index, (start, stop) in enumerate(itertools.pairwise([0, *offsets, values.size])):
+            if start < stop:
+                yield values[start:stop], base[start:stop], index % 2 == 1
 
 
 def _iter_segments(anchor: memoryview, difference: bytes | memoryview) -> Iterator[_Segment]:

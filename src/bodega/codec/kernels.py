@@ -29,6 +29,11 @@ Bytes: TypeAlias = NDArray[np.uint8]
 
 _TILE_ELEMENTS = 64 * ROTATED_BLOCK_ELEMENTS  # Their totals stay in the L2 cache while updates are added.
 
+# A magnitude is *small* below 2^-6 times its block's maximum, and otherwise *medium* below 2^-3 times it.
+_SMALL_EXPONENT_GAP, _MEDIUM_EXPONENT_GAP = 6, 3
+# A block's RMS difference is harmless up to these multiples of its small values' RMS difference and RMS.
+_MAX_DIFFERENCE_RATIO, _MAX_VALUE_RATIO = 4.0, 1 / 32
+
 
 @compile_inner_kernel
 def _get_outer_sign_offset(sequence_index: int) -> Any:
@@ -119,6 +124,50 @@ def decode_range(
                 target[index] = addend[index] + partial_block[first - offset + index]
         if not is_wide:
             narrow_values(wide_output, count, output, output_type, first)
+
+
+@compile_kernel
+def mark_wide_blocks(
+    values: Bytes,
+    value_type: int,
+    base: Bytes,
+    base_type: int,
+    element_count: int,
+    min_magnitude_bits: int,
+    is_wide: NDArray[np.bool_],
+) -> None:
+    """See `rotation.find_wide_blocks`. `is_wide` is initially False. Magnitudes are compared as bits."""
+    zeros, value_buffer, base_buffer = allocate_block(), allocate_block(), allocate_block()
+    magnitudes = cast_pointer(allocate_block(), np.int32)
+    min_bits = np.int32(len(base) > 0)
+    for offset in range(0, element_count, ROTATED_BLOCK_ELEMENTS):
+        count = min(element_count - offset, ROTATED_BLOCK_ELEMENTS)
+        new = load_values(values, value_type, offset, count, value_buffer)
+        old = load_values(base, base_type, offset, count, base_buffer) if len(base) else zeros
+        new_bits, old_bits, max_bits = cast_pointer(new, np.int32), cast_pointer(old, np.int32), np.int32(0)
+        for index in range(count):
+            bits = max(np.int32(new_bits[index] & 0x7FFFFFFF), np.int32(old_bits[index] & 0x7FFFFFFF))
+            magnitudes[index], max_bits = bits, max(max_bits, bits)
+        if max_bits < min_magnitude_bits:
+            continue
+        small_limit = np.int32(max_bits - (_SMALL_EXPONENT_GAP << 23))
+        medium_limit = np.int32(max_bits - (_MEDIUM_EXPONENT_GAP << 23))
+        small_count = medium_count = np.int32(0)
+        for index in range(count):
+            bits = magnitudes[index]
+            small_count = np.int32(small_count + ((bits >= min_bits) & (bits < small_limit)))
+            medium_count = np.int32(medium_count + ((bits >= small_limit) & (bits < medium_limit)))
+        if small_count <= medium_count:  # Values of one scale have 7 medium ones per small one.
+            continue
+        difference_squares = small_difference_squares = small_squares = 0.0
+        for index in range(count):
+            square = (np.float64(new[index]) - old[index]) ** 2
+            difference_squares += square
+            if magnitudes[index] < small_limit:
+                small_difference_squares += square
+                small_squares += np.float64(new[index]) ** 2
+        limit = _MAX_DIFFERENCE_RATIO**2 * small_difference_squares + _MAX_VALUE_RATIO**2 * small_squares
+        is_wide[offset // ROTATED_BLOCK_ELEMENTS] = difference_squares * small_count > limit * count
 
 
 @compile_kernel

@@ -95,6 +95,26 @@ def encode_sequences(
     return [blocks[start:stop] for start, stop in itertools.pairwise(block_offsets)]
 
 
+def find_wide_blocks(
+    values: NDArray[Any], base: NDArray[Any] | None = None, min_magnitude: float = 0.0
+) -> NDArray[np.bool_]:
+    """Return for each block whether encoding `values - base` would corrupt its small values.
+
+    The rotation spreads the error evenly. A block is *wide* if its nonzero values have two separate scales,
+    the larger of at least `min_magnitude`, and the large values cause nearly all of the difference.
+    Without `base`, zeros count as small values, because a later delta of them is not masked.
+    """
+    is_wide = np.zeros(count_rotated_blocks(values.size), np.bool_)
+    _load_kernels().mark_wide_blocks(
+        *_view_values(values),
+        *_view_values(_check_base(base, values.size)),
+        values.size,
+        int(np.float32(min_magnitude).view(np.int32)),
+        is_wide,
+    )
+    return is_wide
+
+
 def decode_blocks(
     blocks: NDArray[Any],
     seed: bytes,

@@ -15,10 +15,12 @@ import numpy.typing as npt
 
 from bodega.client.models.anchor_cache import AnchorCache
 from bodega.client.models.file_pool import ModelFile, ModelFilePool
+from bodega.codec.deltas import has_large_outliers
+from bodega.protocol.encodings import is_encoded
 from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.ledger_messages import GetAggregationState, GetModelVersion, ModelVersion
 from bodega.protocol.limits import MAX_WAIT_SECONDS
-from bodega.protocol.manifest import TensorSpec
+from bodega.protocol.manifest import Encoding, TensorSpec
 from bodega.protocol.tensors import Tensors, decode_tensors, parse_header, view_tensors
 from bodega.runtime.disk import Disk
 from bodega.transport.router import Router
@@ -52,6 +54,15 @@ class Model:
     def tensors(self) -> Tensors:
         """Views of `data`; not to be changed."""
         return view_tensors(self.data, self._header)
+
+    @functools.cached_property
+    def rotatable_schema(self) -> dict[str, TensorSpec]:
+        """`schema` without the tensors whose deltas must be exact. The first access reads all weights."""
+        return {
+            name: spec
+            for name, spec in self.schema.items()
+            if is_encoded(spec, Encoding.ROTATED2) and not has_large_outliers(self.tensors[name])
+        }
 
     def create_arrays(self) -> Tensors:
         """Return new writable arrays. Those of a file get their own memory page by page, when written."""

@@ -49,7 +49,7 @@ def rebase_update(update: BlobData, base: Model, newest: Model, manifest: RunMan
         if base.has_anchor:  # Two such downloads also differ in weights that no member changes.
             has_progress &= values != 0
         values -= np.subtract(new, old, out=np.zeros_like(values), where=has_progress, dtype=values.dtype)
-        tensors[name] = encode_delta(
-            name, values.astype(get_dtype(spec.dtype), copy=False), spec, encoding, seed
-        )
+        values = values.astype(get_dtype(spec.dtype), copy=False)
+        is_exact = old_seed and name not in base.rotatable_schema
+        tensors[name] = values if is_exact else encode_delta(name, values, spec, encoding, seed)
     return view_update(tensors, salt, buffer_names, seed if old_seed else b"")

@@ -71,6 +71,13 @@ def list_exact_names(buffer_names: object) -> Collection[str]:
     return set(buffer_names) if isinstance(buffer_names, Collection) else ()
 
 
+def choose_bit_counts(model: Model, manifest: RunManifest, encoding: Encoding) -> dict[str, int]:
+    """Return the bits per value of each tensor whose delta from `model` is uploaded as rotated blocks."""
+    if encoding not in ROTATED_BIT_COUNTS:  # Avoids reading the weights and loading Numba.
+        return {}
+    return find_rotated_bit_counts(model.rotatable_schema, manifest, encoding)
+
+
 def check_not_weights(delta: Delta, model: Model, manifest: RunManifest) -> None:
     """Raise InputError if most of a sample of `delta` is much nearer to the weights than to a constant."""
     samples, similar_samples = [], []
@@ -127,7 +134,7 @@ def encode_change(change: WeightChange, model: Model, manifest: RunManifest) -> 
     """
     encoding, salt = get_upload_encoding(manifest, change.enabled_features), create_seed()
     delta, seed = change.delta, change.rotation_seed
-    if bit_counts := find_rotated_bit_counts(model.schema, manifest, encoding):
+    if bit_counts := choose_bit_counts(model, manifest, encoding):
         # Blocks are validated instead of their values, since a value that is not finite gives a NaN scale.
         seed, exact_names = seed or create_seed(), list_exact_names(change.buffer_names)
         valid_bit_counts = {

@@ -14,12 +14,13 @@ from bodega.client.training.update_encoding import (
     Delta,
     WeightChange,
     check_not_weights,
+    choose_bit_counts,
     create_seed,
     is_nonzero,
     list_exact_names,
 )
 from bodega.codec.deltas import rotate_deltas
-from bodega.protocol.encodings import find_rotated_bit_counts, get_upload_encoding
+from bodega.protocol.encodings import get_upload_encoding
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.model_metadata import list_buffer_names
@@ -42,7 +43,7 @@ def get_rotated_bit_counts(state: TaskState, buffer_names: Collection[str] | Non
     if state.model is None:
         return {}
     encoding = get_upload_encoding(state.manifest, state.session.required_features)
-    bit_counts = find_rotated_bit_counts(state.model.schema, state.manifest, encoding)
+    bit_counts = choose_bit_counts(state.model, state.manifest, encoding)
     for name in list_exact_names(buffer_names):
         bit_counts.pop(name, None)
     return bit_counts
