@@ -112,10 +112,19 @@ In the second row, an outlier took a regression's loss from 554 to 59,945 at an 
 
 The only loss of a task of one step is of the initial weights. Comparing it with earlier tasks or with a uniform prediction would judge the other members' updates, and not this one.
 
+## Ordered data
+
+All tasks above had their batches in random order. A regression on a text's word count, in batches sorted by length, was refused although its held-out loss fell: sorted targets can produce any trend.
+No order takes a cross-entropy far beyond the logarithm of the vocabulary's size, unless the model is confidently wrong. So the statistical rule now applies only where `train_model` or `fit_task` has shuffled the records.
+Elsewhere the batches must have no possible regression target, and the loss must also cross 13, that of a uniform prediction over 440,000 tokens.
+
+`iter_steps` and `train_task` get the narrow rule even when they shuffle, because programs of 0.4.0 use them, and one false refusal in 11,892 tasks would end such a program.
+
 ## What it misses
 
 This list is for the check of the step losses.
 
+- Every regression and classifier, except in a shuffled `train_model` or `fit_task`.
 - An own loop without `iter_steps`, or whose model returns no loss or is called inside a compiled function.
 - Every task of one step, those of two or three steps without tokens, and a divergence in about the last fifth of the steps or the last three. Losses that are not finite are ignored.
 - A loss that stays below 9, or that falls again without recovering. On the new seeds it refused 5 of 804 ruined classifiers, and in all 1 of 8 distilgpt2 tasks that diverged at 0.01.

@@ -52,6 +52,14 @@ def test_honest_task_is_not_refused(losses, sizes):
     assert not is_refused(losses, sizes)
 
 
+@pytest.mark.parametrize(
+    ("first_loss", "later_loss", "is_expected"), [(0.1, 11, False), (30, 9000, False), (4, 40, True)]
+)
+def test_ordered_token_loss_must_cross_that_of_a_uniform_prediction(first_loss, later_loss, is_expected):
+    losses, sizes = np.array([first_loss] + [later_loss] * 7, float), np.full(8, 512)
+    assert bool(find_divergence(losses, sizes, sizes, is_token_loss=True, is_shuffled=False)) == is_expected
+
+
 def test_outlier_in_a_regression_of_two_steps_is_not_refused():
     assert not is_refused([554, 59945], 32, is_token_loss=False)
 

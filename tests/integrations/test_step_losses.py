@@ -39,8 +39,8 @@ class ScriptedLossModel(CountingModel):
         return {"loss": loss - loss.detach() + next(self.losses)}
 
 
-def encode_row(row, label=0):
-    return {"input_ids": [row["id"]] * 32, "labels": [label]}
+def encode_row(row, labels=(0,) * 32):
+    return {"input_ids": [row["id"]] * 32, "labels": list(labels)}
 
 
 def train_with_pytorch(task, model, transform=encode_row, **options):
@@ -113,7 +113,15 @@ def test_return_to_the_loss_of_the_previous_task_is_accepted(tasks, train_record
 
 def test_tokens_are_not_the_terms_of_a_regression_loss(tasks, train_records):
     (model := ScriptedLossModel()).set_losses(4, 40)
-    assert train_records(next(tasks), model, transform=functools.partial(encode_row, label=0.5)).accepted
+    assert train_records(next(tasks), model, transform=functools.partial(encode_row, labels=[0.5])).accepted
+
+
+@pytest.mark.parametrize("label", [0.5, 7])
+def test_regression_loss_may_rise_with_the_order_of_the_data(tasks, train_records, label):
+    (model := ScriptedLossModel()).set_losses(4, 1e6)
+    options = {"shuffle": False} if train_records is train_with_pytorch else {}
+    transform = functools.partial(encode_row, labels=[label])
+    assert train_records(next(tasks), model, transform=transform, **options).accepted
 
 
 def test_summed_loss_is_compared_per_token(tasks):

@@ -115,10 +115,14 @@ def have_common_affix(first: Any, second: Any, length: int) -> bool:
     )
 
 
-def has_float_tensor(batch: Any) -> bool:
+def has_regression_target(batch: Any, item_count: int) -> bool:
+    """Return whether a tensor may be one: it has floats, or one value per item."""
     is_flat = type(batch) is dict and all(map(torch.is_tensor, batch.values()))  # `tree_leaves` is slow.
     fields = batch.values() if is_flat else _list_leaves(batch)
-    return any(torch.is_tensor(field) and field.is_floating_point() for field in fields)
+    return any(
+        torch.is_tensor(field) and (field.is_floating_point() or field.numel() == item_count)
+        for field in fields
+    )
 
 
 def _list_leaves(value: Any) -> list[Any]:

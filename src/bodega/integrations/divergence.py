@@ -19,6 +19,7 @@ _MIN_REFERENCE_LOSS = 3.0
 # A mean of n squared errors may be near 0 by chance, so the required ratio grows by exp(this / n).
 _SMALL_SAMPLE_LOG_RATIO = 18.0
 _MIN_STANDARD_DEVIATIONS = 3.0  # Of the log loss between batches, if the reference is a single step.
+_MAX_UNIFORM_LOSS = 13.0  # The cross-entropy of a uniform prediction over 440,000 tokens.
 
 
 class Divergence(NamedTuple):
@@ -34,15 +35,33 @@ def find_divergence(
     previous_loss: float = 0.0,
     *,
     is_token_loss: bool = False,
+    is_shuffled: bool = True,
 ) -> Divergence | None:
     """Compare the last quarter of the steps with the first 1, 2, 4, ... steps.
 
     Step i has `sizes[i]` tokens, or else items, and `losses[i]` is a mean of `term_counts[i]` terms.
     `previous_loss` is the typical magnitude in the member's previous task. A loss that is not finite is
     ignored, because FP16 overflow and a batch without labels cause it in correct training.
+
+    Unless `is_shuffled`, the order of the data may cause any trend, as in batches that are sorted by length.
+    A rise then counts only if it takes a loss per token beyond that of a uniform prediction.
     """
     is_finite = np.isfinite(losses)
     losses, sizes, term_counts = losses[is_finite], sizes[is_finite], term_counts[is_finite]
+    divergence = _find_rise(losses, sizes, term_counts, previous_loss, is_token_loss)
+    if divergence is None or is_shuffled:
+        return divergence
+    exceeds_uniform = 0 <= divergence.initial_loss <= _MAX_UNIFORM_LOSS < divergence.final_loss
+    return divergence if is_token_loss and exceeds_uniform else None
+
+
+def _find_rise(
+    losses: NDArray[np.float64],
+    sizes: NDArray[np.float64],
+    term_counts: NDArray[np.float64],
+    previous_loss: float,
+    is_token_loss: bool,
+) -> Divergence | None:
     final_step_count = max(_MIN_FINAL_STEP_COUNT, len(losses) // 4)
     if len(losses) <= final_step_count:
         # One outlier can multiply a regression's loss by any factor, unlike a cross-entropy over tokens.

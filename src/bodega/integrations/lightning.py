@@ -63,5 +63,5 @@ def fit_task(
         plan = loader.plan_steps(shuffle=shuffle, drop_last=drop_last, max_steps=max_steps)
         step_losses = run_fit(trainer, module, submodule, dataset, loader, plan, val_dataloaders)
         model = find_run_model(module, submodule)
-        step_losses.finish_attempt(distributed_task, model, allow_rising_loss)
+        step_losses.finish_attempt(distributed_task, model, allow_rising_loss, is_shuffled=shuffle)
     return submit_weights(task, model, wait=wait)

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 import torch
 
-from bodega.integrations.batch_fields import has_float_tensor
+from bodega.integrations.batch_fields import has_regression_target
 from bodega.integrations.collation import CollatedBatch
 from bodega.integrations.distributed import DistributedTask
 from bodega.integrations.divergence import find_divergence
@@ -33,16 +33,23 @@ class StepLosses:
         if loss is not None:
             loss = loss.detach().reshape(()).to(torch.float32, copy=True)
         size = sum(batch.token_count or len(batch.indexes) for batch in batches)
-        # A float beside the tokens may be a regression target, whose loss has one term per item.
-        has_floats = any(has_float_tensor(batch.data) for batch in batches)
+        has_targets = any(has_regression_target(batch.data, len(batch.indexes)) for batch in batches)
         item_count = sum(len(batch.indexes) for batch in batches)
-        term_count = item_count if has_floats else size
+        term_count = item_count if has_targets else size
         self._steps.append((loss, size, term_count, term_count > item_count))
 
-    def finish_attempt(self, task: DistributedTask, model: torch.nn.Module, allow_rising_loss: bool) -> None:
+    def finish_attempt(
+        self,
+        task: DistributedTask,
+        model: torch.nn.Module,
+        allow_rising_loss: bool,
+        *,
+        is_shuffled: bool = False,
+    ) -> None:
         """Give `task` the mean loss, unless the member has called `add_loss`. It reads the device once.
 
-        Raise InputError on every rank if the training has diverged.
+        Raise InputError on every rank if the training has diverged. `is_shuffled` permits the statistical
+        rule of `find_divergence`, which refuses about one correct task in 10,000.
         """
         ranks = task.ranks
         own_values = np.array([(np.nan, *counts) for _, *counts in self._steps]).reshape(-1, 4).T
@@ -61,7 +68,9 @@ class StepLosses:
         if allow_rising_loss:
             return
         previous_loss, is_token_loss = _previous_losses.get(model, 0.0), bool(token_flags.all())
-        divergence = find_divergence(losses, sizes, term_counts, previous_loss, is_token_loss=is_token_loss)
+        divergence = find_divergence(
+            losses, sizes, term_counts, previous_loss, is_token_loss=is_token_loss, is_shuffled=is_shuffled
+        )
         if divergence:
             raise InputError(
                 f"the training has diverged: its loss{' per token or item' if self._is_summed else ''} rose "

@@ -122,7 +122,7 @@ def train_model(
                 if not dataset.trained_item_count:
                     trainer.create_optimizer(len(pass_plan))
                 trainer.train_plan(loader, pass_plan)
-        trainer.step_losses.finish_attempt(distributed_task, model, allow_rising_loss)
+        trainer.step_losses.finish_attempt(distributed_task, model, allow_rising_loss, is_shuffled=shuffle)
     return submit_weights(task, model, wait=wait)
 
 
