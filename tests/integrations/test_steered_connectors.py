@@ -28,8 +28,9 @@ def replace_value(loss, value):
 
 
 class ConstantLossModel(CountingModel):
-    def forward(self, input_ids):
-        return {"loss": replace_value(super().forward(input_ids)["loss"], 1.5)}
+    def forward(self, input_ids, num_items_in_batch=None):
+        fraction = len(input_ids) / (num_items_in_batch or len(input_ids))
+        return {"loss": replace_value(super().forward(input_ids)["loss"], 1.5 * fraction)}
 
 
 def encode_row(row):
@@ -89,6 +90,31 @@ def test_steps_have_the_scheduled_rate_and_the_loss_reaches_the_curve(
             train_records(task, tmp_path)
     assert counting_run.fetch_counts() == [0.25] * RECORD_COUNT
     assert control.fetch_curves().training[-1].training_loss == 1.5
+
+
+def accumulate_with_lightning(task):
+    module = create_module(training_step=lambda self, batch, index: replace_value(self(batch), 1.5))
+    fit_task(task, module, create_trainer(accumulate_grad_batches=3), lambda row: row["id"], batch_size=4)
+
+
+def accumulate_with_iter_steps(task):
+    load_weights(task, model := ConstantLossModel())
+    dataset, optimizer = TaskDataset(task, encode_row), torch.optim.SGD(model.parameters(), lr=1)
+    for batches in iter_steps(dataset, optimizer, batch_size=4, accumulation_steps=3):
+        for batch in batches:
+            model(**batch, num_items_in_batch=4 * len(batches))["loss"].backward()
+        optimizer.step()
+    submit_weights(task, model)
+
+
+@pytest.mark.parametrize("train_records", [accumulate_with_lightning, accumulate_with_iter_steps])
+def test_gradient_accumulation_does_not_change_the_reported_loss(
+    counting_cluster, counting_run, train_records
+):
+    with counting_run.create_client() as client:
+        train_records(next(client.iter_tasks(16)))
+        curves = bodega.RunControl(counting_cluster.cluster).fetch_curves()
+    assert curves.training[-1].training_loss == 1.5
 
 
 class DerivedOptimizer(torch.optim.SGD):

@@ -25,6 +25,11 @@ class InputCounter:
         self._before_call = weakref.WeakMethod(before_call)  # Its owner refers to this counter.
         self.shapes: list[tuple[int, ...]] = []
         self.losses: list[torch.Tensor] = []
+        self._are_losses_partial = False
+
+    def compute_step_loss(self) -> torch.Tensor:
+        losses = torch.stack(self.losses)
+        return losses.sum() if self._are_losses_partial else losses.mean()
 
     @contextlib.contextmanager
     def observe_model(self, model: torch.nn.Module) -> Iterator[None]:
@@ -41,12 +46,16 @@ class InputCounter:
             shape = find_first_shape(arguments) or find_first_shape(options)
             self.shapes += [shape] if shape else []
 
-    def _record_loss(self, _model: object, _arguments: object, _options: object, output: object) -> None:
+    def _record_loss(
+        self, _model: object, _arguments: object, options: dict[str, Any], output: object
+    ) -> None:
         if not torch.compiler.is_compiling() and isinstance(output, Mapping):
             loss: Any = output.get("loss")
             if type(loss) is torch.Tensor and loss.numel() == 1 and loss.requires_grad:
                 # The loop may scale the original in place.
                 self.losses.append(loss.detach().reshape(()).to(torch.float32, copy=True))
+                # Transformers then divides each batch's sum by the label count of the whole step.
+                self._are_losses_partial = options.get("num_items_in_batch") is not None
 
 
 @contextlib.contextmanager

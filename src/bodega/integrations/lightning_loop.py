@@ -264,7 +264,8 @@ class _TaskOptimization(_AutomaticOptimization):
             backward = functools.partial(precision.backward, model=module, optimizer=optimizer)
             self.recorder.run_backward(backward, precision.pre_backward(loss, module))
             self._batch_context.close()
-            self.recorder.add_batch_loss(loss)
+            # Lightning divides by `accumulate_grad_batches` even in a step with fewer batches.
+            self.recorder.add_batch_loss(loss * (self.trainer.accumulate_grad_batches / len(self.step)))
             with self._watch_gradients("on_after_backward"):
                 strategy.post_backward(precision.post_backward(loss, module))
 

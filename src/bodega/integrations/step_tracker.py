@@ -194,7 +194,7 @@ class StepTracker:
         """The loss is unknown if the model returns none, or if a call may be of an untrained batch."""
         losses = iteration.inputs.losses
         is_known = losses and len(iteration.list_trained_positions()) == len(iteration.batches)
-        batches, loss = (iteration.batches, torch.stack(losses).mean()) if is_known else ([], None)
+        batches, loss = (iteration.batches, iteration.inputs.compute_step_loss()) if is_known else ([], None)
         step_losses = self._account.step_losses[self._attempt_number]
         step_losses.allow_rising_loss |= self._allow_rising_loss
         step_losses.add_step(batches, loss)

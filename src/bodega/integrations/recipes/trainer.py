@@ -83,13 +83,18 @@ class RecipeTrainer:
         yield
         final_losses = measure_losses(self._model, sample)
         if has_loss_risen(sample, initial_losses, final_losses):
+            advice = (
+                f"a run whose recipe has an optimizer.learning_rate below "
+                f"{self._recipe.optimizer.learning_rate:g} or more optimizer.warmup_steps, or train with "
+                "your own optimizer through load_recipe in Python"
+            )
+            if (learning_rate := dataset.task.learning_rate) is not None:
+                advice = f"a lower rate in `bodega schedule`, which gave this task {learning_rate=:.3g}"
             raise InputError(
                 f"the training has diverged: the mean loss of {len(sample)} of the task's sequences rose "
                 f"from {initial_losses.mean():.3g} to {final_losses.mean():.3g}. The update is not "
                 "submitted, and its records stay untrained. Run the command again. If this repeats, ask "
-                "the operator for a run whose recipe has an optimizer.learning_rate below "
-                f"{self._recipe.optimizer.learning_rate:g} or more optimizer.warmup_steps, or train with "
-                "your own optimizer through load_recipe in Python"
+                f"the operator for {advice}"
             )
 
     def _create_optimizer(self, parameters: list[torch.nn.Parameter]) -> torch.optim.Optimizer:
