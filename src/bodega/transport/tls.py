@@ -189,7 +189,8 @@ class TlsNetwork:
             with contextlib.ExitStack() as cleanup:
                 cleanup.callback(bulk_endpoint.close_relay)
                 cleanup.callback(listener.close)
-                cleanup.callback(bulk_endpoint.listen_for_handovers(protocol_factory).close)
+                cleanup.callback(bulk_endpoint.close_handover_listener)
+                bulk_endpoint.listen_for_handovers(protocol_factory)
                 host, port = split_address(address)
                 await listener.bind_address(await resolve_listen_host(host), port)
                 for listening_socket in listener.sockets:  # Accepted sockets inherit the options.

@@ -33,6 +33,7 @@ class BulkEndpoint:
         """
         self.relay: Relay | None = None
         self.handover_count = 0
+        self._handover_listener: HandoverListener | None = None
         self._tickets = tickets
         self._connect_to_issuer = connect_to_issuer
         self._has_local_issuer = has_local_issuer
@@ -59,10 +60,16 @@ class BulkEndpoint:
             ticket_id = await _receive_bytes(tcp_socket, TICKET_ID_BYTES)
         await self._accept_ticket(protocol_factory, tcp_socket, ticket_id)
 
-    def listen_for_handovers(self, protocol_factory: ProtocolFactory) -> HandoverListener:
-        return HandoverListener(
+    def listen_for_handovers(self, protocol_factory: ProtocolFactory) -> None:
+        """A process has one socket for handovers, however many addresses it listens on."""
+        self._handover_listener = self._handover_listener or HandoverListener(
             self._tickets.process_id, functools.partial(self._accept_ticket, protocol_factory)
         )
+
+    def close_handover_listener(self) -> None:
+        listener, self._handover_listener = self._handover_listener, None
+        if listener is not None:
+            listener.close()
 
     async def _accept_ticket(
         self, protocol_factory: ProtocolFactory, tcp_socket: socket.socket, ticket_id: bytes
