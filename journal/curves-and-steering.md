@@ -51,6 +51,13 @@ The connectors scale the rate in step hooks. Setting it before the scheduler exi
 each scheduler class has its own copies (`base_lrs`, `max_lr`). The cost is that a framework logs the member's rate. A scheduler still shapes the rate within
 a task, because each task's new Adam may need its warmup.
 
+The first version fixed the factor before the first step, so a later scheduler or an assignment moved the peak by up to 100 times. It is now the run's rate over the highest
+rate that is configured or has been seen. `CyclicLR` stores no peak in the optimizer, so its first rise runs at the run's rate.
+
+A warmup from 10⁻⁶ to 3 × 10⁻⁴ made outliers of honest updates, since the samples were from its start. The ledger now keeps each sample's rate, and scales the sample up to the task's.
+Logging every norm as if at the peak would need no state, but a sample is a maximum, so an overestimate would stay for ever. The member states the rate, because the ledger does not know
+which directive a task started with. It counts up to the schedule's peak.
+
 The feature `learning-rate-schedule` is not enabled by the first schedule, since that would stop every member of 0.4.0.
 
 ## The pause

@@ -63,10 +63,12 @@ class Ledger:
             session_id or member, member, update_id, base_version, record_count, b"", ranges, norm, **fields
         )
 
-    def submit_update(self, *arguments, rebased_version=0, **fields):
+    def submit_update(self, *arguments, rebased_version=0, task_learning_rate=0.0, **fields):
         command = self.create_acceptance(*arguments, **fields)
         if self.live.rule_version >= 5:
-            command = self.decider.decide_update(command, self.live.applied_index + 1, rebased_version)
+            command = self.decider.decide_update(
+                command, self.live.applied_index + 1, rebased_version, task_learning_rate
+            )
         return self.apply_command(commands.decode_command(commands.encode_command(command)))
 
     def publish_model(self, update_count=None):

@@ -11,6 +11,7 @@ from bodega.ledger.format_4_outliers import Format4OutlierRule
 from bodega.ledger.format_4_weights import Format4WeightRule
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import Rejection
+from bodega.protocol.steering import Schedule
 from tests.ledger.mean_ledger import Ledger
 
 MEMBERS = range(1, 9)
@@ -117,3 +118,24 @@ def test_rebased_version_must_be_a_later_published_one(ledger, base_version, reb
     ledger.publish_model()
     with pytest.raises(InputError, match=f"{rebased_version=}"):
         ledger.submit_update(2, base_version=base_version, rebased_version=rebased_version)
+
+
+@pytest.mark.parametrize(
+    ("sample_rate", "learning_rate", "norm", "is_accepted"),
+    [
+        pytest.param(1e-6, 1e-3, 1e-3, True, id="warmup"),
+        pytest.param(1e-6, 1e-3, 0.04, False, id="outlier after a warmup"),
+        pytest.param(1e-3, 1e-3, 1e-3, False, id="constant rate"),
+        pytest.param(1e-3, 1.0, 1e-3, False, id="rate above the peak"),
+        pytest.param(0.0, 1e-3, 1e-3, False, id="samples without a rate"),
+        pytest.param(1e-6, float("nan"), 1e-3, False, id="invalid rate"),
+    ],
+)
+def test_outlier_limit_follows_the_schedule(create_ledger, sample_rate, learning_rate, norm, is_accepted):
+    ledger = create_ledger()
+    ledger.open_sessions(4)
+    ledger.apply_command(commands.ScheduleCommand(Schedule(((0, 1e-6), (1000, 1e-3)))))
+    for member in (1, 2, 3, 4):
+        assert ledger.submit_update(member, norm=1e-6, task_learning_rate=sample_rate).accepted
+    ledger.start_leading()
+    assert ledger.submit_update(2, norm=norm, task_learning_rate=learning_rate).accepted == is_accepted

@@ -199,6 +199,7 @@ class Session:
         slack_seconds: float = 0.0,
         rebased_version: int = 0,
         metrics: dict[str, float] | None = None,
+        learning_rate: float = 0.0,
     ) -> Verdict:
         """Upload `update`, which covers `offsets` (shard -> distinct offsets), and retry until a verdict."""
         claims = [
@@ -217,6 +218,7 @@ class Session:
             work,
             features=SUPPORTED_FEATURES,
             metrics=metrics,
+            learning_rate=learning_rate,
         )
         request.rebased_version = rebased_version
         verdict = await request_verdict(self._router, request, update, slack_seconds)

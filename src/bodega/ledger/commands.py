@@ -81,6 +81,7 @@ class DecidedAcceptCommand(AcceptCommand, tag=30):
     sample_norm: float = 0.0  # Replaces `norm` in the member's sample.
     outlier: Outlier | None = None  # Exactly one of `outlier` and `weight` is set.
     weight: WeightDecision | None = None
+    sample_learning_rate: float = 0.0  # The schedule's rate for the task, or 0 if it is unknown.
 
 
 class PublishCommand(msgspec.Struct, array_like=True, tag=3):

@@ -27,18 +27,21 @@ class Format4OutlierRule:
         self._model_norm = model_norm
         self._rule_version = rule_version
 
-    def find_outlier(self, member_number: int, norms: UpdateNorms) -> Outlier | None:
+    def find_outlier(
+        self, member_number: int, norms: UpdateNorms, min_delta_reference: float = 0.0
+    ) -> Outlier | None:
         """Return a limit that the update exceeds, if there is one."""
         limits = self._samples.state.limits
-        for sample, compute_reference, rms_kind in (
-            (norms.deltas, self._compute_delta_reference, LimitKind.RMS),
-            (norms.buffers, self._compute_buffer_reference, LimitKind.BUFFER_RMS),
-            (norms.integers, self._compute_integer_reference, LimitKind.BUFFER_RMS),
+        for sample, compute_reference, min_reference, rms_kind in (
+            (norms.deltas, self._compute_delta_reference, min_delta_reference, LimitKind.RMS),
+            (norms.buffers, self._compute_buffer_reference, 0.0, LimitKind.BUFFER_RMS),
+            (norms.integers, self._compute_integer_reference, 0.0, LimitKind.BUFFER_RMS),
         ):
             if not sample.norm:
                 continue
+            reference = max(compute_reference(member_number, sample), min_reference)
             for max_norm, kind in (
-                (limits.max_ratio * compute_reference(member_number, sample), LimitKind.RATIO),
+                (limits.max_ratio * reference, LimitKind.RATIO),
                 (getattr(limits, rms_kind) * self._norm_per_rms, rms_kind),
             ):
                 if sample.norm > max_norm:

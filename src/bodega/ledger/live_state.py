@@ -101,6 +101,7 @@ class LiveState(msgspec.Struct):
     optional_buffer_names: tuple[str, ...] | None = None  # See RaiseClusterVersion.
     enabled_features: tuple[str, ...] = ()  # See protocol/features.py.
     member_names: dict[int, str] = {}  # By member number. Never mutated.
+    sample_learning_rates: dict[int, float] = {}  # Of `outliers.delta_samples`, where they are known.
 
     @property
     def cluster_version(self) -> int:

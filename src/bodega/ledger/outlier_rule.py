@@ -79,6 +79,23 @@ class OutlierRule(Format4OutlierRule):
         max_norm = self._samples.state.limits.max_rms * self._norm_per_rms
         return Outlier(False, delta_norm, max_norm, LimitKind.RMS) if delta_norm > max_norm else None
 
+    def compute_rate_reference(
+        self, member_number: int, sample: NormSample, learning_rate: float, sample_rates: Mapping[int, float]
+    ) -> float:
+        """Return the others' median, with samples of lower scheduled rates scaled up to `learning_rate`.
+
+        Rates are not verified, so they raise the limit only up to the model limit.
+        """
+        norms = scale_norms(self._samples.deltas.copy_other_columns(member_number), sample).tolist()
+        other_numbers = (number for number in self._samples.state.delta_samples if number != member_number)
+        scaled_norms = sorted(
+            norm * max(1.0, learning_rate / sample_rates.get(number, learning_rate))
+            for number, norm in zip(other_numbers, norms, strict=True)
+        )
+        if len(scaled_norms) < MIN_OTHER_MEMBER_COUNT:
+            return 0.0
+        return min(float(scaled_norms[len(scaled_norms) // 2]), self._model_limit / _DEFAULT_RATIO)
+
     def _compute_delta_reference(self, member_number: int, sample: NormSample) -> float:
         """Records are verified and tokens are not, so tokens raise the limit only up to the model limit."""
         deltas = self._samples.deltas

@@ -5,7 +5,7 @@ import msgspec
 from bodega.ledger.commands import PauseCommand, ScheduleCommand
 from bodega.ledger.live_state import LiveState
 from bodega.protocol.manifest import WorkUnit
-from bodega.protocol.steering import Directive, Steering
+from bodega.protocol.steering import MIN_LEARNING_RATE, Directive, Steering
 from bodega.protocol.steering_messages import SteeringReport
 
 
@@ -21,6 +21,13 @@ def compute_learning_rate(live: LiveState) -> float | None:
     """The result depends on the platform's `cos`, so a replica must never compute it for its state."""
     schedule = live.steering.schedule if live.steering else None
     return schedule.compute_learning_rate(live.accepted_work) if schedule else None
+
+
+def limit_stated_rate(live: LiveState, learning_rate: float) -> float:
+    """Return a member's `learning_rate`, at most the schedule's peak, or 0 if no schedule can have set it."""
+    if not (live.steering and live.steering.schedule and learning_rate >= MIN_LEARNING_RATE):
+        return 0.0
+    return min(learning_rate, max(rate for _, rate in live.steering.schedule.points))
 
 
 def create_directive(live: LiveState) -> Directive:

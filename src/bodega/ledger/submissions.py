@@ -89,16 +89,18 @@ class Submissions:
             copies = await self.incarnations.find_copies(key, copies)
         feature_error = self._features.find_error(request.features)
         if not feature_error and self._has_quorum(copies):
-            return await self._propose_update(command, request.rebased_version)
+            return await self._propose_update(command, request)
         await self._leadership.confirm_leadership()
         verdict = self._state.find_verdict(request.session_id, member_number, request.update_id)
         return verdict or feature_error or _create_quorum_error(key)
 
-    def _propose_update(self, command: commands.AcceptCommand, rebased_version: int) -> Awaitable[object]:
+    def _propose_update(self, command: commands.AcceptCommand, request: AcceptUpdate) -> Awaitable[object]:
         if not self._logs_decisions():
             return self._leadership.propose_command(commands.encode_command(command))
         log_index = self._leadership.next_index
-        command = self._decider.decide_update(command, log_index, rebased_version)
+        command = self._decider.decide_update(
+            command, log_index, request.rebased_version, request.learning_rate
+        )
         try:
             return self._leadership.propose_command(commands.encode_command(command))
         except Exception:

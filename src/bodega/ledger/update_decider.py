@@ -10,6 +10,7 @@ import msgspec
 from bodega.ledger.commands import AcceptCommand, DecidedAcceptCommand
 from bodega.ledger.outlier_rule import OutlierRule
 from bodega.ledger.state import LedgerState
+from bodega.ledger.steering import limit_stated_rate
 from bodega.ledger.update_recorder import create_update, get_update_norms
 from bodega.ledger.weight_rule import WeightRule
 from bodega.ledger.weighting import Weighting
@@ -32,7 +33,7 @@ class UpdateDecider:
         self._projection: _Projection | None = None
 
     def decide_update(
-        self, command: AcceptCommand, log_index: int, rebased_version: int = 0
+        self, command: AcceptCommand, log_index: int, rebased_version: int = 0, learning_rate: float = 0.0
     ) -> AcceptCommand:
         """Return the entry for `log_index`. Propose it without suspending, or call `cancel_proposal`."""
         state, key = self._state, (command.session_id, command.update_id)
@@ -53,6 +54,12 @@ class UpdateDecider:
         decided.sample_norm = rule.estimate_own_norm(update, base)
         norms = msgspec.structs.replace(get_update_norms(command), norm=decided.sample_norm)
         decided.outlier = self._outlier_rule.find_outlier(command.member_number, norms)
+        decided.sample_learning_rate = learning_rate = limit_stated_rate(state.live, learning_rate)
+        if decided.outlier and learning_rate:
+            reference = self._outlier_rule.compute_rate_reference(
+                command.member_number, norms.deltas, learning_rate, state.live.sample_learning_rates
+            )
+            decided.outlier = self._outlier_rule.find_outlier(command.member_number, norms, reference)
         decided.outlier = decided.outlier or self._outlier_rule.find_rms_outlier(command.norm)
         if decided.outlier is None:
             decided.weight, _ = rule.add_update(update, base)

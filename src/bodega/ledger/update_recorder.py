@@ -50,6 +50,7 @@ class UpdateRecorder:
 
     def remove_member(self, member_number: int) -> None:
         self.outliers.remove_member(member_number)
+        self._live.sample_learning_rates.pop(member_number, None)
         if self._live.rule_version >= 4:
             self._live.weighting.remove_member(member_number)
 
@@ -77,7 +78,12 @@ class UpdateRecorder:
         else:
             rule = Format4OutlierRule(self.outliers, self._element_count, self._model_norm, live.rule_version)
             outlier = rule.find_outlier(member_number, norms)
+        previous_sample = live.outliers.delta_samples.get(member_number)
         self._add_float_samples(member_number, norms)
+        if live.outliers.delta_samples.get(member_number) != previous_sample:
+            live.sample_learning_rates.pop(member_number, None)
+            if isinstance(command, DecidedAcceptCommand) and command.sample_learning_rate:
+                live.sample_learning_rates[member_number] = command.sample_learning_rate
         self.outliers.add_integer_sample(member_number, norms, live.rule_version)
         if outlier:
             refusal = Refusal(command.session_id, command.update_id, outlier)

@@ -178,6 +178,7 @@ class AcceptUpdate(LedgerRequest[Verdict]):
     rebased_version: Count = 0
     features: FeatureNames = ()  # Checked as by OpenSession, unless the update already has a verdict.
     metrics: Any = None  # See `curves.read_loss`. It has no type, so that no value makes the request invalid.
+    learning_rate: float = 0.0  # Of the task's Directive, or 0 if it had none. It scales the outlier limit.
 
 
 class AcceptMemberUpdate(LedgerRequest[Verdict]):

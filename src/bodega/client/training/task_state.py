@@ -385,6 +385,7 @@ class TaskState:
                     slack_seconds,
                     rebased_version,
                     self.records.metrics.encode_metrics() if engine.settings.report_metrics else None,
+                    self.records.learning_rate or 0.0,
                 )
         except BodegaError as error:
             if isinstance(error, AccessDeniedError) or not isinstance(error, InputError):
