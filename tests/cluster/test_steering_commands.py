@@ -62,6 +62,7 @@ def cluster(tmp_path_factory):
             options = ["--credentials", directory / f"{name}.toml", "--scorer", f"{__name__}:score_rows"]
             result = run_json_command("evaluate", path, *options, expected_exit_code=math.isnan(loss))
             assert (result["token_count"], result["is_reported"]) == (2, not math.isnan(loss))
+        run_command("backup", original.path, "--output", directory / "backups")
         assert "The run is paused" in run_command("pause", original.path).stdout
         run_command("backup", original.path, "--output", directory / "backups")
     run_command("key", "export", original.path, "--output", directory / "key")
@@ -140,3 +141,25 @@ def test_status_shows_the_pause_until_the_run_is_resumed(cluster):
         assert get_status(cluster).is_paused is False
     finally:
         bodega.RunControl(cluster.path).pause_run()
+
+
+def test_earlier_restore_point_gets_the_newest_pause(cluster, tmp_path):
+    directory = cluster.path.parent
+    options = ["--tag-key", directory / "key", "--authority", directory / "authority", "--nodes", 1]
+    options += ["--trial", "--trust-backup-members", "--restore-point", 1]
+    assert "It is paused" in run_command("restore", directory / "backups", tmp_path / "a", *options).output
+
+    control = bodega.RunControl(cluster.path)
+    schedule = control.fetch_steering().schedule
+    run_command("backup", cluster.path, "--output", tmp_path / "backups")
+    with contextlib.ExitStack() as resources:
+        resources.callback(control.set_schedule, schedule.points, cosine_decay=True)
+        control.set_schedule([(0, 1e-6)])  # Only the serving ledger has this change.
+        run_command("restore", tmp_path / "backups", tmp_path / "b", *options)
+        resources.callback(stop_cluster, ClusterDirectory(tmp_path / "b"))
+        run_command("up", tmp_path / "b", "--detach")
+        assert run_json_command("schedule", tmp_path / "b")["learning_rate"] == 1e-6
+
+
+def test_operator_log_has_the_points_of_a_schedule(cluster):
+    assert "0:0.001 1000:0.002 2500000:1e-05" in run_command("operator", "log", cluster.path).stdout

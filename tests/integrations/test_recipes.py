@@ -239,6 +239,16 @@ def test_diverged_recipe_task_is_refused_with_advice_for_recipes(monkeypatch, re
         assert train_rows()["trained_record_count"] == record_count
 
 
+def test_divergence_under_a_schedule_names_the_schedule(cluster, monkeypatch):
+    write_chats(["scheduled"])
+    monkeypatch.setattr("bodega.integrations.recipes.trainer.has_loss_risen", lambda *_: True)
+    (control := bodega.RunControl(cluster.path)).set_schedule([(0, 0.1)])
+    try:
+        assert re.search(r"bodega schedule.*learning_rate=0\.1", train_rows(expected_exit_code=2)["error"])
+    finally:
+        control.clear_schedule()
+
+
 @pytest.mark.parametrize(
     ("rises", "label_count", "is_refused"),
     [

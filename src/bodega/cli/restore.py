@@ -101,12 +101,16 @@ def restore_backup(
         machines_file = read_config_file(machines_path, MachinesFile)
         arguments |= {"machines": machines_file.machines, "settings": machines_file.settings}
     options = RestoreOptions(**arguments)
-    cluster, point, is_old_cluster_serving = restore_cluster(repository, directory, options)
+    cluster, point, is_old_cluster_serving, steering = restore_cluster(repository, directory, options)
     plan = cluster.read_config().plan
     print_progress(
         f"Restored {point.describe_cut()} into {cluster.path}, as run {plan.manifest.run_id} with "
         f"{plan.manifest.shard_count} shards."
     )
+    if steering and steering.schedule:
+        print_progress(f"Its schedule has the points {steering.schedule.points}; see `bodega schedule`.")
+    if steering and steering.is_paused:
+        print_progress("It is paused until `bodega resume`.")
     if is_old_cluster_serving and not options.is_trial:
         print_progress("The old cluster still serves. Stop it: this run gets none of its further changes.")
     if options.tag_manifest_path:

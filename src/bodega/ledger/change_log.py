@@ -23,6 +23,7 @@ from bodega.protocol.member_messages import RecordMemberNames
 from bodega.protocol.request import Request
 from bodega.protocol.revocations import MIN_NAME_ID
 from bodega.protocol.run_settings import ChangeRunSettings
+from bodega.protocol.steering_messages import SetSchedule
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.raft.interface import Leadership
 
@@ -104,6 +105,9 @@ def _describe_request(request: Request[Any], live: LiveState) -> str | None:
             if number >= MIN_NAME_ID:
                 return f"revocation_id={number}"
             return f"member={live.member_names.get(number, '')!r} member_number={number}"
+        case SetSchedule(schedule=schedule) if schedule:
+            points = " ".join(f"{token_count}:{rate:g}" for token_count, rate in schedule.points)
+            return f"has_cosine_decay={schedule.has_cosine_decay} {points=}"
         case RecordMemberNames():
             return f"count={len(request.names)} names={list(request.names.values())}"
         case MergeAccessRecords(records=records):

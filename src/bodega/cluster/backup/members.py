@@ -20,6 +20,8 @@ from bodega.cluster.planning.plan import OPERATOR
 from bodega.protocol.access_messages import Change
 from bodega.protocol.backup_messages import BackupRecord, ChangeBackupRecord
 from bodega.protocol.identity import Role
+from bodega.protocol.steering import Steering
+from bodega.protocol.steering_messages import GetSteering
 from bodega.transport.certificates import CertificateAuthority, issue_identity
 from bodega.transport.router import Router
 from bodega.transport.tls import create_runtime, split_address
@@ -51,6 +53,14 @@ async def fetch_old_changes(point: RestorePoint, authority: CertificateAuthority
     async with connect_to_old_run(point, authority) as router:
         return tuple(await fetch_changes(router))
     return ()
+
+
+async def fetch_old_steering(point: RestorePoint, authority: CertificateAuthority) -> Steering | None:
+    """Return the schedule and pause of the run that wrote `point`, or None if its ledger does not answer."""
+    async with connect_to_old_run(point, authority) as router:
+        report = await router.call_leader(GetSteering(), LEDGER_TIMEOUT_SECONDS)
+        return Steering(report.schedule, report.is_paused)
+    return None
 
 
 async def report_restored_run(point: RestorePoint, authority: CertificateAuthority, run_id: str) -> None:

@@ -37,6 +37,7 @@ from bodega.protocol.errors import InvariantError
 from bodega.protocol.exclusions import ExclusionPolicies, MemberExclusions
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
+from bodega.protocol.steering import Steering
 from bodega.protocol.tags import compute_shards, decode_tags
 from bodega.protocol.topology import LEDGER_GROUP, Membership, Topology, format_shard_group
 from bodega.raft.storage import ReplicaDirectory
@@ -84,7 +85,10 @@ class NodeDataWriter:
         self._disk = Disk()
         self._shard_slots = asyncio.Semaphore(_MAX_CONCURRENT_SHARD_COUNT)
 
-    async def write_data(self, roster: Roster, changes: tuple[Change, ...] = ()) -> None:
+    async def write_data(
+        self, roster: Roster, changes: tuple[Change, ...] = (), steering: Steering | None = None
+    ) -> None:
+        self._state.steering = steering or self._state.steering
         self._state.changes = changes or self._state.changes
         self._write_blobs()
         await self._write_ledger(roster)

@@ -22,6 +22,7 @@ from bodega.cluster.backup.members import (
     connect_to_old_run,
     fetch_old_changes,
     fetch_old_roster,
+    fetch_old_steering,
     has_successor,
     report_restored_run,
 )
@@ -42,7 +43,9 @@ from bodega.protocol.access_messages import Change
 from bodega.protocol.errors import CorruptionError, InputError, TagKeyMismatchError
 from bodega.protocol.exclusions import ExclusionPolicy, MemberExclusions
 from bodega.protocol.manifest import TagManifest, TagScheme
+from bodega.protocol.steering import Steering
 from bodega.protocol.tensors import count_tensor_bytes
+from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.config_file import read_config_file
 from bodega.tagging.keys import check_tag_key
 from bodega.tagging.quota import IMPORT_MARKER_FILE_NAME
@@ -75,6 +78,7 @@ class RestoreResult(NamedTuple):
     cluster: ClusterDirectory
     point: RestorePoint
     is_old_cluster_serving: bool
+    steering: Steering | None
 
 
 def restore_cluster(
@@ -101,16 +105,22 @@ def restore_cluster(
     roster = _merge_rosters(newest, old_roster, restored_run_ids, options)
     previous_run = ClusterDirectory(options.previous_run_path) if options.previous_run_path else None
     changes = asyncio.run(fetch_old_changes(newest, authority_file.authority)) if old_roster else ()
+    newest_state, steering = _read_newest_state(repository, newest, state), None
+    if state.cluster_version >= CLUSTER_VERSION_5:  # An earlier schedule may be what damaged the model.
+        old_steering = (
+            asyncio.run(fetch_old_steering(newest, authority_file.authority)) if old_roster else None
+        )
+        steering = old_steering or newest_state.steering or Steering()
     details = f"point_number={point.number} run_id={config.plan.manifest.run_id}"
     changes = append_change(  # Like the revocations, the change log is never rolled back.
-        changes or _read_newest_changes(repository, newest, state),
+        changes or newest_state.changes,
         Change(0, int(time.time()), OPERATOR.role, OPERATOR.name, "Restore", details),
     )
 
     def write_data() -> None:
         asyncio.run(
             NodeDataWriter(repository, point, cluster, config.plan, exclusions).write_data(
-                roster, changes=changes
+                roster, changes=changes, steering=steering
             )
         )
         write_initial_policies(
@@ -141,18 +151,16 @@ def restore_cluster(
             )
         if old_roster is not None:
             asyncio.run(report_restored_run(newest, authority_file.authority, run_id))
-    return RestoreResult(cluster, point, old_roster is not None)
+    return RestoreResult(cluster, point, old_roster is not None, steering)
 
 
-def _read_newest_changes(
-    repository: BackupRepository, newest: RestorePoint, state: LiveState
-) -> tuple[Change, ...]:
+def _read_newest_state(repository: BackupRepository, newest: RestorePoint, state: LiveState) -> LiveState:
     """Damage in the newest restore point is a reason to restore an earlier one, whose state is `state`."""
     try:
-        return repository.read_value(newest.ledger_state, LiveState).changes
+        return repository.read_value(newest.ledger_state, LiveState)
     except (InputError, CorruptionError) as error:
-        logger.warning("the change log lacks the entries after the chosen restore point: %s", error)
-        return state.changes
+        logger.warning("the change log, schedule and pause are those of the chosen restore point: %s", error)
+        return state
 
 
 def _inherit_readable_usage(
