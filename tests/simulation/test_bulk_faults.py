@@ -10,7 +10,13 @@ from bodega.protocol.tensors import decode_tensors
 from bodega.transport.bulk import channels
 from bodega.transport.tensors import download_model
 from bodega.transport.uploads import upload_blob
-from tests.simulation.test_store_scenarios import SHAPE, check_scenario, create_update, use_small_chunks
+from tests.simulation.test_store_scenarios import (
+    SHAPE,
+    check_scenario,
+    create_update,
+    import_servers,  # noqa: F401 - An autouse fixture that `use_small_chunks` needs.
+    use_small_chunks,
+)
 
 CHUNK_BYTES = 8
 
