@@ -114,3 +114,19 @@ def test_exclusions_survive_a_restore_and_gate_the_next_run(tmp_path, start_clus
     run_command("exclusions", "lift", next_path, "publisher")
     assert trainer.train_records().trained_record_count == 40
     check_model(cluster, create_texts(0, 100))
+
+
+def test_member_without_a_list_ends_the_wait(tmp_path, start_cluster):
+    first_path, next_path, publisher_path = (tmp_path / name for name in ("first", "next", "publisher.toml"))
+    run_command("init", first_path, "--nodes", 1, "--shards", 1, "--tag-scheme", "shared-key")
+    run_command("member", "add", first_path, "publisher", "--output", publisher_path, "--may-exclude")
+    start_cluster(first_path)
+    exclude_texts(publisher_path, ["a"])
+    run_command("down", first_path)
+    run_command("init", next_path, "--previous-run", first_path)
+    start_cluster(next_path)
+    run_command("refresh", "--credentials", publisher_path)
+    assert "DATA" in run_command("exclude", "--credentials", publisher_path, expected_exit_code=2).output
+    assert get_exclusion_counts(next_path) == (0, 0, 1)
+    run_command("exclude", "--credentials", publisher_path, "--complete", "--json")
+    assert get_exclusion_counts(next_path) == (0, 0, 0)

@@ -1,6 +1,7 @@
 """`bodega exclude`: a member keeps records out of training."""
 
 import asyncio
+import functools
 from pathlib import Path
 from typing import Any
 
@@ -11,7 +12,7 @@ from bodega.cli.member_options import add_source_options, credentials_option
 from bodega.cli.options import json_option, print_progress
 from bodega.cli.record_listing import iter_listed_records, print_json_report, print_text_report
 from bodega.cli.tagging import open_tagged_corpus
-from bodega.client.exclusion import exclude_tags
+from bodega.client.exclusion import complete_exclusions, exclude_tags
 from bodega.client.opening import load_credentials
 
 _STATE_NAMES = {0: "excluded", 1: "already-trained"}
@@ -23,7 +24,7 @@ _SUMMARY_FORMAT = (
 
 @click.command(name="exclude")
 @credentials_option
-@add_source_options
+@functools.partial(add_source_options, requires_data=False)
 @click.option(
     "--list",
     "listed_states",
@@ -35,7 +36,8 @@ _SUMMARY_FORMAT = (
     "--complete",
     "is_complete",
     is_flag=True,
-    help="Let a run that waits for this member start, although it excludes fewer records than before.",
+    help="Let a run that waits for this member start, although it excludes fewer records than before. "
+    "DATA may then be omitted.",
 )
 @json_option
 def exclude_records(
@@ -48,6 +50,14 @@ def exclude_records(
     claim has ended. The command is safe to repeat. Keep DATA: the next run needs it again.
     """
     member_credentials = load_credentials(credentials)
+    if not source_options["data"]:
+        if not is_complete:
+            raise click.UsageError("Missing argument 'DATA...', which only --complete makes optional.")
+        count = asyncio.run(complete_exclusions(member_credentials)).total_record_count
+        if as_json:
+            print_json_report({"total_record_count": count}, None)
+        print_progress(f"The run does not wait for this member, which has excluded {count:,} records.")
+        return
 
     async def run_exclusion() -> None:
         async with open_tagged_corpus(member_credentials, **source_options) as (member, windows):

@@ -48,10 +48,10 @@ def add_format_options(command: CommandT) -> CommandT:
     return _apply_decorators(command, decorators)
 
 
-def add_source_options(command: CommandT) -> CommandT:
+def add_source_options(command: CommandT, requires_data: bool = True) -> CommandT:
     """Add DATA... and the options that say how to read and tag it."""
     decorators = [
-        click.argument("data", nargs=-1, required=True),
+        click.argument("data", nargs=-1, required=requires_data),
         state_directory_option,
         add_format_options,
         click.option(

@@ -11,11 +11,13 @@ import numpy as np
 import numpy.typing as npt
 
 from bodega.client.connection.outage_monitor import log_outages
-from bodega.client.opening import PathArgument, load_credentials, open_member_corpus
+from bodega.client.connection.saved_topology import add_saved_addresses
+from bodega.client.opening import PathArgument, load_credentials, open_member_corpus, open_tagger
 from bodega.client.queries import ask_shards, run_query
 from bodega.client.recipe import choose_text_field
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.source import Source
+from bodega.client.state_directory import get_default_state_directory
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import QuotaExceededError
 from bodega.protocol.exclusion_messages import ExcludeTags, FinishExclusion, GetExclusionUsage, StartExclusion
@@ -77,6 +79,17 @@ async def exclude_records_async(
         log_outages(member.router, member.tagger),
     ):
         return await exclude_tags(member.router, manifest, windows, is_complete)
+
+
+async def complete_exclusions(credentials: Credentials) -> ExclusionReport:
+    """End the run's wait for this member without excluding a record."""
+    credentials = add_saved_addresses(credentials, get_default_state_directory(credentials))
+
+    async def iter_empty_window() -> AsyncIterator[TagArray]:
+        yield decode_tags(b"")
+
+    async with open_tagger(credentials, 0) as (router, tagger), log_outages(router, tagger):
+        return await exclude_tags(router, credentials.manifest, iter_empty_window(), is_complete=True)
 
 
 async def exclude_tags(

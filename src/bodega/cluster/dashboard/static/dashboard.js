@@ -95,7 +95,8 @@ function renderSnapshot({ status, progress, members, lost_leases, curves }) {
     "Updates in the model": formatCount(status.aggregated_update_count),
   };
   setChildren("figures", ...Object.entries(figures).map(([title, text]) => createCard(title, createElement("p", "figure", text))));
-  setChildren("forecast-notes", forecast ? describeForecast(forecast) : "");
+  const exclusionNote = status.awaited_excluder_count ? "Training waits for the members' exclusions; see bodega exclusions list. " : "";
+  setChildren("forecast-notes", exclusionNote + (forecast ? describeForecast(forecast) : ""));
   renderCurves(curves);
   const listPoints = (field) => samples.map((sample) => [sample.time, sample[field]]);
   setChildren("plots", ...Object.entries(SERIES).map(([field, title]) => createCard(title, createPlot(title, listPoints(field)))));
