@@ -301,6 +301,7 @@ class ShardService:
             "open_claim_count": len(state.claim_owners),
             "session_count": len(state.sessions),
             "claim_table_bytes": self._leader.claim_table.memory_bytes if self._leader else 0,
+            "done_cache_bytes": self._leader.done_cache.memory_bytes if self._leader else 0,
             "missing_filter_bytes": self._memory.count_missing_filter_bytes(),
             **self._counters,
             **{f"done_index_{name}": value for name, value in storage.done.get_metrics().items()},
