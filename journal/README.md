@@ -34,6 +34,9 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [A common batch interval](batch-interval.md)
 - [The cost of a registered tag](registration-cost.md)
 - [Watching claims without repeating them](watched-claims.md)
+- [The backlog after a failover](failover-backlog.md)
+- [Winning back the mass join](mass-join-cost.md)
+- [Why the peak rate decayed, and what `steady` costs](peak-decay.md)
 
 ## Index
 
@@ -43,6 +46,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Index: the layout of a run](index-layout.md)
 - [The index beyond memory: fewer questions first](index-beyond-memory.md)
 - [A cache of kernels that cannot go stale](kernel-cache.md)
+- [The first day: sweeping the index for many registrations at once](registration-sweep.md)
 
 ## Tags
 
@@ -118,6 +122,9 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [The store's disk path](store-disk-path.md)
 - [When a model version is due](version-cadence.md)
 - [Weights that must not change](masked-blocks.md)
+- [The cost of a model cycle in aggregators and members](aggregator-and-member-cost.md)
+- [Writing a round's state once](round-state.md)
+- [What an update costs a store](store-request-costs.md)
 
 ## Scale
 
@@ -159,6 +166,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Growth over a month](growth.md)
 - [Named operators, renewal and the replacement of keys](operator-credentials.md)
 - [The re-replication timer survives elections](replacement-timer.md)
+- [Attestations](attestations.md)
 
 ## Verification
 
