@@ -31,8 +31,10 @@ def test_statements_verify_offline_and_follow_a_restore(tmp_path, start_cluster)
     texts = [*create_texts(0, 30), "record 0"]
     data_path.write_text("".join(json.dumps({"text": text}) + "\n" for text in texts))
     state_directory, credentials = tmp_path / "state", ("--credentials", member.credentials_path)
-    attest = ("attest", *credentials, data_path, "--state-directory", state_directory, "--output")
-    run_command(*attest, data_path, expected_exit_code=2)
+    attest = ("attest", *credentials, tmp_path / "data*", "--state-directory", state_directory, "--output")
+    for outputs in [data_path], [member.credentials_path], [path, "--mapping", data_path]:
+        assert "is no earlier" in run_command(*attest, *outputs, expected_exit_code=2).stderr
+    run_command(*attest, path, "--mapping", mapping_path)  # Later commands replace both files.
     assert "permit" in run_json_command(*attest, path, "--version", 0, expected_exit_code=1)["error"]
     permit = run_command("attestation", "permit", first_path, "--version", 0).stdout.strip()
     assert run_json_command(*attest, path, "--version", 0, "--permit", permit)["absent_tag_count"] == 30

@@ -49,10 +49,6 @@ def attest_records(
     It shows that a record was in an accepted update, not that the member really trained it. Only equal
     records match: an excerpt or an edited copy of an absent record may have been trained.
     """
-    data_paths = {Path(name).resolve() for name in source_options["data"]}
-    for path in filter(None, (output, mapping)):
-        if path.resolve() in {credentials.resolve(), *data_paths}:
-            raise click.UsageError(f"--output or --mapping would overwrite the input file {path}")
     loaded = load_credentials(credentials)
 
     async def run_attestation() -> Attestation:

@@ -1,6 +1,8 @@
 """Obtains the cluster's signed statement of which records a model version contains (docs/attestations.md)."""
 
 import contextlib
+import json
+import re
 from collections.abc import AsyncIterator, Iterator, Sequence
 from pathlib import Path
 from typing import Any, BinaryIO
@@ -33,6 +35,8 @@ from bodega.transport.router import Router
 _AGGREGATION_WAIT_SECONDS = 20.0
 _MAX_ATTEMPT_COUNT = 3
 _MAPPING_CHUNK_RECORD_COUNT = 65_536
+_STATEMENT_START = rb'{"format_version":\d+,"signed":'
+_MAPPING_START = rb'{"file": ".*", "line": \d+, "tag": "[0-9a-f]{32}", "state": "\w+"}\n'
 
 
 def attest_records(
@@ -81,6 +85,9 @@ async def write_attestation(
         raise InputError("permit needs the version that it was issued for")
     if mapping is not None and Path(mapping).resolve() == Path(output).resolve():
         raise InputError(f"output and mapping are the same file, {output}")
+    _check_output_path(Path(output), _STATEMENT_START, "statement")
+    if mapping is not None:
+        _check_output_path(Path(mapping), _MAPPING_START, "mapping")
     tags = decode_tags(b"".join([window.tobytes() async for window in windows]))
     shard_count, authority = credentials.manifest.shard_count, credentials.tls.ca_certificate
     signed, batches = await fetch_statement(member.router, shard_count, tags, version, permit)
@@ -97,7 +104,8 @@ async def write_attestation(
                     {"file": name, "line": line, "tag": tags[index].tobytes().hex(), "state": states[index]}
                     for index, (name, line) in zip(indexes.tolist(), locations, strict=True)
                 ]
-                file.write(msgspec.json.Encoder().encode_lines(rows))
+                # Unlike msgspec, json escapes the surrogates of a file name that is not UTF-8.
+                file.write("".join(f"{json.dumps(row)}\n" for row in rows).encode())
     return attestation
 
 
@@ -130,6 +138,14 @@ async def fetch_statement(
         with contextlib.suppress(ConflictError):  # A new ledger leader does not know the started version.
             return await run_attempt()
     return await run_attempt()
+
+
+def _check_output_path(path: Path, start_pattern: bytes, kind: str) -> None:
+    """Only an empty file or an earlier output of the same `kind` may be replaced."""
+    if path.is_file():
+        with path.open("rb") as file:
+            if (start := file.read(65_536)) and not re.match(start_pattern, start):
+                raise InputError(f"{path} exists and is no earlier {kind}; choose another path, or delete it")
 
 
 @contextlib.contextmanager
