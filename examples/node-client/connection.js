@@ -38,7 +38,7 @@ export class Connection {
   #pendingCalls = new Map();
   #lastCallId = 0;
 
-  /** With `runId`, nothing is sent to a gateway of another run. */
+  /** Nothing is sent to a server that does not select `runId` by ALPN. */
   constructor(address, serverName, credentials, runId) {
     const separatorIndex = address.lastIndexOf(":");
     this.#socket = tls.connect({
@@ -49,11 +49,11 @@ export class Connection {
       ca: credentials.ca_certificate,
       cert: credentials.certificate,
       key: credentials.private_key,
-      ALPNProtocols: runId && [`bodega-run-${runId}`],
+      ALPNProtocols: [`bodega-run-${runId}`],
     });
     this.#socket.cork();
     this.#socket.on("secureConnect", () => {
-      if (runId && !this.#socket.alpnProtocol) {
+      if (!this.#socket.alpnProtocol) {
         const message = `${address} does not serve run ${runId}; run "bodega refresh"`;
         this.close(message, new CallError({ code: "tag_key_mismatch", message }));
       } else {

@@ -93,8 +93,7 @@ export class Router {
     const key = `${address} ${Boolean(addressee)}`;
     if (this.#connections.get(key)?.isClosed ?? true) {
       checkCertificate(this.#tlsCredentials);
-      const runId = process.role === "key-service" ? undefined : this.#runId;
-      this.#connections.set(key, new Connection(address, serverName, this.#tlsCredentials, runId));
+      this.#connections.set(key, new Connection(address, serverName, this.#tlsCredentials, this.#runId));
     }
     const timeoutSeconds = CALL_TIMEOUT_SECONDS + (request.wait_seconds ?? 0);
     const connection = this.#connections.get(key);

@@ -104,6 +104,16 @@ def test_node_client_uploads_rotated_blocks(tmp_path, start_new_cluster):
     assert counts[:-1] @ expected_counts == pytest.approx(expected_counts.sum(), rel=1e-4)
 
 
+def test_node_client_tags_in_a_run_that_follows_another(create_cluster, start_new_cluster, tmp_path):
+    model_path = tmp_path / "initial.safetensors"
+    safetensors.numpy.save_file({"counts": np.zeros(COUNTER_COUNT, np.int64)}, model_path)
+    options = {"model_path": model_path, "aggregation": Aggregation.SUM, "node_count": 1}
+    cluster = start_new_cluster(previous_run_path=create_cluster(**options).path, **options)
+    with start_node_client(cluster, "node", format_lines(create_texts(range(10)))) as process:
+        wait_for_counts(process)
+    check_model(cluster, 10)
+
+
 def test_node_and_python_clients_train_overlapping_records_once(cluster):
     # The Node.js client's records are in NFD, and it has 50 of them twice.
     lines = format_lines(create_texts([*range(100, 500), *range(100, 150)], accent="e\u0301"))
