@@ -45,6 +45,12 @@ also adds a reservation id, and a replacement skips and revokes the reserved ver
 
 A replacement has two requests. With one, a client that crashed before it saved the certificate could not connect to ask again. `bodega refresh` repeats the second, which repairs a restored ledger that lacks it.
 
+`operator revoke` first covered only the versions up to the listed one. Revocation ids reach the next run by more paths than records do, so after a rotation the listed version could be revoked already, and the command
+did nothing. It now also covers the first version that is not revoked, as `member revoke` does with generations and `member reissue` with epochs. With complete ids, no other version can be valid.
+Always revoking 16 versions would not help where ids are lost: the lost rotation would have skipped 16 too.
+
+The records were missing because a named operator's changes bypass `members.toml`, and `--previous-run` read only revocation ids from a stopped cluster. It now reads the checkpoint and log of each local ledger replica.
+
 ## The change log
 
 Logging in each handler would be forgotten by the next handler, and a separate Raft entry could commit without its change. The leader instead wraps every command that is proposed during an operator's request.

@@ -396,3 +396,27 @@ def test_operators_revocations_and_the_log_survive_the_restore_of_an_earlier_poi
         train_texts(restored, "new", ["a"], add_holder("member", paths["kept"], "new"))
     finally:
         stop_cluster(restored)
+
+
+def test_the_next_run_lists_and_revokes_what_a_named_operator_added(start_new_cluster, add_holder, tmp_path):
+    cluster, next_run = start_new_cluster(node_count=1), ClusterDirectory(tmp_path / "next")
+    path = add_holder("operator", cluster.path, "admin")
+    add_holder("operator", cluster.path, "rotated")
+    stale_access = cluster.read_roster().access
+    run_command("operator", "revoke", path, "rotated")
+    rotated_path = add_holder("operator", path, "rotated")
+    add_holder("member", path, "library")
+    expected_number = read_member(path, "library")["number"]
+    stop_cluster(cluster)
+    run_command("init", next_run.path, "--previous-run", cluster.path)
+    assert next_run.get_member("library").number == expected_number
+    assert next_run.read_roster().access.find_operator("rotated").key_version == 1
+
+    # If the ledger's data is lost, only the revocation ids reach the next run.
+    next_run.update_roster(lambda roster: replace(roster, access=stale_access))
+    try:
+        run_command("up", next_run.path, "--detach")
+        run_command("operator", "revoke", next_run.path, "rotated")
+        assert "has been revoked" in read_refusal("operator", "refresh", rotated_path)
+    finally:
+        stop_cluster(next_run)

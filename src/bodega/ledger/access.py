@@ -80,7 +80,9 @@ class AccessControl:
                     "pass --unlisted for one that was added after a restored backup"
                 )
             if listed:
-                await self._revoke_key_versions(listed.peer, listed.key_version + 1)
+                # An earlier run may have issued the current key version without passing on its record.
+                current = revocations.find_current_key(listed.peer, self._revocation_ids)
+                await self._revoke_key_versions(current, max(listed.key_version, current.key_version) + 1)
             if request.is_unlisted:
                 subject = revocations.find_current_key(
                     Peer(Role.OPERATOR, request.name), self._revocation_ids

@@ -2,11 +2,13 @@
 
 import contextlib
 import enum
+import functools
 import shlex
 from pathlib import Path
 
 import msgspec
 
+from bodega.cluster.access.roster import Roster
 from bodega.cluster.access.roster_exchange import (
     LEDGER_TIMEOUT_SECONDS,
     LEDGER_UNAVAILABLE_ERRORS,
@@ -14,9 +16,10 @@ from bodega.cluster.access.roster_exchange import (
     get_tolerated_errors,
     pull_roster,
 )
+from bodega.cluster.access.stored_roster import read_stored_roster
 from bodega.cluster.directory import ClusterDirectory
 from bodega.node.control import load_control_state
-from bodega.node.layout import get_config_path, get_control_path
+from bodega.node.layout import GROUPS_DIRECTORY_NAME, get_config_path, get_control_path, get_data_directory
 from bodega.node.status_poll import StatusPoll
 from bodega.node.supervisor import update_node_config
 from bodega.protocol.config import Credentials, NodeConfig
@@ -27,7 +30,9 @@ from bodega.protocol.errors import (
     OutcomeUnknownError,
 )
 from bodega.protocol.topology import LEDGER_GROUP
+from bodega.raft.storage import ReplicaDirectory
 from bodega.runtime.config_file import read_config_file
+from bodega.runtime.disk import Disk
 from bodega.transport.key_bindings import read_member_number
 
 
@@ -115,6 +120,11 @@ async def collect_revocations(cluster: ClusterDirectory) -> bool:
             await pull_roster(cluster, router)
             await router.refresh_topology()  # Another copy of the directory may have changed the nodes too.
         return True
+    for name in topology.get_group_hosts(LEDGER_GROUP):  # Named operators' changes bypass members.toml.
+        data_path = get_data_directory(cluster.get_node_directory(topology.processes[name].node), name)
+        if (replica_path := data_path / GROUPS_DIRECTORY_NAME / LEDGER_GROUP).exists():
+            stored_roster = await read_stored_roster(ReplicaDirectory(Disk(), replica_path))
+            cluster.update_roster(functools.partial(Roster.merge_roster, other=stored_roster))
     return all(cluster.is_local(topology.processes[name]) for name in topology.replicas[LEDGER_GROUP])
 
 
