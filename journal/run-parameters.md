@@ -61,7 +61,7 @@ The evidence above is gathered once, at the start, when an idle cluster has none
 
 While a host of the ledger answers with 0.4.0:
 
-- An upgraded replica leads only if no such voter is ready. One that never leads would stop the ledger when the last of them is down.
+- An upgraded minority leads only if no such voter is ready. One that never leads would stop the ledger when the last of them is down.
 - It compares its state with the summary every 2 s. A summary has no log index, so it must equal the state after one of the entries around the request.
 - It checkpoints 16 times less often, so that a refusal almost never follows a checkpoint with the wrong value.
 - Registries, stores and aggregators compare `aggregation`, `work_unit`, the download encoding and the schema's size with the newest update and version. An aggregator also compares the schema with its
@@ -121,10 +121,27 @@ The cost: such a gateway answers only while it knows a leader of the ledger. Wit
 Two gaps of an upgrade of all servers at once are closed too. A shard's checkpoint has the position of its last batch, so a compacted log still gives evidence.
 And if no host of the ledger has a shard, those hosts first ask a majority of the first shard's hosts for their positions.
 
+## A process of 0.4.0 restarts with an edited file
+
+I had listed this as impossible to refuse, because no code of this release runs in that process. That was wrong: the other servers decide whether it leads. With two of three servers upgraded and a lease of 5 s on the third,
+both handed the leadership to it, exited at the first session, and blamed their own files. `status` blamed `cluster.toml`, and overwrote `gateway-parameters`.
+
+| Program | Result |
+|---|---|
+| The upgraded majority ignores the difference. | Its state diverges from the leader's, and the next election loses updates. |
+| It never votes for 0.4.0. | The ledger stalls if one upgraded host is down and the other has the shorter log. |
+| It drops a pre-vote request only if its own log is as long. | A restarted leader often has the longest log. I blamed a failed test on that, but its cause was the poll interval below. |
+| **It caps that host's readiness, and drops its pre-vote requests for four election timeouts.** | Chosen. Raft tolerates both. An election that only 0.4.0 can win takes that much longer. |
+
+`status` now names a gateway that differs from both `cluster.toml` and the saved copy, and keeps the copy.
+
+## What remains of K268
+
+- The edited host still leads if 0.4.0 has the majority, if no upgraded host can win an election, or if a stopping leader has no other successor. Upgraded followers then exit, and name the leader as a possible cause.
+- A host learns of the upgraded majority at its next poll, about 2 s later. One with a record no longer polls, so it does not demote a server that goes back to 0.4.0 with an edit.
+- All servers are stopped, every file is edited, and the edit changes no event that a shard or a later entry confirms. It is accepted, although a saved `gateway-parameters` could show it.
+
 ## Edits that no program can refuse
 
-**All servers are stopped, every file is edited, and the edit changes no event that a shard or a later entry confirms.** 0.4.0 accepts an edit of all files after `init`, and such a cluster must upgrade.
+Only the last case, and only if `status` of this release never ran before the edit. 0.4.0 accepts an edit of all files after `init`, and such a cluster must upgrade.
 Both clusters have the same files, data that 0.4.0 could have written with the new value, and no process with the old one. So both start, and all replicas use one value from then on.
-A saved `gateway-parameters` does not tell them apart, because 0.4.0 may have been restarted with the edit since.
-
-**A process of 0.4.0 restarts with an edited file.** It applies the edit, and no code of this release runs in it.

@@ -22,6 +22,7 @@ from bodega.protocol.bulk_messages import IssueBulkTicket
 from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError, OutcomeUnknownError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.process_messages import GetTopology
+from bodega.protocol.revocations import is_key_revoked
 from bodega.protocol.store_messages import ReadChunk
 from bodega.transport.certificates import (
     encode_private_key,
@@ -269,6 +270,14 @@ def test_the_ledger_signs_only_for_the_holder_of_the_certificate_and_the_key(clu
     ]:
         with pytest.raises(AccessDeniedError, match=message):
             call_process(cluster, own, GATEWAY, request)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K274: it needs --unlisted")
+def test_a_revocation_covers_a_key_rotation_that_a_restore_has_lost(cluster, add_holder):
+    add_holder("operator", cluster.path, "forgotten")
+    run_command("operator", "revoke", cluster.path, "forgotten")
+    rotated_key = Peer(Role.OPERATOR, "forgotten", key_version=1)
+    assert is_key_revoked(rotated_key, cluster.read_roster().revoked_name_ids)
 
 
 def test_a_node_outside_of_the_topology_does_not_renew(cluster):

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from bodega.cluster.planning.settings import SETTINGS_TYPES
 from bodega.node import layout
 from bodega.node.model_evidence import check_run_results
+from bodega.node.parameter_check import ParameterCheck
 from bodega.node.parameter_record import RECORD_FILE_NAME
 from bodega.protocol.anchors import StoredSlice
 from bodega.protocol.config import NodeConfig
@@ -330,6 +331,62 @@ def test_an_edited_replica_that_is_elected_grants_no_wrong_lease():
     leases = set()
     check_scenario(elect_edited_replica, cluster_version=4)
     assert leases == {4.0}
+
+
+@pytest.mark.parametrize(
+    ("earlier_indexes", "kills_leader"),
+    [
+        ([0], False),  # The preferred leader.
+        ([0], True),
+        ([2], False),
+        pytest.param([0, 1], False, marks=pytest.mark.xfail(strict=True, reason="K268: 0.4.0 is a majority")),
+    ],
+)
+def test_an_edited_host_of_the_previous_release_does_not_lead(earlier_indexes, kills_leader, monkeypatch):
+    earlier_names = set()
+
+    class MixedParameterCheck(ParameterCheck):
+        """On the hosts in `earlier_names`, it accepts any file and reports nothing, as release 0.4.0 does."""
+
+        async def check_before_start(self):
+            if self._context.process_name in earlier_names:
+                return self._accept_parameters()
+            return await super().check_before_start()
+
+        async def check_until_recorded(self, registry):
+            if self._context.process_name not in earlier_names:
+                await super().check_until_recorded(registry)
+
+        async def get_report(self, peer, request):
+            if self._context.process_name in earlier_names:
+                raise InputError("malformed request")
+            return await super().get_report(peer, request)
+
+    async def edit_earlier_host(cluster):
+        hosts = get_replicas(cluster, LEDGER_GROUP)
+        earlier = [hosts[index] for index in earlier_indexes]
+        earlier_names.update(host.name for host in earlier)
+        upgraded = [host for host in hosts if host not in earlier]
+        remove_local_evidence(hosts)
+        assert await restart_servers(cluster, hosts, wait_seconds=10) == {}
+        assert await send_cluster_file(cluster, upgraded[0], upgraded[0].config) == ""
+        await cluster.wait_until(lambda: all(host.server.registry.get_ledger() for host in hosts), 20)
+        await asyncio.sleep(3)  # Each host polls its peers every 2 s.
+        await restart_servers(cluster, earlier[:1], edit_lease(2.0), 15)
+        assert cluster.find_leader(LEDGER_GROUP) in upgraded
+        if kills_leader:
+            (leader := cluster.find_leader(LEDGER_GROUP)).kill()
+            await asyncio.sleep(20)
+            assert cluster.find_leader(LEDGER_GROUP) in upgraded
+            leader.start()
+        start_load(cluster, seconds=2)
+        await asyncio.sleep(5)
+        assert not any(host.main_task.done() for host in upgraded)
+        earlier_names.clear()
+        assert await restart_servers(cluster, earlier) == {}
+
+    monkeypatch.setattr("bodega.node.server.ParameterCheck", MixedParameterCheck)
+    check_scenario(edit_earlier_host, settings=NO_CHECKPOINTS, cluster_version=4)
 
 
 def test_an_edited_progress_timeout_is_refused_before_it_expires_a_session():

@@ -52,6 +52,10 @@ def test_the_edit_is_refused_and_the_settings_command_replaces_it(tmp_path):
             path.write_text(text)
         mixed.start_node("server-1", CURRENT_PYTHON)
         mixed.wait_until_healthy()
+        with edit_lease(paths[1], lease_seconds=5.0):
+            mixed.stop_node("server-1")
+            mixed.start_node("server-1", PREVIOUS_PYTHON)
+            wait_for_problem("server-1-gateway has manifest.lease_seconds=5.0")
         mixed.replace_release("server-1", PREVIOUS_PYTHON)
         for node in mixed.nodes:
             mixed.replace_release(node, CURRENT_PYTHON)

@@ -36,6 +36,12 @@ class _ClusterFile(msgspec.Struct):
 
 async def fetch_original_parameters(cluster_path: Path, topology: Topology) -> RunParameters | None:
     """Return the parameters of such a gateway, or else their saved copy, if there is one."""
+    parameters = await fetch_gateway_parameters(cluster_path, topology)
+    return next(iter(parameters.values()), None) or read_record(cluster_path, GATEWAY_COPY_FILE_NAME)
+
+
+async def fetch_gateway_parameters(cluster_path: Path, topology: Topology) -> dict[str, RunParameters]:
+    """Return the parameters of each gateway of release 0.4.0 that answers, by process name."""
     authority = read_config_file(cluster_path / CLUSTER_CONFIG_FILE_NAME, _ClusterFile).authority
     runtime = create_runtime(issue_identity(authority, _APPLICANT, _VALIDITY), Role.OPERATOR)  # No proxy.
     router, names = Router(runtime, topology), topology.get_process_names(ProcessRole.GATEWAY)
@@ -49,7 +55,8 @@ async def fetch_original_parameters(cluster_path: Path, topology: Topology) -> R
         descriptions = await asyncio.gather(*map(fetch_description, names))
     finally:
         await router.close()
-    for description in descriptions:
-        if description and not description.unix_time:  # Later releases send their time.
-            return RunParameters(description.manifest)
-    return read_record(cluster_path, GATEWAY_COPY_FILE_NAME)
+    return {
+        name: RunParameters(description.manifest)
+        for name, description in zip(names, descriptions, strict=True)
+        if description and not description.unix_time  # Later releases send their time.
+    }

@@ -33,7 +33,9 @@ async def check_newest_results(context: ServiceContext) -> bool:
     return True
 
 
-async def check_ledger_replica(context: ServiceContext, ledger: "LedgerService") -> None:
+async def check_ledger_replica(
+    context: ServiceContext, ledger: "LedgerService", leader_name: str | None
+) -> None:
     """Compare a follower with its leader, unless it does not catch up within LEADER_TIMEOUT_SECONDS."""
     difference, manifest = None, context.config.manifest
     with contextlib.suppress(BodegaError, TimeoutError), ledger.start_comparison() as comparison:
@@ -47,5 +49,6 @@ async def check_ledger_replica(context: ServiceContext, ledger: "LedgerService")
         raise create_mismatch_error(
             get_config_path(context.node_directory),
             f"{manifest.lease_seconds=}, {manifest.progress_timeout_seconds=} and "
-            f"{manifest.initial_model_norm=}, with which the ledger computes {difference}",
+            f"{manifest.initial_model_norm=}, with which the ledger computes {difference} "
+            f"(the edit may be on the node of the ledger's leader, {leader_name})",
         )

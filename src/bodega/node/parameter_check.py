@@ -10,7 +10,8 @@ Two cases also need a comparison with cluster.toml, whose values `bodega status`
 registry that only hosts with release 0.4.0 would admit, and hosts that agree but cannot verify their replay.
 In the first case, whoever reads cluster.toml first compares it with a gateway of release 0.4.0.
 
-While a host has release 0.4.0, the others leave the ledger's leadership to it, and compare their results.
+An upgraded minority leaves the ledger's leadership to a host of release 0.4.0, and compares its results. An
+upgraded majority keeps the leadership, because release 0.4.0 applies an edited file at any restart.
 """
 
 import asyncio
@@ -73,6 +74,7 @@ class ParameterCheck:
         self._matches_cluster_file = self._is_operator_confirmed = self._is_replay_verified = False
         self._shard_positions: list[ShardPosition] = []
         self._has_earlier_peer = context.has_earlier_peer
+        self._last_answers: dict[str, ParameterReport | None] = {}  # Also of hosts that are down now.
         record = read_record(context.data_directory)
         has_run_data = role in (ProcessRole.REGISTRY, ProcessRole.STORE)
         if record and not has_run_data and record.manifest.run_id != self._parameters.manifest.run_id:
@@ -104,7 +106,9 @@ class ParameterCheck:
         while not self._is_recorded:
             await self._compare_with_peers(has_checked_data=True)
             if registry and self._has_earlier_peer.is_set() and (ledger := registry.get_ledger()):
-                await _import_check("leader_evidence:check_ledger_replica")(self._context, ledger)
+                await _import_check("leader_evidence:check_ledger_replica")(
+                    self._context, ledger, registry.host.get_leader(LEDGER_GROUP)
+                )
             await asyncio.sleep(_RUNNING_POLL_SECONDS if self._accepted.is_set() else _STARTING_POLL_SECONDS)
 
     async def get_report(self, peer: Peer, request: GetRunParameters) -> ParameterReport:
@@ -197,6 +201,8 @@ class ParameterCheck:
             ):
                 hint = "" if reports[name].is_recorded else f" (the edit may be on the node of {name})"
                 raise create_mismatch_error(self._path, text + hint)
+        self._last_answers |= answers | reports
+        self._demote_earlier_hosts()
         is_unanimous = len(agreeing) == len(hosts)
         is_verified = any(report.is_verified for report in agreeing)
         if is_confirmed or (has_checked_data and is_unanimous and is_verified):
@@ -209,6 +215,18 @@ class ParameterCheck:
                 self._accept_parameters()
             elif has_earlier_peer or is_unanimous:
                 self._log_wait()
+
+    def _demote_earlier_hosts(self) -> None:
+        hosts = self._context.router.topology.get_group_hosts(LEDGER_GROUP)
+        answers = {name: report for name, report in self._last_answers.items() if name in hosts}
+        agreeing = [
+            report
+            for name, report in answers.items()
+            if report and not describe_differences(self._parameters, report.parameters, name)
+        ]
+        self._context.demoted_ledger_hosts.clear()
+        if 2 * len(agreeing) > len(hosts) and any(report.is_accepted for report in agreeing):
+            self._context.demoted_ledger_hosts.update(name for name in answers if answers[name] is None)
 
     async def _check_original_manifest(self) -> bool:
         """Return whether the service may start beside hosts of release 0.4.0."""
@@ -264,6 +282,7 @@ class ParameterCheck:
     async def _record_parameters(self) -> None:
         self._is_recorded = True
         self._has_earlier_peer.clear()
+        self._context.demoted_ledger_hosts.clear()
         self._accept_parameters()
         await self._save_parameters(RECORD_FILE_NAME)
 

@@ -54,6 +54,8 @@ class ServiceContext:
     parameters_accepted: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
     # Set while they are not recorded, and a host of the ledger answers with release 0.4.0.
     has_earlier_peer: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
+    # Those hosts, once a majority of the ledger's hosts has this release and equal, accepted parameters.
+    demoted_ledger_hosts: set[str] = dataclasses.field(default_factory=set)
     gateway_contact: GatewayContact = dataclasses.field(default_factory=GatewayContact)
     control: ControlView = dataclasses.field(default_factory=ControlView)
 

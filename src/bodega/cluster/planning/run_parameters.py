@@ -7,7 +7,7 @@ import msgspec
 
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.diagnosis import Problem
-from bodega.node.gateway_evidence import GATEWAY_SOURCE, fetch_original_parameters
+from bodega.node.gateway_evidence import GATEWAY_SOURCE, fetch_gateway_parameters
 from bodega.node.parameter_record import GATEWAY_COPY_FILE_NAME, read_record, write_record
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import BodegaError
@@ -24,6 +24,7 @@ from bodega.protocol.versions import CLUSTER_VERSION_4
 from bodega.transport.router import Router
 
 _TIMEOUT_SECONDS = 1.5
+_REVERT_ADVICE = "Revert the edit, and restart that node."
 _UNKNOWN_PARAMETERS_PROBLEM = Problem(
     f"Upgraded processes wait until {GATEWAY_SOURCE} has reported the run parameters.",
     "Start one. Or, if no file was edited, run `bodega node confirm-config NODE_DIR` on an upgraded host of "
@@ -40,7 +41,11 @@ async def compare_cluster_file(cluster: ClusterDirectory, router: Router, poll: 
     if not cluster.is_directory:  # An operator's file lacks the receipt key, so it cannot confirm a start.
         names = []
     elif _may_have_earlier_host(cluster, router, poll):
-        original = await fetch_original_parameters(cluster.path, router.topology)
+        gateways = await fetch_gateway_parameters(cluster.path, router.topology)
+        saved = read_record(cluster.path, GATEWAY_COPY_FILE_NAME)
+        if saved and (problem := _find_edited_gateway(cluster, saved, gateways)):
+            return problem
+        original = next(iter(gateways.values()), saved)
         if original and (problem := _compare_with_gateway(cluster, router, original)):
             return problem
         if original is None and names:
@@ -66,6 +71,19 @@ def _may_have_earlier_host(cluster: ClusterDirectory, router: Router, poll: Stat
     return any(status is None or _has_earlier_release(status) for status in statuses)
 
 
+def _find_edited_gateway(
+    cluster: ClusterDirectory, saved: RunParameters, gateways: dict[str, RunParameters]
+) -> Problem | None:
+    """Report a gateway whose parameters differ from both cluster.toml and the `saved` copy."""
+    source = str(cluster.config_path)
+    if describe_differences(saved, compute_run_parameters(cluster.read_config().plan), source):
+        return None
+    for name, parameters in gateways.items():
+        if differences := describe_differences(parameters, saved, source):
+            return Problem(f"{name} has {differences}.", _REVERT_ADVICE)
+    return None
+
+
 def _compare_with_gateway(
     cluster: ClusterDirectory, router: Router, original: RunParameters
 ) -> Problem | None:
@@ -82,7 +100,7 @@ async def _compare_with_process(cluster: ClusterDirectory, router: Router, name:
     request = CompareClusterFile(compute_run_parameters(cluster.read_config().plan))
     with contextlib.suppress(BodegaError):
         if differences := await router.call_process(name, request, _TIMEOUT_SECONDS):
-            return Problem(f"{name} has {differences}.", "Revert the edit, and restart that node.")
+            return Problem(f"{name} has {differences}.", _REVERT_ADVICE)
     return None
 
 
