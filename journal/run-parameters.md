@@ -139,7 +139,7 @@ both handed the leadership to it, exited at the first session, and blamed their 
 
 - The edited host still leads if 0.4.0 has the majority, if no upgraded host can win an election, or if a stopping leader has no other successor. Upgraded followers then exit, and name the leader as a possible cause.
 - A host learns of the upgraded majority at its next poll, about 2 s later. One with a record no longer polls, so it does not demote a server that goes back to 0.4.0 with an edit.
-- All servers are stopped, every file is edited, and the edit changes no event that a shard or a later entry confirms. It is accepted, although a saved `gateway-parameters` could show it.
+- All servers are stopped, every file is edited, and the edit changes no event that a shard or a later entry confirms. A node below `cluster.toml` refuses it if `gateway-parameters` differs. Nodes on other machines cannot read that file, and accept it.
 
 ## Edits that no program can refuse
 

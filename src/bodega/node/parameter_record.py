@@ -77,6 +77,10 @@ def check_other_files(node_directory: Path, parameters: RunParameters) -> bool:
     if plan is None or plan.manifest.run_id != parameters.manifest.run_id:
         return False
     check_run_parameters(path, parameters, compute_run_parameters(plan), str(cluster_path))
+    copy_path = cluster_path.with_name(GATEWAY_COPY_FILE_NAME)
+    if not read_record(cluster_path.parent) and (saved := read_record(copy_path.parent, copy_path.name)):
+        source = f"{copy_path} (delete it only if release 0.4.0 has served with the new value)"
+        check_run_parameters(path, parameters, saved, source)
     return True
 
 
