@@ -21,3 +21,8 @@ def test_random_faults(seed):
 
 def test_seed_determines_the_run():
     assert run_seed(20) == run_seed(20)
+
+
+@pytest.mark.xfail(run=False, reason="K280: the scenario runs until its timeout of 1,200 virtual seconds")
+def test_scenario_ends_while_the_ledger_has_no_leader():
+    assert run_seed(73).failures == []
