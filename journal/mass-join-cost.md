@@ -41,3 +41,8 @@ Nearly half of the crowd's cost is the fixed cost of its small requests and its 
 
 - **One request for all shards of a process** would save an estimated 0.2. One shard without a quorum would then delay the others, and corpora of the target's size gain nothing.
 - **Logging 8 bytes per tag** would save an estimated tenth. The folded word depends on the index's seed, so the log would depend on a replica's files.
+
+## On nine idle cores
+
+`mass_join.py` with 800 members and 120 million tags took 6.2, 7.1 and 7.1 million tags/s, alternating with 4.5, 4.4 and 4.6 for 0.4.0. That is 1.56 times, against a goal of 2.7.
+Server CPU-s per million fell from 1.72-1.76 to 1.12-1.25, nearly all of it in the registries.

@@ -79,3 +79,9 @@ No function dominates. Most requests are now reads of one slice, by members and 
 
 `store_faults.py` lost no update in two runs. Acceptances paused for at most 1.3 s, but for 4.4 s during one pause of a store. Five further pauses took 0.3 to 1.1 s.
 That pause follows the restart of another store, which was still loading 3 s before it in the second run; the slow run was not traced.
+
+## On 32 idle cores
+
+With the aggregators' changes, three alternating runs took 11.5, 9.6 and 9.6 server CPU-ms per million parameters, against 31.6, 28.3 and 26.9 for 0.4.0. Before both sets of changes it was 13.9.
+Six busy cores of another machine gave 5.7, and eight of the idle machine 8.5, so neither predicts the other, and the core count explains little of the difference. Its cause is not traced.
+One `vmstat` sample showed 46% I/O wait at 260 MB/s of writes, so the disk may bound the rate of 855 million parameters/s. `perf` raised that run's cost to 13.9, and its own polling led the profile.
