@@ -234,7 +234,8 @@ async def test_task_draws_on_the_whole_source_and_is_ascending_without_shuffling
         assert min(max(indexes) - min(indexes) for indexes in batches) > 4000
     else:
         record_indexes = [index for indexes in batches for index in indexes]
-        assert record_indexes == sorted(record_indexes)
+        assert record_indexes == sorted(set(record_indexes))
+        assert len(record_indexes) == 1000
         assert record_indexes[-1] - record_indexes[0] > 4000
 
 

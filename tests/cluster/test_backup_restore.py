@@ -317,6 +317,7 @@ def test_damaged_foreign_and_interrupted_backups(start_new_cluster, tmp_path, mo
     with monkeypatch.context() as patch:
         patch.setattr(BackupRepository, "write_point", fail_write)
         run_command("backup", cluster.path, "--output", backup_path, "--keep", 1, expected_exit_code=1)
+    run_command("backups", "verify", backup_path)
     run_command("backups", "prune", backup_path, "--keep", 1)
     run_command("backups", "verify", backup_path)
     assert {path: path.read_bytes() for path in contents} == contents

@@ -82,16 +82,23 @@ def test_error_of_heavy_tails_equals_that_of_a_normal_distribution(bit_count, is
 
 
 @pytest.mark.parametrize(
-    ("bit_count", "nonzero_count", "max_error"),
-    [(1, 256, 0.03), (2, 256, 0.015), (1, 2, 0.07), (2, 2, 0.07), (3, 2, 0.035)],
+    ("bit_count", "large_count", "other_value", "max_error"),
+    [
+        (1, 256, 0, 0.03),
+        (2, 256, 0, 0.015),
+        (1, 2, 0, 0.07),
+        (2, 2, 1e-30, 0.035),
+        (2, 2, 0, 0.07),
+        (3, 2, 0, 0.035),
+    ],
 )
-def test_unbiased_errors_average_out_over_seeds(bit_count, nonzero_count, max_error):
+def test_unbiased_errors_average_out_over_seeds(bit_count, large_count, other_value, max_error):
     """Two nearly equal values rotate to points of a coarse lattice, which leaves a small bias.
 
-    Their block is masked, so its levels have one bit less.
+    With `other_value=0` their block is masked, so its levels have one bit less.
     """
-    values = np.zeros(256, np.float32)
-    values[:nonzero_count] = create_values(nonzero_count)
+    values = np.full(256, other_value, np.float32)
+    values[:large_count] = create_values(large_count)
     seeds = [index.to_bytes(2) for index in range(1000)]
     decoded = [
         decode_values(encode_blocks(values, bit_count, seed, is_unbiased=True), 256, seed) for seed in seeds

@@ -78,6 +78,19 @@ def test_any_range_is_read_and_verified(tmp_path, is_restarted):
         assert (data and bytes(data)) == (None if is_corrupt else DATA[start:stop])
 
 
+@pytest.mark.parametrize("byte_count", [1000, 2 * MAX_BLOB_CHUNK_BYTES])
+def test_copy_that_skips_validation_is_refused_if_its_digest_differs(tmp_path, byte_count):
+    async def write_other_bytes():
+        storage = blob_storage.BlobStorage(tmp_path, Disk(), {}, StoreSettings())
+        await storage.load_files()
+        info = replace(INFO, digest=hash_blob(DATA[:byte_count]), byte_count=byte_count)
+        with pytest.raises(InputError, match="has digest"):
+            await storage.write_chunk(info, 0, DATA[1 : byte_count + 1], 0, rules=None)
+        assert not storage.index.blobs
+
+    asyncio.run(write_other_bytes())
+
+
 def test_requests_over_tls_have_one_chunk_and_a_third_copy_has_the_norms(tmp_path, monkeypatch):
     upload_chunk, request_sizes = UploadReceiver.upload_chunk, []
 
