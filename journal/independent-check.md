@@ -429,3 +429,11 @@ Before 996f28d, batches of 250 or 300 seeds that had not ended in time were stop
 
 Left out: a destroyed server and healing, clock skew, captured traffic, int8, the ratio limit on outliers, and a join that lasts for hours. The crowd brought ready tags, so
 the key service was never saturated. The final source was not run with 80 ms between the servers.
+
+## A wrong limit on the bias of one upload
+
+One run reported a biased upload: the mean of one value's 250,000 copies was off by 0.0204 of the delta's root mean square, against a limit of 0.02. That limit assumed independent blocks, but all blocks of an upload share their inner signs.
+Over 60,000 seeds, the same delta had a mean error below 0.00005, so the encoder is unbiased. Over 200,000 random deltas, 0.8% exceeded 0.02 and the largest error was 0.058, so a run of 100 updates would often fail.
+
+Three limits replace it. An upload's scale must be right within 0.001, where the old limit allowed about 0.01. The mean error over 100 uploads must be below 0.004, instead of 0.02.
+One value of one upload may be off by 0.08, which is wider. Inner signs per block should remove the heavy tails, but change the format; that was not tried.

@@ -145,6 +145,14 @@ def scale_upload(name: str, factor: float, history: History) -> None:
     upload[name] = (np.frombuffer(upload[name], np.float32) * np.float32(factor)).tobytes()
 
 
+def shift_uploads(history: History) -> None:
+    """Add 1% of its root mean square to every upload."""
+    for update_id in history.accepted:
+        upload = history.updates[update_id].upload
+        copies = np.frombuffer(upload["copies"], np.float32)
+        upload["copies"] = (copies + np.sqrt(np.square(copies).mean()) / 100).astype(np.float32).tobytes()
+
+
 def resend_without_verdict(history: History) -> None:
     """An accepted update was first sent under another session, which never got its verdict."""
     stream, event = next(
@@ -199,7 +207,8 @@ MEAN_MUTATIONS = {
     ),
     "Mean: an update's work is not its tokens": partial(set_first_entry, "work", 1),
     "Mean: the quantization error is too large": partial(scale_upload, "deviations", 1.2),
-    "Mean: quantization is biased": partial(scale_upload, "copies", 0.97),
+    "Mean: quantization is biased": partial(scale_upload, "copies", 0.997),
+    "Mean: quantization errors accumulate": shift_uploads,
     "P1: the final model differs in copies": round_export,
     "P1: the final model differs in record_sum": aggregate_update_twice,
     "P1: a loaded model differs in copies": partial(scale_upload, "copies", 0.5),

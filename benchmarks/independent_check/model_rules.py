@@ -23,7 +23,11 @@ OPTIMUM_TOLERANCE = 0.5  # Five standard deviations of one member's noise.
 BF16_RELATIVE_ERROR = 2**-8
 # The next two are relative to the root mean square of the quantized values.
 MAX_QUANTIZATION_ERROR = 0.39  # The standard deviation of 2 bits with an unbiased scale is 0.367.
-BIAS_TOLERANCE = 0.02  # Seven standard errors of the copies' mean. The least-error scale would give 0.12.
+BIAS_TOLERANCE = 0.02  # Five standard errors of the copies' mean.
+# One upload's blocks share their inner signs, so that mean's error has heavy tails: 0.058 in 200,000 seeds.
+MAX_MEAN_ERROR = 0.08
+MAX_SCALE_ERROR = 1e-3  # An upload's error is orthogonal to its delta. The least-error scale would give 0.12.
+MAX_POOLED_ERROR = 0.04  # Ten standard errors of the sum over n uploads, divided by the square root of n.
 MAX_DIFFERENCE_ERROR = 0.21  # Like MAX_QUANTIZATION_ERROR, for the 3 bits of a version's difference: 0.197.
 WORK_RELATIVE_ERROR = 1 / 16
 MAX_LATENESS_DIVISOR = 21  # docs/operator-guide.md
@@ -111,7 +115,7 @@ def compute_difference_tolerances(history: History, models: list[dict]) -> list[
 def find_upload_errors(history: History) -> Iterator[tuple[str, str]]:
     """Compare the quantized values that each accepted update sent with its trainer's delta."""
     models = compute_expected_models(history)
-    tolerances = compute_difference_tolerances(history, models)
+    tolerances, mean_errors = compute_difference_tolerances(history, models), []
     for update_id in history.accepted if WEIGHTS_NAME in history.run.model else ():
         if history.accepted[update_id].get("rebased_version"):
             yield from find_rebase_errors(history, models, tolerances, update_id)
@@ -125,8 +129,12 @@ def find_upload_errors(history: History) -> Iterator[tuple[str, str]]:
         magnitude = compute_root_mean_square(delta)
         if not (deviations <= magnitude * MAX_QUANTIZATION_ERROR).all():
             yield "the quantization error is too large", update_id
-        if not (np.abs(copies[-1] - delta) <= magnitude * BIAS_TOLERANCE).all():
+        mean_errors.append(errors := (copies[-1] - delta) / magnitude)
+        scale_error = np.mean(errors * delta) / magnitude
+        if not (abs(scale_error) <= MAX_SCALE_ERROR and np.abs(errors).max() <= MAX_MEAN_ERROR):
             yield "quantization is biased", update_id
+    if not np.abs(np.sum(mean_errors, axis=0)).max() <= MAX_POOLED_ERROR * math.sqrt(len(mean_errors)):
+        yield "quantization errors accumulate", f"{len(mean_errors)} updates"
 
 
 def find_rebase_errors(
