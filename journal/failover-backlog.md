@@ -56,3 +56,8 @@ So session resumption gains the server nothing: it keeps the key exchange, for w
 A gateway that shares one core with a busy registry gets 45% of it, so six need 5.5 s for 4,000 handshakes before any claim, and nine 3.7 s.
 
 Not built: a campaign at the leader's connection reset, which would save 1 s after a kill only; and a claim's age on the wire. Without it, a claim that has lost 1.25 s at a paused gateway joins the end of the shard's backlog.
+
+## On 32 idle cores
+
+In three alternating runs with nine servers, the longest stall was 3.6, 4.6 and 4.4 s, against 31.5, 8.4 and 14.9 s for 0.4.0, at a load that was a quarter higher. Kills and pauses gained.
+Partitions did not (2.9-4.6 s against 2.4-4.7), and neither did the mass reconnection (6.1-6.9 s against 6.1-7.6).
