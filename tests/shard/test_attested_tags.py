@@ -10,7 +10,7 @@ from tests.shard.shard_harness import create_tags, run_scenario
 
 
 def test_states_follow_update_numbers_and_wait_for_the_ledger_position(tmp_path, monkeypatch):
-    monkeypatch.setattr(attestations, "_LEDGER_TIMEOUT_SECONDS", 0.01)
+    monkeypatch.setattr(attestations, "POSITION_WAIT_SECONDS", 0.01)
     monkeypatch.setattr(attestations, "_SCAN_TAG_COUNT", 2)
 
     async def attest_tags(harness):

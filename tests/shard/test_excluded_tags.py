@@ -117,7 +117,7 @@ def test_shard_enforces_the_ledgers_policy_and_not_the_requests(tmp_path, monkey
         assert len(harness.log) == entry_count
         assert await exclude_tags(harness, await set_policy(harness, 2, quota=0), [1, 2]) == [EXCLUDED] * 2
 
-    monkeypatch.setattr(exclusion_requests, "_POSITION_WAIT_SECONDS", 0.0)
+    monkeypatch.setattr(exclusion_requests, "POSITION_WAIT_SECONDS", 0.0)
     run_scenario(tmp_path, exceed_limits)
 
 

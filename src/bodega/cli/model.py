@@ -22,9 +22,9 @@ from bodega.protocol.ledger_messages import ForgetModelVersion, SetNormLimits
 from bodega.protocol.limits import CALL_TIMEOUT_SECONDS
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.outliers import LimitKind
+from bodega.protocol.timeouts import QUERY_TIMEOUT_SECONDS
 
 _UPDATE_ROW_FORMAT = "{:>10} {:>8} {:>10} {:>10} {:>10} {:>12}  {}"
-_LEDGER_TIMEOUT_SECONDS = 10.0
 
 _allow_incomplete_option = click.option(
     "--allow-incomplete", is_flag=True, help="If aggregation has stalled, write a version that lacks updates."
@@ -189,7 +189,7 @@ def set_norm_limits(cluster: ClusterDirectory, as_json: bool, **options: float |
 
     async def send_changes() -> dict[LimitKind, float]:
         async with cluster.connect_as_operator() as router:
-            limits = await router.call_leader(SetNormLimits(changes), _LEDGER_TIMEOUT_SECONDS)
+            limits = await router.call_leader(SetNormLimits(changes), QUERY_TIMEOUT_SECONDS)
         return {kind: getattr(limits, kind) for kind in LimitKind}
 
     limits = asyncio.run(send_changes())

@@ -18,9 +18,8 @@ from bodega.protocol.run_settings import (
     RunSettings,
     get_initial_settings,
 )
+from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.protocol.versions import CLUSTER_VERSION_5
-
-_LEDGER_TIMEOUT_SECONDS = 30.0
 
 
 def _format_option(name: str) -> str:
@@ -48,13 +47,13 @@ def change_settings(cluster: ClusterDirectory, as_json: bool, **options: float |
         async with cluster.connect_as_operator() as router:
             try:
                 await require_cluster_version(
-                    router, CLUSTER_VERSION_5, "a change of settings", _LEDGER_TIMEOUT_SECONDS
+                    router, CLUSTER_VERSION_5, "a change of settings", COMMAND_TIMEOUT_SECONDS
                 )
             except UpgradeNotFinalizedError:
                 if changes:
                     raise
                 return get_initial_settings(cluster.read_config().plan.manifest)
-            return await router.call_leader(ChangeRunSettings(changes), _LEDGER_TIMEOUT_SECONDS)
+            return await router.call_leader(ChangeRunSettings(changes), COMMAND_TIMEOUT_SECONDS)
 
     cluster.check_started()
     settings = asyncio.run(send_changes())

@@ -28,6 +28,7 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.identity import TlsIdentity
 from bodega.protocol.request import Request, ResponseT
+from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 from bodega.runtime.config_file import create_config_file, create_private_file, write_config_file
 from bodega.runtime.disk import Disk
@@ -45,8 +46,6 @@ from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import bind_to_run, create_runtime
 
 logger = logging.getLogger(__name__)
-
-_TIMEOUT_SECONDS = 30.0
 
 
 async def enroll_member(token: EnrollmentToken, output_path: Path) -> Credentials:
@@ -108,7 +107,7 @@ async def refresh_credentials(
     with contextlib.suppress(UpgradeNotFinalizedError):
         async with _connect_as_member(credentials) as router:
             if has_replaced_key(credentials.tls):  # A restored ledger may lack the replacement.
-                await router.call_leader(RevokeOldKeys(credentials.tls.certificate), _TIMEOUT_SECONDS)
+                await router.call_leader(RevokeOldKeys(credentials.tls.certificate), COMMAND_TIMEOUT_SECONDS)
             try:
                 tls = await renew_if_due(router, credentials.tls)
             except InputError as error:  # The servers or their authority are from an earlier release.
@@ -127,7 +126,7 @@ async def replace_key(path: Path, state_directory: Path | None = None) -> None:
     key = _load_or_create_key(key_path)
     async with _connect_as_member(credentials) as router:
         request = CertifyNewKey(credentials.tls.certificate, sign_binding(credentials.tls, key))
-        certificate = await router.call_leader(request, _TIMEOUT_SECONDS)
+        certificate = await router.call_leader(request, COMMAND_TIMEOUT_SECONDS)
     tls = msgspec.structs.replace(
         credentials.tls, certificate=certificate, private_key=encode_private_key(key)
     )
@@ -137,7 +136,7 @@ async def replace_key(path: Path, state_directory: Path | None = None) -> None:
         write_config_file(path, credentials)
         key_path.unlink()
         try:
-            await router.call_leader(RevokeOldKeys(certificate), _TIMEOUT_SECONDS)
+            await router.call_leader(RevokeOldKeys(certificate), COMMAND_TIMEOUT_SECONDS)
         except RetryableError as error:
             raise OutcomeUnknownError(
                 f"the old key may still be valid, so repeat this command: {error}"
@@ -190,7 +189,7 @@ async def _call_any_gateway(
         )
     router = MemberRouter(runtime, topology)
     try:
-        async with asyncio.timeout(_TIMEOUT_SECONDS):
+        async with asyncio.timeout(COMMAND_TIMEOUT_SECONDS):
             return await router.call_gateway(request)
     except TimeoutError:
         cause = router.last_error or "no connection was made"

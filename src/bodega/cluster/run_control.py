@@ -16,9 +16,8 @@ from bodega.protocol.ledger_messages import LedgerRequest
 from bodega.protocol.request import ResponseT
 from bodega.protocol.steering import Schedule
 from bodega.protocol.steering_messages import GetSteering, SetPaused, SetSchedule, SteeringReport
+from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.protocol.versions import CLUSTER_VERSION_5
-
-_LEDGER_TIMEOUT_SECONDS = 30.0
 
 
 class RunControl:
@@ -60,8 +59,8 @@ class RunControl:
     def _call_ledger(self, request: LedgerRequest[ResponseT], operation: str) -> ResponseT:
         async def send_request() -> ResponseT:
             async with self._cluster.connect_as_operator() as router:
-                await require_cluster_version(router, CLUSTER_VERSION_5, operation, _LEDGER_TIMEOUT_SECONDS)
-                return await router.call_leader(request, _LEDGER_TIMEOUT_SECONDS)
+                await require_cluster_version(router, CLUSTER_VERSION_5, operation, COMMAND_TIMEOUT_SECONDS)
+                return await router.call_leader(request, COMMAND_TIMEOUT_SECONDS)
 
         self._cluster.check_started()
         with concurrent.futures.ThreadPoolExecutor(1) as executor:  # A notebook's thread has an event loop.

@@ -34,6 +34,7 @@ from bodega.protocol.errors import (
 from bodega.protocol.identity import Role
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES, MAX_UNCREDITED_BYTES
 from bodega.protocol.request import Count, WaitSeconds
+from bodega.protocol.timeouts import REFUSAL_RETRY_SECONDS
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, format_shard_group
 from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS
 from bodega.runtime.fair_queue import FairQueue
@@ -59,7 +60,6 @@ _MAX_TIMEOUT_SECONDS = 60.0
 # Beyond this, a connection may have only one request waiting here. So memory is bounded by one frame per
 # connection, and no member is locked out.
 _MAX_HELD_BYTES = 256 * 2**20
-_OVERLOAD_RETRY_SECONDS = 2.0
 _DOWNLOAD_BYTES_PER_STORE = 16 * MAX_BLOB_CHUNK_BYTES  # Asked for and not received yet.
 _BYTES_PER_STEP_BYTE = 4  # Passing a byte on is this much cheaper than what a registry does with it.
 
@@ -195,7 +195,7 @@ class Forwarder:
         ):
             self._refused_count += 1
             message = f"the gateway holds {self._held_byte_count} bytes of requests"
-            raise RequestRefusedError(message, retry_after_seconds=_OVERLOAD_RETRY_SECONDS)
+            raise RequestRefusedError(message, retry_after_seconds=REFUSAL_RETRY_SECONDS)
 
         if envelope.type == "IssueBulkTicket":
             body = memoryview(msgspec.msgpack.encode(IssueBulkTicket(connection.expiry_unix_time)))

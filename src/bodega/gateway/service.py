@@ -20,6 +20,7 @@ from bodega.protocol.process_messages import (
     OfferTopology,
     PinClusterVersion,
 )
+from bodega.protocol.timeouts import PROBE_TIMEOUT_SECONDS
 from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole, parse_shard_group
 from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS, compute_batch_delay
 from bodega.runtime.tasks import cancel_tasks
@@ -33,7 +34,6 @@ from bodega.transport.service import ServiceContext
 _MAX_WAIT_SECONDS = 2 * BATCH_INTERVAL_SECONDS
 _MAX_POLLS_PER_SECOND = 32
 _BATCH_OFFSET_SECONDS = 0.1  # Polls end this long after the batch interval, when its updates are saved.
-_POLL_TIMEOUT_SECONDS = 1.5
 
 
 class GatewayService:
@@ -116,7 +116,7 @@ class GatewayService:
         cursors = self._notices.create_cursors(shards)
         try:
             request = WatchGroups(terms, cursors, self._compute_wait_seconds())
-            events = await self._router.call_process(name, request, _POLL_TIMEOUT_SECONDS)
+            events = await self._router.call_process(name, request, PROBE_TIMEOUT_SECONDS)
         except BodegaError:
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
             return

@@ -20,6 +20,7 @@ from bodega.protocol.errors import AccessDeniedError, ConflictError, RequestRefu
 from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.protocol.identity import Peer
 from bodega.protocol.ledger_messages import ExclusionPolicyChanged, LedgerEvent
+from bodega.protocol.timeouts import REFUSAL_RETRY_SECONDS
 from bodega.protocol.versions import CLUSTER_VERSION_5, check_cluster_version
 from bodega.raft.interface import Leadership
 from bodega.runtime.waiting import ChangeSignal
@@ -33,8 +34,6 @@ EXCLUSION_REQUEST_TYPES = (
     messages.LiftExclusions,
     messages.SuspendExclusions,
 )
-
-_AWAITED_RETRY_SECONDS = 2.0
 
 
 def apply_exclusion_command(
@@ -89,7 +88,7 @@ class ExclusionServer:
             raise RequestRefusedError(
                 f"the run waits for {count} of its members to repeat `bodega exclude`; "
                 "the operator's `bodega exclusions list` names them",
-                retry_after_seconds=_AWAITED_RETRY_SECONDS,
+                retry_after_seconds=REFUSAL_RETRY_SECONDS,
             )
 
     async def handle_request(self, peer: Peer, request: object) -> Any:

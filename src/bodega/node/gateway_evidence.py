@@ -16,6 +16,7 @@ from bodega.protocol.enrollment_messages import DescribeRun, RunDescription
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.run_parameters import RunParameters
+from bodega.protocol.timeouts import PROBE_TIMEOUT_SECONDS
 from bodega.protocol.topology import ProcessRole, Topology
 from bodega.runtime.config_file import read_config_file
 from bodega.transport.certificates import CertificateAuthority, issue_identity
@@ -27,7 +28,6 @@ GATEWAY_SOURCE = "a gateway of release 0.4.0"
 # Without an issuer certificate, an applicant cannot enroll.
 _APPLICANT = Peer(Role.APPLICANT, "upgrade-check", 2**40 - 1)
 _VALIDITY = datetime.timedelta(days=1)
-_TIMEOUT_SECONDS = 1.5
 
 
 class _ClusterFile(msgspec.Struct):
@@ -48,7 +48,7 @@ async def fetch_gateway_parameters(cluster_path: Path, topology: Topology) -> di
 
     async def fetch_description(name: str) -> RunDescription | None:
         with contextlib.suppress(BodegaError):
-            return await router.call_process(name, DescribeRun(), _TIMEOUT_SECONDS)
+            return await router.call_process(name, DescribeRun(), PROBE_TIMEOUT_SECONDS)
         return None
 
     try:

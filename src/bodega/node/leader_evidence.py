@@ -12,12 +12,13 @@ from bodega.node.model_evidence import check_run_results
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.ledger_messages import GetAggregationState, GetLedgerSummary, ListUpdates
 from bodega.protocol.run_parameters import create_mismatch_error
+from bodega.protocol.timeouts import FAILOVER_SECONDS
 from bodega.transport.service import ServiceContext
 
 if TYPE_CHECKING:  # Only a registry loads the ledger.
     from bodega.ledger.service import LedgerService
 
-LEADER_TIMEOUT_SECONDS = 3.0  # Longer than an election.
+LEADER_TIMEOUT_SECONDS = FAILOVER_SECONDS
 _APPLY_POLL_SECONDS = 0.1
 
 

@@ -2,6 +2,8 @@
 
 import msgspec
 
+from bodega.protocol.timeouts import ELECTION_TIMEOUT_SECONDS
+
 KIB = 1 << 10
 MIB = 1 << 20
 MAX_PAYLOAD_BYTES = 8 * MIB
@@ -11,7 +13,7 @@ MAX_COMMAND_BYTES = 4 * MIB
 class RaftSettings(msgspec.Struct, frozen=True, kw_only=True):
     tick_seconds: float = 0.1
     heartbeat_ticks: int = 2
-    election_ticks: int = 10
+    election_ticks: int = round(ELECTION_TIMEOUT_SECONDS / tick_seconds)
     # A replica whose log write takes this long does not become leader. A leader hands over once its write
     # has taken this much longer than the group's load explains.
     disk_stall_ticks: int = 10

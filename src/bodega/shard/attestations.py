@@ -19,12 +19,12 @@ from bodega.protocol.identity import Peer
 from bodega.protocol.limits import MAX_CLAIM_TAGS
 from bodega.protocol.shard_messages import WaitUntilSaved
 from bodega.protocol.tags import TagArray, find_tag_indexes
+from bodega.protocol.timeouts import POSITION_WAIT_SECONDS
 from bodega.runtime.tasks import run_blocking
 from bodega.shard.leader import ShardLeader
 from bodega.shard.storage import ShardStorage
 from bodega.transport.service import ServiceContext
 
-_LEDGER_TIMEOUT_SECONDS = 2.0
 _FILTER_SLOT_COUNT = 2**22
 _SCAN_TAG_COUNT = 2**18  # Bounds the part of the memtable that a request copies at a time.
 
@@ -35,10 +35,10 @@ async def attest_tags(
     """The result is final once the shard has saved the scope's position, so it needs no confirmed term."""
     shard, tags = request.shard, leader.decode_own_tags(request.tags, MAX_CLAIM_TAGS)
     scope = await context.router.call_leader(
-        GetAttestationScope(request.version, request.permit), _LEDGER_TIMEOUT_SECONDS
+        GetAttestationScope(request.version, request.permit), POSITION_WAIT_SECONDS
     )
     ledger_position = scope.ledger_position
-    saved = await leader.wait_until_saved(WaitUntilSaved(shard, ledger_position, _LEDGER_TIMEOUT_SECONDS))
+    saved = await leader.wait_until_saved(WaitUntilSaved(shard, ledger_position, POSITION_WAIT_SECONDS))
     if saved.ledger_position < ledger_position:
         raise RequestRefusedError(f"shard {shard} has not saved {ledger_position=} yet")
     # The chunks are listed before the runs are searched, so a concurrent flush cannot hide a tag.

@@ -3,16 +3,15 @@
 from bodega.protocol.backup_messages import DoneTagPage, ReadDoneTags
 from bodega.protocol.errors import RequestRefusedError
 from bodega.protocol.shard_messages import WaitUntilSaved
+from bodega.protocol.timeouts import POSITION_WAIT_SECONDS
 from bodega.shard.leader import ShardLeader
 from bodega.shard.storage import ShardStorage
-
-_POSITION_WAIT_SECONDS = 2.0
 
 
 async def read_done_tags(leader: ShardLeader, storage: ShardStorage, request: ReadDoneTags) -> DoneTagPage:
     ledger_position = request.ledger_position
     saved = await leader.wait_until_saved(
-        WaitUntilSaved(request.shard, ledger_position, _POSITION_WAIT_SECONDS)
+        WaitUntilSaved(request.shard, ledger_position, POSITION_WAIT_SECONDS)
     )
     if saved.ledger_position < ledger_position:
         raise RequestRefusedError(f"shard {request.shard} has not saved {ledger_position=} yet")

@@ -25,6 +25,7 @@ from bodega.protocol.exclusions import compute_shard_quota
 from bodega.protocol.identity import Peer
 from bodega.protocol.shard_messages import LookUpTags, TagState, WaitUntilSaved
 from bodega.protocol.tags import TagArray, decode_tags, select_distinct_tags
+from bodega.protocol.timeouts import POSITION_WAIT_SECONDS
 from bodega.raft.interface import Leadership
 from bodega.shard.exclusions import MemberTagSet, ReportFlag
 from bodega.shard.leader import ShardLeader
@@ -32,8 +33,6 @@ from bodega.shard.state import AddExclusions, MarkReportedTags, encode_command
 from bodega.shard.storage import ShardStorage
 
 ExclusionRequest = ExcludeTags | GetExclusionUsage | CountExclusions | ReadExcludedTags
-
-_POSITION_WAIT_SECONDS = 2.0
 
 
 class ExclusionHandler:
@@ -129,6 +128,6 @@ class ExclusionHandler:
         return (await self._leader.lookup_tags(LookUpTags(self._shard, tags, report_exclusions=True))).states
 
     async def _wait_for_position(self, ledger_position: int) -> None:
-        request = WaitUntilSaved(self._shard, ledger_position, _POSITION_WAIT_SECONDS)
+        request = WaitUntilSaved(self._shard, ledger_position, POSITION_WAIT_SECONDS)
         if (await self._leader.wait_until_saved(request)).ledger_position < ledger_position:
             raise RequestRefusedError(f"shard {self._shard} has not saved {ledger_position=} yet")

@@ -7,16 +7,18 @@ from msgspec.structs import replace
 
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.ledger_messages import FeedReply, ReadEvents
+from bodega.protocol.timeouts import PROBE_TIMEOUT_SECONDS
 from bodega.protocol.topology import LEDGER_GROUP, format_shard_group
 from bodega.runtime.tasks import cancel_futures
 from bodega.transport.router import Router
 
 _HEDGE_DELAY_SECONDS = 0.25  # Registries are few, so they can look for a new leader sooner than members do.
-_TIMEOUT_SECONDS = 1.5  # After the poll's own wait.
 
 
 async def call_ledger(router: Router, request: ReadEvents) -> FeedReply:
-    return await router.call_leader(request, request.wait_seconds + _TIMEOUT_SECONDS, _HEDGE_DELAY_SECONDS)
+    return await router.call_leader(
+        request, request.wait_seconds + PROBE_TIMEOUT_SECONDS, _HEDGE_DELAY_SECONDS
+    )
 
 
 class LedgerRoute:
@@ -48,7 +50,7 @@ class LedgerRoute:
     async def _race_relay(self, request: ReadEvents, relay: str) -> FeedReply:
         router, request = self._router, replace(request, may_relay=True)
         direct_call = router.start_background_task(call_ledger(router, request))
-        relayed_call = router.start_call(relay, request, _TIMEOUT_SECONDS)
+        relayed_call = router.start_call(relay, request, PROBE_TIMEOUT_SECONDS)
         try:
             await asyncio.wait([direct_call, relayed_call], return_when=asyncio.FIRST_COMPLETED)
             if _has_succeeded(relayed_call) and not _has_succeeded(direct_call):

@@ -22,6 +22,7 @@ from bodega.protocol.ledger_messages import AcceptedUpdate, GetBlobRetention, Mo
 from bodega.protocol.limits import DOWNLOAD_TIMEOUT_SECONDS
 from bodega.protocol.process_messages import MIN_PARTITION_SECONDS
 from bodega.protocol.store_messages import BlobKey
+from bodega.protocol.timeouts import FAILOVER_SECONDS
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.batch_interval import compute_batch_delay
 from bodega.runtime.waiting import ChangeSignal
@@ -39,7 +40,7 @@ _LATE_UPLOAD_TIMEOUT_SECONDS = 10.0
 _MAX_LATE_KEY_COUNT = 65_536
 _PASSES_PER_OWNER_CHECK = 10  # Of the sessions that have no blob here.
 _MIN_INTERVAL_SECONDS = 0.01
-_CONTACT_TIMEOUT_SECONDS = 3.0  # Longer than an election, in which a refusal sends uploads to dead stores.
+_CONTACT_TIMEOUT_SECONDS = FAILOVER_SECONDS  # During a failover, a refusal would send uploads to dead stores.
 
 
 class Collector:

@@ -11,13 +11,13 @@ import msgspec
 from bodega.protocol.access_messages import RenewCertificate
 from bodega.protocol.errors import BodegaError, RequestRefusedError
 from bodega.protocol.identity import TlsIdentity
+from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.transport.certificates import check_identity, get_validity_seconds, is_renewal, read_expiry_time
 from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)
 
 _CHECK_INTERVAL_SECONDS = 600.0
-_TIMEOUT_SECONDS = 30.0
 
 
 async def renew_if_due(router: Router, identity: TlsIdentity) -> TlsIdentity | None:
@@ -27,7 +27,7 @@ async def renew_if_due(router: Router, identity: TlsIdentity) -> TlsIdentity | N
         return None
     sealed = next((item for item in identity.renewals if item.expiry_unix_time > expiry_time), None)
     request = RenewCertificate(identity.certificate, sealed)
-    certificate = await router.call_leader(request, _TIMEOUT_SECONDS)
+    certificate = await router.call_leader(request, COMMAND_TIMEOUT_SECONDS)
     if not is_renewal(certificate, identity.certificate):
         raise RequestRefusedError(
             "the ledger's certificate does not extend this one; check the leader's clock"

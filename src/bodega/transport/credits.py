@@ -23,6 +23,7 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 
 from bodega.protocol.errors import RequestRefusedError
 from bodega.protocol.limits import CREDIT_SECONDS, MAX_UNCREDITED_BYTES
+from bodega.protocol.timeouts import REFUSAL_RETRY_SECONDS
 from bodega.runtime.fair_queue import FairQueue
 from bodega.runtime.scheduler import Scheduler, Step
 from bodega.transport.framing import CONNECTION_CALL_ID, FrameKind, encode_frame
@@ -41,7 +42,6 @@ _MAX_SENDER_FRACTION = 0.25  # Of the buffer, for the credits that one sender ha
 _MAX_UNCREDITED_FRACTION = 0.5  # Of the buffer. The rest is left to the senders that ask for credit.
 # Beyond this many queued bytes that came without credit, a sender may have only one such request.
 _MAX_QUEUED_UNCREDITED_BYTES = 256 * 2**20
-_OVERLOAD_RETRY_SECONDS = 2.0
 _CHECK_INTERVAL_SECONDS = 0.25
 _REPORTS_PER_TIMEOUT = 3
 
@@ -273,7 +273,7 @@ class CreditPool:
         if self._uncredited_byte_count > _MAX_QUEUED_UNCREDITED_BYTES and self._uncredited_bytes[sender]:
             self._counters["overload_refusals_total"] += 1
             message = f"the process holds {self._uncredited_byte_count} bytes of requests without credit"
-            raise RequestRefusedError(message, retry_after_seconds=_OVERLOAD_RETRY_SECONDS)
+            raise RequestRefusedError(message, retry_after_seconds=REFUSAL_RETRY_SECONDS)
 
     def _count_uncredited_bytes(self, sender: Hashable, byte_count: int) -> None:
         self._uncredited_bytes[sender] += byte_count

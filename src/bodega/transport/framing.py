@@ -34,7 +34,7 @@ CONNECTION_CALL_ID = 0  # An error with this id ends the connection and fails al
 # A frame that takes longer than this to arrive is a slow transfer, which extends the timeouts of calls.
 SLOW_TRANSFER_SECONDS = 0.25
 MIN_PROGRESS_INTERVAL_SECONDS = 0.5
-_MAX_PROGRESS_INTERVAL_SECONDS = 2.5  # Half of a call's timeout.
+_MAX_PROGRESS_INTERVAL_SECONDS = CALL_TIMEOUT_SECONDS / 2
 _MAX_JOINED_FRAME_BYTES = 2**15  # On average.
 
 Frame: TypeAlias = bytes | bytearray | BufferList

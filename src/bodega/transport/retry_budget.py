@@ -7,12 +7,13 @@ second, the repetitions alone would keep the gateways saturated (journal/overloa
 import contextlib
 from collections.abc import Iterator
 
+from bodega.protocol.timeouts import FAILOVER_SECONDS
+
 # A call with slack waits this long for each failing call of the member, within these limits.
 _SLACK_SECONDS_PER_CALL = 1.0
 _FIRST_SLACK_DELAY_SECONDS, _MAX_SLACK_DELAY_SECONDS = 5.0, 30.0
 # Other calls wait only for the member's further calls, and only once a failover would have ended.
 _URGENT_SECONDS_PER_CALL = 0.5
-_FAILOVER_SECONDS = 3.0
 _URGENT_DELAY_FRACTION, _MAX_URGENT_DELAY_SECONDS = 0.25, 5.0
 
 
@@ -34,6 +35,6 @@ class RetryBudget:
             max_seconds = min(max(_FIRST_SLACK_DELAY_SECONDS, call_age_seconds), _MAX_SLACK_DELAY_SECONDS)
             return min(_SLACK_SECONDS_PER_CALL * self._failing_call_count, max_seconds)
         max_seconds = min(
-            _URGENT_DELAY_FRACTION * (call_age_seconds - _FAILOVER_SECONDS), _MAX_URGENT_DELAY_SECONDS
+            _URGENT_DELAY_FRACTION * (call_age_seconds - FAILOVER_SECONDS), _MAX_URGENT_DELAY_SECONDS
         )
         return max(0.0, min(_URGENT_SECONDS_PER_CALL * (self._failing_call_count - 1), max_seconds))

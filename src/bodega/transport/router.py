@@ -23,6 +23,7 @@ from bodega.protocol.health_messages import HealthReport
 from bodega.protocol.process_messages import GetProcessStatus, GetTopology
 from bodega.protocol.request import GroupRequest, Request, ResponseT
 from bodega.protocol.store_messages import FindBlobs
+from bodega.protocol.timeouts import ELECTION_TIMEOUT_SECONDS
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS
 from bodega.runtime.environment import Runtime
@@ -39,8 +40,8 @@ from bodega.transport.retry import MAX_BACKOFF_SECONDS, compute_backoff
 logger = logging.getLogger(__name__)
 
 CALL_TIMEOUT_SECONDS = limits.CALL_TIMEOUT_SECONDS
-HEDGE_DELAY_SECONDS = 1.0  # No election ends sooner.
-_TOPOLOGY_REFRESH_SECONDS = 2.0  # Longer than an election.
+HEDGE_DELAY_SECONDS = ELECTION_TIMEOUT_SECONDS
+_TOPOLOGY_REFRESH_SECONDS = 2 * ELECTION_TIMEOUT_SECONDS
 _TOPOLOGY_SOURCE_COUNT = 3
 
 

@@ -13,6 +13,7 @@ from bodega.protocol.enrollment_messages import DescribeRun, RunDescription
 from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError, TagKeyMismatchError
 from bodega.protocol.key_messages import GetRemainingQuota
 from bodega.protocol.ledger_messages import GetModelVersion, ModelVersion
+from bodega.protocol.timeouts import QUERY_TIMEOUT_SECONDS
 from bodega.protocol.topology import ProcessInfo, ProcessRole
 from bodega.tagging.key_client import MIN_BATCH_SIZE
 from bodega.transport.blobs import BlobReader
@@ -21,7 +22,6 @@ from bodega.transport.proxy import connect_through_proxy, find_proxy_url
 from bodega.transport.resolver import Resolver
 from bodega.transport.tls import split_address
 
-_CALL_TIMEOUT_SECONDS = 10.0
 _MAX_CLOCK_OFFSET_SECONDS = 300.0
 _MEASUREMENT_SECONDS = 3.0
 _MIN_MEASURED_BYTES = 2**19  # The time of a smaller download consists of round trips.
@@ -62,7 +62,7 @@ class ConnectionChecks:
 
     async def check_proxy(self) -> str:
         async def open_tunnel(url: str, address: str) -> None:
-            async with asyncio.timeout(_CALL_TIMEOUT_SECONDS):
+            async with asyncio.timeout(QUERY_TIMEOUT_SECONDS):
                 (await connect_through_proxy(url, *split_address(address), Resolver())).close()
 
         addresses = [gateway.address for gateway in self._router.topology.list_member_gateways()]
@@ -80,7 +80,7 @@ class ConnectionChecks:
 
     async def check_connection(self) -> str:
         with contextlib.suppress(TimeoutError):  # The credentials may list only gateways that were replaced.
-            await asyncio.wait_for(self._router.refresh_topology(), _CALL_TIMEOUT_SECONDS)
+            await asyncio.wait_for(self._router.refresh_topology(), QUERY_TIMEOUT_SECONDS)
         summary = await self._connect_to_any("gateways", self._router.topology.list_member_gateways())
         if (run_id := (await self._describe_run()).manifest.run_id) != self._manifest.run_id:
             raise CheckFailedError(f"the run is {run_id}, not {self._manifest.run_id}", _REFRESH_REMEDY)
@@ -109,7 +109,7 @@ class ConnectionChecks:
         processes = [topology.processes[name].describe_for_members() for name in names]
         summary = await self._connect_to_any("key services", processes)
         calls = (
-            self._router.call_process(name, GetRemainingQuota(), _CALL_TIMEOUT_SECONDS) for name in names
+            self._router.call_process(name, GetRemainingQuota(), QUERY_TIMEOUT_SECONDS) for name in names
         )
         results = await asyncio.gather(*calls, return_exceptions=True)
         counts = [result for result in results if isinstance(result, int)]
@@ -151,7 +151,7 @@ class ConnectionChecks:
 
     async def fetch_model_version(self) -> ModelVersion | None:
         self._require_connection()
-        return await self._router.call_leader(GetModelVersion(), _CALL_TIMEOUT_SECONDS)
+        return await self._router.call_leader(GetModelVersion(), QUERY_TIMEOUT_SECONDS)
 
     def _require_connection(self) -> None:
         if not self._is_connected:
@@ -159,7 +159,7 @@ class ConnectionChecks:
 
     async def _describe_run(self) -> RunDescription:
         try:
-            return await asyncio.wait_for(self._router.call_gateway(DescribeRun()), _CALL_TIMEOUT_SECONDS)
+            return await asyncio.wait_for(self._router.call_gateway(DescribeRun()), QUERY_TIMEOUT_SECONDS)
         except TimeoutError:
             raise BodegaError(f"the cluster does not serve: {self._router.last_error or 'timeout'}") from None
 
@@ -168,7 +168,7 @@ class ConnectionChecks:
         network = self._router.runtime.network
         handshakes = (network.connect(process, _ClosingProtocol) for process in processes)
         results = await asyncio.gather(
-            *(asyncio.wait_for(handshake, _CALL_TIMEOUT_SECONDS) for handshake in handshakes),
+            *(asyncio.wait_for(handshake, QUERY_TIMEOUT_SECONDS) for handshake in handshakes),
             return_exceptions=True,
         )
         errors = {process.address: error for process, error in zip(processes, results, strict=True) if error}

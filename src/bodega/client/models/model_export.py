@@ -20,12 +20,12 @@ from bodega.protocol.ledger_messages import (
     ModelVersion,
 )
 from bodega.protocol.tensors import view_tensors
+from bodega.protocol.timeouts import QUERY_TIMEOUT_SECONDS
 from bodega.runtime.tasks import run_blocking
 from bodega.runtime.temporary_files import open_output_file
 from bodega.transport.router import Router
 from bodega.transport.tensors import download_model_file
 
-_LEDGER_TIMEOUT_SECONDS = 10.0
 _STALL_TIMEOUT_SECONDS = 20.0
 _DOWNLOAD_TIMEOUT_SECONDS = 120.0
 _MIN_BYTES_PER_SECOND = 1e5  # Extends the timeout of a download.
@@ -101,7 +101,7 @@ async def download_final_model(
 
 async def list_retained_versions(router: Router) -> list[ModelVersion]:
     """Return the versions that the operator can export, oldest first."""
-    return await router.call_leader(ListModelVersions(0, is_retained=True), _LEDGER_TIMEOUT_SECONDS)
+    return await router.call_leader(ListModelVersions(0, is_retained=True), QUERY_TIMEOUT_SECONDS)
 
 
 async def _download_retained_version(
@@ -134,7 +134,7 @@ def _estimate_download_seconds(model: ModelVersion) -> float:
 
 
 async def _fetch_aggregation_state(router: Router) -> AggregationState:
-    return await router.call_leader(GetAggregationState(), _LEDGER_TIMEOUT_SECONDS)
+    return await router.call_leader(GetAggregationState(), QUERY_TIMEOUT_SECONDS)
 
 
 async def _wait_for_aggregation(router: Router, update_count: int) -> int:
@@ -158,7 +158,7 @@ async def download_newest_version(
     try:
         async with asyncio.timeout(timeout_seconds) as timeout:
             while True:
-                model = await router.call_leader(GetModelVersion(), _LEDGER_TIMEOUT_SECONDS)
+                model = await router.call_leader(GetModelVersion(), QUERY_TIMEOUT_SECONDS)
                 if model is None:
                     raise NotFoundError("no model version is published yet; is the aggregator running?")
                 timeout.reschedule(start_time + timeout_seconds + _estimate_download_seconds(model))

@@ -17,13 +17,13 @@ from bodega.protocol.limits import FILTER_PAGE_COUNT, MAX_CLAIM_TAGS
 from bodega.protocol.overflow_filter import FILTER_BYTES, match_filter
 from bodega.protocol.shard_messages import LookUpTags, ReadOverflowFilter
 from bodega.protocol.tags import TAG_BYTES, TagArray, compute_fingerprints
+from bodega.protocol.timeouts import QUERY_TIMEOUT_SECONDS
 from bodega.runtime.tasks import run_blocking, run_subtask, unwrap_exception_group
 from bodega.transport.member_router import MemberRouter
 
 _MAX_UNFILTERED_RECORD_COUNT = FILTER_BYTES // TAG_BYTES  # More tags are larger than the filter.
 # Each running lookup holds a filter. Together they have this many pages in flight: 8 s on a link of 1 Mbit/s.
 _MAX_RUNNING_LOOKUP_COUNT = 16
-_CALL_TIMEOUT_SECONDS = 10.0  # An unreachable shard then gives its turn to the next one.
 _RETRY_DELAY_SECONDS = 0.5
 # While the source is loading, a lookup is repeated for a shard's default retention time.
 _REPEAT_INTERVAL_SECONDS, _RETENTION_SECONDS = 10.0, 120.0
@@ -115,14 +115,14 @@ class OverflowLookups:
 
     async def _look_up_entries(self, shard: int, entries: Entries) -> None:
         tags = entries["tag"].take(sort_by_tag(entries), axis=0)
-        result = await self._router.call_leader(LookUpTags(shard, tags.tobytes()), _CALL_TIMEOUT_SECONDS)
+        result = await self._router.call_leader(LookUpTags(shard, tags.tobytes()), QUERY_TIMEOUT_SECONDS)
         freed_indexes = np.flatnonzero(np.frombuffer(result.freed_flags, np.uint8))
         self._on_freed(shard, compute_fingerprints(tags).take(freed_indexes).tobytes())
 
     async def _fetch_filter(self, shard: int) -> bytes:
         async def fetch_page(page_index: int) -> bytes:
             request = ReadOverflowFilter(shard, page_index)
-            return (await self._router.call_leader(request, _CALL_TIMEOUT_SECONDS)).data
+            return (await self._router.call_leader(request, QUERY_TIMEOUT_SECONDS)).data
 
         pages: list[asyncio.Task[bytes]] = []
         (shards := self._downloading_shards).append(shard)

@@ -32,6 +32,7 @@ from bodega.protocol.ledger_messages import (
 from bodega.protocol.process_messages import GetStateDigest, StateDigest
 from bodega.protocol.shard_messages import CountDoneTags
 from bodega.protocol.store_messages import ReadChunk
+from bodega.protocol.timeouts import POSITION_WAIT_SECONDS
 from bodega.protocol.topology import format_shard_group
 from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
 
@@ -39,7 +40,6 @@ _CALL_TIMEOUT_SECONDS = 15.0
 _SCAN_TIMEOUT_SECONDS = 4 * 3600.0  # A scan reads a replica's whole index.
 _MAX_CONCURRENT_SCANS = 8
 _DIGEST_ATTEMPT_COUNT = 6
-_DIGEST_WAIT_SECONDS = 2.0
 _RATE_SAMPLE_SECONDS = 0.2
 _POLL_SECONDS = 0.2
 
@@ -216,7 +216,7 @@ class _Audit:
         return last_index + (attempt + 1) * max(0, last_index - earlier_index) + attempt
 
     async def _fetch_digests(self, group: str, names: list[str], index: int) -> dict[str, StateDigest]:
-        request = GetStateDigest(group, index, _DIGEST_WAIT_SECONDS)
+        request = GetStateDigest(group, index, POSITION_WAIT_SECONDS)
         digests = {}
 
         async def fetch_digest(name: str) -> None:

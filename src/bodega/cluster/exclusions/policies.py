@@ -6,12 +6,13 @@ from bodega.cluster.access.roster import Roster
 from bodega.cluster.access.roster_exchange import fetch_ledger_roster
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.initial_quotas import save_initial_quota
-from bodega.cluster.exclusions.snapshot import CALL_TIMEOUT_SECONDS, fetch_policies, fetch_shard_counts
+from bodega.cluster.exclusions.snapshot import fetch_policies, fetch_shard_counts
 from bodega.cluster.upgrades.releases import require_cluster_version
 from bodega.protocol.errors import InputError
 from bodega.protocol.exclusion_messages import LiftExclusions, SetExclusionQuota
 from bodega.protocol.exclusions import DEFAULT_EXCLUSION_QUOTA
 from bodega.protocol.revocations import normalize_member_name
+from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.transport.router import Router
 
@@ -30,7 +31,7 @@ async def set_member_quota(cluster: ClusterDirectory, name: str, quota: int | No
     """Return the new quota. None keeps a positive one, and otherwise selects the default."""
     cluster.check_started()
     async with cluster.connect_as_operator() as router:
-        await require_cluster_version(router, CLUSTER_VERSION_5, "excluding records", CALL_TIMEOUT_SECONDS)
+        await require_cluster_version(router, CLUSTER_VERSION_5, "excluding records", COMMAND_TIMEOUT_SECONDS)
         member = (await _fetch_roster(cluster, router)).find_member(name)
         if member is None or member.revoked:
             raise InputError(f"the cluster has no member {name!r}, or has revoked it")
@@ -40,7 +41,7 @@ async def set_member_quota(cluster: ClusterDirectory, name: str, quota: int | No
         if cluster.is_directory:
             cluster.merge_roster({member.number: member.name}, ())
             save_initial_quota(cluster, [name], quota)
-        await router.call_leader(SetExclusionQuota(member.number, quota), CALL_TIMEOUT_SECONDS)
+        await router.call_leader(SetExclusionQuota(member.number, quota), COMMAND_TIMEOUT_SECONDS)
     return quota
 
 
@@ -85,12 +86,12 @@ async def lift_member_exclusions(
         )
     async with cluster.connect_as_operator() as router:
         await router.call_leader(
-            LiftExclusions(reports[0].number, reports[0].lift_count), CALL_TIMEOUT_SECONDS
+            LiftExclusions(reports[0].number, reports[0].lift_count), COMMAND_TIMEOUT_SECONDS
         )
         await fetch_shard_counts(router, await fetch_policies(router))
     return reports[0]
 
 
 async def _fetch_roster(cluster: ClusterDirectory, router: Router) -> Roster:
-    ledger_roster = await fetch_ledger_roster(router, CALL_TIMEOUT_SECONDS)
+    ledger_roster = await fetch_ledger_roster(router, COMMAND_TIMEOUT_SECONDS)
     return cluster.read_roster().merge_members(ledger_roster.names or {}, ledger_roster.revocation_ids)

@@ -12,14 +12,16 @@ from bodega.protocol.exclusion_messages import (
 from bodega.protocol.exclusions import ExclusionPolicies, ExclusionPolicy, MemberExclusions
 from bodega.protocol.ledger_messages import WatchControlState
 from bodega.protocol.tags import TAG_BYTES, decode_tags, select_distinct_tags
+from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.transport.router import Router
 
-CALL_TIMEOUT_SECONDS = 30.0
 _VERIFICATION_TIMEOUT_SECONDS = 600.0
 
 
-async def fetch_policies(router: Router, timeout_seconds: float = CALL_TIMEOUT_SECONDS) -> ExclusionPolicies:
+async def fetch_policies(
+    router: Router, timeout_seconds: float = COMMAND_TIMEOUT_SECONDS
+) -> ExclusionPolicies:
     control = await router.call_leader(WatchControlState(-1), timeout_seconds)
     if control is None or control.cluster_version < CLUSTER_VERSION_5:
         return ExclusionPolicies()
@@ -30,7 +32,7 @@ async def fetch_shard_counts(
     router: Router, policies: ExclusionPolicies, verifies_tags: bool = False
 ) -> list[list[ExclusionCount]]:
     """Return each shard's counts, once it has applied `policies`. Without a policy, no shard is asked."""
-    timeout_seconds = _VERIFICATION_TIMEOUT_SECONDS if verifies_tags else CALL_TIMEOUT_SECONDS
+    timeout_seconds = _VERIFICATION_TIMEOUT_SECONDS if verifies_tags else COMMAND_TIMEOUT_SECONDS
     return [
         await router.call_leader(
             CountExclusions(shard, policies.ledger_position, verifies_tags), timeout_seconds
@@ -48,7 +50,7 @@ async def fetch_exclusions(router: Router) -> list[MemberExclusions]:
             index = 0
             while index < count.tag_count and (
                 page := await router.call_leader(
-                    ReadExcludedTags(shard, count.policy, index), CALL_TIMEOUT_SECONDS
+                    ReadExcludedTags(shard, count.policy, index), COMMAND_TIMEOUT_SECONDS
                 )
             ):
                 parts.append(MemberExclusions(count.policy, page))

@@ -29,17 +29,16 @@ from bodega.protocol.ledger_messages import (
     WatchControlState,
 )
 from bodega.protocol.process_messages import GetTopology
+from bodega.protocol.timeouts import ELECTION_TIMEOUT_SECONDS, PROBE_TIMEOUT_SECONDS
 from bodega.protocol.topology import LEDGER_GROUP, ControlState, ProcessInfo, ProcessRole, Topology
 from bodega.transport.blobs import find_blobs
 from bodega.transport.router import Router
 
-_POLL_TIMEOUT_SECONDS = 1.5
 _HANDSHAKE_SECONDS = 0.01  # A first poll makes one TLS handshake per process, all on one core.
-_FOLLOW_UP_TIMEOUT_SECONDS = 1.5
 _SETTLE_ATTEMPT_COUNT = 3
 _SETTLE_DELAY_SECONDS = 0.1
 _HEALTH_POLL_SECONDS = 0.25
-_CONFIRMATION_SECONDS = 5.0  # Longer than an election.
+_CONFIRMATION_SECONDS = 5 * ELECTION_TIMEOUT_SECONDS
 
 
 class ProcessReport(msgspec.Struct):
@@ -195,7 +194,7 @@ async def _observe_through_router(cluster: ClusterDirectory, router: Router) -> 
     return Observation(status, poll, summary, is_lost)
 
 
-async def poll_cluster(router: Router, timeout_seconds: float = _POLL_TIMEOUT_SECONDS) -> StatusPoll:
+async def poll_cluster(router: Router, timeout_seconds: float = PROBE_TIMEOUT_SECONDS) -> StatusPoll:
     """Ask every process for its status, and bring the router's topology up to date."""
     poll = StatusPoll()
     timeout_seconds += _HANDSHAKE_SECONDS * len(router.topology.processes)
@@ -227,7 +226,7 @@ async def _poll_own_processes(cluster: ClusterDirectory, router: Router) -> Stat
 async def _ask_ledger(router: Router, poll: StatusPoll) -> tuple[LedgerSummary | None, ControlState | None]:
     if leader := poll.find_leader(LEDGER_GROUP):
         with contextlib.suppress(RetryableError, TimeoutError):
-            async with asyncio.timeout(_FOLLOW_UP_TIMEOUT_SECONDS):
+            async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
                 summary = await router.call_process(leader.process_name, GetLedgerSummary())
                 return summary, await router.call_process(leader.process_name, WatchControlState(-1))
     return None, None
@@ -240,7 +239,7 @@ async def _is_model_missing(router: Router, poll: StatusPoll, summary: LedgerSum
         return False
     keys = summary.model.blob_keys
     with contextlib.suppress(RetryableError, TimeoutError):
-        async with asyncio.timeout(_FOLLOW_UP_TIMEOUT_SECONDS):
+        async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
             found = await asyncio.gather(*(find_blobs(router, store, list(keys)) for store in stores))
             # The stores delete a version that has been superseded meanwhile.
             return (

@@ -7,9 +7,8 @@ import msgspec
 from bodega.cluster.directory import ClusterDirectory
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import ListUpdates
+from bodega.protocol.timeouts import QUERY_TIMEOUT_SECONDS
 from bodega.transport.accepted_updates import LIST_PAGE_UPDATES
-
-_LEDGER_TIMEOUT_SECONDS = 10.0
 
 
 class UpdateReport(msgspec.Struct):
@@ -33,7 +32,7 @@ async def iter_update_reports(
     async with cluster.connect_as_operator() as router:
         while True:
             request = ListUpdates(after_update_number, LIST_PAGE_UPDATES)
-            updates = await router.call_leader(request, _LEDGER_TIMEOUT_SECONDS)
+            updates = await router.call_leader(request, QUERY_TIMEOUT_SECONDS)
             for update in updates:
                 name, weight = names.get(update.member_number, f"#{update.member_number}"), update.weight
                 if member_name in (None, name):

@@ -19,11 +19,11 @@ from bodega.protocol.run_parameters import (
     compute_run_parameters,
     describe_differences,
 )
+from bodega.protocol.timeouts import PROBE_TIMEOUT_SECONDS
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.protocol.versions import CLUSTER_VERSION_4
 from bodega.transport.router import Router
 
-_TIMEOUT_SECONDS = 1.5
 _REVERT_ADVICE = "Revert the edit, and restart that node."
 _UNKNOWN_PARAMETERS_PROBLEM = Problem(
     f"Upgraded processes wait until {GATEWAY_SOURCE} has reported the run parameters.",
@@ -99,7 +99,7 @@ def _compare_with_gateway(
 async def _compare_with_process(cluster: ClusterDirectory, router: Router, name: str) -> Problem | None:
     request = CompareClusterFile(compute_run_parameters(cluster.read_config().plan))
     with contextlib.suppress(BodegaError):
-        if differences := await router.call_process(name, request, _TIMEOUT_SECONDS):
+        if differences := await router.call_process(name, request, PROBE_TIMEOUT_SECONDS):
             return Problem(f"{name} has {differences}.", _REVERT_ADVICE)
     return None
 
@@ -110,7 +110,7 @@ async def _compare_with_leader(cluster: ClusterDirectory, router: Router, poll: 
         return None
     # The leader may have release 0.4.0, and the directory may be read-only.
     with contextlib.suppress(BodegaError, OSError):
-        report = await router.call_process(leader.process_name, GetRunParameters(), _TIMEOUT_SECONDS)
+        report = await router.call_process(leader.process_name, GetRunParameters(), PROBE_TIMEOUT_SECONDS)
         parameters = compute_run_parameters(cluster.read_config().plan)
         if not cluster.is_directory:
             parameters = msgspec.structs.replace(parameters, receipt_key=None)

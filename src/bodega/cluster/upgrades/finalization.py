@@ -15,13 +15,12 @@ from bodega.cluster.upgrades.releases import list_finalization_blockers
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import BodegaError, ConflictError
 from bodega.protocol.ledger_messages import RaiseClusterVersion, WatchControlState
+from bodega.protocol.limits import CALL_TIMEOUT_SECONDS
 from bodega.protocol.process_messages import PinClusterVersion
+from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.protocol.versions import LATEST_CLUSTER_VERSION
 from bodega.runtime.config_file import write_config_file
 from bodega.transport.router import Router
-
-_STATUS_TIMEOUT_SECONDS = 5.0
-_LEDGER_TIMEOUT_SECONDS = 30.0
 
 
 async def finalize_upgrade(
@@ -34,18 +33,18 @@ async def finalize_upgrade(
 
     For a run of release 0.3.0 or earlier, first check version 0, and log its buffers in the same entry.
     """
-    control = await router.call_leader(WatchControlState(-1), _LEDGER_TIMEOUT_SECONDS)
+    control = await router.call_leader(WatchControlState(-1), COMMAND_TIMEOUT_SECONDS)
     assert control is not None
     is_finalized = control.cluster_version >= LATEST_CLUSTER_VERSION
     buffer_names = select_optional_buffers(cluster.read_config().plan, buffer_patterns, not is_finalized)
     if is_finalized:
         if buffer_names is not None:
             request = RaiseClusterVersion(LATEST_CLUSTER_VERSION, [], buffer_names)
-            await router.call_leader(request, _LEDGER_TIMEOUT_SECONDS)
+            await router.call_leader(request, COMMAND_TIMEOUT_SECONDS)
         return False
     topology, poll = control.topology, StatusPoll()
     router.update_topology(topology)
-    await poll.ask_processes(router, topology.processes, _STATUS_TIMEOUT_SECONDS)
+    await poll.ask_processes(router, topology.processes, CALL_TIMEOUT_SECONDS)
     if blockers := list_finalization_blockers(topology, poll):
         raise ConflictError(
             f"cannot finalize the upgrade: {'; '.join(blockers)}. Start each of them with this release, or "
@@ -62,7 +61,7 @@ async def finalize_upgrade(
             "back. Start every process with this release, and repeat the command."
         )
     request = RaiseClusterVersion(LATEST_CLUSTER_VERSION, list(topology.processes.values()), buffer_names)
-    await router.call_leader(request, _LEDGER_TIMEOUT_SECONDS)
+    await router.call_leader(request, COMMAND_TIMEOUT_SECONDS)
     return True
 
 

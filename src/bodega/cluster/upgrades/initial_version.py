@@ -10,13 +10,12 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import ListModelVersions, ModelVersion
+from bodega.protocol.timeouts import QUERY_TIMEOUT_SECONDS
 from bodega.runtime.tasks import run_blocking
 from bodega.transport.router import Router
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME
 
 logger = logging.getLogger(__name__)
-
-_LEDGER_TIMEOUT_SECONDS = 10.0
 
 
 def require_reference_copy(cluster: ClusterDirectory) -> None:
@@ -45,7 +44,7 @@ async def check_initial_version(
                 "model version 0 is not checked: %s lacks %s", cluster.path, INITIAL_MODEL_FILE_NAME
             )
         return
-    models = await router.call_leader(ListModelVersions(0, max_count=1), _LEDGER_TIMEOUT_SECONDS)
+    models = await router.call_leader(ListModelVersions(0, max_count=1), QUERY_TIMEOUT_SECONDS)
     if not models:
         await run_blocking(_compare_copies, cluster, path)
         if must_be_published:  # The copies on other machines cannot be compared.
