@@ -55,7 +55,7 @@ _CLIENTS_PER_WORKER = 200
 _UPDATE_FRACTION, _TRAINING_FRACTION, _JOINING_FRACTION, _MAX_RUN_FRACTION = 2.5, 2.5, 3.75, 150.0
 # The joiners start within this part of their phase, so that all of their work falls into it.
 _JOINER_START_FRACTION = 0.7
-_FIRST_TEXT_SHARED_ID = 2**39  # Raw text gets other tags than a pre-tagged record, so it needs other ids.
+FIRST_TEXT_SHARED_ID = 2**39  # Raw text gets other tags than a pre-tagged record, so it needs other ids.
 
 
 class _Window(NamedTuple):
@@ -158,7 +158,7 @@ def _plan_joiners(testbed: Testbed, options: BenchOptions, crowd_config: CrowdCo
     corpus = msgspec.structs.replace(
         crowd_config.corpus,
         record_count=math.ceil(RECORDS_PER_SECOND * client_count * window_seconds / joiner_count),
-        first_shared_id=_FIRST_TEXT_SHARED_ID,
+        first_shared_id=FIRST_TEXT_SHARED_ID,
     )
     text_directory = testbed.cluster.path / "joiners"
     text_directory.mkdir()

@@ -10,6 +10,7 @@ from collections.abc import AsyncGenerator
 
 import numpy as np
 
+from bodega.client.model_cache import ModelCache
 from bodega.client.models.anchor_cache import AnchorCache, ByteWriter, SlicePlan
 from bodega.codec.differences import create_anchor, encode_step
 from bodega.protocol.anchors import Anchor
@@ -51,6 +52,14 @@ class LaggingAnchorCache(AnchorCache):
             hash_blob(data := (await anext(chunks)).data)
             byte_count += len(data)
         return [_create_zero_step(plan.whole.stop)]
+
+
+def discard_downloads(models: ModelCache, task_model: object) -> None:
+    """Each task stands for that of another member, whose previous download is one round old."""
+    if models.model is task_model:  # Otherwise a prefetch has already made the next download.
+        models.model = None
+    if not isinstance(models._anchors, LaggingAnchorCache):
+        models._anchors = LaggingAnchorCache(models._router, models._directory)
 
 
 @functools.cache

@@ -29,6 +29,7 @@ from bodega.protocol.ledger_messages import (
 from bodega.protocol.limits import MAX_WAIT_SECONDS
 from bodega.store.settings import StoreSettings
 from bodega.transport.accepted_updates import list_updates
+from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)
 
@@ -43,10 +44,7 @@ _MAX_PROBE_SECONDS = 10.0
 
 async def run_model(options: BenchOptions) -> dict[str, object]:
     shape = options.model
-    # Short tasks would otherwise have their blobs deleted before the third copy that a real run makes.
-    delay_seconds = StoreSettings().third_copy_delay_seconds * min(
-        1.0, shape.task_seconds / _TARGET_TASK_SECONDS
-    )
+    delay_seconds = scale_third_copy_delay(shape.task_seconds)
     store_settings = {"third_copy_delay_seconds": delay_seconds, **options.settings.get("store", {})}
     options = msgspec.structs.replace(options, settings={**options.settings, "store": store_settings})
     model = StandInModel(shape.parameter_count, shape.get_tensor_count(), options.seed)
@@ -58,12 +56,22 @@ async def run_model(options: BenchOptions) -> dict[str, object]:
             logger.info("checking the records and the model")
             violations = await find_violations(testbed, [log.records for log in logs])
             updates = await list_updates(testbed.router, 0, 2**31)
-            versions: list[ModelVersion] = []
-            while page := await testbed.router.call_leader(ListModelVersions(len(versions))):
-                versions += page
+            versions = await list_versions(testbed.router)
             if wrong_count := model.count_wrong_blocks(await fetch_model(testbed.cluster), updates, versions):
                 violations["wrong_model_block"] = wrong_count
     return {"violation_count": sum(violations.values()), "violations": violations, **figures}
+
+
+def scale_third_copy_delay(task_seconds: float) -> float:
+    """Short tasks would otherwise have their blobs deleted before the third copy that a real run makes."""
+    return StoreSettings().third_copy_delay_seconds * min(1.0, task_seconds / _TARGET_TASK_SECONDS)
+
+
+async def list_versions(router: Router) -> list[ModelVersion]:
+    versions: list[ModelVersion] = []
+    while page := await router.call_leader(ListModelVersions(len(versions))):
+        versions += page
+    return versions
 
 
 def _plan_workers(testbed: Testbed, options: BenchOptions, directory: str) -> list[ModelConfig]:

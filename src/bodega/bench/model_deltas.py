@@ -20,7 +20,7 @@ from bodega.simulation.history.mean_model import replay_mean
 _OFFSET_COUNT = 2**14
 _DELTA_SCALE = 1e-3
 _WEIGHT_SCALE = 0.02
-_EXACT_TENSOR_NAME = "exact"
+EXACT_TENSOR_NAME = "exact"
 _EXACT_ELEMENT_COUNT = 16
 _CHECKED_BLOCK_ELEMENTS = 2**21  # The smallest slice of F32 values, so that a fault in any one slice shows.
 _TOLERATED_DEVIATIONS = 7.0
@@ -41,20 +41,18 @@ class StandInModel:
 
     def create_initial_weights(self) -> Tensors:
         return self._split_values(self._compute_initial_values()) | {
-            _EXACT_TENSOR_NAME: np.zeros(_EXACT_ELEMENT_COUNT)
+            EXACT_TENSOR_NAME: np.zeros(_EXACT_ELEMENT_COUNT)
         }
 
     def get_delta(self, update_id: str) -> Tensors:
         window = self._sequence[_compute_offset(update_id) :]
-        return self._split_values(window) | {_EXACT_TENSOR_NAME: self._get_exact_delta(update_id)}
+        return self._split_values(window) | {EXACT_TENSOR_NAME: self._get_exact_delta(update_id)}
 
     def count_wrong_blocks(
         self, weights: Tensors, updates: Sequence[AcceptedUpdate], versions: Sequence[ModelVersion] = ()
     ) -> int:
         """Compare `weights` with a replay of `updates`. The exact tensor counts as one block."""
-        exact_deltas = (self._get_exact_delta(update.update_id) for update in updates)
-        expected_values = replay_mean((_EXACT_ELEMENT_COUNT,), updates, exact_deltas, versions)
-        wrong_count = int(not np.allclose(weights[_EXACT_TENSOR_NAME], expected_values, 1e-9, 1e-15))
+        wrong_count = int(not self.is_exact_tensor_correct(weights[EXACT_TENSOR_NAME], updates, versions))
         unit_vectors = (np.eye(1, _OFFSET_COUNT, _compute_offset(update.update_id))[0] for update in updates)
         coefficients = replay_mean((_OFFSET_COUNT,), updates, unit_vectors, versions)
         change = np.concatenate([weights[name] for name in self._ranges]) - self._compute_initial_values()
@@ -63,6 +61,16 @@ class StandInModel:
             wrong_count += not _has_coefficients(block, self._sequence[start:], coefficients)
             start += len(block)
         return wrong_count
+
+    def is_exact_tensor_correct(
+        self,
+        values: npt.NDArray[np.float64],
+        updates: Sequence[AcceptedUpdate],
+        versions: Sequence[ModelVersion],
+    ) -> bool:
+        exact_deltas = (self._get_exact_delta(update.update_id) for update in updates)
+        expected_values = replay_mean((_EXACT_ELEMENT_COUNT,), updates, exact_deltas, versions)
+        return np.allclose(values, expected_values, 1e-9, 1e-15)
 
     def _compute_initial_values(self) -> npt.NDArray[np.float32]:
         return self._sequence[: self._parameter_count][::-1] * np.float32(_WEIGHT_SCALE / _DELTA_SCALE)

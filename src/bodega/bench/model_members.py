@@ -16,7 +16,7 @@ import numpy as np
 
 from bodega.bench.crowd_clients import CrowdLog, TimingRouter
 from bodega.bench.crowd_corpus import CorpusSpec, TaggedCorpus
-from bodega.bench.lagging_anchors import LaggingAnchorCache
+from bodega.bench.lagging_anchors import discard_downloads
 from bodega.bench.member_link import MemberLink
 from bodega.bench.model_deltas import StandInModel
 from bodega.bench.options import BenchOptions
@@ -32,7 +32,7 @@ from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import bind_to_run, create_runtime
 
 _BATCHES_PER_TASK = 10
-_MAX_SPEED_RATIO = 3.0  # Of the fastest member to the slowest.
+MAX_SPEED_RATIO = 3.0  # Of the fastest member to the slowest.
 
 
 class MemberSlot(msgspec.Struct):
@@ -71,7 +71,7 @@ class _Trainer:
         self._worker = worker
         self._options = options = worker.config.options
         speed_exponent = random.Random(f"{options.seed} {number}").uniform(-0.5, 0.5)
-        self._task_seconds = options.model.task_seconds * _MAX_SPEED_RATIO**speed_exponent
+        self._task_seconds = options.model.task_seconds * MAX_SPEED_RATIO**speed_exponent
         runtime = create_runtime(bind_to_run(credentials))
         self.link = MemberLink(runtime.network, options.model.link_megabits)
         self.client = AsyncClient.from_parts(
@@ -106,16 +106,8 @@ class _Trainer:
                 else:
                     await self._record_verdict(task.submit(delta))
                 if worker.config.passive_members:
-                    self._discard_downloads(task_model)
+                    discard_downloads(self.client._get_engine().models, task_model)
         worker.log.records.lost_lease_count += self.client.get_statistics().session_count - 1
-
-    def _discard_downloads(self, task_model: object) -> None:
-        """Each task stands for that of another member, whose previous download is one round old."""
-        models = self.client._get_engine().models
-        if models.model is task_model:  # Otherwise a prefetch has already made the next download.
-            models.model = None
-        if not isinstance(models._anchors, LaggingAnchorCache):
-            models._anchors = LaggingAnchorCache(models._router, models._directory)
 
     async def _train_task(self, task: AsyncTask) -> None:
         record_count, start_time = self._options.model.records_per_task, time.monotonic()
@@ -135,6 +127,22 @@ class _Trainer:
         self.submitted_count += 1
 
 
+async def open_passive_sessions(members: list[Credentials], record_count: int) -> list[Session]:
+    """Open a session for each of `members`, with a task of `record_count` records that never ends."""
+    sessions = []
+    for credentials in members:
+        router = MemberRouter(create_runtime(bind_to_run(credentials)), credentials.topology)
+        sessions.append((Session(router, credentials.manifest.tags.test_tag), router))
+    await open_sessions(sessions, [])
+    await asyncio.gather(
+        *(
+            router.call_leader(ReportTask(session.session_id, "passive", record_count, 1))
+            for session, router in sessions
+        )
+    )
+    return [session for session, _ in sessions]
+
+
 class ModelWorker:
     """A worker class; see workers.py."""
 
@@ -148,21 +156,12 @@ class ModelWorker:
         self._start_cpu_seconds = 0.0
         self._trainers: list[_Trainer] = []
         self._tasks: list[asyncio.Task[None]] = []
-        self._passive_sessions: list[tuple[Session, MemberRouter]] = []
+        self._passive_sessions: list[Session] = []
 
     async def __aenter__(self) -> Self:
         logging.getLogger("bodega.client").setLevel(logging.ERROR)  # Killed clients report an outage.
-        for credentials in self.config.passive_members:
-            router = MemberRouter(create_runtime(bind_to_run(credentials)), credentials.topology)
-            self._passive_sessions.append((Session(router, credentials.manifest.tags.test_tag), router))
-        await open_sessions(self._passive_sessions, [])
         record_count = self.config.options.model.records_per_task
-        await asyncio.gather(
-            *(
-                router.call_leader(ReportTask(session.session_id, "passive", record_count, 1))
-                for session, router in self._passive_sessions
-            )
-        )
+        self._passive_sessions = await open_passive_sessions(self.config.passive_members, record_count)
         return self
 
     async def __aexit__(self, *_: object) -> None:

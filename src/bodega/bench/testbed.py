@@ -17,7 +17,7 @@ import psutil
 from bodega.bench.options import BenchOptions
 from bodega.bench.preload import preload_cluster
 from bodega.cluster import launcher
-from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.directory import ClusterConfig, ClusterDirectory
 from bodega.cluster.health.status import poll_cluster
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.planning import machines as machine_model
@@ -42,6 +42,11 @@ _PENDING_WORK_METRICS = [
 ]
 
 
+def create_member(config: ClusterConfig, number: int) -> Credentials:
+    peer = Peer(Role.MEMBER, f"member-{number}", number)
+    return plan_credentials(config.plan, peer.name, issue_identity(config.authority, peer))
+
+
 class Testbed:
     def __init__(self, cluster: ClusterDirectory, router: Router, pids: dict[str, int]) -> None:
         self.cluster = cluster
@@ -56,14 +61,9 @@ class Testbed:
         self._member_count += member_count
 
     def create_members(self, member_count: int) -> list[Credentials]:
-        members = []
-        for number in range(self._member_count + 1, self._member_count + member_count + 1):
-            peer = Peer(Role.MEMBER, f"member-{number}", number)
-            members.append(
-                plan_credentials(self._config.plan, peer.name, issue_identity(self._config.authority, peer))
-            )
+        numbers = range(self._member_count + 1, self._member_count + member_count + 1)
         self._member_count += member_count
-        return members
+        return [create_member(self._config, number) for number in numbers]
 
     def read_cpu_seconds(self) -> dict[ProcessRole, float]:
         """Return the user and system time of all threads of the server processes, by role."""

@@ -1,0 +1,162 @@
+"""A load process: its share of the passive members and the trainers, or the joiners of one machine."""
+
+import asyncio
+import itertools
+import logging
+import math
+import random
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Self
+
+import msgspec
+
+from benchmarks.rehearsal.member import SHARED_FRACTION, Member, plan_corpus
+from benchmarks.rehearsal.plan import RunDirectory
+from benchmarks.rehearsal.results import LoadLog, Wait
+from bodega.bench.crowd import FIRST_TEXT_SHARED_ID
+from bodega.bench.crowd_corpus import CorpusSpec
+from bodega.bench.model_members import MAX_SPEED_RATIO, open_passive_sessions
+from bodega.bench.testbed import create_member
+from bodega.client.session import Session
+from bodega.runtime.tasks import cancel_tasks
+
+_FIRST_PASSIVE_NUMBER, FIRST_JOINER_NUMBER = 100_000, 200_000  # Trainers count from 1.
+_LOOP_CHECK_SECONDS = 0.1
+_STOP_TIMEOUT_SECONDS = 120.0
+
+
+class LoadConfig(msgspec.Struct):
+    run_path: str
+    index: int  # Among the `count` processes of its class on all machines.
+    count: int
+
+
+class LoadWorker:
+    """A worker class; see bodega/bench/workers.py."""
+
+    def __init__(self, config: LoadConfig) -> None:
+        self._config = config
+        self._run = RunDirectory(Path(config.run_path))
+        self._plan = self._run.plan
+        self._cluster_config = self._run.cluster.read_config()
+        self._model = self._plan.create_model()
+        self._load_fraction = self._plan.previous_load_fraction
+        self._log = LoadLog()
+        self._passive_sessions: list[Session] = []
+        self._members: dict[asyncio.Task[None], Member] = {}
+        self._schedules: list[asyncio.Task[None]] = []  # They run until `stop_load`.
+        logging.basicConfig(format="%(asctime)s %(name)s %(message)s")
+
+    async def __aexit__(self, *_: object) -> None:
+        await cancel_tasks([*self._schedules, *self._members])
+
+    async def set_load_fraction(self, load_fraction: float) -> None:
+        self._load_fraction = load_fraction
+
+    async def stop_load(self) -> LoadLog:
+        self._log.errors += [repr(task.exception()) for task in self._schedules if task.done()]
+        await cancel_tasks(self._schedules)
+        for member in self._members.values():
+            member.client.stop()
+        if self._members and (
+            pending := (await asyncio.wait(self._members, timeout=_STOP_TIMEOUT_SECONDS))[1]
+        ):
+            self._log.errors.append(f"{len(pending)} members did not stop in {_STOP_TIMEOUT_SECONDS:g} s")
+            await cancel_tasks(pending)
+        self._log.expired_passive_count = sum(session.has_ended for session in self._passive_sessions)
+        await asyncio.gather(*(session.close() for session in self._passive_sessions))
+        return self._log
+
+    def _start_member(self, member: Member, get_cycle_seconds: Callable[[], float]) -> asyncio.Task[None]:
+        self._members[task := asyncio.create_task(member.run(get_cycle_seconds))] = member
+        task.add_done_callback(self._members.pop)
+        return task
+
+
+class TrainerWorker(LoadWorker):
+    """A slot has one trainer at a time. A new member joins when that is killed or runs out of records."""
+
+    async def __aenter__(self) -> Self:
+        plan, share = self._plan, slice(self._config.index, None, self._config.count)
+        members = [
+            create_member(self._cluster_config, _FIRST_PASSIVE_NUMBER + index)
+            for index in range(plan.member_count - plan.trainer_count)[share]
+        ]
+        self._passive_sessions = await open_passive_sessions(members, plan.model_options.records_per_task)
+        slots = map(self._run_slot, range(plan.trainer_count)[share])
+        self._schedules += map(asyncio.create_task, [*slots, self._kill_members(), self._time_event_loop()])
+        return self
+
+    async def _run_slot(self, slot: int) -> None:
+        plan, generator = self._plan, random.Random(slot)
+        # Speeds are log-uniform, with a mean of 1.
+        speed = MAX_SPEED_RATIO ** generator.random() * math.log(MAX_SPEED_RATIO) / (MAX_SPEED_RATIO - 1)
+
+        def get_cycle_seconds() -> float:
+            return plan.compute_cycle_seconds(self._load_fraction) / speed
+
+        await asyncio.sleep(generator.random() * get_cycle_seconds())
+        for number in itertools.count(slot + 1, plan.trainer_count):
+            member = Member(plan, self._model, self._log, number, plan_corpus(plan, number))
+            member.create_tagged_client(create_member(self._cluster_config, number), self._run.path)
+            self._start_member(member, get_cycle_seconds)
+            await member.has_left_slot.wait()
+
+    async def _kill_members(self) -> None:
+        generator, interval_seconds = random.Random(self._config.index), self._plan.churn_interval_seconds
+        await asyncio.sleep((self._config.index + 1) * interval_seconds)
+        while True:
+            if self._members:
+                task, member = generator.choice(list(self._members.items()))
+                member.cut_link()
+                task.cancel()
+                self._log.killed_count += 1
+            await asyncio.sleep(self._config.count * interval_seconds)
+
+    async def _time_event_loop(self) -> None:
+        """Record this process's own delays, which lengthen its members' waits."""
+        while True:
+            due_time = time.time() + _LOOP_CHECK_SECONDS
+            await asyncio.sleep(_LOOP_CHECK_SECONDS)
+            if (seconds := time.time() - due_time) > _LOOP_CHECK_SECONDS:
+                self._log.waits.append(Wait("event_loop", due_time, seconds))
+
+
+class JoinerWorker(LoadWorker):
+    """Members that tag and register as much raw text as the run trains, train a little and leave."""
+
+    async def __aenter__(self) -> Self:
+        self._schedules.append(asyncio.create_task(self._start_joiners()))
+        return self
+
+    async def _start_joiners(self) -> None:
+        start_time = time.monotonic()
+        async with asyncio.TaskGroup() as joiners:
+            for index in itertools.count(self._config.index, self._config.count):
+                await asyncio.sleep(start_time + index * self._plan.churn_interval_seconds - time.monotonic())
+                joiners.create_task(self._run_joiner(FIRST_JOINER_NUMBER + index))
+
+    async def _run_joiner(self, number: int) -> None:
+        plan, cycle_seconds = self._plan, self._plan.compute_cycle_seconds(self._load_fraction)
+        task_count = math.ceil(plan.trainer_count * plan.churn_interval_seconds / cycle_seconds)
+        record_count = task_count * plan.model_options.records_per_task
+        corpus = CorpusSpec(
+            record_count,
+            plan.member_count * record_count,
+            SHARED_FRACTION,
+            0,
+            first_shared_id=FIRST_TEXT_SHARED_ID,
+        )
+        member = Member(plan, self._model, self._log, number, corpus)
+        await asyncio.to_thread(
+            member.create_text_client, create_member(self._cluster_config, number), self._run.path
+        )
+        task = self._start_member(member, lambda: cycle_seconds)
+        while (await asyncio.wait([task], timeout=0.5))[1]:
+            statistics = member.client.get_statistics()
+            if statistics.registered_record_count >= record_count and statistics.accepted_update_count:
+                self._log.joiner_count += 1
+                member.client.stop()
+                return

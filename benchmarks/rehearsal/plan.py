@@ -1,0 +1,123 @@
+"""The size of a rehearsal, and the directory that `prepare` writes for all machines."""
+
+import subprocess
+from pathlib import Path
+
+import msgspec
+from safetensors.numpy import save_file
+
+from bodega.bench.model import scale_third_copy_delay
+from bodega.bench.model_deltas import StandInModel
+from bodega.bench.options import ModelOptions
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.planning.machines import (
+    LOOPBACK_HOST,
+    SERVER_ROLES,
+    Machine,
+    MachinesFile,
+    assign_consecutive_ports,
+)
+from bodega.cluster.planning.ports import reserve_port_range
+from bodega.protocol.topology import ProcessRole
+from bodega.runtime.config_file import create_config_file
+
+TARGET_PARAMETERS_PER_SECOND = 4000 * 168e6 / 600
+SITES = ("a", "b", "c")
+LOST_SITE = SITES[0]
+
+
+class Plan(msgspec.Struct, frozen=True, kw_only=True):
+    """The fields are the options of `prepare`, whose help describes them."""
+
+    previous_python: str
+    parameter_count: int
+    load_fraction: float
+    previous_load_fraction: float
+    member_count: int
+    trainer_count: int
+    corpus_task_count: int
+    churn_interval_seconds: float
+    phase_seconds: float
+    lease_seconds: float
+    timeout_seconds: float
+    registry_process_count: int
+    store_count: int
+    worker_count: int
+    server_hosts: list[str]
+    load_hosts: list[str]
+
+    @property
+    def model_options(self) -> ModelOptions:
+        return ModelOptions(self.parameter_count)
+
+    def create_model(self) -> StandInModel:
+        return StandInModel(self.parameter_count, self.model_options.get_tensor_count(), seed=0)
+
+    def compute_task_seconds(self, load_fraction: float) -> float:
+        """Return the task duration at which all members make `load_fraction` of the target's load."""
+        return self.member_count * self.parameter_count / (load_fraction * TARGET_PARAMETERS_PER_SECOND)
+
+    def compute_cycle_seconds(self, load_fraction: float) -> float:
+        """Return the mean interval between a trainer's tasks, with which it stands for passive members."""
+        return self.compute_task_seconds(load_fraction) * self.trainer_count / self.member_count
+
+    def list_machines(self) -> list[Machine]:
+        """Return the nodes in the order of their upgrade. The key nodes run on load hosts."""
+        roles = (*SERVER_ROLES, ProcessRole.AGGREGATOR)
+        servers = [
+            Machine(
+                f"server-{index + 1}",
+                host,
+                SITES[index * len(SITES) // len(self.server_hosts)],
+                roles,
+                self.registry_process_count,
+                self.store_count,
+            )
+            for index, host in enumerate(self.server_hosts)
+        ]
+        key_nodes = [
+            Machine(
+                f"key-{index + 1}",
+                self.load_hosts[index * len(self.load_hosts) // len(SITES)],
+                site,
+                (ProcessRole.KEY_SERVICE,),
+                1,
+            )
+            for index, site in enumerate(SITES[:2])
+        ]
+        return servers + key_nodes
+
+
+class RunDirectory:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.plan = msgspec.json.decode((path / "plan.json").read_bytes(), type=Plan)
+        self.cluster = ClusterDirectory(path / "cluster")
+
+
+def prepare_run(path: Path, plan: Plan) -> RunDirectory:
+    """Create the cluster with the previous release."""
+    path.mkdir(parents=True)
+    (path / "plan.json").write_bytes(msgspec.json.encode(plan))
+    machines = plan.list_machines()
+    first_port = machines[0].base_port
+    if machines[0].host == LOOPBACK_HOST:
+        first_port = reserve_port_range(sum(machine.count_ports() for machine in machines))
+    delay_seconds = scale_third_copy_delay(plan.compute_task_seconds(plan.load_fraction))
+    settings = {"store": {"third_copy_delay_seconds": delay_seconds}}
+    create_config_file(
+        path / "machines.toml", MachinesFile(assign_consecutive_ports(machines, first_port), settings)
+    )
+    save_file(plan.create_model().create_initial_weights(), model_path := path / "model.safetensors")
+    options = [
+        "--machines",
+        path / "machines.toml",
+        "--model",
+        model_path,
+        f"--lease-seconds={plan.lease_seconds}",
+    ]
+    subprocess.run(
+        [plan.previous_python, "-P", "-m", "bodega", "init", path / "cluster", *options], check=True
+    )
+    model_path.unlink()
+    return RunDirectory(path)
