@@ -1,12 +1,13 @@
 """A run that an earlier version starts and is killed in, and that this version continues.
 
-    OLD_PYTHON released_run.py write DIRECTORY sum|mean|clipped [NETWORK]
+    OLD_PYTHON released_run.py write DIRECTORY sum|mean|clipped|pending [NETWORK]
     python released_run.py continue DIRECTORY
 
 The machines are NETWORK.1 to NETWORK.5, or on one host without it. With addresses that are not loopback,
 each runs `bodega serve` in its network namespace (benchmarks/independent_check/run_upgrade.sh).
 
-`clipped` is a `mean` run of release 0.2.0 with a clipped update and a deferred one.
+`clipped` is a `mean` run of release 0.2.0 with a clipped update and a deferred one. `pending` is `mean`
+without the open task, which release 0.4.0 does not start while two updates await aggregation.
 
 released_runs/RELEASE-SCENARIO.tar.xz is such a directory from release 0.1.0 (commit 4c48f5f), 0.2.0
 (12c6ecb), 0.3.0 (9b86628) or 0.4.0 (e250239), without its logs, with a NETWORK in 127.0.0.0/8. Its
@@ -196,7 +197,8 @@ def write_run(directory, scenario, network=None):
         assert train_member(directory, name).accepted_update_count == 1
     with open_client(directory, "holder") as client:
         tasks = client.iter_tasks(max_records=20 if scenario == "clipped" else 4096)
-        assert len(read_record_ids(next(tasks))) == (20 if scenario == "clipped" else 97)
+        if scenario != "pending":
+            assert len(read_record_ids(next(tasks))) == (20 if scenario == "clipped" else 97)
         if scenario == "clipped":  # This update is deferred while a third member trains.
             submit_scaled_update(directory, "third", 1024)
             time.sleep(1)  # The followers learn that it is committed.

@@ -28,9 +28,13 @@ def test_a_killed_run_of_an_earlier_release_continues_exactly(tmp_path, name):
         continue_run(tmp_path)
 
 
-def test_a_killed_run_of_release_0_4_0_needs_no_migration_and_continues_after_finalization(tmp_path):
+@pytest.mark.parametrize(("name", "shares"), [("0.4.0-sum", (1, 1)), ("0.4.0-pending", (1, 0.75))])
+def test_a_killed_run_of_release_0_4_0_needs_no_migration_and_continues_after_finalization(
+    tmp_path, name, shares
+):
+    """`shares` are those with which release 0.4.0 itself aggregates the pending updates."""
     cluster_path = tmp_path / "cluster"
-    with extract_run("0.4.0-sum", tmp_path), contextlib.ExitStack() as cleanup:
+    with extract_run(name, tmp_path), contextlib.ExitStack() as cleanup:
         cleanup.callback(run_command, "down", cluster_path)
         run_command("up", cluster_path, "--detach")
         upgrade = read_status(tmp_path)["upgrade"]
@@ -38,7 +42,7 @@ def test_a_killed_run_of_release_0_4_0_needs_no_migration_and_continues_after_fi
         run_command("upgrade", cluster_path, "--finalize")
         upgrade = read_status(tmp_path)["upgrade"]
         assert (upgrade["cluster_version"], upgrade["required_features"]) == (5, [])
-        finish_run(tmp_path, (1, 1))
+        finish_run(tmp_path, shares)
         assert not run_command("audit", cluster_path)
     # Release 0.4.0 reads only format version 1 of these files.
     assert tomllib.loads((cluster_path / "cluster.toml").read_text())["format_version"] == 2
