@@ -2,6 +2,8 @@
 
 import pytest
 
+from bodega.simulation.deterministic.cluster import ClusterShape
+from bodega.simulation.deterministic.faults import run_random_scenario
 from bodega.simulation.deterministic.runner import run_scenario, run_seed
 from tests.simulation.scenarios import SCENARIOS
 
@@ -23,6 +25,10 @@ def test_seed_determines_the_run():
     assert run_seed(20) == run_seed(20)
 
 
-@pytest.mark.xfail(run=False, reason="K280: the scenario runs until its timeout of 1,200 virtual seconds")
-def test_scenario_ends_while_the_ledger_has_no_leader():
-    assert run_seed(73).failures == []
+def test_random_scenario_clears_faults_that_block_its_exclusions():
+    async def drop_all_frames(cluster):
+        cluster.loop.call_soon(setattr, cluster.network, "filter_frame", lambda *_: False)
+        await run_random_scenario(cluster)
+        assert cluster.excluders
+
+    assert run_scenario(drop_all_frames, 1, ClusterShape(has_exclusions=True)).failures == []

@@ -72,14 +72,20 @@ async def run_random_scenario(cluster: SimulatedCluster) -> None:
             generator.choice((0, generator.uniform(0, 15))), cluster.add_client(profile).start
         )
 
-    faults = RandomFaults(cluster)
+    async with asyncio.TaskGroup() as tasks:
+        if cluster.shape.has_exclusions and cluster.shape.cluster_version >= CLUSTER_VERSION_5:
+            tasks.create_task(run_random_exclusions(cluster, phase_seconds))
+        await _inject_faults(cluster, phase_seconds, is_long)
+        cluster.clear_faults()  # The operator's calls may be waiting for a server that no fault restarts.
+
+
+async def _inject_faults(cluster: SimulatedCluster, phase_seconds: float, is_long: bool) -> None:
+    generator, faults = cluster.random, RandomFaults(cluster)
     # Each seed draws from a subset, so that rare faults are not always crowded out by the others.
     chosen_faults = generator.sample(faults.kinds, generator.randint(2, len(faults.kinds)))
     mean_gap_seconds = generator.choice((4.0, 8.0) if is_long else (1.0, 2.0, 4.0))
     outage_recorder = asyncio.create_task(record_outages(cluster))
     async with asyncio.TaskGroup() as tasks:
-        if cluster.shape.has_exclusions and cluster.shape.cluster_version >= CLUSTER_VERSION_5:
-            tasks.create_task(run_random_exclusions(cluster, phase_seconds))
         if is_long:
             tasks.create_task(faults.lose_clients_and_node())
         while cluster.scheduler.now < phase_seconds:

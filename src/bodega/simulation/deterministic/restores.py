@@ -60,12 +60,8 @@ class _RestoreScenario:
         self._random = generator
 
     async def run_with_backups(self, cluster: SimulatedCluster) -> None:
-        async def run_faults() -> None:
-            await run_random_scenario(cluster)
-            cluster.clear_faults()
-
         async with asyncio.TaskGroup() as tasks:
-            faults = tasks.create_task(run_faults())
+            faults = tasks.create_task(run_random_scenario(cluster))
             while not (faults.done() and cluster.counters["restore point added"]):
                 await asyncio.sleep(self._random.uniform(0, _MAX_BACKUP_INTERVAL_SECONDS))
                 with contextlib.suppress(RetryableError, NotFoundError, TimeoutError):
