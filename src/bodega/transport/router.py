@@ -207,7 +207,8 @@ class Router:
         needed_time = loop.time() + slack_seconds
         try:
             while not self._is_closed:
-                if target not in attempts:
+                # A reply ends the backoff early. Two failing attempts would otherwise restart each other.
+                if target not in attempts and not any(attempt.done() for attempt in attempts.values()):
                     attempts[target] = self.start_call(
                         target, request, CALL_TIMEOUT_SECONDS, slack_seconds=needed_time - loop.time()
                     )
