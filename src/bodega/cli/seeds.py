@@ -2,6 +2,7 @@
 
 import collections
 import concurrent.futures
+import gc
 import os
 import sys
 
@@ -34,6 +35,8 @@ def run_seeds(
 ) -> None:
     """Run the servers and clients in the deterministic simulator under random faults, once per seed."""
     compile_kernels()
+    gc.freeze()
+    gc.set_threshold(100_000, 3, 3)  # With the default thresholds, collections take 12% of a seed's CPU time.
     run_one = run_restore_seed if has_restore else run_seed
     seeds = range(first_seed, first_seed + seed_count)
     failures: dict[int, list[str]] = {}

@@ -7,7 +7,7 @@ import heapq
 import itertools
 import random
 from collections.abc import Callable, Coroutine
-from typing import Any
+from typing import Any, cast
 
 from bodega.protocol.errors import InvariantError
 
@@ -29,16 +29,25 @@ class Scheduler:
         # An entry without a handle runs the first callback of the loop's backlog.
         self._queue: list[tuple[float, int, ProcessLoop, asyncio.Handle | None]] = []
         self._sequence_numbers = itertools.count()
+        # Scheduled for `now` at `now`, so they follow the entries of `_queue` that are due.
+        self.ready_handles: collections.deque[tuple[ProcessLoop, asyncio.Handle | None]] = collections.deque()
 
     def schedule_handle(self, time: float, loop: "ProcessLoop", handle: asyncio.Handle | None) -> None:
-        heapq.heappush(self._queue, (max(time, self.now), next(self._sequence_numbers), loop, handle))
+        if time > self.now:
+            heapq.heappush(self._queue, (time, next(self._sequence_numbers), loop, handle))
+        else:
+            self.ready_handles.append((loop, handle))
 
     def run_until_done(self, future: asyncio.Future[Any]) -> None:
-        instant_start_count = self.callback_count
+        instant_start_count, queue, ready_handles = self.callback_count, self._queue, self.ready_handles
         try:
             while not future.done():
-                time, _, loop, handle = heapq.heappop(self._queue)
-                if handle is not None and handle.cancelled():
+                time = self.now
+                if ready_handles and (not queue or queue[0][0] > time):
+                    loop, handle = ready_handles.popleft()
+                else:
+                    time, _, loop, handle = heapq.heappop(queue)
+                if handle is not None and handle._cancelled:
                     continue
                 if time > self.now:
                     self.now, instant_start_count = time, self.callback_count
@@ -55,11 +64,11 @@ class Scheduler:
 class _Future(asyncio.Future[Any]):
     """asyncio keeps futures in sets, whose order would otherwise depend on memory addresses."""
 
-    def __init__(self, *args: Any, loop: "ProcessLoop", **options: Any) -> None:
-        self._sequence_number = next(loop.future_numbers)
-        super().__init__(*args, loop=loop, **options)
+    _sequence_number = 0  # Assigned on first use, since most futures are never hashed.
 
     def __hash__(self) -> int:
+        if not self._sequence_number:
+            self._sequence_number = next(cast(ProcessLoop, self.get_loop()).future_numbers)
         return self._sequence_number
 
 
@@ -80,7 +89,7 @@ class ProcessLoop(asyncio.BaseEventLoop):
         self.thread_stall_end = 0.0  # No worker thread finishes before this scheduler time.
         self.is_dead = False  # It only releases its resources, so its errors do not count.
         self.tasks: dict[asyncio.Task[Any], None] = {}
-        self.future_numbers = itertools.count()
+        self.future_numbers = itertools.count(1)
         self._is_paused = False
         self._busy_end = self._disk_busy_end = 0.0  # In scheduler time.
         self._backlog: collections.deque[asyncio.Handle] = collections.deque()  # Due while busy or paused.
@@ -113,8 +122,11 @@ class ProcessLoop(asyncio.BaseEventLoop):
         now, handle = self._scheduler.now, None
         if due_handle is None:
             self._is_backlog_scheduled = False
-        else:
+        elif self._backlog or self._is_paused or now < self._busy_end:
             self._backlog.append(due_handle)
+        else:
+            self._busy_end = now + self.callback_seconds
+            return due_handle
         if not (self._is_paused or self._is_backlog_scheduled) and now >= self._busy_end:
             handle = self._backlog.popleft()
             self._busy_end = now + self.callback_seconds
@@ -148,7 +160,7 @@ class ProcessLoop(asyncio.BaseEventLoop):
         self, callback: Callable[..., object], *args: Any, context: contextvars.Context | None = None
     ) -> asyncio.Handle:
         handle = asyncio.Handle(callback, args, self, context)
-        self._scheduler.schedule_handle(self._scheduler.now, self, handle)
+        self._scheduler.ready_handles.append((self, handle))
         return handle
 
     call_soon_threadsafe = call_soon  # type: ignore[assignment]
