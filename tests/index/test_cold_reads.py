@@ -197,7 +197,8 @@ def test_extent_is_uncached_if_any_of_its_pages_is(page_stride):
     assert ResidencySampler().find_uncached(extents).tolist() == list(range(7))
 
 
-def test_gather_reader_copies_extents_and_leaves_them_unchanged_after_a_failure(tmp_path):
+def test_gather_reader_copies_extents_and_leaves_them_unchanged_after_a_failure(tmp_path, monkeypatch):
+    monkeypatch.delattr(os, "memfd_create", raising=False)  # As in conda-forge's Python.
     content = np.random.default_rng(0).bytes(2 * mmap.PAGESIZE)
     (path := tmp_path / "file").write_bytes(content)
     memory, reader = np.memmap(path, mode="r"), GatherReader()

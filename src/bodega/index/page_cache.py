@@ -4,6 +4,7 @@ Each read is first tested with mincore(2). If a whole sample of a run's reads mi
 uncached. Only the kernel accesses the mapping: a page that is evicted after its test may be on a bad sector.
 """
 
+import ctypes
 import functools
 import mmap
 import os
@@ -26,6 +27,7 @@ _PAGE_BYTES = mmap.PAGESIZE
 _PAGES_PER_SYSTEM_CALL = 32  # Testing this many more pages costs about as much as another call of mincore.
 _GATHER_BUFFER_BYTES = 2**20
 _PADDING_BYTES = 16  # Kernels read whole words.
+_MFD_CLOEXEC = 1
 
 _mincore = types.ExternalFunction("mincore", types.int32(types.int64, types.int64, types.int64))
 _pwritev = types.ExternalFunction("pwritev", types.int64(types.int32, types.int64, types.int32, types.int64))
@@ -113,7 +115,10 @@ class GatherReader:
 
     @functools.cached_property
     def _file(self) -> tuple[int, int, mmap.mmap]:
-        descriptor = os.memfd_create("bodega-buckets")
+        # Builds of Python for old C libraries, such as conda-forge's, lack os.memfd_create.
+        descriptor = ctypes.CDLL(None, use_errno=True).memfd_create(b"bodega-buckets", _MFD_CLOEXEC)
+        if descriptor < 0:
+            raise OSError(ctypes.get_errno(), f"memfd_create: {os.strerror(ctypes.get_errno())}")
         weakref.finalize(self, os.close, descriptor)
         os.ftruncate(descriptor, _GATHER_BUFFER_BYTES)
         mapping = mmap.mmap(descriptor, _GATHER_BUFFER_BYTES)
