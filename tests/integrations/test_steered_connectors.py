@@ -187,3 +187,26 @@ def test_peak_of_a_later_scheduler_is_the_run_rate(create_scheduler):
 )
 def test_peak_of_assigned_rates_is_the_run_rate(assigned_rates, expected_rates):
     assert measure_step_rates(assigned_rates=assigned_rates) == pytest.approx(expected_rates)
+
+
+def test_a_scheduler_of_absolute_rates_is_refused_before_the_first_step():
+    optimizer = torch.optim.SGD([weight := torch.zeros(1, requires_grad=True)], lr=1)
+    torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: 1e-5 * (step + 1))
+    apply_learning_rate(optimizer, 3e-4)
+    weight.grad = torch.ones(1)
+    with pytest.raises(bodega.InputError, match="turns lr=1 into 1e-05"):
+        optimizer.step()
+    assert weight.item() == 0
+
+
+def test_a_rate_that_the_closure_assigns_follows_the_schedule():
+    def assign_rate():
+        optimizer.param_groups[0]["lr"] = 1e-2
+
+    optimizer = torch.optim.SGD([weight := torch.zeros(1, requires_grad=True)], lr=1e-2)
+    apply_learning_rate(optimizer, 3e-4)
+    weight.grad = torch.ones(1)
+    for _ in range(2):
+        optimizer.step(closure=assign_rate)
+    assert weight.item() == pytest.approx(-6e-4)
+    assert optimizer.param_groups[0]["lr"] == 1e-2

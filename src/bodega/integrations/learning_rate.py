@@ -1,5 +1,7 @@
 """Applies the learning rate of the run's schedule to a PyTorch optimizer."""
 
+import functools
+from collections.abc import Callable
 from typing import Any
 
 import torch
@@ -9,6 +11,9 @@ from bodega.protocol.errors import InputError
 # OneCycleLR saves its peak as `max_lr`, and other schedulers the configured rate as `initial_lr`.
 _SCHEDULER_KEYS = ("max_lr", "initial_lr")
 _RATE_KEYS = ("lr",)
+# From this `initial_lr` on, as with Adam(lr=1), a scheduler may return rates instead of fractions of a peak.
+_MIN_MULTIPLIER_RATE = 0.5
+_MAX_PLAUSIBLE_RATE_RATIO = 100
 
 
 def apply_learning_rate(optimizer: torch.optim.Optimizer, learning_rate: float | None) -> None:
@@ -29,8 +34,8 @@ def apply_learning_rate(optimizer: torch.optim.Optimizer, learning_rate: float |
             "rate above 0 to scale; create it with lr=task.learning_rate"
         )
     vars(optimizer)["_bodega_rate_scaler"] = scaler = _RateScaler(learning_rate, own_rate)
-    optimizer.register_step_pre_hook(scaler.scale_rates)
-    optimizer.register_step_post_hook(scaler.restore_rates)
+    optimizer.register_step_pre_hook(scaler.start_step)
+    optimizer.register_step_post_hook(scaler.finish_step)
 
 
 def _find_highest_rate(optimizer: torch.optim.Optimizer, keys: tuple[str, ...]) -> float:
@@ -44,28 +49,57 @@ class _RateScaler:
         self._run_rate = run_rate
         self._expected_peak = configured_rate  # 0 once the member has replaced that rate by assignment.
         self._observed_peak = 0.0
+        self._peaks_before_step = self._expected_peak, self._observed_peak
         self._own_rates: list[Any] = []
         self._step_depth = 0  # An optimizer may call the `step` of its base class.
 
-    def scale_rates(self, optimizer: torch.optim.Optimizer, *_: object) -> None:
+    def start_step(
+        self, optimizer: torch.optim.Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]
+    ) -> tuple[tuple[Any, ...], dict[str, Any]]:
+        if self._step_depth == 0:
+            self._scale_rates(optimizer)
+            if closure := kwargs.get("closure"):  # Lightning's hooks run in it, and may assign a rate.
+                kwargs = kwargs | {"closure": functools.partial(self._run_closure, optimizer, closure)}
         self._step_depth += 1
-        if self._step_depth == 1:
-            self._own_rates = [group["lr"] for group in optimizer.param_groups]
-            factor = self._run_rate / self._update_peak_rate(optimizer)
-            for group in optimizer.param_groups:
-                group["lr"] = group["lr"] * factor
+        return args, kwargs
+
+    def finish_step(self, optimizer: torch.optim.Optimizer, *_: object) -> None:
+        self._step_depth -= 1
+        if self._step_depth == 0:
+            self._restore_rates(optimizer)
+
+    def _run_closure(self, optimizer: torch.optim.Optimizer, closure: Callable[[], object]) -> object:
+        self._restore_rates(optimizer)
+        loss = closure()
+        self._scale_rates(optimizer)
+        return loss
+
+    def _scale_rates(self, optimizer: torch.optim.Optimizer) -> None:
+        self._own_rates = [group["lr"] for group in optimizer.param_groups]
+        if self._step_depth == 0:
+            self._peaks_before_step = self._expected_peak, self._observed_peak
+        else:  # Only a step's last rate counts towards the peaks.
+            self._expected_peak, self._observed_peak = self._peaks_before_step
+        factor = self._run_rate / self._update_peak_rate(optimizer)
+        for group in optimizer.param_groups:
+            group["lr"] = group["lr"] * factor
 
     def _update_peak_rate(self, optimizer: torch.optim.Optimizer) -> float:
         rate = _find_highest_rate(optimizer, _RATE_KEYS)
         if scheduler_peak := _find_highest_rate(optimizer, _SCHEDULER_KEYS):
+            highest_rate = max(rate, self._observed_peak, self._run_rate)
+            if scheduler_peak >= max(_MIN_MULTIPLIER_RATE, _MAX_PLAUSIBLE_RATE_RATIO * highest_rate):
+                raise InputError(
+                    f"the run's schedule sets a peak rate of {self._run_rate:.3g}, but the peak of a "
+                    f"scheduler that turns lr={scheduler_peak:.3g} into {rate:.3g} is unknown; create the "
+                    "optimizer with lr=task.learning_rate, and let the scheduler return factors of up to 1"
+                )
             self._expected_peak = scheduler_peak
         elif rate == self._run_rate or 0 < rate <= self._observed_peak:
             self._expected_peak = 0.0  # Only a rising rate may be a warmup to the configured one.
         self._observed_peak = max(self._observed_peak, rate)
         return max(self._expected_peak, self._observed_peak)
 
-    def restore_rates(self, optimizer: torch.optim.Optimizer, *_: object) -> None:
-        self._step_depth -= 1
-        if self._step_depth == 0:
-            for group, rate in zip(optimizer.param_groups, self._own_rates, strict=True):
-                group["lr"] = rate
+    def _restore_rates(self, optimizer: torch.optim.Optimizer) -> None:
+        for group, rate in zip(optimizer.param_groups, self._own_rates, strict=True):
+            group["lr"] = rate
