@@ -51,6 +51,26 @@ Always revoking 16 versions would not help where ids are lost: the lost rotation
 
 The records were missing because a named operator's changes bypass `members.toml`, and `--previous-run` read only revocation ids from a stopped cluster. It now reads the checkpoint and log of each local ledger replica.
 
+## Keys that a restore has lost (K274)
+
+Versions and generations were counters. A ledger that had lost "revoke, add again" revoked version 0, and the holder of version 1 kept its access. The same held for `member revoke` and `member reissue`.
+
+| Option | Result |
+|---|---|
+| Admit only the version that the ledger knows | A new key races the news of its revocation to each gateway, and members that were added after the backup stop working. |
+| Revoke 16 more versions | `restore --revoke` and `--unlisted` did that. A lost revocation of the same kind has skipped as many. |
+| Each restored or next run has its own range of versions, from its creation time | Built first. It costs a first run nothing, but a restored copy of the disks and a forced recovery keep the run, and lose the same entries. |
+| **The epoch is a hybrid logical timestamp** | Chosen. |
+
+A revocation or reissue revokes every epoch of the name up to the greater of its current epoch and the time in tenths of a second. The next key takes the epoch after that. So the epoch of a key is the time of the revocation
+that preceded it, and any later revocation covers it without knowing of it. The set of ids still only grows: the epochs below a bound are one aligned range per 1 bit of the bound, about 16 ids, which one log entry adds.
+A key of epoch 0 needs one more lookup, and any other 40.
+
+A known key is revoked whatever the clock shows. A lost one is covered unless the revoking machine's clock is behind the clock reading of the lost revocation, although an outage and a restore lie between them.
+
+The third case was a stopped run without its ledger's data. `--previous-run` took its `members.toml` for complete because the node directories existed. It now needs a majority of intact replicas, or the operator's
+confirmation, and `member revoke --unlisted` revokes a name that nobody lists.
+
 ## The change log
 
 Logging in each handler would be forgotten by the next handler, and a separate Raft entry could commit without its change. The leader instead wraps every command that is proposed during an operator's request.

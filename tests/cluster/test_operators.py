@@ -53,16 +53,6 @@ def cluster(tmp_path_factory):
         stop_cluster(cluster)
 
 
-@pytest.fixture
-def add_holder(tmp_path):
-    def run_add_command(kind, source_path, name, *options):
-        path = tmp_path / f"{name}-{len(list(tmp_path.iterdir()))}.toml"
-        run_command(kind, "add", source_path, name, *options, "--output", path)
-        return path
-
-    return run_add_command
-
-
 def read_json(*arguments):
     return json.loads(run_command(*arguments, "--json").stdout)
 
@@ -272,7 +262,6 @@ def test_the_ledger_signs_only_for_the_holder_of_the_certificate_and_the_key(clu
             call_process(cluster, own, GATEWAY, request)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K274: it needs --unlisted")
 def test_a_revocation_covers_a_key_rotation_that_a_restore_has_lost(cluster, add_holder):
     add_holder("operator", cluster.path, "forgotten")
     run_command("operator", "revoke", cluster.path, "forgotten")
@@ -419,7 +408,9 @@ def test_the_next_run_lists_and_revokes_what_a_named_operator_added(start_new_cl
     stop_cluster(cluster)
     run_command("init", next_run.path, "--previous-run", cluster.path)
     assert next_run.get_member("library").number == expected_number
-    assert next_run.read_roster().access.find_operator("rotated").key_version == 1
+    certificate = OperatorFile(rotated_path).read_config().operator_tls.certificate
+    expected_peer = read_subject(x509.load_pem_x509_certificate(certificate.encode()))
+    assert next_run.read_roster().access.find_operator("rotated").peer == expected_peer
 
     # If the ledger's data is lost, only the revocation ids reach the next run.
     next_run.update_roster(lambda roster: replace(roster, access=stale_access))

@@ -28,7 +28,7 @@ from bodega.protocol.errors import ConflictError, InputError
 from bodega.protocol.exclusions import DEFAULT_EXCLUSION_QUOTA, MAX_EXCLUSION_QUOTA
 from bodega.protocol.versions import CLUSTER_VERSION_5, check_cluster_version
 from bodega.runtime.config_file import read_config_file
-from bodega.transport.member_issuer import TOKEN_VALIDITY
+from bodega.transport.member_issuer import TOKEN_VALIDITY, check_token_support
 
 _ADMISSION_TIMEOUT_SECONDS = 2.0  # Members may be added while the cluster is down, so the wait is short.
 _ROW_FORMAT = "{:>12}  {:<15}  {:<8}  {:>13}  {:>9}  {:>7}  {:>11}  {:<16}  {}"
@@ -82,8 +82,7 @@ def _permit_exclusions(
             asyncio.run(set_member_quota(cluster, name, quota))
         return
     plan = cluster.read_config().plan
-    cluster_version = max(plan.manifest.initial_cluster_version, plan.pinned_cluster_version)
-    check_cluster_version(cluster_version, CLUSTER_VERSION_5, "--may-exclude")
+    check_cluster_version(plan.known_cluster_version, CLUSTER_VERSION_5, "--may-exclude")
     yield
     save_initial_quota(cluster, names, quota or DEFAULT_EXCLUSION_QUOTA)
     try:
@@ -176,6 +175,8 @@ def reissue_member(
     The member keeps its number, totals and quota. Use it after a leak, or for a lost or expired token.
     """
     operators.check_output_path(output_path)
+    if as_token:
+        check_token_support(cluster.read_config().authority)
     asyncio.run(operators.revoke_member_keys(cluster, name))
     check_current_run(cluster, this_run_only)
     asyncio.run(check_ledger_history(cluster))
@@ -201,12 +202,16 @@ def reissue_member(
     metavar="FILE",
     help="Instead of NAME: the member with this file, which an old members.toml may lack.",
 )
+@click.option(
+    "--unlisted", "is_unlisted", is_flag=True, help="Accept a NAME that `bodega member list` does not show."
+)
 @this_run_only_option
 def revoke_member(
     cluster: ClusterDirectory,
     name: str | None,
     resend: bool,
     credentials_path: Path | None,
+    is_unlisted: bool,
     this_run_only: bool,
 ) -> None:
     """Refuse every certificate issued for NAME so far, on open connections too. Its accepted updates stay."""
@@ -219,7 +224,7 @@ def revoke_member(
             asyncio.run(revocation.revoke_credentials(cluster, credentials)),
         )
     elif name is not None:
-        result = asyncio.run(revocation.revoke_member(cluster, name))
+        result = asyncio.run(revocation.revoke_member(cluster, name, is_unlisted))
     else:
         asyncio.run(exchange_roster(cluster))
         result = revocation.RevocationResult.COMPLETE

@@ -61,7 +61,7 @@ def add_operator(cluster: ClusterDirectory, name: str, is_read_only: bool, outpu
     "--unlisted",
     "is_unlisted",
     is_flag=True,
-    help="Also cover credentials that were issued after a restored backup.",
+    help="Accept a NAME that `bodega operator list` does not show.",
 )
 @this_run_only_option
 def revoke_operator(cluster: ClusterDirectory, name: str, is_unlisted: bool, this_run_only: bool) -> None:

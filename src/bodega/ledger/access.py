@@ -4,7 +4,7 @@ import asyncio
 import bisect
 import itertools
 import operator
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from typing import Any
 
 import msgspec
@@ -79,17 +79,10 @@ class AccessControl:
                     f"the ledger has no operator {request.name!r}; "
                     "pass --unlisted for one that was added after a restored backup"
                 )
-            if listed:
-                # An earlier run may have issued the current key version without passing on its record.
-                current = revocations.find_current_key(listed.peer, self._revocation_ids)
-                await self._revoke_key_versions(current, max(listed.key_version, current.key_version) + 1)
-            if request.is_unlisted:
-                subject = revocations.find_current_key(
-                    Peer(Role.OPERATOR, request.name), self._revocation_ids
-                )
-                await self._revoke_key_versions(
-                    subject, subject.key_version + revocations.KEY_VERSIONS_PER_EPOCH
-                )
+            current = revocations.find_current_key(Peer(Role.OPERATOR, request.name), self._revocation_ids)
+            if listed and listed.key_version > current.key_version:
+                current = listed.peer
+            await self._add_revocation_ids(revocations.list_past_key_ids(current))
 
     async def get_records(self, peer: Peer, request: messages.GetAccessRecords) -> AccessRecords:
         return self._live.access_records
@@ -198,7 +191,12 @@ class AccessControl:
             await self._revoke_key_versions(peer, peer.key_version)
 
     async def revoke_member_keys(self, peer: Peer, request: messages.RevokeMemberKeys) -> None:
-        await self._commit_command(commands.RevokeCommand(revocations.compute_epoch_id(request.member)))
+        if peer.name != DIRECTORY_OPERATOR_NAME:  # It needs the ledger's signature for the new key.
+            ledger_keys.check_issuer(self._keys)
+        await self._add_revocation_ids([revocations.compute_epoch_id(request.member), *request.range_ids])
+
+    async def merge_revocation_ids(self, peer: Peer, request: messages.MergeRevocationIds) -> None:
+        await self._add_revocation_ids(request.revocation_ids)
 
     @property
     def _revocation_ids(self) -> list[int]:
@@ -240,8 +238,14 @@ class AccessControl:
         return result
 
     async def _revoke_key_versions(self, holder: Peer, stop_version: int) -> None:
+        stop_epoch = stop_version // revocations.KEY_VERSIONS_PER_EPOCH
+        await self._add_revocation_ids(revocations.list_range_ids(holder, stop_epoch))
         while (key := revocations.find_current_key(holder, self._revocation_ids)).key_version < stop_version:
             await self._commit_command(commands.RevokeCommand(revocations.compute_key_id(key)))
+
+    async def _add_revocation_ids(self, revocation_ids: Iterable[int]) -> None:
+        if new_ids := sorted(set(revocation_ids).difference(self._revocation_ids)):
+            await self._commit_command(commands.RevokeIdsCommand(new_ids))
 
     async def _commit_command(self, command: commands.Command) -> None:
         result = await self._leadership.propose_command(commands.encode_command(command))
@@ -269,4 +273,5 @@ HANDLERS: dict[type[GroupRequest[Any]], Callable[[AccessControl, Peer, Any], Awa
     messages.CertifyNewKey: AccessControl.certify_new_key,
     messages.RevokeOldKeys: AccessControl.revoke_old_keys,
     messages.RevokeMemberKeys: AccessControl.revoke_member_keys,
+    messages.MergeRevocationIds: AccessControl.merge_revocation_ids,
 }

@@ -97,6 +97,10 @@ class RevokeCommand(msgspec.Struct, array_like=True, tag=5):
     member_number: int
 
 
+class RevokeIdsCommand(msgspec.Struct, array_like=True, tag=102):
+    revocation_ids: list[int]
+
+
 class TaskCommand(msgspec.Struct, array_like=True, tag=6):
     session_id: int
     member_number: int
@@ -205,6 +209,7 @@ Command = (
     | PublishCommand
     | TopologyCommand
     | RevokeCommand
+    | RevokeIdsCommand
     | TaskCommand
     | DiscardCommand
     | ForgetVersionCommand

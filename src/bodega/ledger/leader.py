@@ -67,6 +67,7 @@ _CONTROL_COMMANDS = (
     commands.TopologyCommand,
     commands.PauseCommand,
     commands.RevokeCommand,
+    commands.RevokeIdsCommand,
     commands.ClusterVersionCommand,
     commands.SettingsCommand,
     commands.FeatureCommand,

@@ -33,6 +33,7 @@ from bodega.ledger.commands import (
     PublishCommand,
     Renewal,
     RevokeCommand,
+    RevokeIdsCommand,
     ScheduleCommand,
     SettingsCommand,
     TaskCommand,
@@ -180,6 +181,10 @@ class LedgerState:
                 return self.live.backup_record
             case MemberNamesCommand():
                 self.live.member_names = self.live.member_names | command.names
+                return None
+            case RevokeIdsCommand():
+                for revocation_id in command.revocation_ids:
+                    self._revoke_member(revocation_id)
                 return None
             case RevokeCommand():
                 self._revoke_member(command.member_number)

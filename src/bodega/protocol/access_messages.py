@@ -13,6 +13,8 @@ from bodega.protocol.run_settings import RunSettings
 
 OPERATOR_NAME_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}\Z"
 OperatorName: TypeAlias = Annotated[str, msgspec.Meta(pattern=OPERATOR_NAME_PATTERN)]
+MAX_REVOCATION_IDS_PER_MESSAGE = 256
+RevocationIds: TypeAlias = Annotated[list[Count], msgspec.Meta(max_length=MAX_REVOCATION_IDS_PER_MESSAGE)]
 
 
 class OperatorRecord(msgspec.Struct, frozen=True):
@@ -104,14 +106,20 @@ class AddOperator(LedgerRequest[str]):
 class RevokeOperator(LedgerRequest[None]):
     roles = OPERATORS
     name: OperatorName
-    is_unlisted: bool = False  # Also cover credentials that were issued after a restored backup.
+    is_unlisted: bool = False  # Accept a name that the ledger has no record of.
 
 
 class RevokeMemberKeys(LedgerRequest[None]):
-    """Revoke the epoch of `member.key_version`."""
+    """Revoke the epoch of `member.key_version`, and `range_ids`."""
 
     roles = OPERATORS
     member: Peer
+    range_ids: RevocationIds  # The caller chooses them, so that a repeated request revokes no later key.
+
+
+class MergeRevocationIds(LedgerRequest[None]):
+    roles = OPERATORS
+    revocation_ids: RevocationIds
 
 
 class IssueCertificate(LedgerRequest[str]):

@@ -8,11 +8,15 @@ which is part of the member number, so no server needs to be told about the new 
 Key ids revoke a key version of one member or named operator, or a whole epoch of key versions. A member can
 raise its version only within its epoch, so an operator who revokes the epoch also covers every key that a
 thief has obtained, or is about to obtain.
+
+A restored ledger may lack ids, and then cannot know a name's last generation or key version. So epochs are
+timestamps of a hybrid logical clock. Each revocation or reissue adds range ids for all epochs of the name up
+to the present, and the name's next key has the first epoch after them.
 """
 
 import functools
 import hashlib
-import itertools
+import time
 import unicodedata
 from collections.abc import Collection
 
@@ -21,6 +25,8 @@ import msgspec
 from bodega.protocol.identity import OPERATOR_ROLES, SERVER_ROLES, Peer
 
 KEY_VERSIONS_PER_EPOCH = 16  # It also bounds the revocation ids that a member can add.
+_EPOCHS_PER_SECOND = 10
+_EPOCH_BITS = 40
 NUMBERS_PER_GENERATION = 10**12
 MIN_NAME_ID = 2**52  # Member numbers are smaller, and name ids are below 2**53.
 MAX_GENERATION_COUNT = MIN_NAME_ID // NUMBERS_PER_GENERATION
@@ -46,12 +52,10 @@ def is_member_revoked(number: int, name: str, revocation_ids: Collection[int]) -
     )
 
 
-@functools.lru_cache(maxsize=2**16)
 def compute_key_id(peer: Peer) -> int:
     return _hash_statement(f"key {peer.key_version} of {_format_holder(peer)}")
 
 
-@functools.lru_cache(maxsize=2**16)
 def compute_epoch_id(peer: Peer) -> int:
     return _hash_statement(f"epoch {peer.key_version // KEY_VERSIONS_PER_EPOCH} of {_format_holder(peer)}")
 
@@ -70,14 +74,52 @@ def _format_holder(peer: Peer) -> str:
     return f"operator {peer.name}" if peer.role in OPERATOR_ROLES else f"member {peer.member_number}"
 
 
+def list_past_key_ids(current_key: Peer) -> list[int]:
+    """Return the ids that revoke `current_key`, and every other key issued for its name until now."""
+    last_epoch = max(current_key.key_version // KEY_VERSIONS_PER_EPOCH, int(time.time() * _EPOCHS_PER_SECOND))
+    return list_range_ids(current_key, last_epoch + 1)
+
+
+def list_range_ids(holder: Peer, stop_epoch: int) -> list[int]:
+    """Return the ids that revoke the epochs of `holder.name` below `stop_epoch`.
+
+    Each 1 bit of `stop_epoch` contributes one aligned range. Epoch 0 also gets a range of its own.
+    """
+    ranges = [(level, (stop_epoch >> level) - 1) for level in range(_EPOCH_BITS) if stop_epoch >> level & 1]
+    return [_compute_range_id(holder, *item) for item in sorted({(0, 0), *ranges})] if stop_epoch else []
+
+
+def _compute_range_id(holder: Peer, level: int, prefix: int) -> int:
+    """The range consists of each `epoch` with `epoch >> level == prefix`."""
+    kind = "operator" if holder.role in OPERATOR_ROLES else "member"
+    return _hash_statement(f"range {prefix} at level {level} of {kind} {normalize_member_name(holder.name)}")
+
+
+def _list_enclosing_range_ids(peer: Peer) -> tuple[int, ...]:
+    """Return them by level. Almost every key is in epoch 0, which needs only one lookup."""
+    epoch = peer.key_version // KEY_VERSIONS_PER_EPOCH
+    levels = range(_EPOCH_BITS if epoch else 1)
+    return tuple(_compute_range_id(peer, level, epoch >> level) for level in levels)
+
+
+@functools.lru_cache(maxsize=2**16)
+def _collect_key_ids(peer: Peer) -> frozenset[int]:
+    return frozenset([compute_key_id(peer), compute_epoch_id(peer), *_list_enclosing_range_ids(peer)])
+
+
 def is_key_revoked(peer: Peer, revocation_ids: Collection[int]) -> bool:
-    return compute_key_id(peer) in revocation_ids or compute_epoch_id(peer) in revocation_ids
+    return not _collect_key_ids(peer).isdisjoint(revocation_ids)
 
 
 def find_current_key(peer: Peer, revocation_ids: Collection[int]) -> Peer:
     """Return `peer` with its first key version that is not revoked."""
-    candidates = (msgspec.structs.replace(peer, key_version=version) for version in itertools.count())
-    return next(candidate for candidate in candidates if not is_key_revoked(candidate, revocation_ids))
+    version = 0
+    while is_key_revoked(key := msgspec.structs.replace(peer, key_version=version), revocation_ids):
+        range_ids = _list_enclosing_range_ids(key)
+        levels = [level for level, range_id in enumerate(range_ids) if range_id in revocation_ids]
+        range_size = KEY_VERSIONS_PER_EPOCH << max(levels) if levels else 1
+        version += range_size - version % range_size
+    return key
 
 
 def describe_revocation(peer: Peer, revocation_ids: Collection[int]) -> str | None:
@@ -90,7 +132,7 @@ def describe_revocation(peer: Peer, revocation_ids: Collection[int]) -> str | No
         return f"member {peer.name!r} has been revoked"
     if is_key_revoked(peer, revocation_ids):
         return (
-            f"this key or token of member {peer.name!r} has been replaced; use the new one, or ask the "
-            "operator for `bodega member reissue`"
+            f"this key or token of member {peer.name!r} has been replaced or revoked; use the new one, or "
+            "ask the operator for `bodega member reissue`"
         )
     return None

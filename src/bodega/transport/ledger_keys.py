@@ -53,15 +53,19 @@ def create_ledger_keys(authority: CertificateAuthority) -> LedgerKeys:
     return LedgerKeys(sealing_key, member_issuer.sign_issuer(authority, ISSUER_NAME, key, subject_prefix))
 
 
-def sign_delegated_certificate(
-    keys: LedgerKeys, subject: Peer, certificate: str, binding: KeyBinding | None = None
-) -> str:
-    """Certify the key of `binding`, which the key of `certificate` has signed, or else that key itself."""
+def check_issuer(keys: LedgerKeys) -> None:
     if not keys.issuer_certificate:
         raise InputError(
             "with the authority of a version 0.1.0 cluster, only its directory issues the certificates of "
             "members and operators"
         )
+
+
+def sign_delegated_certificate(
+    keys: LedgerKeys, subject: Peer, certificate: str, binding: KeyBinding | None = None
+) -> str:
+    """Certify the key of `binding`, which the key of `certificate` has signed, or else that key itself."""
+    check_issuer(keys)
     proof = key_bindings.read_proof(certificate)
     if binding is None:
         public_key = certificates.read_public_key(certificate)

@@ -32,11 +32,16 @@ def can_certify_issuers(authority: CertificateAuthority) -> bool:
     return root.extensions.get_extension_for_class(x509.BasicConstraints).value.path_length != 0
 
 
-def certify_issuer(authority: CertificateAuthority, member: Peer, receipt_key: bytes, secret: bytes) -> str:
+def check_token_support(authority: CertificateAuthority) -> None:
     if not can_certify_issuers(authority):
         raise InputError(
-            "the certificate authority of a version 0.1.0 cluster cannot enrol; use `member add`"
+            "the certificate authority of a version 0.1.0 cluster cannot enrol; use `member add`, or "
+            "`member reissue` without --token"
         )
+
+
+def certify_issuer(authority: CertificateAuthority, member: Peer, receipt_key: bytes, secret: bytes) -> str:
+    check_token_support(authority)
     key = _derive_issuer_key(member, receipt_key, secret)
     return sign_issuer(authority, _build_issuer_name(member), key, _build_subject(member))
 

@@ -24,7 +24,7 @@ from bodega.protocol.config import LATEST_CONFIG_FORMAT_VERSION
 from bodega.protocol.errors import InputError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.manifest import TagScheme
-from bodega.protocol.revocations import find_current_key, is_key_revoked
+from bodega.protocol.revocations import find_current_key, is_key_revoked, list_past_key_ids
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.config_file import create_config_file, read_config_file, write_config_file
 from bodega.transport import certificates, key_bindings, ledger_keys
@@ -101,7 +101,10 @@ async def revoke_member_keys(cluster: ClusterDirectory, name: str) -> None:
     await prepare_access_change(cluster, "a reissue")
     if (member := cluster.get_member(name)).revoked:
         raise InputError(f"member {name!r} has been revoked; `bodega member add` admits it again")
-    request = messages.RevokeMemberKeys(cluster.read_roster().find_current_key(member, Role.MEMBER))
+    if member.is_unnamed:  # Range ids depend on the name in the certificates.
+        raise InputError(f"the name of {name!r} is unknown; revoke that member, and add it under its name")
+    key = cluster.read_roster().find_current_key(member, Role.MEMBER)
+    request = messages.RevokeMemberKeys(key, list_past_key_ids(key))
     async with cluster.connect_as_operator() as router:
         await router.call_leader(request, CHANGE_TIMEOUT_SECONDS)
         await pull_roster(cluster, router, CHANGE_TIMEOUT_SECONDS)

@@ -16,10 +16,10 @@ from bodega.cluster.access.roster_exchange import (
     get_tolerated_errors,
     pull_roster,
 )
-from bodega.cluster.access.stored_roster import read_stored_roster
+from bodega.cluster.access.stored_ledger import read_stored_ledgers
 from bodega.cluster.directory import ClusterDirectory
 from bodega.node.control import load_control_state
-from bodega.node.layout import GROUPS_DIRECTORY_NAME, get_config_path, get_control_path, get_data_directory
+from bodega.node.layout import get_config_path, get_control_path
 from bodega.node.status_poll import StatusPoll
 from bodega.node.supervisor import update_node_config
 from bodega.protocol.config import Credentials, NodeConfig
@@ -29,10 +29,10 @@ from bodega.protocol.errors import (
     InputError,
     OutcomeUnknownError,
 )
+from bodega.protocol.identity import Role
 from bodega.protocol.topology import LEDGER_GROUP
-from bodega.raft.storage import ReplicaDirectory
+from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.config_file import read_config_file
-from bodega.runtime.disk import Disk
 from bodega.transport.key_bindings import read_member_number
 
 
@@ -42,18 +42,33 @@ class RevocationResult(enum.Enum):
     COMPLETE = enum.auto()
 
 
-async def revoke_member(cluster: ClusterDirectory, name: str) -> RevocationResult:
+async def revoke_member(cluster: ClusterDirectory, name: str, is_unlisted: bool = False) -> RevocationResult:
     """Without the ledger, write the revocation to every node directory that is present.
 
     That covers a cluster on this host; for any other, OutcomeUnknownError is raised.
     """
-    cluster.update_roster(lambda roster: roster.start_revocation(name))
+    is_finalized = cluster.read_config().plan.known_cluster_version >= CLUSTER_VERSION_5
+
+    def start_revocation(roster: Roster) -> Roster:
+        roster = (roster.add_unlisted_name(name) if is_unlisted else roster).start_revocation(name)
+        return (
+            roster.revoke_past_keys(Role.MEMBER, name)
+            if is_finalized and roster.find_member(name)
+            else roster
+        )
+
+    cluster.update_roster(start_revocation)
     try:
         cluster.check_started()
         async with cluster.connect_as_operator() as router:
             ledger_roster = await pull_roster(cluster, router)
-        cluster.get_member(name)  # Raises InputError for a name that the ledger does not know either.
-        cluster.update_roster(lambda roster: roster.start_revocation(name))
+        if cluster.read_roster().find_member(name) is None:
+            raise InputError(
+                f"the cluster in {cluster.path} has no member {name!r}; pass --unlisted for one that a lost "
+                "ledger or directory has added"
+            )
+        is_finalized = ledger_roster.names is not None
+        cluster.update_roster(start_revocation)
         await exchange_roster(cluster)
     except get_tolerated_errors(cluster) as error:
         await _defer_revocation(cluster, cluster.get_member(name).name, error)
@@ -120,12 +135,14 @@ async def collect_revocations(cluster: ClusterDirectory) -> bool:
             await pull_roster(cluster, router)
             await router.refresh_topology()  # Another copy of the directory may have changed the nodes too.
         return True
-    for name in topology.get_group_hosts(LEDGER_GROUP):  # Named operators' changes bypass members.toml.
-        data_path = get_data_directory(cluster.get_node_directory(topology.processes[name].node), name)
-        if (replica_path := data_path / GROUPS_DIRECTORY_NAME / LEDGER_GROUP).exists():
-            stored_roster = await read_stored_roster(ReplicaDirectory(Disk(), replica_path))
-            cluster.update_roster(functools.partial(Roster.merge_roster, other=stored_roster))
-    return all(cluster.is_local(topology.processes[name]) for name in topology.replicas[LEDGER_GROUP])
+    replicas = await read_stored_ledgers(cluster)  # Named operators' changes bypass members.toml.
+    for replica in replicas:
+        cluster.update_roster(functools.partial(Roster.merge_roster, other=replica.roster))
+    voters = topology.replicas[LEDGER_GROUP]
+    intact_count = sum(replica.last_entry is not None for replica in replicas)
+    return 2 * intact_count > len(voters) and all(
+        cluster.is_local(topology.processes[name]) for name in voters
+    )
 
 
 def write_revocations_to_nodes(cluster: ClusterDirectory, directories: list[Path] | None = None) -> None:

@@ -15,15 +15,14 @@ from bodega.protocol.errors import InputError, QuotaExceededError
 from bodega.protocol.identity import Peer, Role, get_registrant_value
 from bodega.protocol.limits import MAX_MEMBER_COUNT, MAX_MEMBER_NAME_LENGTH
 from bodega.protocol.revocations import (
-    KEY_VERSIONS_PER_EPOCH,
     MAX_GENERATION_COUNT,
     MIN_NAME_ID,
     NUMBERS_PER_GENERATION,
     compute_enrollment_id,
-    compute_key_id,
     compute_name_id,
     find_current_key,
     is_member_revoked,
+    list_past_key_ids,
     normalize_member_name,
 )
 
@@ -69,13 +68,10 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True):
         )
         return msgspec.structs.replace(self, access=access.merge_records(AccessRecords(tokens=used_tokens)))
 
-    def revoke_operator(self, name: str) -> "Roster":
-        """Also revoke the next key versions, which a lost ledger may have issued."""
-        first_version = find_current_key(Peer(Role.OPERATOR, name), self.revoked_name_ids).key_version
-        versions = range(first_version, first_version + KEY_VERSIONS_PER_EPOCH)
-        return self.merge_members(
-            {}, [compute_key_id(Peer(Role.OPERATOR, name, 0, version)) for version in versions]
-        )
+    def revoke_past_keys(self, role: Role, name: str) -> "Roster":
+        """Revoke every key issued for `name` until now, listed or not. It needs cluster version 5."""
+        current_key = find_current_key(Peer(role, name), self.revoked_name_ids)
+        return self.merge_members({}, list_past_key_ids(current_key))
 
     def find_member(self, name: str) -> Member | None:
         """Return the last member with `name` that is not revoked, or else the last revoked one."""
@@ -122,6 +118,10 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True):
                 pending[normalize_member_name(name)] = PendingRevocation(revocation.marker_id, [number])
         return msgspec.structs.replace(self, members=members, pending_revocations=pending)
 
+    def add_unlisted_name(self, name: str) -> "Roster":
+        """List a member without credentials if none has `name`, so that the name can be revoked."""
+        return self if self.find_member(name) else self.add_members([name])
+
     def start_revocation(self, name: str) -> "Roster":
         """Revoke the listed members with `name`. An unknown name changes nothing."""
         if not (members := self._list_members(name)):
@@ -149,11 +149,6 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True):
                 ids.append(revocation.marker_id)
                 ids += [compute_name_id(name, generation) for generation in range(last_generation + 1)]
         return msgspec.structs.replace(self.merge_members({}, ids), pending_revocations={})
-
-    def revoke_generations(self, name: str, generation_count: int) -> "Roster":
-        """Revoke the next generations of `name`, which a lost copy of the directory may have issued."""
-        stop = min(self._find_generation(name) + generation_count, MAX_GENERATION_COUNT)
-        return self.merge_members({}, [compute_name_id(name, generation) for generation in range(stop)])
 
     def _list_members(self, name: str) -> list[Member]:
         name = normalize_member_name(name)

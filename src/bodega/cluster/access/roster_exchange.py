@@ -1,12 +1,20 @@
 """Merges members.toml and the ledger's members and revocations, in either direction."""
 
+import bisect
 from typing import NamedTuple
 
 from bodega.cluster.directory import ClusterDirectory
-from bodega.protocol.access_messages import AccessRecords, GetAccessRecords, MergeAccessRecords
+from bodega.protocol.access_messages import (
+    MAX_REVOCATION_IDS_PER_MESSAGE,
+    AccessRecords,
+    GetAccessRecords,
+    MergeAccessRecords,
+    MergeRevocationIds,
+)
 from bodega.protocol.errors import AccessDeniedError, BodegaError, RetryableError
 from bodega.protocol.ledger_messages import GetLedgerSummary, RevokeMember, WatchControlState
 from bodega.protocol.member_messages import MAX_NAMES_PER_MESSAGE, ListMemberNames, RecordMemberNames
+from bodega.protocol.revocations import MIN_NAME_ID
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.transport.router import Router
 
@@ -60,8 +68,14 @@ async def exchange_roster(cluster: ClusterDirectory, timeout_seconds: float = LE
         uses_name_ids = ledger_roster.names is not None
         cluster.update_roster(lambda roster: roster.finish_revocations(uses_name_ids=uses_name_ids))
         roster = cluster.read_roster()
-        for revocation_id in sorted(set(roster.list_revocation_ids()) - set(ledger_roster.revocation_ids)):
+        new_ids = sorted(set(roster.list_revocation_ids()) - set(ledger_roster.revocation_ids))
+        # A member number gets a request of its own, so that the change log names the member.
+        first_batched = bisect.bisect_left(new_ids, MIN_NAME_ID) if uses_name_ids else len(new_ids)
+        for revocation_id in new_ids[:first_batched]:
             await router.call_leader(RevokeMember(revocation_id), timeout_seconds)
+        for start in range(first_batched, len(new_ids), MAX_REVOCATION_IDS_PER_MESSAGE):
+            batch = new_ids[start : start + MAX_REVOCATION_IDS_PER_MESSAGE]
+            await router.call_leader(MergeRevocationIds(batch), timeout_seconds)
         if (known_names := ledger_roster.names) is not None:
             names = [
                 (m.number, m.name) for m in roster.members if m.number not in known_names and not m.is_unnamed

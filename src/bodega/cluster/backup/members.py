@@ -13,6 +13,7 @@ from bodega.cluster.access.roster_exchange import (
     LEDGER_UNAVAILABLE_ERRORS,
     fetch_ledger_roster,
 )
+from bodega.cluster.access.stored_ledger import read_stored_ledgers
 from bodega.cluster.backup.restore_point import RestorePoint
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.history_check import describe_stale_ledger
@@ -58,9 +59,25 @@ async def fetch_old_changes(point: RestorePoint, authority: CertificateAuthority
 async def fetch_old_steering(point: RestorePoint, authority: CertificateAuthority) -> Steering | None:
     """Return the schedule and pause of the run that wrote `point`, or None if its ledger does not answer."""
     async with connect_to_old_run(point, authority) as router:
-        report = await router.call_leader(GetSteering(), LEDGER_TIMEOUT_SECONDS)
-        return Steering(report.schedule, report.is_paused)
+        return await _fetch_steering(router)
     return None
+
+
+async def collect_steering(cluster: ClusterDirectory) -> Steering | None:
+    """Ask the ledger of `cluster`, or else read its most recent intact replica."""
+    with contextlib.suppress(*LEDGER_UNAVAILABLE_ERRORS):
+        cluster.check_started()
+        async with cluster.connect_as_operator() as router:
+            return await _fetch_steering(router)
+    values = {
+        item.last_entry: item.steering for item in await read_stored_ledgers(cluster) if item.last_entry
+    }
+    return values[max(values)] if values else None
+
+
+async def _fetch_steering(router: Router) -> Steering:
+    report = await router.call_leader(GetSteering(), LEDGER_TIMEOUT_SECONDS)
+    return Steering(report.schedule, report.is_paused)
 
 
 async def report_restored_run(point: RestorePoint, authority: CertificateAuthority, run_id: str) -> None:

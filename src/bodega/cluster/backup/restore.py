@@ -19,6 +19,7 @@ from bodega.cluster.access.roster import Roster
 from bodega.cluster.access.tag_keys import TagKeyFile, TagManifestFile
 from bodega.cluster.backup.authority import AuthorityFile, read_authority_file
 from bodega.cluster.backup.members import (
+    collect_steering,
     connect_to_old_run,
     fetch_old_changes,
     fetch_old_roster,
@@ -42,6 +43,7 @@ from bodega.ledger.live_state import LiveState
 from bodega.protocol.access_messages import Change
 from bodega.protocol.errors import CorruptionError, InputError, TagKeyMismatchError
 from bodega.protocol.exclusions import ExclusionPolicy, MemberExclusions
+from bodega.protocol.identity import Role
 from bodega.protocol.manifest import TagManifest, TagScheme
 from bodega.protocol.steering import Steering
 from bodega.protocol.tensors import count_tensor_bytes
@@ -51,8 +53,6 @@ from bodega.tagging.keys import check_tag_key
 from bodega.tagging.quota import IMPORT_MARKER_FILE_NAME
 
 logger = logging.getLogger(__name__)
-
-_MAX_READMISSION_COUNT = 16  # How often a name in `revoked_names` may have been added again since the backup.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -107,10 +107,11 @@ def restore_cluster(
     changes = asyncio.run(fetch_old_changes(newest, authority_file.authority)) if old_roster else ()
     newest_state, steering = _read_newest_state(repository, newest, state), None
     if state.cluster_version >= CLUSTER_VERSION_5:  # An earlier schedule may be what damaged the model.
-        old_steering = (
-            asyncio.run(fetch_old_steering(newest, authority_file.authority)) if old_roster else None
-        )
-        steering = old_steering or newest_state.steering or Steering()
+        if previous_run and previous_run.read_config().plan.manifest.run_id not in newest.superseded_run_ids:
+            steering = asyncio.run(collect_steering(previous_run))
+        if steering is None and old_roster:
+            steering = asyncio.run(fetch_old_steering(newest, authority_file.authority))
+        steering = steering or newest_state.steering or Steering()
     details = f"point_number={point.number} run_id={config.plan.manifest.run_id}"
     changes = append_change(  # Like the revocations, the change log is never rolled back.
         changes or newest_state.changes,
@@ -217,14 +218,10 @@ def _merge_rosters(
     for name in options.revoked_names:
         if roster.find_member(name) is None:
             logger.warning("the backup has no member %r; revoking that name regardless", name)
-            roster = roster.add_members([name])
-        roster = roster.start_revocation(name)
-    roster = roster.finish_revocations(uses_name_ids=True)
-    for name in options.revoked_names:
-        roster = roster.revoke_generations(name, _MAX_READMISSION_COUNT)
+        roster = roster.add_unlisted_name(name).start_revocation(name).revoke_past_keys(Role.MEMBER, name)
     for name in options.revoked_operator_names:
-        roster = roster.revoke_operator(name)
-    return roster
+        roster = roster.revoke_past_keys(Role.OPERATOR, name)
+    return roster.finish_revocations(uses_name_ids=True)
 
 
 def _merge_exclusion_sources(

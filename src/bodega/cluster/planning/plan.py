@@ -42,10 +42,12 @@ class ClusterPlan(msgspec.Struct, frozen=True, omit_defaults=True):
     exclusion_policies: tuple[ExclusionPolicy, ...] = ()  # Inherited from the previous run.
 
     @property
+    def known_cluster_version(self) -> int:
+        return max(self.manifest.initial_cluster_version, self.pinned_cluster_version)
+
+    @property
     def config_format_version(self) -> int:
-        is_latest = (
-            max(self.manifest.initial_cluster_version, self.pinned_cluster_version) >= CLUSTER_VERSION_5
-        )
+        is_latest = self.known_cluster_version >= CLUSTER_VERSION_5
         return LATEST_CONFIG_FORMAT_VERSION if is_latest else CONFIG_FORMAT_VERSION
 
     def __repr__(self) -> str:

@@ -1,0 +1,80 @@
+"""Reads the members, operators, revocations, schedule and pause from the ledger's stopped replicas."""
+
+import logging
+import sqlite3
+from typing import NamedTuple
+
+from msgspec.structs import asdict, replace
+
+from bodega.cluster.access.roster import Roster
+from bodega.cluster.directory import ClusterDirectory
+from bodega.ledger import commands
+from bodega.node.layout import get_group_directory
+from bodega.node.stopped_replica import iter_entries, open_database_copy
+from bodega.protocol.access_messages import AccessRecords
+from bodega.protocol.errors import BodegaError, CorruptionError
+from bodega.protocol.steering import Steering
+from bodega.protocol.topology import LEDGER_GROUP
+from bodega.raft.segments import METADATA_NAME, SegmentStore
+from bodega.raft.settings import RaftSettings
+from bodega.raft.storage import ReplicaDirectory
+from bodega.runtime.disk import Disk
+
+logger = logging.getLogger(__name__)
+
+
+class StoredLedger(NamedTuple):
+    roster: Roster
+    steering: Steering
+    last_entry: tuple[int, int] | None  # Its term and index. None if the replica is damaged or incomplete.
+
+
+async def read_stored_ledgers(cluster: ClusterDirectory) -> list[StoredLedger]:
+    """Search every process's data, because healing moves replicas without the operator's directory."""
+    paths = [
+        get_group_directory(cluster.get_node_directory(process.node), process.name, LEDGER_GROUP)
+        for process in cluster.read_topology().processes.values()
+    ]
+    return [await _read_replica(ReplicaDirectory(Disk(), path)) for path in paths if path.exists()]
+
+
+async def _read_replica(directory: ReplicaDirectory) -> StoredLedger:
+    """Merge the checkpoint and the log, up to the first read error.
+
+    Uncommitted entries count too, because another replica may have committed them.
+    """
+    names: dict[int, str] = {}
+    revocation_ids: list[int] = []
+    access, steering, applied_index, last_entry = AccessRecords(), Steering(), 0, None
+    try:
+        with open_database_copy(directory.state_path) as database:
+            if live := await database.load_live_state():
+                names, access = live.member_names, live.access_records
+                steering, applied_index = live.steering or steering, live.applied_index
+                revocation_ids += live.control.revoked_members if live.control else []
+        if not (directory.log_path / METADATA_NAME).exists():
+            raise CorruptionError("the log is missing")
+        store = SegmentStore(Disk(), directory.log_path, RaftSettings())
+        log, _ = store.read_log()
+        for index, entry in iter_entries(store, log):
+            command = None if entry.command is None else commands.decode_command(entry.command)
+            if isinstance(command, commands.LoggedCommand):
+                command = commands.decode_command(command.command)
+            match command:
+                case commands.MemberNamesCommand():
+                    names |= command.names
+                case commands.AccessRecordsCommand():
+                    access = access.merge_records(command.records)
+                case commands.RevokeCommand():
+                    revocation_ids.append(command.member_number)
+                case commands.RevokeIdsCommand():
+                    revocation_ids += command.revocation_ids
+                case commands.ScheduleCommand() | commands.PauseCommand() if index > applied_index:
+                    steering = replace(steering, **asdict(command))
+        if applied_index < log.base.index or not log.last_index or directory.read_damage():
+            raise CorruptionError("the replica is incomplete or under repair")
+        last_entry = (log.get_term(log.last_index), log.last_index)
+    except (OSError, BodegaError, sqlite3.Error) as error:
+        logger.warning("cannot read all members and operators from %s: %s", directory.path, error)
+    roster = Roster(members=[], access=access).merge_members(names, revocation_ids)
+    return StoredLedger(roster, steering, last_entry)
