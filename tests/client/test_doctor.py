@@ -35,6 +35,7 @@ def test_a_working_member_passes(credentials):
         "clock",
         "key quota",
         "link speed",
+        "exclusions",
         "model",
     ]
     assert {check["status"] for check in results.values()} == {"ok"}

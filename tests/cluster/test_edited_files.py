@@ -127,6 +127,11 @@ def test_the_settings_command_needs_finalization_and_the_next_run_inherits_its_c
     assert following.read_config().plan.settings["store"] == {"max_pending_bytes": 10**9}
 
 
+def test_the_settings_command_refuses_a_value_of_more_than_64_bits(cluster):
+    result = run_command("settings", cluster.path, "--max-pending-bytes", 10**30, expected_exit_code=2)
+    assert "must be from 0 to" in result.stderr
+
+
 def test_confirm_config_adds_a_record_but_replaces_none(cluster):
     node = cluster.get_node_directory("server-1")
     with edit_lease(node / "node.toml", node / "gateway.toml", cluster.config_path):

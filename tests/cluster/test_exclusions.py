@@ -7,6 +7,7 @@ import pytest
 
 import bodega
 from bodega.cluster.directory import ClusterDirectory
+from tests.client.test_doctor import run_doctor
 from tests.cluster.backups import Member, back_up_cluster, create_texts, export_keys
 from tests.cluster.commands import check_model, run_command
 
@@ -128,5 +129,7 @@ def test_member_without_a_list_ends_the_wait(tmp_path, start_cluster):
     run_command("refresh", "--credentials", publisher_path)
     assert "DATA" in run_command("exclude", "--credentials", publisher_path, expected_exit_code=2).output
     assert get_exclusion_counts(next_path) == (0, 0, 1)
+    assert "training waits" in run_doctor(publisher_path)["exclusions"]["detail"]
     run_command("exclude", "--credentials", publisher_path, "--complete", "--json")
+    assert run_doctor(publisher_path, 0)["exclusions"]["status"] == "ok"
     assert get_exclusion_counts(next_path) == (0, 0, 0)

@@ -268,3 +268,13 @@ def test_a_newer_format_is_refused(create_cluster):
     cluster.config_path.write_text(text)
     assert "format version 3" in run_command("up", cluster.path, expected_exit_code=1).stderr
     assert cluster.config_path.read_text() == text
+
+
+def test_the_tag_key_is_exported_from_a_key_node_that_has_moved(tmp_path):
+    run_command("init", path := tmp_path / "cluster", "--nodes", 1)
+    run_command("key", "export", path, "--output", tmp_path / "expected")
+    machines_path, output = (path / "nodes").rename(tmp_path / "machines"), ["--output", tmp_path / "key"]
+    for directory, message in [(path, "export NODE_DIR"), (machines_path / "server-1", "does not hold")]:
+        assert message in run_command("key", "export", directory, *output, expected_exit_code=1).stderr
+    run_command("key", "export", machines_path / "key-1", *output)
+    assert (tmp_path / "key").read_text() == (tmp_path / "expected").read_text()

@@ -288,7 +288,8 @@ def test_the_ledger_raises_the_quota_only_if_the_key_node_allows_it(
             control.state = ControlState(cluster.topology, limits={"max_evaluations_per_member": limit})
             control.changed.notify_waiters()
             await evaluate_elements(service, MEMBER, 1)
-            with pytest.raises(QuotaExceededError, match=f"2 of its {expected_limit} evaluations"):
+            remedy = "bodega settings" if limit == expected_limit else "settings.key_service"
+            with pytest.raises(QuotaExceededError, match=f"2 of its {expected_limit} evaluations.*{remedy}"):
                 await evaluate_elements(service, MEMBER, expected_limit)
 
     asyncio.run(run_scenario())

@@ -43,7 +43,7 @@ class _CheckResult(msgspec.Struct):
 def check_member(
     credentials: Path, base_model_path: Path | None, state_directory: Path | None, as_json: bool
 ) -> None:
-    """Check the credentials, proxy, connection, clock, key quota, link speed and model on this machine.
+    """Check the credentials, proxy, connection, clock, key quota, link speed, exclusions and model.
 
     Each failure comes with its remedy, and makes the exit code 1. Nothing is tagged or claimed.
     """
@@ -85,6 +85,7 @@ async def _iter_results(
             "clock": checks.check_clock,
             "key quota": checks.check_key_quota,
             "link speed": checks.check_link_speed,
+            "exclusions": checks.check_exclusions,
         }.items():
             yield await _run_check(name, asyncio.wait_for(check(), _NETWORK_CHECK_TIMEOUT_SECONDS))
         yield await _run_check("model", _check_model_version(checks))

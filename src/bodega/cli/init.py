@@ -27,6 +27,7 @@ from bodega.protocol.manifest import (
     TagScheme,
     WorkUnit,
 )
+from bodega.protocol.versions import RELEASE
 from bodega.runtime.config_file import read_config_file
 
 
@@ -188,6 +189,14 @@ def init_cluster(
         print_progress("The key's operator must run `bodega key install` on each key service node.")
     if "previous_run_path" in arguments:
         print_progress("Members keep their credentials files, and run `bodega refresh` once this run serves.")
+        if (
+            plan.manifest.tags.identity_version
+            > previous_run.read_config().plan.manifest.tags.identity_version
+        ):
+            print_progress(
+                f"Members must first install release {RELEASE}: unlike the previous run, this one refuses "
+                "the clients of earlier releases."
+            )
     if count := sum(bool(policy.awaited_record_count) for policy in plan.exclusion_policies):
         print_progress(
             f"Training waits for {count} of the members to repeat `bodega exclude`. `bodega exclusions list` "

@@ -10,6 +10,8 @@ from bodega.cluster.access import key_usage, tag_keys
 from bodega.cluster.access.members import escape_name
 from bodega.cluster.backup.authority import create_authority_file
 from bodega.cluster.directory import ClusterDirectory
+from bodega.node.layout import get_config_path
+from bodega.protocol.errors import NotFoundError
 from bodega.protocol.manifest import TagScheme
 from bodega.runtime.config_file import create_config_file, read_config_file
 from bodega.tagging.key_service import KeyServiceSettings
@@ -29,8 +31,20 @@ def manage_keys() -> None:
 @directory_argument
 @output_option
 def export_key(cluster: ClusterDirectory, output_path: Path) -> None:
-    """Copy a cluster's tag key, as a backup or for `bodega init --tag-key`."""
-    create_config_file(output_path, tag_keys.find_tag_key(cluster))
+    """Copy a cluster's tag key, as a backup or for `bodega init --tag-key`.
+
+    DIR is the cluster directory, or a key node's directory once that has moved to its machine.
+    """
+    if get_config_path(cluster.path).exists():
+        key = tag_keys.read_node_tag_key(cluster.path)
+    else:
+        try:
+            key = tag_keys.find_tag_key(cluster)
+        except NotFoundError as error:
+            raise NotFoundError(
+                f"{error}; run `bodega key export NODE_DIR` on a key node's machine"
+            ) from error
+    create_config_file(output_path, key)
     print_progress(f"Wrote {output_path}. Keep it away from the registry's machines.")
 
 

@@ -17,6 +17,7 @@ from bodega.protocol.run_settings import (
     ChangeRunSettings,
     RunSettings,
     get_initial_settings,
+    validate_changes,
 )
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.protocol.versions import CLUSTER_VERSION_5
@@ -42,6 +43,7 @@ def change_settings(cluster: ClusterDirectory, as_json: bool, **options: float |
     A quota or limit replaces the value in each node's configuration, and 0 restores that value.
     """
     changes = {name: value for name, value in options.items() if value is not None}
+    validate_changes(get_initial_settings(cluster.read_config().plan.manifest), changes)
 
     async def send_changes() -> RunSettings:
         async with cluster.connect_as_operator() as router:

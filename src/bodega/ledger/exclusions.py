@@ -29,6 +29,7 @@ EXCLUSION_REQUEST_TYPES = (
     messages.StartExclusion,
     messages.FinishExclusion,
     messages.WaitForLift,
+    messages.CountAwaitedMembers,
     messages.GetExclusionPolicies,
     messages.SetExclusionQuota,
     messages.LiftExclusions,
@@ -107,6 +108,9 @@ class ExclusionServer:
                 )
                 await self._leadership.confirm_leadership()
                 return live.exclusions.lift_position
+            case messages.CountAwaitedMembers():
+                await self._leadership.confirm_leadership()
+                return live.exclusions.awaited_member_count
             case messages.GetExclusionPolicies():
                 await self._leadership.confirm_leadership()
                 return live.exclusions

@@ -66,6 +66,12 @@ class WaitForLift(LedgerRequest[int]):
     wait_seconds: WaitSeconds = 0.0
 
 
+class CountAwaitedMembers(LedgerRequest[int]):
+    """No session opens until this many members have repeated their exclusions."""
+
+    roles = MEMBERS
+
+
 # From an operator
 
 

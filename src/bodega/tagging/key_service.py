@@ -82,7 +82,7 @@ class KeyService:
         self._quota = EvaluationQuota(
             context.runtime.disk,
             context.data_directory / QUOTA_FILE_NAME,
-            self._compute_member_limit(),
+            self._compute_member_limit()[0],
             None if total_limit is None else total_limit // process_count,
         )
         self._executor = ThreadPoolExecutor(thread_count, "bodega-evaluation")
@@ -113,16 +113,17 @@ class KeyService:
                 tasks.create_task(self._follow_member_limit())
                 raise await self._faults.get()
 
-    def _compute_member_limit(self) -> int:
+    def _compute_member_limit(self) -> tuple[int, bool]:
+        """Also return whether the ledger's setting, not this node's, determines it."""
         own_limit = self._settings.max_evaluations_per_member
-        limit = self._context.get_limit("max_evaluations_per_member") or own_limit
-        return (
-            limit if self._settings.ledger_may_raise_quota else min(limit, own_limit)
-        ) // self._process_count
+        limit = self._context.get_limit("max_evaluations_per_member")
+        if limit and (self._settings.ledger_may_raise_quota or limit <= own_limit):
+            return limit // self._process_count, True
+        return own_limit // self._process_count, False
 
     async def _follow_member_limit(self) -> None:
         while True:
-            self._quota.set_member_limit(limit := self._compute_member_limit())
+            self._quota.set_member_limit(*(limit := self._compute_member_limit()))
             await self._context.control.changed.wait_until(lambda: self._compute_member_limit() != limit)
 
     async def _release_reservations(self) -> None:

@@ -22,6 +22,8 @@ QUOTA_FORMAT_VERSION = 2  # Version 1 has a count without a name.
 # In the directory of a key node whose key was used in an earlier run, until that run's counts are imported.
 IMPORT_MARKER_FILE_NAME = "usage-import-required"
 
+_NODE_REMEDY = "the key service's operator can raise {} in [settings.key_service]"
+_LEDGER_REMEDY = "the cluster's operator can raise it with `bodega settings DIR --max-evaluations-per-member`"
 _MAX_RESERVATION_SIZE = 524_288  # Evaluations per fsync, per member.
 
 
@@ -79,8 +81,11 @@ class EvaluationQuota:
     def member_count(self) -> int:
         return len(self._usage)
 
-    def set_member_limit(self, member_limit: int) -> None:
+    def set_member_limit(self, member_limit: int, is_from_ledger: bool = False) -> None:
         self._member_limit = member_limit
+        self._member_remedy = (
+            _LEDGER_REMEDY if is_from_ledger else _NODE_REMEDY.format("max_evaluations_per_member")
+        )
         self._reservation_size = min(_MAX_RESERVATION_SIZE, member_limit // 100)
         if self._total_limit is not None:
             self._reservation_size = min(self._reservation_size, self._total_limit // 100_000)
@@ -96,15 +101,19 @@ class EvaluationQuota:
         """Return once the charge is durable. Raise QuotaExceededError or OSError without charging."""
         number = member.member_number
         used_count = _get_count(self._usage, number)
-        for subject, count, limit, setting in [
-            (f"member {member.name!r}", used_count, self._member_limit, "max_evaluations_per_member"),
-            ("the collective", self.total_count, self._total_limit, "max_total_evaluations"),
+        for subject, count, limit, remedy in [
+            (f"member {member.name!r}", used_count, self._member_limit, self._member_remedy),
+            (
+                "the collective",
+                self.total_count,
+                self._total_limit,
+                _NODE_REMEDY.format("max_total_evaluations"),
+            ),
         ]:
             if limit is not None and count + element_count > limit:
                 raise QuotaExceededError(
                     f"{subject} has used {count} of its {limit} evaluations in this process, and the request "
-                    f"has {element_count}; the key service's operator can raise {setting} in "
-                    "[settings.key_service]"
+                    f"has {element_count}; {remedy}"
                 )
         if number not in self._usage:
             logger.info("first evaluation for member %r (number %d)", member.name, number)

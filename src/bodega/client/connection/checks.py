@@ -11,6 +11,7 @@ from collections.abc import AsyncGenerator
 from bodega.protocol.config import Credentials
 from bodega.protocol.enrollment_messages import DescribeRun, RunDescription
 from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError, TagKeyMismatchError
+from bodega.protocol.exclusion_messages import CountAwaitedMembers
 from bodega.protocol.key_messages import GetRemainingQuota
 from bodega.protocol.ledger_messages import GetModelVersion, ModelVersion
 from bodega.protocol.timeouts import QUERY_TIMEOUT_SECONDS
@@ -121,7 +122,8 @@ class ConnectionChecks:
             raise BodegaError(_describe_error(results[0]))
         raise CheckFailedError(
             f"only {sum(counts):,} evaluations are left for records whose tags are not cached; {summary}",
-            "Ask the key service's operator to raise max_evaluations_per_member or max_total_evaluations.",
+            "Ask the key service's operator to raise max_evaluations_per_member or max_total_evaluations, "
+            "and the cluster's operator whether `bodega settings` has a lower --max-evaluations-per-member.",
         )
 
     async def check_link_speed(self) -> str:
@@ -148,6 +150,19 @@ class ConnectionChecks:
                 "Use a faster link or proxy, and raise --records-per-update for fewer transfers.",
             )
         return summary
+
+    async def check_exclusions(self) -> str:
+        self._require_connection()
+        try:
+            member_count = await self._router.call_leader(CountAwaitedMembers(), QUERY_TIMEOUT_SECONDS)
+        except InputError:  # The method is unknown.
+            raise CheckSkippedError("a server of release 0.4.0 has none") from None
+        if member_count:
+            raise CheckFailedError(
+                f"training waits for {member_count} of the members to repeat `bodega exclude`",
+                "Repeat your own exclusions, if any, and ask the operator for `bodega exclusions list`.",
+            )
+        return "the run waits for none"
 
     async def fetch_model_version(self) -> ModelVersion | None:
         self._require_connection()

@@ -98,6 +98,14 @@ def find_tag_key(cluster: ClusterDirectory) -> TagKeyFile:
     raise NotFoundError(f"every tag key in {cluster.path} is damaged: none matches the run manifest")
 
 
+def read_node_tag_key(node_directory: Path) -> TagKeyFile:
+    config = read_config_file(layout.get_config_path(node_directory), NodeConfig)
+    if not config.tag_key:
+        raise NotFoundError(f"node {config.name} does not hold the tag key")
+    check_tag_key(config.manifest.tags, config.tag_key)
+    return TagKeyFile(CONFIG_FORMAT_VERSION, config.manifest.tags.scheme, config.tag_key)
+
+
 def install_tag_key(key: TagKeyFile, node_directory: Path) -> None:
     """Add the key to a key service node that was created without it."""
     config_path = layout.get_config_path(node_directory)
