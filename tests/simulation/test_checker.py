@@ -9,7 +9,9 @@ import pytest
 from bodega.client.fake_trainer import compute_fake_delta
 from bodega.protocol import ledger_messages as ledger
 from bodega.protocol import shard_messages as shard
-from bodega.protocol.errors import OutcomeUnknownError, SessionExpiredError
+from bodega.protocol.errors import OutcomeUnknownError, QuotaExceededError, SessionExpiredError
+from bodega.protocol.exclusion_messages import ExcludeTags, ExclusionStates, LiftExclusions
+from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.protocol.shard_messages import TagState
 from bodega.simulation.history.calls import Call, CallRecorder, merge_recordings, read_history, write_history
 from bodega.simulation.history.checker import check_history, check_training
@@ -65,6 +67,15 @@ def accept(start, session_id, number, outcome=None):
     return create_call(start, request, outcome or ledger.Verdict(True, number, 7))
 
 
+def exclude_tag(start, error=None, generation=0):
+    request = ExcludeTags(0, ExclusionPolicy(member_number=9, quota=1, generation=generation), TAG)
+    return create_call(start, request, error or ExclusionStates(bytes([CONTESTED])))
+
+
+def lift_exclusion(start, error=None):
+    return create_call(start, LiftExclusions(9, 0), error)
+
+
 def list_updates(*session_ids):
     updates = [ledger.AcceptedUpdate(n, key, f"u{n}", 1, 0, 1, b"") for n, key in enumerate(session_ids, 1)]
     return create_call(999, ledger.ListUpdates(0), updates)
@@ -86,12 +97,8 @@ RETRIED_RENEWAL = [
     create_call(start, ledger.RenewSession(1, 0, 2000), outcome)
     for start, outcome in ((2, OutcomeUnknownError("")), (8, ledger.Lease(1, LEASE_SECONDS)))
 ]
-LONG_WAIT = [
-    claim(1, 1, WON),
-    claim(2, 2, CONTESTED),
-    claim(45, 2, WON),
-    *(renew(t, 2) for t in range(5, 50, 5)),
-]
+NO_TAKEOVER = [claim(1, 1, WON), claim(2, 2, CONTESTED), *(renew(t, 2) for t in range(5, 50, 5))]
+LONG_WAIT = [*NO_TAKEOVER, claim(45, 2, WON)]
 SAVED = create_call(3, shard.WaitUntilSaved(0, 7, 1.0), shard.SavedPosition(7))
 
 CASES = {
@@ -159,6 +166,25 @@ CASES = {
     "slow takeover after an early unknown claim": (
         [*LONG_WAIT, claim(3, 2, None), claim(10.02, 2, CONTESTED)],
         "P4",
+    ),
+    "excluded tag not taken over": ([*NO_TAKEOVER, exclude_tag(3)], ""),
+    "possibly excluded tag not taken over": ([*NO_TAKEOVER, exclude_tag(3, OutcomeUnknownError(""))], ""),
+    "exclusion after the takeover limit": ([*NO_TAKEOVER, exclude_tag(42)], "P4"),
+    "slow takeover after a refused exclusion": ([*LONG_WAIT, exclude_tag(3, QuotaExceededError(""))], "P4"),
+    "slow takeover after an early lift": ([*LONG_WAIT, exclude_tag(3), lift_exclusion(4)], "P4"),
+    "slow takeover after a late lift": ([*LONG_WAIT, exclude_tag(3), lift_exclusion(12)], "P4"),
+    "takeover within the limit after a lift": ([*LONG_WAIT, exclude_tag(3), lift_exclusion(20)], ""),
+    "lift with an unknown outcome": (
+        [*NO_TAKEOVER, exclude_tag(3), lift_exclusion(4, OutcomeUnknownError(""))],
+        "",
+    ),
+    "excluded again after a lift": (
+        [*NO_TAKEOVER, exclude_tag(3), lift_exclusion(4), exclude_tag(5, generation=1)],
+        "",
+    ),
+    "record stops waiting once it is answered as excluded": (
+        [*LONG_WAIT, exclude_tag(3), claim(11, 2, TagState.EXCLUDED), lift_exclusion(12)],
+        "",
     ),
     "registered tag not taken over": ([claim(1, 1, WON), *register(2, "other")], "P4"),
     "registered tag taken over": ([claim(1, 1, WON), *register(2, "other"), claim(39, 3, WON)], ""),

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 import numpy as np
 
+from bodega.protocol.errors import AccessDeniedError, QuotaExceededError, decode_error
 from bodega.protocol.exclusion_messages import ExcludeTags, ExclusionStates, LiftExclusions
 from bodega.protocol.shard_messages import TagState
 from bodega.protocol.tags import decode_tags
@@ -25,6 +26,9 @@ class ExclusionChecker:
         self._lift_starts = np.array([lift_starts(call) for call in history])  # By index in `history`.
         is_exclusion = np.array([isinstance(call.request, ExcludeTags) for call in history], np.bool_)
         requests = operations.select_rows(is_exclusion[operations.call])
+        self._requests = requests.select_rows(np.argsort(requests.tag))
+        lift_ends = _index_lifts(history, lambda call: call.effect_deadline)
+        self._lift_ends = np.array([-math.inf if _is_refused(call) else lift_ends(call) for call in history])
         self._reports = requests.select_rows(requests.state == TagState.EXCLUDED)
         self._answers = operations.select_rows(operations.state == TagState.EXCLUDED)
         # By tag: the earliest time at which it can have been excluded.
@@ -36,10 +40,31 @@ class ExclusionChecker:
             & ~has_flag[operations.call]
             & (operations.end >= self.exclusion_start[operations.tag])
         )
+        is_notice = (may_mean_excluded | (operations.state == TagState.EXCLUDED)) & (operations.session != 0)
+        notices = operations.select_rows(is_notice)  # The answers after which a record no longer waits.
+        self._notices = notices.select_rows(np.argsort(notices.tag))
         # The operations that the checks of the other promises can interpret.
         self.definite_operations = operations.select_rows(
             ~may_mean_excluded & (operations.state != MAYBE_EXCLUDED)
         )
+
+    def find_excluded_intervals(self, tags: Column, min_times: Column) -> tuple[Column, Column]:
+        """Return the start and end of the exclusions that may cover each tag after its `min_times`."""
+        rows, request_rows = join_rows(tags, self._requests.tag)
+        requests = self._requests.select_rows(request_rows)
+        ends = self._lift_ends[requests.call]
+        is_in_force = ends >= np.maximum(min_times[rows], requests.start)
+        return (
+            find_group_minimums(rows[is_in_force], requests.start[is_in_force], len(tags)),
+            -find_group_minimums(rows[is_in_force], -ends[is_in_force], len(tags)),
+        )
+
+    def find_notice_times(self, tags: Column, min_times: Column) -> Column:
+        """Return when a training client was first answered "excluded" for each tag after its `min_times`."""
+        rows, notice_rows = join_rows(tags, self._notices.tag)
+        ends = self._notices.end[notice_rows]
+        is_later = ends >= min_times[rows]
+        return find_group_minimums(rows[is_later], ends[is_later], len(tags))
 
     def check_holds(
         self,
@@ -82,6 +107,12 @@ def carry_exclusion_calls(history: list[Call]) -> tuple[Call, ...]:
                 states = (s if s == TagState.EXCLUDED else MAYBE_EXCLUDED for s in call.response.states)
                 calls[-1].set_outcome(-1.0, ExclusionStates(bytes(states)))
     return tuple(calls)
+
+
+def _is_refused(call: Call) -> bool:
+    return call.error is not None and isinstance(
+        decode_error(call.error), AccessDeniedError | QuotaExceededError
+    )
 
 
 def _index_lifts(history: list[Call], get_time: Callable[[Call], float]) -> Callable[[Call], float]:

@@ -66,7 +66,7 @@ class TagChecker:
         self._exclusions.check_holds(self._holds, self._hold_until, self._add_result)
 
     def check_takeovers(self, outages: Sequence[tuple[float, float]]) -> None:
-        """Time during `outages`, which must be disjoint, does not count against the limit."""
+        """Time during `outages`, which must be disjoint, or during an exclusion does not count."""
         lost = self._holds.select_rows(np.isinf(self._accept_start))
         self._report.takeover_tag_count = len(self._holds.tag) - len(np.unique(self._holds.tag))
 
@@ -80,7 +80,9 @@ class TagChecker:
             claim_time >= earliest_expiry[lost_rows]
         )
         takeover_time = find_group_minimums(lost_rows[is_later], win_time[is_later], len(lost.tag))
-        takeover_time = np.minimum(takeover_time, self._exclusions.exclusion_start[lost.tag])
+        takeover_time = np.minimum(
+            takeover_time, self._exclusions.find_notice_times(lost.tag, earliest_expiry)
+        )
 
         # A client waits for a tag that it found contested, or registered before another client's expiry.
         waits = self._select_sorted(TagState.CONTESTED, NOT_DONE)
@@ -100,9 +102,12 @@ class TagChecker:
         waiter_alive_until = self._map_sessions(waits.session, lambda session: session.last_confirmed_start)
         delay_start = np.maximum(np.maximum(expiry, lost.end)[lost_rows], waits.end[wait_rows])
         delay_end = np.minimum(takeover_time[lost_rows], waiter_alive_until[wait_rows])
-        delay = delay_end - delay_start
-        for outage_start, outage_end in outages:
-            delay -= np.maximum(0, np.minimum(delay_end, outage_end) - np.maximum(delay_start, outage_start))
+        excluded_start, excluded_end = self._exclusions.find_excluded_intervals(lost.tag, earliest_expiry)
+        delay = _count_available_seconds(delay_start, delay_end, outages) - _count_available_seconds(
+            np.maximum(delay_start, excluded_start[lost_rows]),
+            np.minimum(delay_end, excluded_end[lost_rows]),
+            outages,
+        )
         self._report.takeover_max_seconds = float(delay.max(initial=0))
         description = f"a live client waited over {TAKEOVER_LIMIT_SECONDS:g} s after the holder's expiry"
         self._add_result(Promise.P4, delay > TAKEOVER_LIMIT_SECONDS, lost.select_rows(lost_rows), description)
@@ -242,6 +247,13 @@ class TagChecker:
         if len(violating_rows):
             description += f" ({len(violating_rows)} times; first: {rows.describe_row(violating_rows[0])})"
         self._report.add_result(promise, len(is_violation), len(violating_rows), description)
+
+
+def _count_available_seconds(starts: Column, ends: Column, outages: Sequence[tuple[float, float]]) -> Column:
+    seconds: Column = np.maximum(0, ends - starts)
+    for outage_start, outage_end in outages:
+        seconds -= np.maximum(0, np.minimum(ends, outage_end) - np.maximum(starts, outage_start))
+    return seconds
 
 
 def _index_registrants(sessions: dict[int, SessionBounds]) -> Callable[[Call], int]:
