@@ -205,7 +205,10 @@ async def submit_prepared_update_after_takeover(cluster):
 
 
 async def race_requests(cluster, offset_count, create_renewing_member):
-    """Send a renewal, a claim or a submit at each of many times around the end of a lease."""
+    """Send a renewal, a claim or a submit at each of many times around the end of a lease.
+
+    Return whether each renewal succeeded, in the order of those times.
+    """
 
     async def race_request(kind, number):
         member = create_renewing_member() if kind == "renew" else ScriptedMember(cluster)
@@ -226,6 +229,7 @@ async def race_requests(cluster, offset_count, create_renewing_member):
     assert set(outcomes) == {(kind, has_won) for kind in kinds for has_won in (True, False)}
     all_texts = [text for kind in kinds for number in numbers for text in create_texts(f"{kind} {number}", 2)]
     start_client(cluster, all_texts + create_texts("late", len(numbers)), delay_seconds_per_record=0)
+    return [has_won for kind, has_won in outcomes if kind == "renew"]
 
 
 @register_scenario(lease_seconds=2.0)
@@ -237,9 +241,12 @@ async def race_requests_against_expiry(cluster):
 
 @register_scenario(lease_seconds=2.0)
 async def race_requests_against_expiry_with_a_paused_clock(cluster):
-    """The overdue renewals of 20 members defer the expiries. The later ones are one member's, and do not."""
-    members = [ScriptedMember(cluster) for _ in range(20)]
-    await race_requests(cluster, 60, lambda: members.pop() if members[1:] else copy.copy(members[0]))
+    """The renewals of 60 members, up to 0.8 s late, defer the expiries. One member's later ones do not."""
+    members = [ScriptedMember(cluster) for _ in range(61)]
+    outcomes = await race_requests(
+        cluster, 90, lambda: members.pop() if members[1:] else copy.copy(members[0])
+    )
+    assert all(outcomes[:60]), "a lease ended during the deferral"
 
 
 @register_scenario(progress_timeout_seconds=5.0)

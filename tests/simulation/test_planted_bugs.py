@@ -14,6 +14,7 @@ from bodega.client.pipeline.offset_filter import OffsetFilter
 from bodega.client.training.batch import Mark, TaskRecords
 from bodega.gateway import freed_pages
 from bodega.index.run_set import RunSet
+from bodega.ledger.clock import LedgerClock
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.incarnations import StoreIncarnations
 from bodega.ledger.leader import LedgerLeader
@@ -171,3 +172,9 @@ def test_checker_catches_planted_bug(monkeypatch, plant_bug, scenario_name, prom
     scenario, shape = SCENARIOS[scenario_name]
     result = run_scenario(scenario, 0, shape)
     assert result.report.promises[promise].violation_count, result.failures
+
+
+def test_race_against_expiry_fails_without_the_deferral(monkeypatch):
+    monkeypatch.setattr(LedgerClock, "defer_expiries", lambda self, now: None)
+    scenario, shape = SCENARIOS["race_requests_against_expiry_with_a_paused_clock"]
+    assert "a lease ended during the deferral" in "".join(run_scenario(scenario, 0, shape).failures)
