@@ -5,6 +5,7 @@ import contextlib
 import os
 import subprocess
 from pathlib import Path
+from unittest import mock
 
 import aiohttp
 import numpy as np
@@ -26,6 +27,7 @@ from bodega.protocol.store_messages import BlobChunk
 from bodega.protocol.tensors import encode_tensors
 from bodega.transport import cache_reader
 from bodega.transport.blobs import download_blob
+from bodega.transport.bulk.channels import BulkChannel
 from bodega.transport.cache_objects import decrypt_chunk
 from bodega.transport.certificates import issue_identity
 from bodega.transport.member_router import MemberRouter
@@ -83,6 +85,18 @@ async def measure_download(config, metric):
     return status.metrics[metric] - initial_status.metrics[metric]
 
 
+async def measure_bulk_download(config):
+    """Return how many bulk connections the gateway handed over, and the bytes that the member got on them."""
+    frame_sizes, receive_data = [], BulkChannel.data_received
+
+    def record_frame(channel, data):
+        frame_sizes.append(len(data))
+        receive_data(channel, data)
+
+    with mock.patch.object(BulkChannel, "data_received", record_frame):
+        return await measure_download(config, "handed_over_connections_total"), sum(frame_sizes)
+
+
 @contextlib.asynccontextmanager
 async def serve_cache(config, monkeypatch):
     """Yield the cache's objects by path, and its session with the gateway."""
@@ -107,7 +121,9 @@ async def serve_cache(config, monkeypatch):
 
 
 def test_member_without_a_cache_downloads_on_a_bulk_connection(config):
-    assert asyncio.run(measure_download(config, "handed_over_connections_total")) == 1
+    connection_count, byte_count = asyncio.run(measure_bulk_download(config))
+    assert connection_count == 1
+    assert byte_count > WEIGHTS.nbytes - 2**20
 
 
 def test_cache_holds_only_ciphertext_and_cannot_change_a_download(config, monkeypatch, caplog):
@@ -122,7 +138,7 @@ def test_cache_holds_only_ciphertext_and_cannot_change_a_download(config, monkey
             objects[paths[1]] = objects[paths[2]]
             assert await measure_download(config, "cache_objects_total") == 0
             assert "failed authentication" in caplog.text
-        assert await measure_download(config, "handed_over_connections_total") > 0  # The cache has stopped.
+        assert min(await measure_bulk_download(config)) > 0  # The cache has stopped.
 
     asyncio.run(run_scenario())
 
@@ -195,7 +211,7 @@ def test_nginx_fetches_each_chunk_once(config, monkeypatch, tmp_path):
     async def run_scenario():
         await wait_until((tmp_path / "nginx.pid").exists)
         assert [await measure_download(config, "cache_objects_total") for _ in range(2)] == [CHUNK_COUNT, 0]
-        assert await measure_download(config, "handed_over_connections_total") == 0
+        assert await measure_bulk_download(config) == (0, 0)
 
     address, config_path = f"127.0.0.1:{reserve_port_range(1)}", tmp_path / "nginx.conf"
     text = (Path(__file__).parents[2] / "deploy/nginx-cache.conf").read_text().replace("8080", address)
