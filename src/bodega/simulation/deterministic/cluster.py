@@ -102,6 +102,7 @@ class ClusterShape(msgspec.Struct, frozen=True):
     varies_settings: bool = False  # Between processes, and between the starts of one process.
     has_encoded_model: bool = False  # A `mean` run then has rotated uploads and difference downloads.
     has_exclusions: bool = False  # In a random scenario.
+    has_run_pause: bool = False  # The operator pauses and resumes the run in a random scenario.
 
 
 class SimulatedCluster:
@@ -122,6 +123,7 @@ class SimulatedCluster:
         self.recording = Recording()
         self.restored_prefix: RestoredPrefix | None = None
         self.outages: list[tuple[float, float]] = []  # Excluded from takeover time.
+        self.may_be_paused = False  # From the operator's request for a pause until its end is confirmed.
         self.counters: collections.Counter[str] = self.network.counters
         self.clients: list[SimulatedClient] = []
         self.excluders: list[SimulatedClient] = []

@@ -10,6 +10,7 @@ import msgspec
 
 from bodega.client.settings import ClientSettings
 from bodega.protocol.manifest import Aggregation
+from bodega.protocol.steering_messages import SetPaused
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.simulation.deterministic.cluster import ClusterShape, SimulatedCluster
 from bodega.simulation.deterministic.disk import damage_file
@@ -37,6 +38,7 @@ def choose_shape(seed: int) -> ClusterShape:
         varies_settings=seed % 3 == 2,
         has_encoded_model=seed % 2 == 0,
         has_exclusions=seed % 5 in (1, 3),
+        has_run_pause=seed % 7 == 6,
     )
     if generator.random() < 0.5:
         return shape
@@ -75,8 +77,21 @@ async def run_random_scenario(cluster: SimulatedCluster) -> None:
     async with asyncio.TaskGroup() as tasks:
         if cluster.shape.has_exclusions and cluster.shape.cluster_version >= CLUSTER_VERSION_5:
             tasks.create_task(run_random_exclusions(cluster, phase_seconds))
+        if cluster.shape.has_run_pause and cluster.shape.cluster_version >= CLUSTER_VERSION_5:
+            tasks.create_task(_pause_run(cluster, phase_seconds))
         await _inject_faults(cluster, phase_seconds, is_long)
         cluster.clear_faults()  # The operator's calls may be waiting for a server that no fault restarts.
+
+
+async def _pause_run(cluster: SimulatedCluster, phase_seconds: float) -> None:
+    await asyncio.sleep(cluster.random.uniform(0, phase_seconds / 2))
+    cluster.may_be_paused = True
+    await cluster.router.call_leader(SetPaused(True))
+    # A reordered attempt of that call must not arrive after the resume.
+    await asyncio.sleep(cluster.network.conditions.max_reorder_seconds + cluster.random.uniform(0, 7))
+    await cluster.router.call_leader(SetPaused(False))
+    cluster.may_be_paused = False
+    cluster.counters["run paused and resumed"] += 1
 
 
 async def _inject_faults(cluster: SimulatedCluster, phase_seconds: float, is_long: bool) -> None:

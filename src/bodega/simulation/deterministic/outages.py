@@ -18,7 +18,7 @@ async def record_outages(cluster: SimulatedCluster) -> None:
     """Extend `cluster.outages` until cancelled."""
     detector = OutageDetector(cluster)
     while True:
-        start_time, was_in_outage = cluster.scheduler.now, detector.poll_outage()
+        start_time, was_in_outage = cluster.scheduler.now, detector.poll_outage() or cluster.may_be_paused
         await asyncio.sleep(_POLL_SECONDS)
         if was_in_outage:
             if cluster.outages and cluster.outages[-1][1] == start_time:
