@@ -135,13 +135,38 @@ both handed the leadership to it, exited at the first session, and blamed their 
 
 `status` now names a gateway that differs from both `cluster.toml` and the saved copy, and keeps the copy.
 
+## A server goes back with an edited file
+
+A host with a record polls no peer, so it did not notice that one had gone back. With real servers, the preferred leader returned with 0.4.0 and a lease of 90 s, and got the leadership.
+More polling would race that handover. But each TLS handshake between servers selects a cluster version, before the connection's first Raft message. A host with a record now demotes
+the hosts whose latest handshake had version 4, while they are a minority. `status` compares the gateways of 0.4.0 with the directory's record.
+
 ## What remains of K268
 
 - The edited host still leads if 0.4.0 has the majority, if no upgraded host can win an election, or if a stopping leader has no other successor. Upgraded followers then exit, and name the leader as a possible cause.
-- A host learns of the upgraded majority at its next poll, about 2 s later. One with a record no longer polls, so it does not demote a server that goes back to 0.4.0 with an edit.
+- A host learns of the upgraded majority at its next poll, about 2 s later. Until then it acts as one of a minority.
 - All servers are stopped, every file is edited, and the edit changes no event that a shard or a later entry confirms. A node below `cluster.toml` refuses it if `gateway-parameters` differs. Nodes on other machines cannot read that file, and accept it.
 
 ## Edits that no program can refuse
 
-Only the last case, and only if `status` of this release never ran before the edit. 0.4.0 accepts an edit of all files after `init`, and such a cluster must upgrade.
+### A majority of 0.4.0
+
+Claim: while a majority of the ledger's voters runs 0.4.0, no program on the other machines can guarantee that an edit on one of those voters loses no update.
+
+1. Let A and B run 0.4.0, and C any program. The fault model allows C to be down or partitioned for any time, and a rolling upgrade stops it at least once. No operator's command need run meanwhile.
+2. In that interval A restarts with another `lease_seconds`. Its `LedgerState` takes that value from `node.toml`, and replays the log with it. No file, entry or Raft message of 0.4.0 has the value, so neither A nor B refuses.
+3. A's log is as long as B's, so B votes for it. A then commits with B alone, and answers from a state that lacks accepted updates. The gateways, shards and members may all have 0.4.0 too.
+4. No step received a message from a later release. So the execution is one of a cluster that nobody upgrades, with C crashed.
+
+C could only act beforehand, by removing A or B from the voters, or by writing an entry that 0.4.0 cannot replay. The first leaves a ledger that does not survive the loss of one server; the second ends the rolling upgrade and the way back.
+Neither helps during C's first stop, before the new release has run at all.
+
+### An election that only 0.4.0 can win
+
+The claim does not extend to this case. If one of two upgraded hosts is down and the other has the shorter log, that one could refuse its vote forever. It cannot tell an edited follower from an unedited one, so the ledger
+would then stall after one failure in every correct upgrade. It votes instead. That is a trade-off, so the case stays a known bug.
+
+### An edit of every file
+
+This cannot be refused if `status` of this release never ran before the edit. 0.4.0 accepts an edit of all files after `init`, and such a cluster must upgrade.
 Both clusters have the same files, data that 0.4.0 could have written with the new value, and no process with the old one. So both start, and all replicas use one value from then on.

@@ -1,10 +1,12 @@
 """A lease that is edited while a node is upgraded, with peers and a member of release 0.4.0."""
 
+import asyncio
 import json
 
 import pytest
 
-from tests.cluster.commands import get_status, run_command, wait_until
+from bodega.cluster.health.status import observe_cluster
+from tests.cluster.commands import check_model, get_status, run_command, wait_until
 from tests.cluster.test_edited_files import edit_lease, run_refused_serve
 from tests.upgrade.mixed_cluster import CURRENT_PYTHON, MixedCluster
 from tests.upgrade.test_rolling_upgrade import PREVIOUS_PYTHON
@@ -67,3 +69,29 @@ def test_the_edit_is_refused_and_the_settings_command_replaces_it(tmp_path):
             wait_for_updates(100)
         assert member.poll() is None
         assert mixed.wait_until_healthy()["timed_out_session_count"] == 0
+
+
+def test_a_server_that_goes_back_with_an_edit_is_reported_and_does_not_lead(tmp_path):
+    def find_leader_node():
+        leader = asyncio.run(observe_cluster(mixed.cluster)).poll.find_leader("ledger")
+        return leader and topology.processes[leader.process_name].node
+
+    options = ["--tag-scheme", "shared-key", "--registry-processes", 1, "--shards", 1]
+    with MixedCluster(tmp_path, PREVIOUS_PYTHON, *options) as mixed:
+        mixed.add_member("member", texts := list(map(str, range(1000))))
+        for node in mixed.nodes:
+            mixed.start_node(node, CURRENT_PYTHON)
+        mixed.wait_until_healthy()
+        topology = mixed.cluster.read_topology()
+        preferred_node = topology.processes[topology.replicas["ledger"][0]].node
+        mixed.stop_node(preferred_node)
+        with edit_lease(*mixed.cluster.get_node_directory(preferred_node).glob("*.toml"), lease_seconds=90.0):
+            mixed.start_node(preferred_node, PREVIOUS_PYTHON)
+            wait_until(
+                lambda: len(asyncio.run(observe_cluster(mixed.cluster)).poll.get_replicas("ledger")) == 3
+            )
+            member = mixed.start_training("member", PREVIOUS_PYTHON, "--delay-seconds-per-record", 0.01)
+            while member.poll() is None:
+                assert find_leader_node() != preferred_node
+            check_model(mixed.cluster, texts)
+            wait_until(lambda: "lease_seconds=90.0" in str(get_status(mixed.cluster).problems), 30)

@@ -32,7 +32,7 @@ from bodega.node.parameter_record import (
 )
 from bodega.node.run_identity import claim_store_directory
 from bodega.protocol.errors import BodegaError, InputError, RequestRefusedError
-from bodega.protocol.identity import Peer
+from bodega.protocol.identity import Peer, Role
 from bodega.protocol.run_parameters import (
     CompareClusterFile,
     GetRunParameters,
@@ -75,6 +75,7 @@ class ParameterCheck:
         self._shard_positions: list[ShardPosition] = []
         self._has_earlier_peer = context.has_earlier_peer
         self._last_answers: dict[str, ParameterReport | None] = {}  # Also of hosts that are down now.
+        self._earlier_nodes: set[str] = set()  # Whose latest connection came from release 0.4.0.
         record = read_record(context.data_directory)
         has_run_data = role in (ProcessRole.REGISTRY, ProcessRole.STORE)
         if record and not has_run_data and record.manifest.run_id != self._parameters.manifest.run_id:
@@ -110,6 +111,17 @@ class ParameterCheck:
                     self._context, ledger, registry.host.get_leader(LEDGER_GROUP)
                 )
             await asyncio.sleep(_RUNNING_POLL_SECONDS if self._accepted.is_set() else _STARTING_POLL_SECONDS)
+
+    def observe_peer_version(self, peer: Peer, cluster_version: int) -> None:
+        """A process with a record polls no host, so only a handshake shows that one has gone back."""
+        if peer.role != Role.NODE:
+            return
+        if cluster_version > CLUSTER_VERSION_4:
+            self._earlier_nodes.discard(peer.name)
+        else:
+            self._earlier_nodes.add(peer.name)
+        if self._is_recorded:
+            self._demote_downgraded_hosts()
 
     async def get_report(self, peer: Peer, request: GetRunParameters) -> ParameterReport:
         return self._create_report()
@@ -228,6 +240,14 @@ class ParameterCheck:
         if 2 * len(agreeing) > len(hosts) and any(report.is_accepted for report in agreeing):
             self._context.demoted_ledger_hosts.update(name for name in answers if answers[name] is None)
 
+    def _demote_downgraded_hosts(self) -> None:
+        topology = self._context.router.topology
+        hosts = topology.get_group_hosts(LEDGER_GROUP)
+        earlier_hosts = [name for name in hosts if topology.processes[name].node in self._earlier_nodes]
+        self._context.demoted_ledger_hosts.clear()
+        if 2 * len(earlier_hosts) < len(hosts):
+            self._context.demoted_ledger_hosts.update(earlier_hosts)
+
     async def _check_original_manifest(self) -> bool:
         """Return whether the service may start beside hosts of release 0.4.0."""
         if self._role != ProcessRole.REGISTRY or self._is_operator_confirmed or self._accepted.is_set():
@@ -282,7 +302,7 @@ class ParameterCheck:
     async def _record_parameters(self) -> None:
         self._is_recorded = True
         self._has_earlier_peer.clear()
-        self._context.demoted_ledger_hosts.clear()
+        self._demote_downgraded_hosts()
         self._accept_parameters()
         await self._save_parameters(RECORD_FILE_NAME)
 

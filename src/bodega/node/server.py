@@ -125,6 +125,7 @@ class ServerProcess:
     async def run(self) -> None:
         """Serve until cancelled."""
         router = self.context.router
+        self.rpc_server.observe_peer_version = self._parameter_check.observe_peer_version
         try:
             await self._parameter_check.check_before_start()
             async with asyncio.TaskGroup() as tasks:

@@ -133,6 +133,8 @@ class RpcServer:
         # For a run that shares its authority with an earlier one. A member must then select the run by ALPN,
         # and a server's certificate must have the run's dnQualifier.
         self.requires_alpn = False
+        # Gets a server's latest cluster version, before any message of its connection is handled.
+        self.observe_peer_version: Callable[[Peer, int], None] = lambda peer, version: None
         self.required_run_qualifier = ""
         self.member_usage: dict[int, _MemberUsage] = {}  # By member number, negated for its token.
         self.members_with_unread_replies: set[int] = set()
@@ -250,11 +252,10 @@ class ServerConnection(FramedConnection):
         """Isolate a server of an earlier release whose disk is from before the finalization."""
         cluster_version = self._server.get_cluster_version()
         ssl_object = transport.get_extra_info("ssl_object")
-        if (
-            ssl_object
-            and (protocol := ssl_object.selected_alpn_protocol())
-            and read_peer_version(protocol) < cluster_version
-        ):
+        if not (ssl_object and (protocol := ssl_object.selected_alpn_protocol())):
+            return
+        self._server.observe_peer_version(self.peer, peer_version := read_peer_version(protocol))
+        if peer_version < cluster_version:
             message = f"{self.peer.name} runs a release without {cluster_version=}; upgrade bodega there"
             self.fail_connection(FormatVersionError(message))
 

@@ -54,6 +54,10 @@ async def compare_cluster_file(cluster: ClusterDirectory, router: Router, poll: 
                 if any(map(_has_earlier_release, poll.statuses.values()))
                 else None
             )
+    elif any(map(_has_earlier_release, poll.statuses.values())) and (record := read_record(cluster.path)):
+        gateways = await fetch_gateway_parameters(cluster.path, router.topology)  # A server has gone back.
+        if problem := _find_edited_gateway(cluster, record, gateways):
+            return problem
     problems = await asyncio.gather(*(_compare_with_process(cluster, router, name) for name in names))
     return next(filter(None, problems), None) or await _compare_with_leader(cluster, router, poll)
 
