@@ -93,16 +93,17 @@ class LocalLedger:
         return (await self.call(messages.OpenSession(b"test tag"))).session_id
 
 
-async def open_service(directory):
-    runtime = Runtime(types.SimpleNamespace(check_certificate=lambda *_: None), Disk(), random.Random(0))
+async def open_service(directory, config=CONFIG, network=None):
+    network = network or types.SimpleNamespace(check_certificate=lambda *_: None)
+    runtime = Runtime(network, Disk(), random.Random(0))
     return await LedgerService.open(
-        ServiceContext("p", CONFIG, runtime, FakeStores(), directory, directory), directory
+        ServiceContext("p", config, runtime, FakeStores(), directory, directory), directory
     )
 
 
 @contextlib.asynccontextmanager
-async def run_ledger(directory):
-    service = await open_service(directory)
+async def run_ledger(directory, **service_options):
+    service = await open_service(directory, **service_options)
     ledger = LocalLedger(service)
     leader = asyncio.create_task(service.run_leader(ledger))
     await asyncio.sleep(0)

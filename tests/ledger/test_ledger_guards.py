@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import sqlite3
+from unittest import mock
 
 import msgspec
 import pytest
@@ -19,9 +20,11 @@ from tests.ledger.test_database_errors import save_updates
 from tests.ledger.test_ledger import (
     CONFIG,
     DIGEST,
+    LEASE_MS,
     NODE,
     OTHER,
     OWNER,
+    FakeStores,
     build_update,
     open_service,
     run_ledger,
@@ -62,6 +65,7 @@ def apply_command(ledger, command):
         messages.ReadEvents([messages.FeedCursor(0, 2, 2)], 0.0),
         messages.WatchControlState(0),
         messages.GetLedgerSummary(),
+        messages.GetAggregationState(),
         messages.VerifyHistory([LOST_MARK]),
         build_update(1, "without receipts", 0, 10, stores=[]),
     ],
@@ -93,6 +97,16 @@ def test_deposed_leader_gives_no_answer_that_its_successor_could_have_changed(ch
             errors.InputError,
             "twice",
         ),
+        (messages.ListUpdates(0, mark=LOST_MARK), errors.HistoryLostError, "lost"),
+        (messages.GetBlobRetention([], mark=LOST_MARK), errors.HistoryLostError, "lost"),
+        (
+            messages.PublishModelVersion(messages.ModelVersion(0, DIGEST, 0), [], LOST_MARK),
+            errors.HistoryLostError,
+            "lost",
+        ),
+        (messages.GetBlobRetention([], topology_version=2), errors.RequestRefusedError, "lacks topology"),
+        (messages.ReadEvents([], 0.0, topology_version=2), errors.RequestRefusedError, "lacks topology"),
+        (messages.ForgetModelVersion(0), errors.InputError, "not older"),
         (build_update(2, "a", 0, 1), errors.InputError, "never opened"),
         (messages.DiscardUpdate(1), errors.InputError, "not waiting"),
     ],
@@ -102,6 +116,35 @@ def test_invalid_request_is_refused(check_ledger, request_message, expected_erro
         with pytest.raises(expected_error, match=expected_message):
             await ledger.call(request_message)
         assert ledger.service._state.live.update_count == 0
+
+    check_ledger(run_scenario)
+
+
+@pytest.mark.parametrize("request_message", [messages.OpenSession(b"test tag"), build_update(1, "a", 0, 1)])
+def test_ledger_that_lacks_its_routers_topology_accepts_no_work(check_ledger, monkeypatch, request_message):
+    async def run_scenario(ledger):
+        monkeypatch.setattr(FakeStores, "topology", msgspec.structs.replace(CONFIG.topology, version=2))
+        with pytest.raises(errors.RequestRefusedError, match="lacks topology version 2"):
+            await ledger.call(request_message)
+
+    check_ledger(run_scenario)
+
+
+def test_follower_refuses_requests(tmp_path):
+    async def run_scenario():
+        service = await open_service(tmp_path)
+        with pytest.raises(errors.NotLeaderError):
+            await service.handle_request(NODE, messages.GetLedgerSummary())
+        await service.close()
+
+    asyncio.run(run_scenario())
+
+
+def test_tick_is_due_long_before_a_lease_ends(check_ledger):
+    async def run_scenario(ledger):
+        ledger.advance_time(1)
+        assert not ledger.service._state.is_tick_due(LEASE_MS // 64)
+        assert ledger.service._state.is_tick_due(LEASE_MS // 16)
 
     check_ledger(run_scenario)
 
@@ -182,6 +225,7 @@ def test_batch_that_reaches_a_limit_ends_at_its_last_event(check_ledger, monkeyp
             await ledger.call(build_update(1, str(number), number, number + 1))
         batch = (await ledger.call(messages.ReadEvents([messages.FeedCursor(0, 1, 1)], 0.0))).batches[0]
         assert (len(batch.events), batch.ledger_position) == (1, 2)
+        assert state.may_be_truncated(batch)
         assert not ledger.service._state.has_events(0, 4)
 
     check_ledger(run_scenario)
@@ -227,10 +271,13 @@ def test_only_an_expiry_ends_a_poll_of_the_feed(check_ledger):
     check_ledger(run_scenario)
 
 
-def test_long_poll_fails_when_the_term_ends(tmp_path):
+@pytest.mark.parametrize(
+    "request_message", [messages.ListUpdates(0, wait_seconds=30.0), messages.ReadEvents([], 30.0)]
+)
+def test_long_poll_fails_when_the_term_ends(tmp_path, request_message):
     async def run_scenario():
         async with run_ledger(tmp_path) as ledger:
-            poll = asyncio.create_task(ledger.call(messages.ListUpdates(0, wait_seconds=30.0)))
+            poll = asyncio.create_task(ledger.call(request_message))
             await asyncio.sleep(0)
         with pytest.raises(errors.NotLeaderError):
             await poll
@@ -296,6 +343,18 @@ def test_damaged_index_is_found_before_any_lookup(tmp_path, operation):
         )
         with pytest.raises(errors.CorruptionError, match="is damaged"):
             await asyncio.wait_for(call, 30)
+        await service.close()
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize("method_name", ["run_maintenance", "compute_state_digest"])
+def test_scrub_and_digest_verify_the_sealed_files(tmp_path, method_name):
+    async def run_scenario():
+        service = await open_service(tmp_path)
+        service._database.segments.verify_files = mock.AsyncMock(side_effect=errors.CorruptionError("sealed"))
+        with pytest.raises(errors.CorruptionError, match="sealed"):
+            await asyncio.wait_for(getattr(service, method_name)(), 30)
         await service.close()
 
     asyncio.run(run_scenario())

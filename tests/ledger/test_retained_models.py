@@ -23,11 +23,15 @@ def test_history_is_bounded_and_thins_out_with_age(byte_count, expected_count):
         )
 
 
-def test_version_that_format_1_published_last_is_retained(tmp_path):
+@pytest.mark.parametrize(("rule_version", "expected_versions"), [(3, [1, 2]), (5, [0, 1, 2])])
+def test_version_that_format_1_published_last_is_retained_from_rule_version_4(
+    tmp_path, rule_version, expected_versions
+):
     with contextlib.closing(Ledger(tmp_path)) as ledger:
         ledger.publish_model()
         assert not ledger.live.has_left_format_1
-        ledger.open_sessions(1)
-        ledger.submit_update(1)
-        ledger.publish_model()
-        assert ledger.live.retained_models == ((0, 0), (1, 1))
+        ledger.open_sessions(1, rule_version)
+        for _ in range(2):
+            ledger.submit_update(1)
+            ledger.publish_model()
+        assert ledger.live.retained_models == tuple((version, version) for version in expected_versions)

@@ -152,6 +152,17 @@ def test_full_disk_only_postpones_sealing(tmp_path):
     asyncio.run(run_scenario())
 
 
+def test_failed_sync_of_a_segment_is_raised(tmp_path):
+    async def run_scenario():
+        async with load_database(tmp_path, disk := FaultyDisk()) as (database, live):
+            await save_rows(database, live, 5)
+            disk.fails_next_sync = True
+            with pytest.raises(OSError, match="Input/output error"):
+                await database.seal_rows()
+
+    asyncio.run(run_scenario())
+
+
 def test_merge_does_not_fill_the_disk(tmp_path, monkeypatch):
     async def run_scenario():
         async with load_database(tmp_path) as (database, live):

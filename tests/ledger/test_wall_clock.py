@@ -4,6 +4,7 @@ import contextlib
 import datetime
 from types import SimpleNamespace
 
+import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
@@ -34,3 +35,15 @@ def test_last_seen_time_in_the_future_is_replaced(tmp_path):
         assert ledger.state.get_member_totals()[1].last_seen_time == 1_000_000
         ledger.apply_command(commands.CloseCommand(session_id=max(ledger.live.sessions), member_number=1))
         assert ledger.state.get_member_totals()[1].last_seen_time == 1_000_000
+
+
+@pytest.mark.parametrize(("rule_version", "last_seen_time"), [(3, 3_000_000), (5, 1_000_005)])
+def test_expiry_keeps_a_later_last_seen_time_that_is_past_or_of_rule_version_3(
+    tmp_path, rule_version, last_seen_time
+):
+    with contextlib.closing(Ledger(tmp_path)) as ledger:
+        ledger.open_sessions(1, rule_version)
+        ledger.live.get_totals(1).last_seen_time = last_seen_time
+        ledger.advance_time(1_000_000)
+        assert not ledger.live.sessions
+        assert ledger.live.members[1].last_seen_time == last_seen_time

@@ -3,12 +3,15 @@
 import contextlib
 
 import pytest
+from msgspec.structs import replace
 
-from bodega.raft.consensus.branches import have_conflicting_commits
+from bodega.raft.consensus.branches import has_diverged, have_conflicting_commits, is_superseded
 from bodega.raft.errors import SupersededLogError
 from bodega.raft.messages import (
     AppendRequest,
     Branch,
+    BranchMarker,
+    BranchNotice,
     Entry,
     FetchResponse,
     LogBase,
@@ -18,10 +21,11 @@ from bodega.raft.messages import (
 )
 from bodega.raft.storage import ReplicaDirectory, bootstrap_replica
 from bodega.runtime.disk import Disk
-from tests.raft.scripted_group import SETTINGS, ScriptedGroup, start_led_group
+from tests.raft.scripted_group import SETTINGS, ScriptedGroup, create_append, is_vote_message, start_led_group
 from tests.raft.simulator import DiskImage
 
 
+@pytest.mark.parametrize("commit_index", [1, 2])
 @pytest.mark.parametrize("is_rebooted", [False, True])
 @pytest.mark.parametrize(
     "create_message",
@@ -32,12 +36,12 @@ from tests.raft.simulator import DiskImage
     ],
     ids=["append", "vote", "fetch"],
 )
-def test_message_from_a_log_without_a_committed_marker_is_ignored(create_message, is_rebooted):
+def test_message_from_a_log_without_a_committed_marker_is_ignored(create_message, is_rebooted, commit_index):
     group = start_led_group()
     if is_rebooted:
         group.start_replica("b", is_reboot=True)
     disk, membership = group.disks["b"], Membership(tuple("abc"))
-    assert group.deliver_message("c", "b", create_message(Branch(membership, 2))) == []
+    assert group.deliver_message("c", "b", create_message(Branch(membership, commit_index))) == []
     assert group.disks["b"] == disk
     assert not group["b"].is_snapshot_needed(LogBase(9, 9, membership))
 
@@ -180,3 +184,86 @@ def test_empty_replica_between_two_histories_waits_until_one_is_removed():
     group["b"].recovery.ignored_peers = ("c",)
     group.run_rounds("ab", 100)
     assert b"restored" in [entry.command for entry in group.disks["b"].entries]
+
+
+def create_branch(voters, commit_index, *markers):
+    return Branch(Membership(tuple(voters), markers=markers), commit_index)
+
+
+RESTART_MARKER, VOTER_CHANGE_MARKER = BranchMarker(2, 1, False), BranchMarker(2, 2, True)
+OLD_BRANCH, MOVED_BRANCH = create_branch("a", 2, RESTART_MARKER), create_branch("cde", 2, VOTER_CHANGE_MARKER)
+
+
+@pytest.mark.parametrize(
+    ("branch", "expected_result"),
+    [
+        (create_branch("a", 1), False),
+        (create_branch("a", 2), True),
+        (create_branch("a", 1, RESTART_MARKER), True),
+    ],
+    ids=["lagging", "committed another entry", "has another marker"],
+)
+def test_divergence_from_a_committed_marker(branch, expected_result):
+    assert has_diverged(branch, MOVED_BRANCH) == expected_result
+
+
+def test_only_a_committed_voter_change_on_one_side_supersedes_a_branch():
+    assert is_superseded(OLD_BRANCH, MOVED_BRANCH)
+    assert not is_superseded(create_branch("a", 2, BranchMarker(2, 3, True)), MOVED_BRANCH)
+    uncommitted_move = create_branch("cde", 2, BranchMarker(2, 3, False), BranchMarker(3, 4, True))
+    assert not is_superseded(OLD_BRANCH, uncommitted_move)
+
+
+def test_leader_that_a_recovering_peer_supersedes_recovers_once_and_ignores_its_term():
+    group = ScriptedGroup()
+    core = group.elect_leader("a", is_delivered=is_vote_message)
+    message = FetchResponse(9, 1, 1, False, [], 0, 1, (9, 2), replace(MOVED_BRANCH, is_recovering=True))
+    group.deliver_message("c", "a", message)
+    assert core.leader is None
+    assert (recovery := core.recovery) is not None
+    group.deliver_message("c", "a", message)
+    assert (core.recovery, core.term) == (recovery, 2)
+
+
+def test_sender_of_a_superseded_branch_is_notified():
+    group = start_led_group("a", spares="bc")
+    group["a"].desired_voters = tuple("abc")
+    group.run_rounds("abc", 20)
+    responses = group.deliver_message("a", "b", VoteRequest(9, False, 0, (9, 9), OLD_BRANCH))
+    assert responses == [BranchNotice(group["b"].branch)]
+
+
+@pytest.mark.parametrize(
+    ("create_group", "is_adopted", "voters"),
+    [(ScriptedGroup, False, "abc"), (ScriptedGroup, True, "ac"), (start_led_group, True, "abc")],
+    ids=["not adopted", "not a voter", "has a marker"],
+)
+def test_upgraded_branch_supersedes_only_a_voters_unverified_log(create_group, is_adopted, voters):
+    group = create_group()
+    group["b"].is_log_adopted = is_adopted
+    membership = replace(group["b"].log.membership, voters=tuple(voters), is_upgraded=True)
+    assert group.deliver_message("a", "b", BranchNotice(Branch(membership, 1))) == []
+
+
+def test_append_of_an_older_term_does_not_replace_the_checked_leader():
+    group = start_led_group()
+    group.deliver_message("c", "b", create_append(1))
+    group.deliver_message("a", "b", replace(create_append(2, (2, 2), [2]), branch=None))
+    assert group["b"].log.last_index == 3
+
+
+def test_write_records_a_marker_as_committed_only_once_the_marker_is_written():
+    group = ScriptedGroup(settings=replace(SETTINGS, max_in_flight_bytes=1))
+    group.stalled_disks.add("b")
+    request = create_append(2, entry_terms=[2], commit_index=3)
+    request.entries.append(Entry(2, None, Membership(tuple("abc"), markers=(BranchMarker(3, 1, False),))))
+    group.deliver_message("a", "b", request)
+    assert (len(group.writes["b"].entries), group.writes["b"].committed_membership_index) == (1, 0)
+
+
+def test_write_after_a_restart_keeps_the_committed_marker():
+    group = start_led_group()
+    group.start_replica("b", is_reboot=True)
+    group.stalled_disks.add("b")
+    group.deliver_message("c", "b", create_append(5, (2, 2)))
+    assert group.writes["b"].committed_membership_index == 2

@@ -11,6 +11,7 @@ from bodega.raft.messages import (
     Damage,
     Entry,
     FetchRequest,
+    LineageRequest,
     LogBase,
     Membership,
     PollRequest,
@@ -583,3 +584,19 @@ def test_new_epoch_takes_back_no_commit_and_no_read():
     response = AppendResponse(2, group["a"].fence.epoch, group["c"].fence.token, Readiness.READY, 0, 2, 2)
     group.deliver_message("c", "a", response)
     assert (group["a"].commit_index, leader.confirmed_read_sequence) == (index, sequence)
+
+
+def test_replica_catches_up_only_to_the_first_commit_index_that_it_receives():
+    group = ScriptedGroup()
+    group.deliver_message("a", "b", create_append(2, commit_index=2))
+    assert group["b"].is_catching_up
+    group.deliver_message("a", "b", create_append(2, entry_terms=[2], commit_index=9))
+    assert not group["b"].is_catching_up
+
+
+def test_recovering_replica_neither_answers_nor_sends_a_lineage_request():
+    group = start_led_group()
+    group.start_replica("b", is_reboot=True)
+    assert group.deliver_message("a", "b", LineageRequest(1)) == []
+    group.run_ticks("b")
+    assert not any(isinstance(message, LineageRequest) for _, _, message in group.messages)
