@@ -513,3 +513,14 @@ def test_an_edit_of_cluster_toml_too_is_refused_without_a_local_shard_log(eviden
         monkeypatch.setattr("bodega.node.stored_evidence._read_batches", lambda *_: [])
         shape = {"settings": {"shard": {"checkpoint_log_bytes": 1}}}
     check_scenario(edit_during_upgrade, lease_seconds=30.0, cluster_version=4, **shape)
+
+
+@pytest.mark.xfail(strict=True, reason="K268: the norm is not computed again from version 0")
+def test_an_initial_model_norm_that_was_edited_on_all_nodes_at_once_is_refused():
+    async def edit_during_upgrade(cluster):
+        remove_local_evidence(servers := list(cluster.servers.values()))
+        edit = functools.partial(edit_field, path=("manifest", "initial_model_norm"))
+        assert await restart_servers(cluster, servers, edit, 2)
+        await restart_servers(cluster, servers)
+
+    check_scenario(edit_during_upgrade, cluster_version=4)
