@@ -292,7 +292,7 @@ def test_restore_in_place_after_a_second_load_is_refused(loop):
     loop.dataset, loop.optimizer = start_task(loop.task, loop.model)
     loop.model.counts.detach().copy_(counts)
     loop.train_steps(loop.iter_steps())
-    with pytest.raises(bodega.InputError, match="written outside an optimizer step"):
+    with pytest.raises(bodega.InputError, match="restored after load_weights"):
         submit_weights(loop.task, loop.model)
 
 

@@ -21,7 +21,13 @@ import torch
 from torch.utils.data import DataLoader, IterableDataset
 
 import bodega
-from bodega.integrations.pytorch import load_weights, save_initial_model, submit_weights
+from bodega.integrations.pytorch import (
+    TaskDataset,
+    iter_steps,
+    load_weights,
+    save_initial_model,
+    submit_weights,
+)
 from bodega.integrations.weights import edit_weights
 from tests.integrations.counting import RECORD_COUNT
 from tests.integrations.counting_model import CountingModel
@@ -161,6 +167,55 @@ def restore_checkpoint_after_loop(task, learner):
     learner.model.load_state_dict(checkpoints[2])
 
 
+def undo_step_through_data(task, learner, marks_batch=False):
+    for step, batch in enumerate(task.iter_batches(4)):
+        checkpoint = learner.model.counts.detach().clone()
+        learner.train_rows(batch.rows)
+        if step == 2:
+            learner.model.counts.data.copy_(checkpoint)
+            if marks_batch:
+                batch.mark_untrained()
+
+
+def undo_step_through_data_and_mark(task, learner):
+    undo_step_through_data(task, learner, marks_batch=True)
+
+
+def restore_checkpoint_through_data(task, learner):
+    learner.model.counts.data.copy_(select_checkpoint_without_loading_it(task, learner))
+
+
+def undo_two_steps_through_data(task, learner):
+    checkpoints = []
+    for step, batch in enumerate(task.iter_batches(4)):
+        checkpoints.append(learner.model.counts.detach().clone())
+        learner.train_rows(batch.rows)
+        if step == 2:
+            learner.model.counts.data = checkpoints[1]
+
+
+def skip_while_another_thread_steps(task, learner, skipped_steps=(2,)):
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        for step, batch in enumerate(task.iter_batches(4)):
+            rows = batch.rows
+            executor.submit(Learner().train_rows, [{"id": 0}]).result()
+            if step not in skipped_steps:
+                learner.train_rows(rows)
+
+
+def train_while_another_thread_steps(task, learner):
+    skip_while_another_thread_steps(task, learner, skipped_steps=())
+
+
+def alternate_between_threads(task, learner):
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        for step, batch in enumerate(task.iter_batches(4)):
+            if step % 2:
+                executor.submit(learner.train_rows, batch.rows).result()
+            else:
+                learner.train_rows(batch.rows)
+
+
 def restore_initial_weights_after_loop(task, learner):
     accumulate_and_mark(task, learner)
     learner.model.counts.data.zero_()
@@ -225,6 +280,10 @@ def train_all_tasks(counting_run, train_task):
         accumulate_and_mark,
         skip_and_mark,
         undo_step_and_mark,
+        undo_step_through_data_and_mark,
+        train_while_another_thread_steps,
+        alternate_between_threads,
+        clamp_one_parameter,
         assign_gradients,
         step_with_closure,
         step_on_master_weights,
@@ -250,6 +309,10 @@ def test_unambiguous_loop_is_exact(counting_run, train_task):
         (overflow_with_fused_optimizer, "no step .* batches of 4 records"),
         (undo_step, "written after its steps on 12 records"),
         (restore_checkpoint_after_loop, "written after its steps on 23 records"),
+        (undo_step_through_data, "written after its steps on 4 records"),
+        (undo_two_steps_through_data, "written after its steps on 12 records"),
+        (restore_checkpoint_through_data, "written after its steps on 23 records"),
+        (skip_while_another_thread_steps, "no step .* batches of 4 records"),
         (restore_initial_weights_after_loop, "leaves the initial weights unchanged"),
         (warm_up_from_zero, "no step .* batches of 4 records"),
         (read_in_forked_worker, "not in a DataLoader worker"),
@@ -260,6 +323,142 @@ def test_ambiguous_loop_is_refused(counting_run, train_task, message):
     with pytest.raises(bodega.InputError, match=message):
         train_all_tasks(counting_run, train_task)
     assert counting_run.fetch_counts() == [0] * RECORD_COUNT
+
+
+def reset_weights_after_explicit_marks(task, learner, restored_step=0):
+    checkpoints = []
+    for step, batch in enumerate(task.iter_batches(4, auto_mark=False)):
+        checkpoints.append(learner.model.counts.detach().clone())
+        if step == 2:
+            learner.model.counts.data.copy_(checkpoints[restored_step])
+        learner.train_rows(batch.rows)
+        task.mark_trained(batch.task_indexes)
+    return learner.model.counts
+
+
+def select_checkpoint_without_loading_it(task, learner):
+    checkpoints = []
+    for batch in task.iter_batches(4):
+        learner.train_rows(batch.rows)
+        checkpoints.append(learner.model.counts.detach().clone())
+    return checkpoints[2]
+
+
+@pytest.mark.parametrize("argument_name", ["delta", "weights"])
+@pytest.mark.parametrize(
+    ("compute_delta", "message", "missing_indexes"),
+    [
+        (reset_weights_after_explicit_marks, "reset to their initial values after 8 records", range(8)),
+        (select_checkpoint_without_loading_it, "only a part of the change", range(12, RECORD_COUNT)),
+    ],
+)
+def test_delta_that_lacks_steps_is_refused_until_its_records_are_marked(
+    counting_run, compute_delta, message, missing_indexes, argument_name
+):
+    with counting_run.create_client() as client:
+        base = (task := next(client.iter_tasks())).load_model()["counts"] * (argument_name == "weights")
+        arguments = {argument_name: {"counts": base + compute_delta(task, Learner()).detach().numpy()}}
+        with pytest.raises(bodega.InputError, match=message):
+            task.submit(**arguments)
+        task.mark_trained(range(RECORD_COUNT))
+        task.mark_untrained(missing_indexes)
+        assert task.submit(**arguments).record_count == sum(counting_run.fetch_counts())
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K300: an explicit mark is trusted")
+def test_rollback_of_an_explicitly_marked_step_is_refused(counting_run):
+    with counting_run.create_client() as client:
+        delta = reset_weights_after_explicit_marks(task := next(client.iter_tasks()), Learner(), 1)
+        with pytest.raises(bodega.InputError):
+            task.submit({"counts": delta.detach().numpy()})
+
+
+def train_over_dataset(task, learner, after_step=lambda: None):
+    dataset = TaskDataset(task)
+    for (rows,) in iter_steps(dataset, learner.optimizer, batch_size=4, collate_fn=list):
+        learner.train_rows(rows)
+        after_step()
+
+
+def test_rollback_through_data_after_iter_steps_is_refused(counting_run):
+    with counting_run.create_client() as client:
+        load_weights(task := next(client.iter_tasks()), model := (learner := Learner()).model)
+        checkpoints = []
+        train_over_dataset(task, learner, lambda: checkpoints.append(model.counts.detach().clone()))
+        model.counts.data.copy_(checkpoints[2])
+        with pytest.raises(bodega.InputError, match="edit_weights"):
+            submit_weights(task, model)
+
+
+def evaluate_baseline(task, model, uses_state_dict=False):
+    counts = model.counts.detach().clone()
+    load_weights(task, model)
+    if uses_state_dict:
+        model.load_state_dict({"counts": counts})
+    else:
+        model.counts.data.copy_(counts)
+
+
+def evaluate_baseline_in_each_batch(task, learner, uses_state_dict=False):
+    load_weights(task, learner.model)
+    initial_counts = learner.model.counts.clone()
+    for batch in task.iter_batches(4):
+        learner.train_rows(batch.rows)
+        evaluate_baseline(task, learner.model, uses_state_dict)
+    return learner.model.counts - initial_counts
+
+
+def evaluate_baseline_before_each_step(task, learner):
+    for batch in task.iter_batches(4):
+        rows = batch.rows
+        if batch.task_indexes.start:
+            evaluate_baseline(task, learner.model)
+        learner.train_rows(rows)
+
+
+@pytest.mark.parametrize("uses_state_dict", [False, True])
+@pytest.mark.parametrize(
+    "train_task",
+    [train_each_batch, accumulate_and_mark, train_over_dataset, evaluate_baseline_before_each_step],
+)
+def test_marks_return_with_the_trained_weights(counting_run, train_task, uses_state_dict):
+    with counting_run.create_client() as client:
+        load_weights(task := next(client.iter_tasks()), model := (learner := Learner()).model)
+        train_task(task, learner)
+        task.add_trained_tokens(100)
+        evaluate_baseline(task, model, uses_state_dict)
+        assert submit_weights(task, model).record_count == RECORD_COUNT
+        assert task._state.records.token_count == 100
+    assert counting_run.fetch_counts() == [1] * RECORD_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=bodega.InputError, reason="K301: the load resets the items' states")
+def test_iter_steps_may_continue_after_a_baseline_evaluation(counting_run):
+    with counting_run.create_client() as client:
+        load_weights(task := next(client.iter_tasks()), model := (learner := Learner()).model)
+        train_over_dataset(task, learner, lambda: evaluate_baseline(task, model))
+        submit_weights(task, model)
+    assert counting_run.fetch_counts() == [1] * RECORD_COUNT
+
+
+def reset_before_each_batch(task, learner):
+    delta = torch.zeros(RECORD_COUNT)
+    for batch in task.iter_batches(4):
+        learner.model.counts.data.zero_()
+        learner.train_rows(batch.rows)
+        delta += learner.model.counts.detach()
+    return delta
+
+
+def test_restored_weights_are_not_trained_on_the_same_dataset_again(counting_run):
+    with counting_run.create_client() as client:
+        load_weights(task := next(client.iter_tasks()), model := (learner := Learner()).model)
+        train_over_dataset(task, learner)
+        evaluate_baseline(task, model)
+        learner.optimizer = torch.optim.SGD(model.parameters(), lr=1)
+        train_over_dataset(task, learner)
+        with pytest.raises(bodega.InputError, match="would repeat records"):
+            submit_weights(task, model)
 
 
 def sum_deltas_of_batches(task, learner):
@@ -299,9 +498,12 @@ def train_on_another_thread(task, learner):
     "compute_delta",
     [
         sum_deltas_of_batches,
+        reset_before_each_batch,
         apply_sum_in_outer_step,
         mark_only_the_selected_checkpoint,
         train_on_another_thread,
+        evaluate_baseline_in_each_batch,
+        functools.partial(evaluate_baseline_in_each_batch, uses_state_dict=True),
     ],
 )
 def test_delta_with_all_marked_records_is_accepted(counting_run, compute_delta):

@@ -17,7 +17,8 @@ import torch
 from bodega.client.task import Task
 from bodega.client.training.batch import TaskRecords
 from bodega.integrations.distributed import AnyTask, as_distributed_task
-from bodega.integrations.model_tensors import list_trainable_parameters, unwrap_model
+from bodega.integrations.model_tensors import hash_tensors, list_trainable_parameters, unwrap_model
+from bodega.integrations.sharding import is_model_sharded
 from bodega.integrations.step_losses import StepLosses
 from bodega.protocol.errors import InputError
 
@@ -29,6 +30,10 @@ _CHECKPOINT_REASON = (
     "keeps the training of exactly this task's marked records, call it inside `with edit_weights(task, "
     "model):`"
 )
+_RESTORED_REASON = (
+    "the trained weights were restored after load_weights, and steps over a TaskDataset followed, which "
+    "would repeat records. To evaluate the initial weights, call load_weights(task, another_model)"
+)
 _OTHER_TASK_REASON = "load_weights for another task has overwritten the model; give each client its own"
 
 
@@ -38,6 +43,13 @@ class _Load:
     get_wrapper: Callable[[], torch.nn.Module | None]  # The object that `load_weights` got.
     overwrite_reason: str | None = None
     is_being_edited: bool = False
+    # If the load has suspended an attempt: the trained parameters' names, and their hash before the load.
+    trained_state: tuple[list[str], str] | None = None
+
+    def has_trained_weights(self, model: torch.nn.Module) -> bool:
+        return self.trained_state is not None and self.trained_state == _hash_parameters(
+            model, self.trained_state[0]
+        )
 
 
 class TaskAccount:
@@ -89,20 +101,34 @@ class TaskAccount:
         """Call this on every rank before `model` gets the task's initial weights."""
         get_wrapper, model = weakref.ref(model), unwrap_model(model)
 
+        load, has_one_rank = _Load(0, get_wrapper), as_distributed_task(task).ranks.count == 1
+
         def update_records(task: Task) -> tuple[int, int]:
             if not (records := get_records(task)).is_sealed:
                 records.steps.start()
-                if is_reload := self._is_trained_model(records, model):
-                    records.steps.retire_optimizers(_list_trainable_ids(model))
-                if starts_attempt or is_reload or records.abandon_reason:
+                if model in self._loads and self._loads[model].trained_state:
+                    records.end_suspension()
+                is_reload = self._is_trained_model(records, model)
+                optimizers = records.steps.list_optimizers(_list_trainable_ids(model)) if is_reload else []
+                is_intact = not (records.abandon_reason or records.steps.is_watched_model_overwritten())
+                if (
+                    optimizers
+                    and is_intact
+                    and has_one_rank
+                    and not (starts_attempt or is_model_sharded(model))
+                ):
+                    self._suspend_attempt(records, model, load)
+                elif starts_attempt or is_reload or records.abandon_reason:
                     records.restart_attempt()
+                    records.steps.samples_parameters = not starts_attempt
                 else:
                     records.record_load()
+                records.steps.retired_optimizers.update(optimizers)
             return records.attempt_number, records.mark_count
 
         previous_attempt_number = self._attempt_number
-        self._attempt_number, mark_count = as_distributed_task(task).call_task(update_records)
-        self._loads[model] = _Load(mark_count, get_wrapper)
+        self._attempt_number, load.mark_count = as_distributed_task(task).call_task(update_records)
+        self._loads[model] = load
         for account in _list_accounts():
             is_continued = account is self and self._attempt_number == previous_attempt_number
             if account.loop_finalizers and not is_continued and model in account._loads:
@@ -116,6 +142,33 @@ class TaskAccount:
                 name for name, value in module.named_parameters(recurse=False) if value.requires_grad
             ]:
                 module._load_state_dict_pre_hooks[_HOOK_ID] = _CheckpointHook(self, module, names)
+
+    def finish_load(self, model: torch.nn.Module) -> None:
+        """If the steps before a load have changed no weight, equal weights do not show a restore."""
+        if (load := self._loads[model := unwrap_model(model)]).has_trained_weights(model):
+            load.trained_state = None
+
+    def _suspend_attempt(self, records: TaskRecords, model: torch.nn.Module, load: _Load) -> None:
+        """The attempt resumes if `model` has its trained weights again at the next step or submission."""
+        names = [name for name, parameter in model.named_parameters() if parameter.requires_grad]
+        load.trained_state = _hash_parameters(model, names)
+        get_model, attempt_number = weakref.ref(model), records.attempt_number
+        has_open_loop = bool(self.loop_finalizers)
+
+        def may_resume(is_step: bool) -> bool:
+            if (model := get_model()) is None or not load.has_trained_weights(model):
+                return False
+            if has_open_loop or (is_step and self._rows):
+                records.abandon_attempt(_RESTORED_REASON)
+                return False
+            if records.abandon_reason == load.overwrite_reason:
+                records.abandon_reason = None
+            load.overwrite_reason = load.trained_state = None
+            self.step_losses[records.attempt_number] = self.step_losses[attempt_number]
+            self.dataset_number += 1  # The load has made the dataset's items untrained.
+            return True
+
+        records.suspend_attempt(may_resume)
 
     def finish_loops(self) -> None:
         """Finish the loops over `iter_steps` whose generators are still open after `break`."""
@@ -147,6 +200,8 @@ class TaskAccount:
         load, records = self._get_load(model), self._get_records()
         if records and records.is_sealed:
             return
+        if records:
+            records.end_suspension()
         if load.overwrite_reason:
             raise InputError(f"the model cannot be submitted: {load.overwrite_reason}")
         if records:
@@ -230,6 +285,11 @@ _accounts: weakref.WeakKeyDictionary[object, TaskAccount] = weakref.WeakKeyDicti
 def _list_accounts() -> list[TaskAccount]:
     """Unlike an iteration, `keyrefs` is safe while another thread adds an account."""
     return [_accounts[key] for reference in _accounts.keyrefs() if (key := reference()) is not None]
+
+
+def _hash_parameters(model: torch.nn.Module, names: list[str]) -> tuple[list[str], str]:
+    parameters = dict(model.named_parameters())
+    return names, hash_tensors({name: parameters[name] for name in parameters.keys() & names})
 
 
 def _list_trainable_ids(model: torch.nn.Module) -> set[int]:

@@ -101,6 +101,7 @@ def _load_model(task: AnyTask, model: torch.nn.Module, starts_attempt: bool) -> 
         model.zero_grad()  # Gradients that no step has applied belong to records that are not trained.
         for name, tensor in tensors.items():
             distribute_tensor(task.ranks, tensor, values.get(name))
+        get_account(task).finish_load(model)
         check_fingerprint(model, _list_tensors_as_named(model, layout), layout, metadata, task.ranks)
     # DDP's constructor writes every parameter, and may run after the load.
     if task.local_task is not None and not (

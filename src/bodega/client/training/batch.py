@@ -14,6 +14,7 @@ import numpy.typing as npt
 from bodega.client.corpus import RecordBatch
 from bodega.client.pipeline.record_queue import ENTRY_BYTES, UNCLAIMED_OFFSET, Entries, decode_entries
 from bodega.client.training.metrics import TaskMetrics
+from bodega.client.training.parameter_sample import SubmittedTensor
 from bodega.client.training.step_counter import StepCounter
 from bodega.protocol.errors import InputError
 
@@ -62,6 +63,20 @@ update {update_id} was not sent: all parameters of a PyTorch optimizer were writ
 Say which, during the loop or now, and submit again:
     batch.mark_trained()    # The delta contains the batch.
     batch.mark_untrained()  # It does not; a later task gets the records."""
+
+_PARTIAL_DELTA_MESSAGE = """\
+update {update_id} was not sent: it has only a part of the change that a PyTorch optimizer's steps on \
+{record_count} records have made, as an earlier checkpoint has, so it is unknown which of them it contains. \
+Say which, during the loop or now, and submit again:
+    batch.mark_trained()    # The delta contains the batch, although it is averaged, sparse or noisy.
+    batch.mark_untrained()  # It does not; a later task gets the records."""
+
+_RESET_MESSAGE = """\
+update {update_id} was not sent: the parameters were reset to their initial values after {record_count} \
+records were marked as trained, and training went on. Say whether the delta contains those records, and \
+submit again:
+    task.mark_trained(task_indexes)    # It does.
+    task.mark_untrained(task_indexes)  # It does not; task.restart_attempt() at the reset does the same."""
 
 _WATCHED_MODEL_REASON = (
     "all trained parameters were written outside an optimizer step, as when a checkpoint is restored. If "
@@ -206,6 +221,7 @@ class TaskRecords:
         self.owner_pid = os.getpid()
         # One per open loop of a connector. It makes the loop's outstanding marks before a submission.
         self.loop_finalizers: list[Callable[[], None]] = []
+        self.is_delta_processed = False  # A connector states that it may differ from the optimizer's change.
         self.token_count: int | None = None  # None unless the trainer has stated any.
         # What the trainer's reason to decline a record may depend on, besides its text.
         self.has_read_rows = self.has_read_record_indexes = False
@@ -216,6 +232,10 @@ class TaskRecords:
         self._batch_bounds = [0]  # The task indexes between batches.
         self._finished_batches: list[tuple[range, range]] = []  # The task indexes and step numbers of each.
         self._indexes_before_reload: set[int] = set()  # Marked before a load after which training went on.
+        self._explicit_marks: list[tuple[Sequence[int], int]] = []  # Task indexes, and the step count then.
+        self._suspended_marks: dict[int, int] = {}  # By task index, those that `suspend_attempt` has removed.
+        # Set by `suspend_attempt`. Its argument says whether an optimizer step follows.
+        self._resume_if_restored: Callable[[bool], None] | None = None
         self._chunk: RecordBatch | None = None
         self._chunk_indexes = range(0)
         self._checked_records: tuple[RecordBatch, slice] | None = None
@@ -306,10 +326,10 @@ class TaskRecords:
             getattr(self._chunk, "check_records_without_blocking", self._chunk.check_records)(selection)
         batch = Batch(self, range(start, stop), self._chunk, self._chunk_indexes.start)
         self._batch_bounds.append(stop)
+        self.steps.start()
         if auto_mark:
             self._marks += _UNFINISHED_BYTE * (stop - start)
             self.steps.has_automatic_marks = True
-            self.steps.start()
             self._unfinished_batches[batch] = self.steps.step_count
         else:
             self._marks += bytes(stop - start)
@@ -330,14 +350,21 @@ class TaskRecords:
             self.report_progress()
         self._unfinished_batches.pop(batch, None)  # Last, so that KeyboardInterrupt leaves it ambiguous.
 
-    def check_unambiguous(self, has_optimizer: bool, has_lost_lease: bool) -> None:
+    def check_unambiguous(
+        self,
+        has_optimizer: bool,
+        has_lost_lease: bool,
+        tensors: Sequence[SubmittedTensor],
+        is_unchanged: bool,
+    ) -> None:
         """Raise InputError unless it is known, for each record, whether the delta contains it."""
 
         def check_count(record_count: int, message: str) -> None:
             if record_count:
                 raise InputError(message.format(update_id=self._update_id, record_count=record_count))
 
-        if self.steps.is_watched_model_overwritten():
+        missing = self.steps.find_missing_steps(tensors, is_unchanged)
+        if self.steps.is_watched_model_overwritten() or missing.is_watched_step_undone:
             self.abandon_attempt(_WATCHED_MODEL_REASON)
         self.check_not_abandoned()
         unfinished = (batch.task_indexes for batch in self._unfinished_batches if batch.was_read)
@@ -352,6 +379,25 @@ class TaskRecords:
             check_count(self._count_marks(Mark.FINISHED, unstepped), _WITHOUT_STEP_MESSAGE)
             overwritten = (indexes for indexes, steps in batches if steps.start < overwritten_count)
             check_count(self._count_marks(Mark.FINISHED, overwritten), _OVERWRITTEN_MESSAGE)
+            has_kept_step = functools.partial(
+                self.steps.has_applied_step, excluded_steps=missing.undone_steps
+            )
+            undone = (
+                indexes for indexes, steps in batches if missing.undone_steps and not has_kept_step(steps)
+            )
+            check_count(self._count_marks(Mark.FINISHED, undone), _OVERWRITTEN_MESSAGE)
+            if missing.is_delta_partial:
+                check_count(self._marks.count(Mark.FINISHED), _PARTIAL_DELTA_MESSAGE)
+            if reset_count := self.steps.count_reset_steps(missing.reset_steps):
+                check_count(self._count_marks_before_reset(reset_count), _RESET_MESSAGE)
+
+    def _count_marks_before_reset(self, reset_step_count: int) -> int:
+        """A last step that no mark follows, as an outer optimizer's, may apply the earlier steps again."""
+        step_counts = {index: step_count for indexes, step_count in self._explicit_marks for index in indexes}
+        if self.steps.has_applied_step(range(max(step_counts.values(), default=0), self.steps.step_count)):
+            return 0
+        indexes = (index for index, step_count in step_counts.items() if step_count <= reset_step_count)
+        return sum(self._marks[index] == Mark.TRAINED for index in indexes)
 
     def check_not_abandoned(self) -> None:
         if self.abandon_reason is not None:
@@ -372,12 +418,49 @@ class TaskRecords:
         self._marks[:] = self._marks.translate(_RESTART_TABLE)
         unfinished = self._unfinished_batches
         self._unfinished_batches = {batch: unfinished[batch] for batch in unfinished if not batch.was_read}
-        self._finished_batches.clear()
+        self._finished_batches, self._explicit_marks = [], []
+        self._suspended_marks, self._resume_if_restored = {}, None
         self.steps.reset()
         self.metrics = TaskMetrics()
         self.ignore_reloads()
         self.token_count, self.abandon_reason, self.initial_mark_count = None, None, self.mark_count
         self.attempt_number += 1
+
+    def suspend_attempt(self, may_resume: Callable[[bool], bool]) -> None:
+        """Restart the attempt, and undo that at the next step or submission if `may_resume(is_step)`."""
+        marks = {index: mark for index, mark in enumerate(self._marks) if mark in _TRAINING_MARKS}
+        unfinished, finished = dict(self._unfinished_batches), self._finished_batches
+        explicit_marks, indexes_before_reload = self._explicit_marks, self._indexes_before_reload
+        metrics, token_count, restore_steps = self.metrics, self.token_count, self.steps.save_attempt()
+
+        def resume_if_restored(is_step: bool) -> None:
+            if not may_resume(is_step):
+                return
+            restore_steps()
+            for index, mark in self._suspended_marks.items():
+                self._marks[index] = mark
+            for batch, step_count in unfinished.items():
+                if self._count_marks(Mark.UNFINISHED, [batch.task_indexes]):
+                    self._unfinished_batches[batch] = step_count
+                else:
+                    finished.append((batch.task_indexes, range(step_count, self.steps.step_count)))
+            self._finished_batches[:0], self._explicit_marks[:0] = finished, explicit_marks
+            self._indexes_before_reload = indexes_before_reload
+            self.metrics.add_metrics(metrics)
+            if token_count is not None:
+                self.add_tokens(token_count)
+            self.mark_count += bool(self._suspended_marks)
+
+        self.restart_attempt()
+        self._suspended_marks, self._resume_if_restored = marks, resume_if_restored
+        self.steps.before_next_step = functools.partial(self.end_suspension, is_step=True)
+
+    def end_suspension(self, is_step: bool = False) -> None:
+        """Resume a suspended attempt if its weights were restored, and otherwise discard it."""
+        resume_if_restored, self._resume_if_restored = self._resume_if_restored, None
+        if resume_if_restored and not self.is_sealed:
+            resume_if_restored(is_step)
+        self._suspended_marks, self.steps.before_next_step = {}, None
 
     def abandon_attempt(self, reason: str) -> None:
         if not self.is_sealed:
@@ -441,6 +524,10 @@ class TaskRecords:
             self.continue_training()
         if self._indexes_before_reload:
             self._indexes_before_reload.difference_update(indexes)
+        if mark == Mark.TRAINED and self.steps.parameter_ids:
+            self._explicit_marks.append((indexes, self.steps.step_count))
+        for index in indexes if self._suspended_marks else ():
+            self._suspended_marks.pop(index, None)
 
     def _count_marks(self, mark: Mark, index_ranges: Iterable[range]) -> int:
         return sum(self._marks.count(mark, indexes.start, indexes.stop) for indexes in index_ranges)

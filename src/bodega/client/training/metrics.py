@@ -20,6 +20,11 @@ class TaskMetrics:
     def add_loss(self, loss: SupportsFloat, weight: SupportsFloat) -> None:
         self._unread_losses.append((_copy_value(loss), _copy_value(weight)))
 
+    def add_metrics(self, other: "TaskMetrics") -> None:
+        self._unread_losses += other._unread_losses
+        self._loss_sum += other._loss_sum
+        self._weight_sum += other._weight_sum
+
     def read_values(self) -> None:
         """Call this on the trainer's thread, because reading a tensor waits for its device."""
         losses, self._unread_losses = self._unread_losses, []

@@ -1,10 +1,11 @@
 """Counts the calls of PyTorch's `Optimizer.step` during a task. This module never imports PyTorch.
 
 The count never makes a record trained. It only tells when the end of a loop body is no statement about its
-batch, so that `submit` must ask for an explicit one (journal/task-attempts.md). No weight or gradient value
-is read, and a step does not synchronize with the device.
+batch, so that `submit` must ask for an explicit one (journal/task-attempts.md). A step does not
+synchronize with the device.
 """
 
+import collections
 import contextlib
 import contextvars
 import functools
@@ -12,32 +13,54 @@ import operator
 import sys
 import threading
 import weakref
-from collections.abc import Iterable, Iterator, Set
-from typing import Any
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
+from typing import Any, NamedTuple
 
+from bodega.client.training.parameter_sample import (
+    DeltaRelation,
+    ParameterSample,
+    SubmittedTensor,
+    select_parameters,
+)
 from bodega.protocol.errors import InputError
 
 _OPTIMIZER_MODULE = "torch.optim.optimizer"
+_MAX_SAMPLE_COUNT = 8  # A loop may step new temporary parameters in each batch.
 
 # The counter of the task whose records this thread or asyncio task has read last.
 _reader_counter = contextvars.ContextVar["StepCounter | None"]("bodega_step_counter", default=None)
+
+
+class MissingSteps(NamedTuple):
+    """What the samples of the parameters show of a delta. See `SampleReport`."""
+
+    undone_steps: set[int]
+    reset_steps: set[int]
+    is_watched_step_undone: bool
+    is_delta_partial: bool
 
 
 class StepCounter:
     """The steps of one task, from `start` until `close`."""
 
     def __init__(self) -> None:
-        self.has_automatic_marks = False  # Only then are the steps numbered.
+        self.has_automatic_marks = False
+        self.samples_parameters = True  # False if a connector runs the attempt's loop.
+        self.before_next_step: Callable[[], None] | None = None
         self.parameter_ids: set[int] = set()  # Of the optimizers that have stepped in this attempt.
         self.watched_ids: set[int] = set()  # Of the parameters whose steps a connector marks.
         self._is_watched_model_overwritten = False
         self._is_write_allowed = False
         self._optimizers: weakref.WeakSet[Any] = weakref.WeakSet()
-        self._retired_optimizers: weakref.WeakSet[Any] = weakref.WeakSet()
+        self.retired_optimizers: weakref.WeakSet[Any] = weakref.WeakSet()  # Their steps are refused.
         self._skip_flags: list[Any] = []  # By step number: a bool, or a tensor that stays on its device.
         self._overwritten_step_count = 0
         self._parameter_lists: dict[int, list[Any]] = {}  # By the id of their optimizer.
         self._versions: dict[int, int] = {}  # By a parameter's id, its version counter after its last step.
+        self._samples: list[ParameterSample] = []
+        self._first_step_number = 0  # Of this attempt.
+        self._reader_parameter_ids: set[int] = set()  # Stepped by a thread that reads the task's batches.
+        self._other_thread_steps: dict[int, int] = {}  # By step number, the id of a stepped parameter.
 
     @property
     def step_count(self) -> int:
@@ -59,15 +82,36 @@ class StepCounter:
         self.parameter_ids, self._optimizers = set(), weakref.WeakSet()
         self.watched_ids, self._is_watched_model_overwritten = set(), False
         self._parameter_lists, self._versions = {}, {}
+        self._samples, self.samples_parameters, self.before_next_step = [], True, None
+        self._first_step_number = self.step_count
+        self._reader_parameter_ids, self._other_thread_steps = set(), {}
+
+    def save_attempt(self) -> Callable[[], None]:
+        """Return a function that undoes `reset` and any retirement, provided that no step has run since."""
+        state = vars(self) | {"retired_optimizers": self.retired_optimizers.copy()}
+        del state["has_automatic_marks"], state["_is_write_allowed"]
+
+        def restore_attempt() -> None:
+            vars(self).update(state)
+            self._accept_versions()
+
+        return restore_attempt
 
     @contextlib.contextmanager
     def allow_writes(self) -> Iterator[None]:
         """State that the writes to the parameters in this context undo no step."""
+        for sample in self._samples:
+            sample.start_step(self._is_write_allowed)
         was_allowed, self._is_write_allowed = self._is_write_allowed, True
         try:
             yield
         finally:
             self._is_write_allowed = was_allowed
+        for sample in self._samples:
+            sample.start_step(is_write_allowed=True)
+        self._accept_versions()
+
+    def _accept_versions(self) -> None:
         self._versions = {}
         for parameters in list(self._parameter_lists.values()):
             self.record_versions(parameters)
@@ -79,15 +123,49 @@ class StepCounter:
         """Count the steps of the calling thread or asyncio task for no other client's task."""
         _reader_counter.set(self)
 
-    def retire_optimizers(self, parameter_ids: Set[int]) -> None:
-        """Refuse further steps of the optimizers that have stepped one of these parameters."""
-        for optimizer in list(self._optimizers):
-            if not parameter_ids.isdisjoint(map(id, _list_parameters(optimizer))):
-                self._retired_optimizers.add(optimizer)
+    def list_optimizers(self, parameter_ids: Set[int]) -> list[Any]:
+        """Return the optimizers that have stepped one of these parameters in this attempt."""
+        return [
+            optimizer
+            for optimizer in list(self._optimizers)
+            if not parameter_ids.isdisjoint(map(id, _list_parameters(optimizer)))
+        ]
 
-    def has_applied_step(self, steps: range) -> bool:
+    def has_applied_step(self, steps: range, excluded_steps: Set[int] = frozenset()) -> bool:
         """This reads flags from the device, so call it only when the task is submitted."""
-        return not all(self._skip_flags[steps.start : steps.stop])
+        return any(
+            number not in excluded_steps and self._is_own_step(number) and not self._skip_flags[number]
+            for number in steps
+        )
+
+    def count_reset_steps(self, reset_steps: Set[int]) -> int:
+        """Return the number of the attempt's first applied step that is not in `reset_steps`, or else 0."""
+        numbers = range(self._first_step_number, self.step_count)
+        kept_numbers = (step for step in numbers if self.has_applied_step(range(step, step + 1), reset_steps))
+        kept_number = next(kept_numbers, 0) if reset_steps else 0
+        return kept_number if self.has_applied_step(range(numbers.start, kept_number)) else 0
+
+    def find_missing_steps(self, tensors: Sequence[SubmittedTensor], is_unchanged: bool) -> MissingSteps:
+        """Read the samples from the device. `is_unchanged` says that the submitted delta is 0."""
+        undone_steps, reset_steps, is_watched_step_undone = set[int](), set[int](), False
+        relation_counts = collections.Counter[DeltaRelation]()
+        for sample in self._samples:
+            report = sample.read_report()
+            relations = list(sample.compare_delta(report, tensors))
+            # Beside the model's parameters, the sample may have a small local one.
+            changed_count = sum(change.size for change in report.changes if change.any())
+            has_initial_values = 4 * changed_count < sum(change.size for change in report.changes)
+            is_other_delta = bool(relations) and DeltaRelation.MULTIPLE not in relations
+            if not is_unchanged and (has_initial_values or (report.reset_steps and is_other_delta)):
+                continue  # The trainer has saved the change of these parameters before it reset them.
+            undone_steps |= report.undone_steps
+            reset_steps |= report.reset_steps
+            if report.undone_steps and not self.watched_ids.isdisjoint(sample.list_parameter_ids()):
+                is_watched_step_undone = True
+            relation_counts.update(relations)
+        del relation_counts[DeltaRelation.UNRELATED]
+        is_delta_partial = 2 * relation_counts[DeltaRelation.SHORTER] > relation_counts.total()
+        return MissingSteps(undone_steps, reset_steps, is_watched_step_undone, is_delta_partial)
 
     def count_overwritten_steps(self) -> int:
         """Return how many steps precede the last write, outside a step, to all parameters of an optimizer."""
@@ -100,8 +178,10 @@ class StepCounter:
         self.count_overwritten_steps()
         return self._is_watched_model_overwritten
 
-    def start_step(self, optimizer: Any) -> None:
-        if optimizer in self._retired_optimizers:
+    def start_step(self, optimizer: Any, is_own_step: bool) -> None:
+        if self.before_next_step:
+            self.before_next_step()
+        if optimizer in self.retired_optimizers:
             raise InputError(
                 "load_weights has discarded this optimizer's earlier steps, and their records are untrained "
                 "again; create a new optimizer after load_weights. To evaluate the task's initial weights "
@@ -109,17 +189,38 @@ class StepCounter:
             )
         if self._versions:
             self._check_versions(_list_parameters(optimizer))
+        for sample in (samples := self._list_samples(optimizer)):
+            sample.start_step(self._is_write_allowed)
+        needs_sample = self.samples_parameters and not samples and len(self._samples) < _MAX_SAMPLE_COUNT
+        if needs_sample and is_own_step and (parameters := select_parameters(_list_parameters(optimizer))):
+            self._samples.append(ParameterSample(parameters))
 
-    def finish_step(self, optimizer: Any, is_counted: bool) -> None:
+    def finish_step(self, optimizer: Any, is_counted: bool, is_reader_thread: bool) -> None:
         if optimizer not in self._optimizers:
             self.parameter_ids.update(map(id, _list_parameters(optimizer)))
             self._optimizers.add(optimizer)
-        parameters, is_counted = _list_parameters(optimizer), is_counted and self.has_automatic_marks
-        self.record_versions(parameters)
-        if is_counted or not self.watched_ids.isdisjoint(map(id, parameters)):
+        self.record_versions(parameters := _list_parameters(optimizer))
+        if (is_counted and self.has_automatic_marks) or not self.watched_ids.isdisjoint(map(id, parameters)):
             self._parameter_lists[id(optimizer)] = parameters
-            if is_counted:
-                self._skip_flags.append(_compute_skip_flag(optimizer))
+        if not (self.has_automatic_marks or self.samples_parameters):
+            return
+        for sample in self._list_samples(optimizer):
+            sample.finish_step(self.step_count)
+        if is_counted and is_reader_thread:
+            self._reader_parameter_ids.update(map(id, parameters))
+        elif is_counted and parameters:
+            self._other_thread_steps[self.step_count] = id(parameters[0])
+        self._skip_flags.append(_compute_skip_flag(optimizer) if is_counted else True)
+
+    def _is_own_step(self, step_number: int) -> bool:
+        """If the thread that reads the batches steps a model, other threads' steps count only for that."""
+        parameter_id, reader_ids = self._other_thread_steps.get(step_number), self._reader_parameter_ids
+        return parameter_id is None or not reader_ids or parameter_id in reader_ids
+
+    def _list_samples(self, optimizer: Any) -> list[ParameterSample]:
+        groups = optimizer.param_groups if self._samples else ()
+        ids = {id(parameter) for group in groups for parameter in group["params"]}
+        return [sample for sample in self._samples if not ids.isdisjoint(sample.list_parameter_ids())]
 
     def _check_versions(self, parameters: list[Any]) -> None:
         if self._is_write_allowed:
@@ -166,8 +267,8 @@ class _StepHooks:
 
     def _start_step(self, optimizer: Any, arguments: tuple[Any, ...], options: dict[str, Any]) -> None:
         self.step_count += 1
-        for counter in self._list_counters():
-            counter.start_step(optimizer)
+        for counter in (counters := self._list_counters()):
+            counter.start_step(optimizer, _may_own_step(counter, counters))
         has_closure = any(map(callable, [*arguments, *options.values()]))
         applied = self._applied_gradients.get(optimizer)
         stale_ids = applied.list_stale_ids() if applied else set()
@@ -185,12 +286,17 @@ class _StepHooks:
         if applied := self._applied_gradients.get(optimizer):
             applied.references = list(map(weakref.ref, _iter_gradients(optimizer)))
         for counter in counters:
-            is_own_step = counter is reader_counter or reader_counter not in counters
-            counter.finish_step(optimizer, is_counted=has_gradient and is_own_step)
+            is_counted = has_gradient and _may_own_step(counter, counters)
+            counter.finish_step(optimizer, is_counted, is_reader_thread=counter is reader_counter)
 
     def _list_counters(self) -> list[StepCounter]:
         with self.lock:
             return list(self.counters)
+
+
+def _may_own_step(counter: StepCounter, open_counters: list[StepCounter]) -> bool:
+    """Return False if the calling thread reads the records of another open task."""
+    return (reader_counter := _reader_counter.get()) is counter or reader_counter not in open_counters
 
 
 # PyTorch's hooks are global, and removing one races with a step on another thread, so a process has one pair.

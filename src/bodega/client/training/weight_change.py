@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from bodega.client.models.model_copy import Model
+from bodega.client.training.parameter_sample import SubmittedTensor
 from bodega.client.training.rotated_delta import unwrap_rotated_deltas
 from bodega.client.training.step_counter import has_created_optimizer
 from bodega.client.training.task_state import TaskState
@@ -56,6 +57,7 @@ def create_weight_change(state: TaskState, arguments: SubmitArguments, may_chang
         return WeightChange({}, None, may_change)
     for finish_loop in list(state.records.loop_finalizers):
         finish_loop()
+    state.records.end_suspension()
     state.records.metrics.read_values()
     bit_counts, seed = get_rotated_bit_counts(state, buffer_names), b""
     if weights is not None:
@@ -72,7 +74,7 @@ def create_weight_change(state: TaskState, arguments: SubmitArguments, may_chang
         delta = {}
     elif isinstance(delta, Mapping) and state.model:
         delta, seed = unwrap_rotated_deltas(delta, state.model.schema, bit_counts)
-    _check_covered_records(state, arguments, delta)
+    _check_covered_records(state, arguments, delta, is_rotated=bool(seed))
     is_mean = state.manifest.aggregation == Aggregation.MEAN
     if is_mean and weights is None and not seed and state.model and state.records.trained_count:
         check_not_weights(delta, state.model, state.manifest)
@@ -118,7 +120,9 @@ def _subtract_base(weights: Delta, model: Model, bit_counts: Mapping[str, int], 
     return delta | rotate_deltas(weights, rotated_bit_counts, seed, model.tensors)
 
 
-def _check_covered_records(state: TaskState, arguments: SubmitArguments, delta: Delta) -> None:
+def _check_covered_records(
+    state: TaskState, arguments: SubmitArguments, delta: Delta, is_rotated: bool
+) -> None:
     records, has_steps = state.records, state.has_optimizer_steps
     if records.trained_count:
         describe_tensors(delta)  # Refuses anything but a mapping of arrays.
@@ -130,7 +134,12 @@ def _check_covered_records(state: TaskState, arguments: SubmitArguments, delta: 
         and _is_unchanged(state, delta, arguments.buffer_names)
     )
     # An optimizer that has never stepped belongs to this trainer unless something else changed the weights.
-    records.check_unambiguous(has_steps or (is_unchanged and has_created_optimizer()), state.has_lost_lease)
+    has_optimizer = has_steps or (is_unchanged and has_created_optimizer())
+    # Only `submit_weights` passes a rotated delta, which it has computed from the parameters.
+    is_comparable = not records.is_delta_processed and (arguments.weights is not None or not is_rotated)
+    needs_tensors = has_steps and records.trained_count and is_comparable
+    tensors = _list_submitted_tensors(state, arguments.weights, delta) if needs_tensors else []
+    records.check_unambiguous(has_optimizer, state.has_lost_lease, tensors, is_unchanged)
     if is_unchanged and expects_change and not arguments.allow_unchanged:
         raise InputError(
             f"update {state.update_id} was not sent: it leaves the initial weights unchanged, although "
@@ -138,6 +147,17 @@ def _check_covered_records(state: TaskState, arguments: SubmitArguments, delta: 
             "changed; state_dict() returns no copy of the initial ones. If every gradient was 0, pass "
             "allow_unchanged=True"
         )
+
+
+def _list_submitted_tensors(state: TaskState, weights: Delta | None, delta: Delta) -> list[SubmittedTensor]:
+    bases = state.model.tensors if state.model else {}
+    return [
+        SubmittedTensor(
+            values, None if weights is None else bases[name], bases.get(name, values).itemsize == 2
+        )
+        for name, values in (weights or delta).items()
+        if values.dtype.name in ("float16", "bfloat16", "float32", "float64")
+    ]
 
 
 def _is_unchanged(state: TaskState, delta: Delta, buffer_names: Collection[str] | None) -> bool:

@@ -1,0 +1,95 @@
+"""The samples of a dense network's parameters show a rollback, and no usual edit of weights or deltas."""
+
+# ruff: noqa: E402
+import contextlib
+
+import pytest
+
+from tests.integrations.extras import require_modules
+
+require_modules("torch")
+
+import torch
+from torch import nn
+
+from bodega.client.training.parameter_sample import SubmittedTensor
+from bodega.client.training.step_counter import StepCounter
+
+STEP_COUNT = 12
+
+
+@pytest.fixture(params=[torch.optim.SGD, torch.optim.AdamW])
+def has_missing_steps(request):
+    def has_missing_steps(edit_values=lambda values, history: None, compute_delta=None):
+        """`history` has a parameter's initial values, and those after each step."""
+        torch.manual_seed(0)
+        model = nn.Sequential(nn.Linear(8, 64), nn.LayerNorm(64), nn.ReLU(), nn.Linear(64, 1))
+        optimizer = request.param(model.parameters(), lr=0.001)
+        histories = {parameter: [parameter.detach().clone()] for parameter in model.parameters()}
+        with contextlib.closing(StepCounter()) as counter:
+            counter.start()
+            for inputs in torch.randn(STEP_COUNT, 16, 8):
+                optimizer.zero_grad()
+                (model(inputs) - inputs[:, :1]).square().mean().backward()
+                optimizer.step()
+                for parameter, history in histories.items():
+                    edit_values(parameter.data, history)
+                    history.append(parameter.detach().clone())
+            deltas = map(compute_delta or compute_change, histories.values())
+            tensors = [SubmittedTensor(delta.numpy(), None, False) for delta in deltas]
+            return any(counter.find_missing_steps(tensors, is_unchanged=False))
+
+    return has_missing_steps
+
+
+def compute_change(history):
+    return history[-1] - history[0]
+
+
+def add_noise(delta, relative_norm):
+    return delta + torch.randn_like(delta) * relative_norm * delta.square().mean().sqrt()
+
+
+@pytest.mark.parametrize(
+    "edit_values",
+    [
+        pytest.param(lambda values, _: values.mul_(0.999), id="weight decay"),
+        pytest.param(lambda values, _: values.clamp_(-0.01, 0.01), id="narrow clamp"),
+        pytest.param(lambda values, _: values.clamp_(-1.002, 1.002), id="wide clamp"),
+        pytest.param(lambda values, _: values.add_(torch.randn_like(values) / 100), id="noise"),
+        pytest.param(lambda values, history: values.mul_(history[0] > 0), id="pruning"),
+        pytest.param(lambda values, _: values.neg_().neg_(), id="temporary write"),
+    ],
+)
+def test_edit_through_data_is_accepted(has_missing_steps, edit_values):
+    assert not has_missing_steps(edit_values)
+
+
+@pytest.mark.parametrize(
+    "process_delta",
+    [
+        pytest.param(lambda delta: delta / 7, id="scaled"),
+        pytest.param(lambda delta: delta / delta.norm() / 1000, id="clipped per tensor"),
+        pytest.param(lambda delta: delta.bfloat16().float(), id="rounded"),
+        pytest.param(lambda delta: add_noise(delta, 0.1), id="weak noise"),
+        pytest.param(lambda delta: add_noise(delta / 3, 10), id="clipped with strong noise"),
+    ],
+)
+def test_processed_delta_is_accepted(has_missing_steps, process_delta):
+    assert not has_missing_steps(compute_delta=lambda history: process_delta(compute_change(history)))
+
+
+@pytest.mark.parametrize("step_count", [6, STEP_COUNT])
+@pytest.mark.parametrize("undone_count", [1, 2, 5])
+def test_rollback_through_data_is_found(has_missing_steps, step_count, undone_count):
+    def restore_checkpoint(values, history):
+        if len(history) == step_count:
+            values.copy_(history[-undone_count])
+
+    assert has_missing_steps(restore_checkpoint)
+
+
+@pytest.mark.parametrize("scale", [1, 0.5])
+@pytest.mark.parametrize("step_count", [1, 6, 9])
+def test_delta_of_an_earlier_checkpoint_is_found(has_missing_steps, step_count, scale):
+    assert has_missing_steps(compute_delta=lambda history: scale * (history[step_count] - history[0]))
