@@ -73,6 +73,31 @@ An independent test then showed that a second call of the member's function is n
 - `Embedding(max_norm=1)` writes in its forward pass, which changed the submitted weights. The distilgpt2 example counted the extra call as a repeated window.
 - Accumulation in a `Trainer` multiplied the floor, which hid a rise from 5.2 to 12.5.
 
+## Rejected again: the first batch at the final weights, without those defects
+
+`experiments/first_batch_replay.patch` repeats the first call in `train_model`, `train_task` and `fit_task`. A dispatch mode raises instead of starting a collective operation, so no rank waits for another.
+A call that fails or is not finite gives no verdict, a call that has written a parameter is not repeated, and a `Trainer`'s loss is divided by its batch's share of the step.
+The limit is 2 exp(c / n) times the first loss, with c = 18 for a cross-entropy and 64 otherwise. Tasks refused, with seeds 100 to 111 (distilgpt2: 100 and 101), after choosing the constants on seeds 0 to 11:
+
+| | Honest, distilgpt2 (40) | Honest, small (9,865) | Diverged, distilgpt2 (33) | Diverged, small (2,662) |
+|---|---|---|---|---|
+| The step losses, with a reference of at least 3 | 0 | 1 | 16 | 578 |
+| With the repeated call | **6** | 1 | 27 | 843 |
+
+The call took 0.68 to 0.85 s of CPU time, against 2.3 to 3.3 s for a step of distilgpt2 on 256 tokens: 1% of a task of about 30 batches. It was rejected for two reasons:
+
+- A loss function that counts, logs or keeps state outside its modules would silently see records twice. The contract gives each item to the loss once.
+- One batch is not the task. The six refusals are prefixes of one run of AdamW at 0.001. Its repetitive first batch went from 0.6 to between 12.6 and 17.9, and the held-out loss from 4.5 to at most 6.0.
+
+## Late damage, and classifiers
+
+Both changes use only the losses of real steps.
+
+- From 12 steps, the smallest of the last three losses per token is compared with the largest of the first half, and the smallest of the last two with ten times that. After 28 steps of distilgpt2 with SGD at 0.001,
+  a rate of 0.3 was refused from its third step, and 0.03 from its fourth; the rule of the last quarter refused neither after five (one run each). None of the 40 honest tasks above was refused.
+  Without tokens the rule found only 3 more of 2,628 diverged tasks, and one outlier's windows may fill the last steps, so it does not apply there.
+- A loss per item has a reference of at least 1 instead of 3. On seeds 100 to 111 that refused 620 instead of 578 diverged tasks, among them 14 instead of 1 of 394 classifiers, and still 1 of 9,865 honest tasks.
+
 ## Recipes: a sample at the initial and the final weights
 
 None of those failures applies to `bodega train`: it has one rank, and its loss is the cross-entropy of a Transformers model. It evaluates up to 16 of the task's sequences without dropout, before and after the steps.
@@ -126,8 +151,8 @@ This list is for the check of the step losses.
 
 - Every regression and classifier, except in a shuffled `train_model` or `fit_task`.
 - An own loop without `iter_steps`, or whose model returns no loss or is called inside a compiled function.
-- Every task of one step, those of two or three steps without tokens, and a divergence in about the last fifth of the steps or the last three. Losses that are not finite are ignored.
-- A loss that stays below 9, or that falls again without recovering. On the new seeds it refused 5 of 804 ruined classifiers, and in all 1 of 8 distilgpt2 tasks that diverged at 0.01.
+- Every task of one step, those of two or three steps without tokens, and a divergence in the last two or three steps, or without tokens in about the last fifth. Losses that are not finite are ignored.
+- A loss that stays below 9 per token or 3 per item, or that falls again without recovering. It refused 14 of 394 ruined classifiers, and in all 1 of 8 distilgpt2 tasks that diverged at 0.01.
 - Most divergence of a regression at batch size 1: it refused 30 of 248, against 163 of 183 at batch size 32.
 
 The withdrawn check still missed a first batch whose loss stays below 6 or less than doubles, and most divergence with one or two terms per batch. None of six distilgpt2 tasks whose held-out loss rose by a factor of 1.5 to 3 was refused.
@@ -141,7 +166,19 @@ Repeating more batches would lower the limit for small batches, but their losses
 - **The member's own loop.** The library sees batches, gradients and weights, but has no loss function. The two functions above give it identical inputs.
   A review refuted this for models that return their loss, which a forward hook now reads.
 
-No review of the first two arguments is on record, so nothing moved to the threat model.
+A reviewer who had not written the first two arguments tried to refute them.
+
+**The first holds**, and its case is in [the threat model](../docs/security.md#plausible-but-wrong-updates). Each attempt needs an input that a run does not have:
+
+| Attempt | Why it fails |
+|---|---|
+| Refuse a task whose initial loss is high | A new language or class has a high one too, and at random weights flipped labels do not. |
+| Compare the update's direction with the other members' | The first or only member has no others. Of two groups that disagree, either may have the correct labels. |
+| Evaluate on the operator's held-out records | That adds a trusted definition of harm, which the servers lack. It also passes any harm outside those records. |
+
+**The second is refuted**, so its cases stay in K43. The intent behind a rise need not be inferred: `allow_rising_loss` states it, so the two programs have different inputs. What remains is the noise of the estimate,
+which more evaluations reduce. The recipes' check and the repeated call both refuse tasks of one step, and the lower reference above admits fewer harmful tasks without refusing another honest one.
+The obstacle is the decision not to call the member's function again, and not undecidability.
 
 ## Rejected: a lower early limit for a pretrained model
 

@@ -1,6 +1,6 @@
 # K241: Marks were lost after a baseline evaluation
 
-**Closed** by [attempts](task-attempts.md): marks never return after a reload, and continuing with an earlier optimizer or a restored state is refused. The rest of this entry describes release 0.4.0, whose detectors and their tests are deleted.
+**Closed** by [attempts](task-attempts.md): after a reload, marks return only if all trained parameters are restored exactly. Otherwise an earlier optimizer is refused. The rest of this entry describes release 0.4.0, whose detectors and their tests are deleted.
 
 A model testing the connectors with generated loops found it. A loop called `load_weights` in the middle of a task, restored its trained weights by `load_state_dict`, and continued with an optimizer that had a part of the model.
 The earlier records were in the update but not done, so a later task would train them again.

@@ -83,7 +83,7 @@ I had argued that such programs cannot be told from correct ones. That is true, 
 | A copy in an untokenized item's row | Two rows are equal, and their texts share no prefix or suffix that could fill a row. Without that exception, shared boilerplate was refused at a random time. | `DeclaredBatch` |
 | `[CLS][SEP]` in an item's row | Only the longest rows of a batch can be truncations | `DeclaredBatch` |
 
-Host state does not show a write through `.data` or to only some parameters, or rows that bypass the loaded model or are repeated up to the batch's size.
+A [sample of the values](task-attempts.md#a-sample-of-the-parameters) shows a rollback through `.data`. Host state does not show a write to only some parameters, or rows that bypass the loaded model or are repeated up to the batch's size.
 With a process group, writes before the first step are allowed, because DDP's constructor makes them.
 
 ## Ctrl-C

@@ -62,4 +62,28 @@ client that was copied in place, and a plain loop's step on a zeroed or stale gr
 
 A copy into all parameters, and a stale gradient, are refused again: see [the step planner](step-planner.md#what-the-first-contract-gave-up).
 
-**Tests.** `tests/integrations/test_attempts.py`, `tests/integrations/test_plain_loops.py` and `tests/client/test_submitted_weights.py`.
+## A sample of the parameters
+
+Five programs in the tests of 0.4.0 still lost records, because version counters show neither a write through `.data` nor which arrays are submitted. A correct one, which evaluates the initial weights on its own model, was refused.
+
+| Option | Result |
+|---|---|
+| Look the delta up among all earlier states | That is the tracing of 0.4.0, which any scaling defeats. Not built. |
+| Refuse every write through `.data`, and every delta other than the optimizer's change | It would refuse manual weight decay, clamping, clipping and noise. Not built. |
+| **Keep up to 256 values of three parameters, at the first step and around the last one** | Chosen. The comparisons stay on the device until `submit`. |
+
+| Program | Rule |
+|---|---|
+| It undoes a step | The values equal those before the step. That batch needs a mark. |
+| It restores a checkpoint | A write changes three quarters of the values that the last step changed, and not every step is followed by a write. All earlier batches need marks. |
+| It resets the weights after explicit marks | The values equal the initial ones, and a marked step follows. The earlier records need new marks, unless the delta is not those parameters' change. |
+| It submits a checkpoint without loading it | The delta is shorter than the parameters' change, and no multiple of it. All batches need marks. |
+| It skips a batch while another thread steps another model | If the thread that reads the batches steps any parameters, only steps of those count. No value is read. |
+| It loads the initial weights and restores its own | `load_weights` hashes the trained parameters once. If the next step or submission finds the same hash, the attempt resumes. This replaces "the marks never return" in rule 2. |
+
+The fourth rule also asks for marks from a correct trainer that submits an average of its weights, a sparsified delta, or a clipped one with weak noise. In the counting model a sparsified delta and a checkpoint are the same array.
+Flower is exempt, since its documented mods clip and add noise. I first required all three parameters to be shorter, which missed the ninth of twelve SGD steps; a majority finds it.
+
+An SGD step on 76 small tensors took 253, 319 and 309 µs of CPU time without the sample, and 374, 524 and 424 µs with it. Loops that a connector runs take no sample. What remains is K300 and K301.
+
+**Tests.** `tests/integrations/test_parameter_sample.py`, `tests/integrations/test_attempts.py`, `tests/integrations/test_plain_loops.py` and `tests/client/test_submitted_weights.py`.

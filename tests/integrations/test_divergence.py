@@ -21,6 +21,8 @@ def is_refused(losses, sizes, is_token_loss=True):
         pytest.param([4.59, 323], 32, id="two steps"),
         pytest.param([4.59, 323, 1030], 32, id="three steps"),
         pytest.param([4.0] * 70 + [30.0] * 30, 512, id="late divergence"),
+        pytest.param([4.0] * 97 + [30.0] * 3, 512, id="last three steps"),
+        pytest.param([4.0] * 98 + [300.0] * 2, 512, id="last two steps"),
         pytest.param([4, 40, math.inf, 40, math.nan, 40], 512, id="with overflows"),
         pytest.param([10.0**exponent for exponent in range(12)], 1, id="exponential, one item per step"),
     ],
@@ -42,6 +44,8 @@ def test_diverged_task_is_refused(losses, sizes):
         pytest.param([0.05, 5, 6, 5, 7, 6], 512, id="memorized first batch"),
         pytest.param([4, 40, 90, 30, 9, 5, 4, 4], 512, id="spike that ends"),
         pytest.param([4, 4, 4, 4, 4, 1e6], 512, id="outlier in the last batch"),
+        pytest.param([4] * 20 + [30] + [4] * 30 + [30] * 3, 512, id="hard batches, also in the first half"),
+        pytest.param([40] * 40 + [2000] * 3, [10] * 40 + [500] * 3, id="sum over more tokens at the end"),
         pytest.param([4, math.inf, math.nan, math.inf, math.inf], 512, id="not finite"),
         pytest.param([-1, -100, -1e4, -1e6], 512, id="falling below zero"),
         pytest.param([-90, 20, 60, 40], 512, id="changing sign"),
@@ -58,6 +62,10 @@ def test_honest_task_is_not_refused(losses, sizes):
 def test_ordered_token_loss_must_cross_that_of_a_uniform_prediction(first_loss, later_loss, is_expected):
     losses, sizes = np.array([first_loss] + [later_loss] * 7, float), np.full(8, 512)
     assert bool(find_divergence(losses, sizes, sizes, is_token_loss=True, is_shuffled=False)) == is_expected
+
+
+def test_classifier_far_worse_than_a_uniform_prediction_is_refused():
+    assert is_refused([0.4] + [7.0] * 7, 32, is_token_loss=False)
 
 
 def test_outlier_in_a_regression_of_two_steps_is_not_refused():

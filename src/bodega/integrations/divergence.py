@@ -11,11 +11,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 _MIN_FINAL_STEP_COUNT = 3
+_MIN_LATE_REFERENCE_COUNT = 6  # Steps. The largest of fewer losses does not bound their variation.
 _MIN_LOSS_RATIO = 3.0
 _MIN_SHORT_TASK_LOSS_RATIO = 10.0  # Two or three steps give no estimate of the variation between batches.
 # A reference loss counts as at least this. A batch of memorized text has a cross-entropy near 0, and the next
 # batch may have 7 at the same weights.
 _MIN_REFERENCE_LOSS = 3.0
+_MIN_ITEM_REFERENCE_LOSS = 1.0  # A uniform prediction over two classes has a cross-entropy of only 0.7.
 # A mean of n squared errors may be near 0 by chance, so the required ratio grows by exp(this / n).
 _SMALL_SAMPLE_LOG_RATIO = 18.0
 _MIN_STANDARD_DEVIATIONS = 3.0  # Of the log loss between batches, if the reference is a single step.
@@ -37,7 +39,7 @@ def find_divergence(
     is_token_loss: bool = False,
     is_shuffled: bool = True,
 ) -> Divergence | None:
-    """Compare the last quarter of the steps with the first 1, 2, 4, ... steps.
+    """Compare the last quarter of the steps with the first ones, and the last few with the first half.
 
     Step i has `sizes[i]` tokens, or else items, and `losses[i]` is a mean of `term_counts[i]` terms.
     `previous_loss` is the typical magnitude in the member's previous task. A loss that is not finite is
@@ -49,6 +51,8 @@ def find_divergence(
     is_finite = np.isfinite(losses)
     losses, sizes, term_counts = losses[is_finite], sizes[is_finite], term_counts[is_finite]
     divergence = _find_rise(losses, sizes, term_counts, previous_loss, is_token_loss)
+    if divergence is None and is_token_loss:  # The last steps of a regression may have one outlier's windows.
+        divergence = _find_late_rise(losses, sizes, term_counts, previous_loss)
     if divergence is None or is_shuffled:
         return divergence
     exceeds_uniform = 0 <= divergence.initial_loss <= _MAX_UNIFORM_LOSS < divergence.final_loss
@@ -67,7 +71,9 @@ def _find_rise(
         # One outlier can multiply a regression's loss by any factor, unlike a cross-entropy over tokens.
         return _find_short_divergence(losses, sizes, term_counts, previous_loss) if is_token_loss else None
     lower_quartile, final_loss = np.quantile(losses[-final_step_count:], [0.25, 0.5], method="lower")
-    magnitudes = np.maximum(np.abs(losses), _MIN_REFERENCE_LOSS)
+    magnitudes = np.maximum(
+        np.abs(losses), _MIN_REFERENCE_LOSS if is_token_loss else _MIN_ITEM_REFERENCE_LOSS
+    )
     # A loss that is declared as a mean may still be a sum over tokens, which grows with the batch.
     size_ratios = np.maximum(np.median(sizes[-final_step_count:]) / sizes, 1)
     for exponent in range((len(losses) - final_step_count).bit_length()):
@@ -83,6 +89,24 @@ def _find_rise(
         )
         if math.log(final_loss / reference_loss) > min_log_ratio:
             return Divergence(float(losses[0]), float(final_loss), final_step_count)
+    return None
+
+
+def _find_late_rise(
+    losses: NDArray[np.float64],
+    sizes: NDArray[np.float64],
+    term_counts: NDArray[np.float64],
+    previous_loss: float,
+) -> Divergence | None:
+    """Compare the smallest of the last losses with the largest of the first half, which bounds the noise."""
+    if (half_count := len(losses) // 2) < _MIN_LATE_REFERENCE_COUNT:
+        return None
+    for step_count, min_ratio in [(_MIN_FINAL_STEP_COUNT, _MIN_LOSS_RATIO), (2, _MIN_SHORT_TASK_LOSS_RATIO)]:
+        size_ratios = np.maximum(sizes[-step_count:].max() / sizes, 1)
+        reference_loss = (size_ratios * np.maximum(np.abs(losses), _MIN_REFERENCE_LOSS))[:half_count].max()
+        noise_ratio = math.exp(_SMALL_SAMPLE_LOG_RATIO / term_counts[:half_count].sum())
+        if losses[-step_count:].min() > min_ratio * noise_ratio * max(reference_loss, previous_loss):
+            return Divergence(float(losses[0]), float(np.median(losses[-step_count:])), step_count)
     return None
 
 
