@@ -13,6 +13,7 @@ from bodega.raft.messages import (
     BranchMarker,
     BranchNotice,
     Entry,
+    FetchRequest,
     FetchResponse,
     LogBase,
     Membership,
@@ -81,6 +82,7 @@ def test_second_voter_gets_its_promotion_only_once_it_is_durable_and_never_gives
     group["a"].leader._append_internal_entry(Membership(tuple("ab")))
     group.run_rounds("ab", 2)
     assert group["b"].log.membership.voters == ("a",)
+    assert group.deliver_message("b", "a", FetchRequest(1, 1)) == []
     group.resume_disk("a")
     group.exchange_messages("ab", lambda message: isinstance(message, AppendRequest))
     assert group.start_replica("b", is_reboot=True).log.membership.voters == tuple("ab")
@@ -267,3 +269,26 @@ def test_write_after_a_restart_keeps_the_committed_marker():
     group.stalled_disks.add("b")
     group.deliver_message("c", "b", create_append(5, (2, 2)))
     assert group.writes["b"].committed_membership_index == 2
+
+
+def test_branch_has_the_commit_index_of_entries_after_its_last_marker():
+    group = start_led_group()
+    index = group.propose_command("a")
+    group.run_rounds("abc", 2)
+    assert group["b"].branch.commit_index == index
+
+
+def test_silent_follower_is_sent_the_branch_again():
+    group = start_led_group()
+    group.run_rounds("ab", group["a"].max_heartbeat_gap_ticks + 1)
+    group.run_ticks("a")
+    requests = [m for _, peer, m in group.messages if peer == "c" and isinstance(m, AppendRequest)]
+    assert requests[-1].branch == group["a"].branch
+
+
+def test_adding_a_learner_takes_one_entry_that_keeps_the_upgrade_and_the_markers():
+    group = start_adopted_group("abc")
+    membership, last_index = (log := group["a"].log).membership, log.last_index
+    group["a"].desired_voters = tuple("abcd")
+    group.run_rounds("abc", 5)
+    assert (log.membership, log.last_index) == (replace(membership, learners=("d",)), last_index + 1)

@@ -6,7 +6,7 @@ import pytest
 
 from bodega.protocol.errors import InvariantError
 from bodega.raft.consensus.log import Log
-from bodega.raft.messages import ENTRY_OVERHEAD_BYTES, Entry, LogBase
+from bodega.raft.messages import ENTRY_OVERHEAD_BYTES, Entry, LogBase, Membership
 
 
 def create_log(terms):
@@ -67,3 +67,18 @@ def test_possible_match_skips_newer_terms_and_stays_in_the_log():
     log = create_log([1, 2, 2, 4, 4])
     log.compact(2)
     assert [log.find_possible_match(5, term) for term in (1, 3, 4)] == [2, 3, 5]
+
+
+@pytest.mark.parametrize(("voter_lists", "expected_index"), [(["abc", "abc"], 0), (["a", "ab"], 1)])
+def test_change_of_members_without_a_marker_commits_only_the_previous_one(voter_lists, expected_index):
+    log = Log(LogBase())
+    log.append_entries([Entry(1, None, Membership(tuple(voters))) for voters in voter_lists])
+    assert log.committed_membership_index == expected_index
+
+
+@pytest.mark.parametrize(("index", "expected_index"), [(1, 1), (3, 2)])
+def test_truncation_only_lowers_the_committed_membership_index(index, expected_index):
+    log = create_log([1, 1, 1, 1])
+    log.record_commit(2)
+    log.truncate_after(index)
+    assert log.committed_membership_index == expected_index

@@ -58,7 +58,13 @@ def test_uncommitted_tail_of_one_old_disk_does_not_block_the_group():
 
 @pytest.mark.parametrize(
     ("saved_run_id", "log_position", "is_kept"),
-    [("run", (1, 1), True), ("earlier run", (1, 1), False), (None, (1, 1), False), (None, (3, 9), True)],
+    [
+        ("run", (1, 1), True),
+        ("earlier run", (1, 1), False),
+        ("earlier run", (3, 9), False),
+        (None, (1, 1), False),
+        (None, (3, 9), True),
+    ],
 )
 def test_only_a_mark_of_this_run_can_prove_a_rollback(saved_run_id, log_position, is_kept):
     mark = select_mark(HighWaterMark(7, 3, (3, 9), run_id=saved_run_id), "run", log_position)

@@ -483,3 +483,13 @@ def test_deposed_leader_confirms_no_read():
     sequence = group.request_read("a")
     group.exchange_messages()
     assert leader.confirmed_read_sequence < sequence
+
+
+def test_membership_change_waits_for_a_first_entry_that_has_no_marker():
+    group = start_led_group()
+    group["b"].has_seen_restart = False
+    core = group.elect_leader("b", is_delivered=is_vote_message)
+    assert core.log.membership_index <= core.commit_index < core.leader.first_index
+    core.desired_voters = tuple("bacd")
+    group.run_ticks("b")
+    assert core.log.last_index == core.leader.first_index
