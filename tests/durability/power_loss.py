@@ -18,12 +18,12 @@ class PowerLossSweep:
         self.disk.mount_directory(self.root)
         self.disk.observe_operation = lambda path: self.cut_power()
         self._directory = directory
-        self._copies_per_operation = copies_per_operation
+        self.copies_per_operation = copies_per_operation
         self._numbers = itertools.count()
         self._copies = []
 
     def cut_power(self):
-        for _ in range(self._copies_per_operation):
+        for _ in range(self.copies_per_operation):
             number = next(self._numbers)
             target = self._directory / f"copy-{number}"
             self.disk.copy_after_crash(self.root, target, random.Random(number))

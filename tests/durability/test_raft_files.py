@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import shutil
 
 import pytest
 
@@ -158,3 +159,34 @@ def test_quarantined_data_is_kept_and_reported_until_the_repair_ends(sweep):
             assert not directory.log_path.exists()
         if phase == "repaired":
             assert directory.read_damage() is None
+
+
+def test_quarantined_data_is_back_before_the_repair_ends(sweep):
+    with open_replica(sweep.disk, sweep.root) as (directory, store, log):
+        append_entry(store, log)
+        sweep.disk.replace_file(directory.state_path / "old", b"old")
+    directory.quarantine_data(Damage((1, 1)))
+    with open_replica(sweep.disk, sweep.root):
+        sweep.disk.replace_file(directory.state_path / "new", b"new")
+    sweep.acknowledged, sweep.copies_per_operation = "quarantined", 40
+    directory.restore_quarantined_data()
+    for root, disk, phase in sweep.iter_copies():
+        directory = ReplicaDirectory(disk, root / "group")
+        if phase and directory.read_damage() is None:
+            assert (directory.state_path / "old").exists()
+            with open_replica(disk, root) as (_, _, log):
+                assert log.last_index == 1
+        elif phase and (directory.state_path / "new").exists() and directory.log_path.exists():
+            with open_replica(disk, root) as (_, _, log):
+                assert log.last_index == 0
+
+
+def test_recreated_log_directory_and_archived_data_survive(sweep):
+    with open_replica(sweep.disk, sweep.root) as (directory, _, _):
+        shutil.rmtree(directory.log_path)
+    sweep.disk.sync_directory(directory.path)
+    directory.create_log_directory()
+    sweep.acknowledge_state("group")
+    sweep.acknowledged = None
+    sweep.acknowledge_state(directory.archive_diverged_data().name)
+    assert all((root / name / "log").exists() for root, _, name in sweep.iter_copies() if name)

@@ -37,3 +37,10 @@ def test_ledger_commits_with_full_synchronization(tmp_path, monkeypatch):
     monkeypatch.setattr(sqlite3, "connect", connect_with_recording)
     asyncio.run(save_updates(tmp_path, 1))
     assert set(levels) == {2}
+
+
+def test_probe_of_the_disk_syncs_a_file(tmp_path, monkeypatch):
+    descriptors = []
+    monkeypatch.setattr(os, "fsync", descriptors.append)
+    Disk().measure_sync_seconds(tmp_path)
+    assert len(descriptors) == 1

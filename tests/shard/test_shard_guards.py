@@ -5,13 +5,15 @@ import asyncio
 import numpy as np
 import pytest
 
+from bodega.index.registrant_table import RegistrantTable
 from bodega.index.row_table import RowTable
 from bodega.protocol import errors, limits
+from bodega.protocol.backup_messages import ReadDoneTags
 from bodega.protocol.history import START_MARK
 from bodega.protocol.ledger_messages import EventBatch, FeedReply, UpdateAccepted
 from bodega.protocol.shard_messages import LookUpTags, RegisterTags, TagState, WaitUntilSaved
 from bodega.protocol.tags import TAG_BYTES, decode_tags
-from bodega.shard import leader
+from bodega.shard import done_export, leader
 from bodega.shard.claim_kernels import claim_tags
 from bodega.shard.state import ApplyEvents, GrantTags, encode_command
 from tests.index.index_harness import overwrite_bytes
@@ -169,3 +171,40 @@ def test_damaged_file_is_not_exported(tmp_path, pattern):
             await harness.leader.export_snapshot(tmp_path / "export")
 
     run_scenario(tmp_path, scenario)
+
+
+@pytest.mark.parametrize("lookup_count", [1, 2])
+def test_registration_stops_if_its_term_ends_during_a_lookup(tmp_path, monkeypatch, lookup_count):
+    async def scenario(harness):
+        finish_lookup, results = leader.finish_lookup, []
+
+        async def end_term_after_lookup(*arguments):
+            results.append(await finish_lookup(*arguments))
+            harness.leader._leader._has_ended = len(results) >= lookup_count
+            return results[-1]
+
+        monkeypatch.setattr(leader, "finish_lookup", end_term_after_lookup)
+        with pytest.raises(errors.NotLeaderError, match="no longer leads"):
+            await harness.register_tags(1, [1])
+        assert len(results) == lookup_count
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_backup_gets_no_done_tags_before_its_ledger_position_is_saved(tmp_path, monkeypatch):
+    monkeypatch.setattr(done_export, "POSITION_WAIT_SECONDS", 0.0)
+
+    async def scenario(harness):
+        with pytest.raises(errors.RequestRefusedError, match="has not saved"):
+            await harness.send_request(
+                ReadDoneTags(0, 99, after_update_number=0, last_update_number=1, first_prefix=0)
+            )
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_full_registrant_table_refuses_rows():
+    table = RegistrantTable(0, 1)
+    table.row_count = table.capacity
+    with pytest.raises(errors.InvariantError, match="exceed"):
+        table.add_rows(decode_tags(create_tags([1])), 1)

@@ -7,11 +7,12 @@ import pytest
 from msgspec.structs import replace
 
 from bodega.protocol.blobs import format_model_blob_name, format_update_blob_name
-from bodega.protocol.errors import InputError, RequestRefusedError
+from bodega.protocol.cache_messages import ReadCacheObject
+from bodega.protocol.errors import AccessDeniedError, InputError, RequestRefusedError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.store_messages import CheckBlob, FindBlobs, ReadBlobs, ReadChunk
 from bodega.protocol.topology import Topology
-from bodega.store import blob_format
+from bodega.store import blob_format, blob_storage
 from bodega.store import service as store_service
 from bodega.store.collector import Collector
 from tests.store.store_cluster import (
@@ -96,3 +97,21 @@ def test_only_a_lost_file_or_sector_counts_as_a_lost_copy(tmp_path):
     with pytest.raises(OSError, match="directory") as failure:
         blob_format._read_range(tmp_path, 0, 1)
     assert failure.value.errno == errno.EISDIR
+
+
+def test_cache_object_needs_the_token_of_its_blob(tmp_path):
+    async def scenario(cluster):
+        request = ReadCacheObject(format_model_blob_name(0, bytes(32)), bytes(32), bytes(32), 0)
+        await check_refusal(cluster.services["store-0"], request, "token", AccessDeniedError)
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_error_that_shows_no_damage_is_raised_by_a_load_and_by_a_deletion(tmp_path):
+    async def scenario(cluster):
+        with pytest.raises(IsADirectoryError):
+            cluster.services["store-0"]._storage._load_file(tmp_path, mock.Mock())
+        with pytest.raises(IsADirectoryError):
+            blob_storage._delete_file(tmp_path)
+
+    run_scenario(tmp_path, scenario)
