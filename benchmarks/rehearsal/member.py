@@ -14,10 +14,11 @@ from benchmarks.rehearsal.plan import Plan
 from benchmarks.rehearsal.results import LoadLog, TaskSample, Wait
 from bodega.bench.crowd_clients import CrowdLog, TimingRouter
 from bodega.bench.crowd_corpus import CorpusSpec, TaggedCorpus, draw_record_ids, write_text_corpus
-from bodega.bench.lagging_anchors import discard_downloads
+from bodega.bench.lagging_anchors import LaggingAnchorCache
 from bodega.bench.member_link import MemberLink
 from bodega.bench.model_deltas import EXACT_TENSOR_NAME, StandInModel
 from bodega.client.async_client import AsyncClient
+from bodega.client.models.model_copy import fetch_version
 from bodega.client.task import AsyncTask
 from bodega.protocol.config import Credentials
 from bodega.transport.tls import bind_to_run, create_runtime
@@ -93,8 +94,8 @@ class Member:
         exact_bytes = (await task.load_model())[EXACT_TENSOR_NAME].tobytes()
         self._load_log.loaded_models.add((task.model_version, exact_bytes))
         self._record_wait("download")
-        models = self.client._get_engine().models
-        task_model = models.model
+        if self._link and not self._task_count and self._plan.trainer_count < self._plan.member_count:
+            self._disable_model_reuse()
         record_ids = await self._train_task(task, cycle_seconds)
         self._log.record_ids[task.update_id] = np.sort(np.array(record_ids, np.uint64)).tobytes()
         result = await task.submit(self._model.get_delta(task.update_id))
@@ -102,8 +103,6 @@ class Member:
         if result.accepted and record_ids:
             self._log.accepted_update_ids.append(result.update_id)
             self._record_task(len(record_ids))
-        if self._link and self._plan.trainer_count < self._plan.member_count:
-            discard_downloads(models, task_model)
         self._task_count += 1
         statistics = self.client.get_statistics()
         if (
@@ -111,6 +110,14 @@ class Member:
             < self._plan.model_options.records_per_task
         ):
             self.has_left_slot.set()
+
+    def _disable_model_reuse(self) -> None:
+        """Each further task stands for that of another member, whose previous download is one round old."""
+        models = self.client._get_engine().models
+        models._anchors = LaggingAnchorCache(models._router, models._directory)
+        models._fetch_version = lambda version: fetch_version(
+            models._router, models._directory, version, None, False, models._anchors, models._files
+        )
 
     async def _train_task(self, task: AsyncTask, cycle_seconds: float) -> list[int]:
         record_count, start_time = self._plan.model_options.records_per_task, time.time()
