@@ -56,7 +56,7 @@ def test_ranges_of_an_update_in_another_order_and_dtype_are_read_across_chunks(t
         await cluster.start_store("store-0")
         blob = await upload_blob(cluster.member, "update.1.a", encode_update(delta, b"salt"))
         cluster.ledger.accept_update("a", blob.digest, receipt_stores=blob.receipt_stores)
-        reader = TensorReader(cluster.node)
+        reader = TensorReader(cluster.node, "aggregator")
         for index, ranges in enumerate(layout.slices):
             values = await reader.read_ranges(cluster.ledger.updates[0].location, ranges)
             expected_values = layout.select_slice(index, delta)

@@ -1,6 +1,7 @@
 import asyncio
 import collections
 import types
+from random import Random
 from unittest import mock
 
 import numpy as np
@@ -14,6 +15,8 @@ from bodega.protocol.blobs import BlobLocation
 from bodega.protocol.manifest import Aggregation, Encoding
 from bodega.protocol.store_messages import BlobChunk
 from bodega.protocol.tensors import describe_tensors, view_update
+from bodega.protocol.topology import ProcessInfo, ProcessRole
+from bodega.transport.chunk_window import MAX_TRANSFER_CHUNKS, ChunkWindow
 from bodega.transport.tensors import TensorReader
 from tests.aggregation.test_folding import create_rounds
 
@@ -31,6 +34,8 @@ SCHEMA = describe_tensors(MODEL)
 class MemoryBlobReader:
     def __init__(self):
         self.blobs, self.header_read_counts = {}, collections.Counter()
+        self.window = ChunkWindow()
+        self.window.chunk_count = MAX_TRANSFER_CHUNKS
 
     async def read_prefix(self, location, byte_count):
         self.header_read_counts[location] += 1
@@ -57,7 +62,7 @@ def create_update(blob_reader, number, encoding):
 @pytest.mark.parametrize("slice_bytes", [2**17, 2**23])
 def test_batches_of_mixed_encodings_fold_like_their_decoded_deltas(monkeypatch, slice_bytes):
     monkeypatch.setattr(slices, "MIN_SLICE_BYTES", slice_bytes)
-    layout, tensor_reader = slices.ModelLayout(SCHEMA), TensorReader(mock.Mock())
+    layout, tensor_reader = slices.ModelLayout(SCHEMA), TensorReader(mock.Mock(), "node")
     tensor_reader.blob_reader = blob_reader = MemoryBlobReader()
     encodings = [*[Encoding.ROTATED2] * 5, None, Encoding.ROTATED4, Encoding.EXACT, Encoding.INT4] * 2
     updates, deltas = zip(*(create_update(blob_reader, *item) for item in enumerate(encodings)), strict=True)
@@ -86,3 +91,48 @@ def test_batches_of_mixed_encodings_fold_like_their_decoded_deltas(monkeypatch, 
     assert set(blob_reader.header_read_counts.values()) == {1}
     monkeypatch.setattr(update_reader, "_BATCH_BYTES", 1)
     np.testing.assert_equal(asyncio.run(fold_slices()), results)
+
+
+@pytest.mark.parametrize(("window_chunk_count", "expected_count"), [(1, 1), (MAX_TRANSFER_CHUNKS, 4)])
+def test_later_batches_overlap_a_slow_read_unless_the_link_is_slow(
+    monkeypatch, window_chunk_count, expected_count
+):
+    monkeypatch.setattr(slices, "MIN_SLICE_BYTES", 2**17)
+    monkeypatch.setattr(update_reader, "_BATCH_BYTES", 1)
+    tensor_reader, started_ranges, started_counts = TensorReader(mock.Mock(), "node"), [], []
+
+    class SlowBlobReader(MemoryBlobReader):
+        async def iter_chunks(self, ranges):
+            started_ranges.append(ranges)
+            for _ in range(100):
+                await asyncio.sleep(0)
+            started_counts.append(len(started_ranges))
+            async for chunk in super().iter_chunks(ranges):
+                yield chunk
+
+    tensor_reader.blob_reader = blob_reader = SlowBlobReader()
+    blob_reader.window.chunk_count = window_chunk_count
+    updates = [create_update(blob_reader, number, Encoding.EXACT)[0] for number in range(8)]
+    reader = update_reader.UpdateReader(tensor_reader, slices.ModelLayout(SCHEMA), Aggregation.MEAN)
+
+    async def read_batches():
+        return [batch async for batch in reader.iter_batches(updates, 0, lambda: None)]
+
+    assert len(asyncio.run(read_batches())) == len(updates)
+    assert started_counts[0] == expected_count
+
+
+@pytest.mark.parametrize(
+    ("stores", "expected_store"), [(("b1", "a2", "a1"), "a1"), (("b1", "a2", "c1"), "a2")]
+)
+def test_an_aggregator_reads_from_the_nearest_copy(stores, expected_store):
+    router = mock.Mock(call_process=mock.AsyncMock())
+    router.runtime.random = Random(0)
+    router.health = types.SimpleNamespace(rank_peers=list, is_suspect=lambda _: False)
+    router.topology.processes = {
+        name: ProcessInfo(name, name, ProcessRole.STORE, "", "", zone=name[0]) for name in ("a1", *stores)
+    }
+    reader = TensorReader(router, "a1").blob_reader
+    for _ in range(20):
+        asyncio.run(reader.read_prefix(BlobLocation("update.1.1", bytes(32), stores), 1))
+    assert {call.args[0] for call in router.call_process.call_args_list} == {expected_store}

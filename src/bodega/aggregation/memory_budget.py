@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from bodega.protocol.slices import ModelLayout
 
-_TOTAL_BYTES = 1280 * 2**20  # The remainder is for the interpreter, Numba, connections and fragmentation.
+_TOTAL_BYTES = 1280 * 2**20  # The remainder is for the interpreter, Numba, read-ahead and fragmentation.
 # Seven F32 arrays of old and new weights and state, three anchors, 16-bit weights and two batches of updates.
 _SLOT_BYTES_PER_ELEMENT = 40
 _MAX_SLOT_COUNT = 4  # Some slices are folded while others wait for the stores.

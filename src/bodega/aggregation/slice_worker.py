@@ -46,7 +46,7 @@ class SliceWorker:
     def __init__(self, context: ServiceContext) -> None:
         self.layout = ModelLayout(context.config.model_schema)
         self._router = context.router
-        self._reader = TensorReader(context.router)
+        self._reader = TensorReader(context.router, context.config.name)
         self._budget = plan_memory(self.layout)
         self._anchors = AnchorWriter(
             self._reader.blob_reader, self.layout, context.config.manifest, self._budget.anchor_cache_bytes

@@ -25,7 +25,8 @@ from bodega.transport.blobs import ByteRange
 from bodega.transport.tensors import TensorReader
 
 _BATCH_BYTES = 8 * 2**20  # A batch ends with the update that reaches this.
-_PREFETCHED_HEADER_COUNT = 16
+_PREFETCHED_HEADER_COUNT = 16  # Per concurrent batch.
+_WINDOW_CHUNKS_PER_BATCH = 2  # So four batches are read at once, but only one on a slow link.
 _LOST_UPDATE = SliceUpdate({}, ())
 
 
@@ -71,18 +72,40 @@ class UpdateReader:
                 on_progress()
                 yield await self._read_small_updates(updates[start : start + batch_size])
             return
+        # A batch ends with its slowest read, which may be from another zone. So later batches overlap it.
+        tasks: collections.deque[asyncio.Task[list[SliceUpdate]]] = collections.deque()
+        try:
+            async with contextlib.aclosing(
+                self._plan_batches(updates, index, on_progress)
+            ) as planned_batches:
+                async for reads in planned_batches:
+                    tasks.append(asyncio.create_task(self._read_batch(reads, on_progress)))
+                    while len(tasks) >= self._count_concurrent_batches():
+                        yield await tasks.popleft()
+            while tasks:
+                yield await tasks.popleft()
+        finally:
+            cancel_futures(tasks)
+
+    def _count_concurrent_batches(self) -> int:
+        return max(1, self._reader.blob_reader.window.chunk_count // _WINDOW_CHUNKS_PER_BATCH)
+
+    async def _plan_batches(
+        self, updates: Sequence[AcceptedUpdate], index: int, on_progress: Callable[[], None]
+    ) -> AsyncGenerator[list[_PlannedRead | None], None]:
         tasks: collections.deque[asyncio.Task[_PlannedRead | None]] = collections.deque()
         reads: list[_PlannedRead | None] = []
         byte_count = 0
         try:
             for position in range(len(updates)):
                 on_progress()
-                for update in updates[position + len(tasks) : position + _PREFETCHED_HEADER_COUNT]:
+                header_count = _PREFETCHED_HEADER_COUNT * self._count_concurrent_batches()
+                for update in updates[position + len(tasks) : position + header_count]:
                     tasks.append(asyncio.create_task(self._plan_read(update, index)))
                 reads.append(read := await tasks.popleft())
                 byte_count += read.plan.byte_count if read else 0
                 if byte_count >= _BATCH_BYTES or position == len(updates) - 1:
-                    yield await self._read_batch(reads, on_progress)
+                    yield reads
                     reads, byte_count = [], 0
         finally:
             cancel_futures(tasks)

@@ -135,14 +135,15 @@ class BlobReader:
         router: Router,
         excluded_store: str | None = None,
         uses_http_cache: bool = True,
-        is_node: bool = False,
+        node: str = "",
     ) -> None:
-        """With `is_node`, a returned chunk may span several stored chunks; see ReadRange."""
-        self._allows_ranges: Callable[[], bool] = lambda: is_node and router.bulk_channels.is_enabled()
+        """With a server's `node`, nearby stores come first, and chunks may be longer; see ReadRange."""
+        self._node = node
+        self._allows_ranges: Callable[[], bool] = lambda: bool(node) and router.bulk_channels.is_enabled()
         self._uses_http_cache = uses_http_cache
         self._router = router
         self._excluded_store = excluded_store
-        self._window = _windows.setdefault(router, ChunkWindow())
+        self.window = _windows.setdefault(router, ChunkWindow())
         self._hedge_delay_seconds = CALL_TIMEOUT_SECONDS
         self._slow_stores: set[str] = set()  # Another store answered a hedged read before them.
 
@@ -190,10 +191,10 @@ class BlobReader:
 
     async def iter_blob(self, location: BlobLocation) -> AsyncGenerator[BlobChunk, None]:
         """Like `iter_chunks`, for a whole blob of unknown size."""
-        request_bytes = self._window.choose_request_bytes(self._allows_ranges())
+        request_bytes = self.window.choose_request_bytes(self._allows_ranges())
         read = asyncio.create_task(self.read_prefix(location, request_bytes))
         if request_bytes > MAX_BLOB_CHUNK_BYTES:  # The window must shrink if the link has become slow.
-            self._window.track_call(read, byte_count=request_bytes)
+            self.window.track_call(read, byte_count=request_bytes)
         first_chunk = await read
         yield first_chunk
         rest = ByteRange(location, len(first_chunk.data), first_chunk.byte_count)
@@ -210,7 +211,7 @@ class BlobReader:
         Raise NotFoundError if a majority of a blob's stores lack it and no reachable store has it.
         """
         reads: dict[asyncio.Task[BlobChunk], int] = {}  # In order, with each one's share of the window.
-        window = self._window
+        window = self.window
 
         def pop_read() -> asyncio.Task[BlobChunk]:
             del reads[read := next(iter(reads))]
@@ -247,7 +248,9 @@ class BlobReader:
         while True:
             topology = self._router.topology
             absent_stores = {self._excluded_store}
-            stores = rank_by_distance(self._router, random.sample(receipt_stores, len(receipt_stores)))
+            stores = rank_by_distance(
+                self._router, random.sample(receipt_stores, len(receipt_stores)), self._node
+            )
             for store in self._iter_sources(byte_range.location, sources + stores):
                 try:
                     source, chunk = await self._request_chunk(store, request, receipt_stores)
