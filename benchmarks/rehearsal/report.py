@@ -80,6 +80,12 @@ def _describe_phase(results: list[MachineResult], start_time: float, end_time: f
     idle_seconds = float(
         np.mean([task.idle_seconds for task in tasks if task.idle_seconds is not None] or np.nan)
     )
+    first_index = sum(task.end_time < start_time for load in loads for task in load.tasks)
+    stale_counts = [  # The updates that each base version lacks. They grow if the aggregators fall behind.
+        update.update_number - ledger.versions[update.base_version].last_update_number
+        for ledger in filter(None, (result.ledger for result in results))
+        for update in ledger.updates[first_index : first_index + len(tasks)]
+    ]
     return {
         "seconds": seconds,
         "records_per_second": record_count / seconds,
@@ -95,6 +101,7 @@ def _describe_phase(results: list[MachineResult], start_time: float, end_time: f
         "trainer_idle_seconds_per_task": idle_seconds,
         # Of the task duration at which all members would make this phase's updates.
         "trainer_idle_percent": 100 * idle_seconds * len(tasks) / seconds / plan.member_count,
+        "highest_staleness_in_rounds": max(stale_counts, default=np.nan) / plan.member_count,
         "upload_bytes_per_parameter": sum(task.sent_byte_count for task in tasks)
         / (parameter_count or np.nan),
         "download_bytes_per_parameter": sum(task.received_byte_count for task in tasks)
