@@ -27,6 +27,8 @@ which tests each mutant would change; then a fork runs only those, fastest first
 | The ledger, the shards, the index and the store | 212 | 106 |
 | All, after the new tests | 869 | 153 |
 | All, after the fixes below; 697 killed, 36 timed out | 872 | 139, each explained |
+| Before release 0.5.0, after a long time without a run | 1,281 | 332, of which 128 explained |
+| The same with new tests; 49 timed out | 1,284 | 191, of which 185 explained; the other 6 then got a test or a reason |
 
 Half of the mutants outside Raft survived. Among them were nearly all of the ledger's `confirm_leadership` calls, and nine syncs.
 The sweeps and the survivors also showed three bugs, none of which 60 random seeds on the new disk had hit:
@@ -37,6 +39,9 @@ The sweeps and the survivors also showed three bugs, none of which 60 random see
 3. The same in the index: a restart deleted the runs that an unsynced checkpoint had made obsolete.
 
 The rule behind the last two: **a restart must sync what it finds before it acts on it.**
+
+The 204 unexplained survivors before release 0.5.0 showed no bug. Among them were the ledger's access checks, which no test reached in its own
+process, many rules about forked logs, and the rule that a leader commits an entry of its term before it changes the membership.
 
 ## Limits
 

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from bodega.ledger.commands import EnrollCommand
 from bodega.protocol import access_messages as access
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.curves import ReportEvaluation
@@ -19,6 +20,7 @@ from bodega.transport.ledger_keys import sign_delegated_certificate
 from bodega.transport.tls import TlsNetwork
 from tests.ledger.test_cluster_version import FINALIZATION
 from tests.ledger.test_ledger import CONFIG, NODE, OTHER, OWNER, run_ledger
+from tests.ledger.test_ledger_guards import apply_command
 from tests.security.test_key_bindings import ADMIN, ADMIN_TLS, LEDGER_KEYS, build_identity
 from tests.transport.loopback import AUTHORITY
 
@@ -61,6 +63,7 @@ async def call_ledger(directory, request, peer, ledger_keys=LEDGER_KEYS):
             build_addition(EXISTING_OPERATOR.name),
         ):
             await ledger.call(initial_request, ADMIN)
+        apply_command(ledger, EnrollCommand(OWNER.member_number, bytes(33)))
         return await ledger.call(request, peer)
 
 
@@ -93,6 +96,7 @@ INVALID_CALLS = {
     "token without a run": (build_enrollment(certificate=create_certificate(APPLICANT)), NODE, "earlier run"),
     "binding of another key": (build_enrollment(public_key=bytes(33)), NODE, "differs"),
     "neither binding nor secret": (build_enrollment(binding=None), NODE, "later release"),
+    "used token": (build_enrollment(replace(OWNER, role=Role.APPLICANT)), NODE, "already been used"),
     "revoked applicant": (build_enrollment(replace(REVOKED_MEMBER, role=Role.APPLICANT)), NODE, "revoked"),
     "revoked subject": (build_issuance(REVOKED_MEMBER), ADMIN, "revoked"),
     "node without a sealed certificate": (access.RenewCertificate(""), NODE, "no sealed"),
@@ -138,3 +142,9 @@ def test_revoked_members_certificate_admits_no_caller(tmp_path, request_message,
 def test_node_without_ledger_keys_issues_no_certificate(tmp_path):
     with pytest.raises(InputError, match="node renew"):
         asyncio.run(call_ledger(tmp_path, build_issuance(OWNER), ADMIN, ledger_keys=None))
+
+
+def test_named_operator_revokes_no_key_that_the_ledger_cannot_replace(tmp_path):
+    ledger_keys = replace(LEDGER_KEYS, issuer_certificate="")
+    with pytest.raises(InputError, match="only its directory"):
+        asyncio.run(call_ledger(tmp_path, access.RevokeMemberKeys(OWNER, []), ADMIN, ledger_keys))

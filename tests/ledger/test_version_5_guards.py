@@ -12,6 +12,7 @@ from bodega.protocol import ledger_messages as messages
 from bodega.protocol.access_messages import GetAccessRecords
 from bodega.protocol.backup_messages import ReadLedgerCut
 from bodega.protocol.curves import GetCurves, ReportEvaluation
+from bodega.protocol.exclusion_messages import CountAwaitedMembers
 from bodega.protocol.manifest import Aggregation, Encoding
 from bodega.protocol.member_messages import ListMemberNames, RecordMemberNames
 from bodega.protocol.run_settings import ChangeRunSettings
@@ -46,6 +47,7 @@ def test_read_of_cluster_version_5_is_refused_at_version_4(tmp_path, request_mes
     [
         GetAccessRecords(),
         ReadLedgerCut(1),
+        CountAwaitedMembers(),
         GetCurves(),
         GetSteering(),
         ChangeRunSettings({}),

@@ -128,6 +128,7 @@ def test_adopted_log_of_a_voter_that_is_upgraded_late_is_kept():
     group.run_rounds("abc", 10)
     assert group.disks["c"].entries == group.disks["a"].entries
     assert group["c"].log.membership.is_upgraded
+    assert sum(entry.membership.is_upgraded for entry in group.disks["c"].entries if entry.membership) == 1
 
 
 def test_log_files_keep_the_run_id_and_the_committed_membership_index(tmp_path):

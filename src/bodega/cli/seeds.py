@@ -2,18 +2,27 @@
 
 import collections
 import concurrent.futures
+import functools
 import gc
 import os
 import sys
+from typing import TextIO
 
 import click
 
 from bodega.cli.options import json_option, print_json, print_progress
 from bodega.shard.warmup import compile_kernels
 from bodega.simulation.deterministic.restores import run_restore_seed
-from bodega.simulation.deterministic.runner import run_seed
+from bodega.simulation.deterministic.runner import RunResult, run_seed
 
 _PROGRESS_INTERVAL = 500
+_COLLECTION_THRESHOLD = 500_000  # With the default one, garbage collection takes 12% of a seed's CPU time.
+
+
+def _run_and_collect(has_restore: bool, seed: int, log_stream: TextIO | None = None) -> RunResult:
+    result = (run_restore_seed if has_restore else run_seed)(seed, log_stream)
+    gc.collect()  # The simulated disks of one seed hold over 1,000 file descriptors.
+    return result
 
 
 @click.command()
@@ -36,8 +45,8 @@ def run_seeds(
     """Run the servers and clients in the deterministic simulator under random faults, once per seed."""
     compile_kernels()
     gc.freeze()
-    gc.set_threshold(100_000, 3, 3)  # With the default thresholds, collections take 12% of a seed's CPU time.
-    run_one = run_restore_seed if has_restore else run_seed
+    gc.set_threshold(_COLLECTION_THRESHOLD)
+    run_one = functools.partial(_run_and_collect, has_restore)
     seeds = range(first_seed, first_seed + seed_count)
     failures: dict[int, list[str]] = {}
     seed_counts: collections.Counter[str] = collections.Counter()
