@@ -38,9 +38,9 @@ async def estimate_indexes(path: Path, record_count: int) -> np.ndarray:
     """Register a member's source, and return the registry's estimate of each record's index."""
     requests = collections.defaultdict(list)
 
-    def record_request(shard: int, tags: bytes) -> RegisterTags:
+    def record_request(shard: int, tags: bytes, **options: bool) -> RegisterTags:
         requests[shard].append(decode_tags(tags)[:, 0])
-        return RegisterTags(shard, tags)
+        return RegisterTags(shard, tags, **options)
 
     await refresh_credentials(path.with_suffix(".toml"))
     with (
