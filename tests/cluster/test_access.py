@@ -4,6 +4,7 @@ import asyncio
 import base64
 import datetime
 import json
+import time
 
 import msgspec
 from cryptography import x509
@@ -42,6 +43,10 @@ def count_refusals_of(credentials):
     return asyncio.run(ask_processes())
 
 
+def describe_problems(cluster):
+    return " ".join(problem.description for problem in get_status(cluster).problems)
+
+
 def read_served_certificate(cluster, process):
     async def connect():
         transports = []
@@ -67,7 +72,11 @@ def test_revocation_reaches_every_process_whether_or_not_it_is_running(create_cl
     run_command("member", "revoke", cluster.path, "offline")
     run_command("up", cluster.path, "--detach")
     assert count_refusals_of(offline) == process_count
-    assert not any("revocation" in problem.description for problem in get_status(cluster).problems)
+    problems, deadline = describe_problems(cluster), time.monotonic() + 60
+    assert "does not yet have the revocation" not in problems
+    while "revocation" in problems:  # The processes learn the ids of the revoked name from the ledger.
+        assert time.monotonic() < deadline, problems
+        problems = describe_problems(cluster)
 
     async def revoke_connected_member():
         router = MemberRouter(create_runtime(online.tls), online.topology)
