@@ -12,12 +12,13 @@ from bodega.cli.operator_options import check_current_run, cluster_argument, thi
 from bodega.cli.options import PATH, json_option, output_option, print_json, print_progress
 from bodega.cluster.access import operators
 from bodega.cluster.access.members import escape_name
-from bodega.cluster.access.operator_file import CHANGE_TIMEOUT_SECONDS, OperatorFile
+from bodega.cluster.access.operator_file import OperatorFile
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.history_check import check_ledger_history
 from bodega.cluster.planning.machines import MachinesFile
 from bodega.cluster.upgrades.releases import require_cluster_version
 from bodega.protocol.access_messages import OPERATOR_NAME_PATTERN, Change
+from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.config_file import read_config_file
 
@@ -105,7 +106,9 @@ def print_changes(cluster: ClusterDirectory, after_number: int, name: str | None
     async def fetch_changes() -> list[Change]:
         await check_ledger_history(cluster)
         async with cluster.connect_as_operator() as router:
-            await require_cluster_version(router, CLUSTER_VERSION_5, "the change log", CHANGE_TIMEOUT_SECONDS)
+            await require_cluster_version(
+                router, CLUSTER_VERSION_5, "the change log", COMMAND_TIMEOUT_SECONDS
+            )
             return await operators.fetch_changes(router, after_number)
 
     cluster.check_started()

@@ -21,6 +21,7 @@ from bodega.cluster.planning.plan import ClusterPlan
 from bodega.protocol.access_messages import IssueCertificate
 from bodega.protocol.errors import AccessDeniedError, InputError, RetryableError
 from bodega.protocol.identity import Peer, TlsIdentity
+from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.protocol.topology import ProcessInfo
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.runtime.tasks import cancel_tasks
@@ -31,7 +32,6 @@ from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)
 
-CHANGE_TIMEOUT_SECONDS = 30.0
 _SYNC_INTERVAL_SECONDS = 300.0
 _SYNC_TIMEOUT_SECONDS = 3.0  # `status` must also answer while the ledger is down.
 
@@ -121,7 +121,7 @@ class OperatorFile(ClusterDirectory):
                 key = certificates.generate_key()
                 binding = sign_binding(own_tls, key, subject, config.plan.manifest.run_id)
                 request = IssueCertificate(subject, own_tls.certificate, binding)
-                certificate = await router.call_leader(request, CHANGE_TIMEOUT_SECONDS)
+                certificate = await router.call_leader(request, COMMAND_TIMEOUT_SECONDS)
                 results.append(build_identity(own_tls, certificate, key))
         return results
 

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from bodega.client.enrollment import describe_gateway, fetch_run
 from bodega.cluster.access.operator_file import (
-    CHANGE_TIMEOUT_SECONDS,
     OperatorCredentials,
     OperatorFile,
     build_identity,
@@ -25,6 +24,7 @@ from bodega.protocol.errors import InputError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.manifest import TagScheme
 from bodega.protocol.revocations import find_current_key, is_key_revoked, list_past_key_ids
+from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.config_file import create_config_file, read_config_file, write_config_file
 from bodega.transport import certificates, key_bindings, ledger_keys
@@ -42,8 +42,8 @@ async def prepare_access_change(cluster: ClusterDirectory, purpose: str) -> None
     """Raise unless the ledger serves at cluster version 5. It then has all that the roster has."""
     cluster.check_started()
     async with cluster.connect_as_operator() as router:
-        await require_cluster_version(router, CLUSTER_VERSION_5, purpose, CHANGE_TIMEOUT_SECONDS)
-    await exchange_roster(cluster, CHANGE_TIMEOUT_SECONDS)
+        await require_cluster_version(router, CLUSTER_VERSION_5, purpose, COMMAND_TIMEOUT_SECONDS)
+    await exchange_roster(cluster, COMMAND_TIMEOUT_SECONDS)
 
 
 def check_output_path(path: Path) -> None:
@@ -66,7 +66,7 @@ async def add_operator(cluster: ClusterDirectory, name: str, is_read_only: bool,
         name, is_read_only, subject.key_version, public_key, own_tls.certificate, binding
     )
     async with cluster.connect_as_operator() as router:
-        certificate = await router.call_leader(request, CHANGE_TIMEOUT_SECONDS)
+        certificate = await router.call_leader(request, COMMAND_TIMEOUT_SECONDS)
         if cluster.is_directory:
             tls = certificates.issue_identity(config.authority, subject, key=key)
         else:
@@ -77,14 +77,14 @@ async def add_operator(cluster: ClusterDirectory, name: str, is_read_only: bool,
         create_config_file(
             output_path, OperatorCredentials(LATEST_CONFIG_FORMAT_VERSION, tls, plan, config.machines)
         )
-        await pull_roster(cluster, router, CHANGE_TIMEOUT_SECONDS)
+        await pull_roster(cluster, router, COMMAND_TIMEOUT_SECONDS)
 
 
 async def revoke_operator(cluster: ClusterDirectory, name: str, is_unlisted: bool) -> None:
     await prepare_access_change(cluster, "a named operator")
     async with cluster.connect_as_operator() as router:
-        await router.call_leader(messages.RevokeOperator(name, is_unlisted), CHANGE_TIMEOUT_SECONDS)
-        await pull_roster(cluster, router, CHANGE_TIMEOUT_SECONDS)
+        await router.call_leader(messages.RevokeOperator(name, is_unlisted), COMMAND_TIMEOUT_SECONDS)
+        await pull_roster(cluster, router, COMMAND_TIMEOUT_SECONDS)
 
 
 async def list_operators(cluster: ClusterDirectory) -> list[OperatorReport]:
@@ -106,13 +106,13 @@ async def revoke_member_keys(cluster: ClusterDirectory, name: str) -> None:
     key = cluster.read_roster().find_current_key(member, Role.MEMBER)
     request = messages.RevokeMemberKeys(key, list_past_key_ids(key))
     async with cluster.connect_as_operator() as router:
-        await router.call_leader(request, CHANGE_TIMEOUT_SECONDS)
-        await pull_roster(cluster, router, CHANGE_TIMEOUT_SECONDS)
+        await router.call_leader(request, COMMAND_TIMEOUT_SECONDS)
+        await pull_roster(cluster, router, COMMAND_TIMEOUT_SECONDS)
 
 
 async def fetch_changes(router: Router, after_number: int = 0) -> list[messages.Change]:
     changes: list[messages.Change] = []
-    while page := await router.call_leader(messages.ListChanges(after_number), CHANGE_TIMEOUT_SECONDS):
+    while page := await router.call_leader(messages.ListChanges(after_number), COMMAND_TIMEOUT_SECONDS):
         changes += page
         after_number = page[-1].number
     return changes
@@ -130,7 +130,7 @@ async def refresh_operator(path: Path, address: str | None) -> str:
         )
     router = Router(create_runtime(replace(tls, run_id=run.manifest.run_id), Role.OPERATOR), run.topology)
     try:
-        description = await router.call_leader(messages.DescribeCluster(), CHANGE_TIMEOUT_SECONDS)
+        description = await router.call_leader(messages.DescribeCluster(), COMMAND_TIMEOUT_SECONDS)
     finally:
         await router.close()
     plan = _update_plan(replace(file.plan, manifest=run.manifest, topology=run.topology), description)
@@ -152,8 +152,8 @@ async def recover_directory(
             f"{operator.path} is read-only, so it lacks the shared tag key; use another operator's"
         )
     async with operator.connect_as_operator() as router:
-        description = await router.call_leader(messages.DescribeCluster(), CHANGE_TIMEOUT_SECONDS)
-        await pull_roster(operator, router, CHANGE_TIMEOUT_SECONDS)
+        description = await router.call_leader(messages.DescribeCluster(), COMMAND_TIMEOUT_SECONDS)
+        await pull_roster(operator, router, COMMAND_TIMEOUT_SECONDS)
         await router.refresh_topology()
     receipt_key = ledger_keys.open_secret(
         ledger_keys.derive_sealing_key(authority),

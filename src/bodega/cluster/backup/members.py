@@ -21,20 +21,19 @@ from bodega.cluster.planning.plan import OPERATOR
 from bodega.protocol.access_messages import Change
 from bodega.protocol.backup_messages import BackupRecord, ChangeBackupRecord
 from bodega.protocol.identity import Role
+from bodega.protocol.limits import CALL_TIMEOUT_SECONDS
 from bodega.protocol.steering import Steering
 from bodega.protocol.steering_messages import GetSteering
 from bodega.transport.certificates import CertificateAuthority, issue_identity
 from bodega.transport.router import Router
 from bodega.transport.tls import create_runtime, split_address
 
-_CONNECT_TIMEOUT_SECONDS = 5.0
-
 
 def has_successor(cluster: ClusterDirectory) -> bool:
     """Tell whether the cluster is stopped on this host, and another one has taken over its addresses."""
     for process in cluster.list_local_processes() if cluster.is_stopped() else ():
         with contextlib.suppress(OSError):
-            socket.create_connection(split_address(process.address), _CONNECT_TIMEOUT_SECONDS).close()
+            socket.create_connection(split_address(process.address), CALL_TIMEOUT_SECONDS).close()
             return True
     return False
 
