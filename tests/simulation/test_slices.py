@@ -98,3 +98,31 @@ def test_an_aggregator_keeps_no_headers_of_earlier_versions(monkeypatch):
     assert run_scenario(run_training, 0, shape).failures == []
     assert len(surplus_counts) > 1
     assert set(surplus_counts.values()) == {0}
+
+
+@pytest.mark.parametrize("victim", ["aggregator-1", "aggregator-2"])  # The active one, and one of its peers.
+def test_one_aggregator_replaces_a_silent_one_before_a_long_fold_ends(monkeypatch, victim):
+    monkeypatch.setattr("bodega.aggregation.aggregator._MIN_BYTES_PER_SECOND", 10)  # No fold counts as stuck.
+    fold_seconds, start_times = 10, []
+    fold_slice = SliceWorker.fold_slice
+
+    async def run_training(cluster):
+        async def fold_slowly(worker, request):
+            if request.base.version == 0:
+                start_times.append(cluster.loop.time())
+                await asyncio.sleep(fold_seconds)
+            return await fold_slice(worker, request)
+
+        cluster.clear_faults()
+        await cluster.router.call_leader(GetModelVersion(0, 20.0))
+        monkeypatch.setattr(SliceWorker, "fold_slice", fold_slowly)
+        next(server for name, server in cluster.servers.items() if name.startswith(victim)).set_paused(True)
+        client = cluster.add_client(ClientProfile(["record"]))
+        client.start()
+        await cluster.wait_until(lambda: client.has_settled)
+        await asyncio.sleep(4 * fold_seconds)
+        cluster.clear_faults()
+        assert len(start_times) == 8  # Each slice is computed once.
+        assert start_times[-1] - start_times[0] < fold_seconds / 2
+
+    assert run_scenario(run_training, 0, msgspec.structs.replace(SHAPE, aggregator_count=5)).failures == []

@@ -13,6 +13,7 @@ The ledger decides when a version is due; see ledger/version_schedule.py.
 import asyncio
 import contextlib
 import logging
+from collections.abc import Iterable
 
 from bodega.aggregation.settings import AggregatorSettings
 from bodega.aggregation.slice_scheduler import SliceScheduler
@@ -64,7 +65,6 @@ class Aggregator:
         self._name = context.process_name
         self._router = context.router
         self._requires_feature = context.requires_feature
-        self._random = context.runtime.random
         self._settings = settings = config.get_settings("aggregator", AggregatorSettings)
         self._worker = SliceWorker(context)
         self._scheduler = SliceScheduler(self._name, self._router, self._worker, settings.takeover_seconds)
@@ -100,7 +100,7 @@ class Aggregator:
         }
 
     async def run(self) -> None:
-        self._is_active = self._is_active and not await self._is_peer_active()
+        self._is_active = self._is_active and not any((await self._check_peers(self._list_peers())).values())
         while True:
             self._newest_version = version = await call_ledger(self._router, GetModelVersion())
             try:
@@ -135,24 +135,31 @@ class Aggregator:
             if name != self._name
         ]
 
-    async def _is_peer_active(self) -> bool:
-        async def check_peer(name: str) -> bool:
+    async def _check_peers(self, names: Iterable[str]) -> dict[str, bool]:
+        """Return whether each peer that answers is active."""
+        replies = {}
+
+        async def check_peer(name: str) -> None:
             with contextlib.suppress(BodegaError):
-                return await self._router.call_process(
+                replies[name] = await self._router.call_process(
                     name, CheckActivity(), self._settings.takeover_seconds / 2
                 )
-            return False
 
-        return any(await asyncio.gather(*map(check_peer, self._list_peers())))
+        await asyncio.gather(*map(check_peer, names))
+        return replies
 
     async def _wait_as_standby(self, version: ModelVersion | None) -> bool:
         """Return whether the version after `version` is due and no other aggregator is working on it."""
         if not _is_version_due(await self._wait_for_due_version()):
             return False
-        await asyncio.sleep(self._settings.takeover_seconds * self._random.uniform(1, 1.25))
-        self._is_active = (
-            await call_ledger(self._router, GetModelVersion()) == version and not await self._is_peer_active()
-        )
+        await asyncio.sleep(self._settings.takeover_seconds)
+        if await call_ledger(self._router, GetModelVersion()) != version:
+            return False
+        if any((replies := await self._check_peers(self._list_peers())).values()):
+            return False
+        # All standbys get here together. They take turns by name, so that the others find the first active.
+        await asyncio.sleep(sum(name < self._name for name in replies) * self._settings.takeover_seconds / 4)
+        self._is_active = not any((await self._check_peers(replies)).values())
         return self._is_active
 
     async def _publish_versions(self) -> None:

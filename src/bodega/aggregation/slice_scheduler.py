@@ -43,6 +43,8 @@ class SliceScheduler:
         if slice_count == 1:
             return [await self._worker.fold_slice(FoldSlice(base, updates, 0, anchor_action))]
         loop = asyncio.get_running_loop()
+        silent_peers = self._router.list_silent_peers(self._min_timeout_seconds)
+        peers = [peer for peer in peers if peer not in silent_peers]
         names = [self._name, *(peer for peer in peers if self._exclusion_ends.get(peer, 0.0) <= loop.time())]
         unassigned_indexes = list(range(slice_count))
         calls: dict[asyncio.Future[FoldedSlice], tuple[str, int, float]] = {}  # Name, index and start time.
@@ -72,6 +74,9 @@ class SliceScheduler:
                 await asyncio.wait(
                     calls, timeout=self._min_timeout_seconds / 4, return_when="FIRST_COMPLETED"
                 )
+                for name in self._router.list_silent_peers(self._min_timeout_seconds):
+                    if name in names:
+                        exclude_peer(name, "it answers no ping")
                 for call, (name, index, start_time) in list(calls.items()):
                     seconds = loop.time() - start_time
                     if call not in calls:
