@@ -54,6 +54,9 @@ a task, because each task's new Adam may need its warmup.
 The first version fixed the factor before the first step, so a later scheduler or an assignment moved the peak by up to 100 times. It is now the run's rate over the highest
 rate that is configured or has been seen. `CyclicLR` stores no peak in the optimizer, so its first rise runs at the run's rate.
 
+A scheduler of absolute rates never reaches the optimizer's `lr`: with `lr=0.1`, a schedule of 3e-4 gave steps of 9e-7. Refusing an `lr` of 0.5 or more only moved the limit. `iter_steps` has no
+scheduler to ask for its peak, and a rising rate does not show it. So the submission checks the result: some step must reach a tenth of the run's rate or of the member's own. An error of less than that factor remains.
+
 A warmup from 10⁻⁶ to 3 × 10⁻⁴ made outliers of honest updates, since the samples were from its start. The ledger now keeps each sample's rate, and scales the sample up to the task's.
 Logging every norm as if at the peak would need no state, but a sample is a maximum, so an overestimate would stay for ever. The member states the rate, because the ledger does not know
 which directive a task started with. It counts up to the schedule's peak.

@@ -1,10 +1,13 @@
 """A recipe is refused if it is malformed, or names anything but Hub repositories and built-in choices."""
 
+from types import SimpleNamespace
+
 import msgspec
 import pytest
 
 from bodega import InputError
-from bodega.client.recipe import find_pinned_recipe
+from bodega.client.recipe import create_source_options, find_pinned_recipe
+from bodega.client.sources.source import iter_texts
 from bodega.protocol.model_metadata import RECIPE_KEY, encode_compressed
 from tests.cluster.commands import run_command
 
@@ -38,3 +41,17 @@ def test_the_operator_and_members_refuse_an_invalid_recipe(tmp_path, changes, me
     pinned = {"recipe": RECIPE | changes, "model_config": "{}", "tokenizer_hashes": {}}
     with pytest.raises(InputError, match=message):
         find_pinned_recipe({RECIPE_KEY: encode_compressed(pinned)})
+
+
+def test_a_text_file_is_read_whatever_the_recipe_selects(tmp_path):
+    def read_texts(recipe_field, text_field=None):
+        pinned = {"recipe": RECIPE | {"text_field": recipe_field}, "model_config": "", "tokenizer_hashes": {}}
+        manifest = SimpleNamespace(model_metadata={RECIPE_KEY: encode_compressed(pinned)})
+        return list(iter_texts(path, create_source_options(text_field, manifest)))
+
+    (path := tmp_path / "notes.txt").write_text("A note.\n")
+    assert read_texts("content") == read_texts(["prompt", "completion"], ("text",)) == ["A note."]
+    with pytest.raises(InputError, match="pass --text-field text"):
+        read_texts(["prompt", "completion"])
+    with pytest.raises(InputError, match="omit --text-field"):
+        read_texts("content", ("body",))

@@ -1,5 +1,6 @@
 """A member for torchrun. A step adds 1 to the counter of each of its windows, whichever rank has it."""
 
+import contextlib
 import itertools
 import sys
 from pathlib import Path
@@ -68,6 +69,30 @@ def train_with_rising_loss(task, model):
     )
 
 
+def accumulate_with_static_graph(task):
+    """The task is not submitted."""
+
+    @contextlib.contextmanager
+    def check_counts(dataset):
+        initial_counts = model.counts.clone()
+        yield
+        assert (model.counts - initial_counts).tolist().count(1) == len(dataset)
+        raise InterruptedError
+
+    with pytest.raises(InterruptedError):
+        train_model(
+            task,
+            torch.nn.parallel.DistributedDataParallel(model := CountingModel(), static_graph=True),
+            compute_loss=lambda model, ids: model(ids)["loss"],
+            create_optimizer=lambda parameters: torch.optim.SGD(parameters, lr=1),
+            transform=lambda row: row["id"],
+            batch_size=2,
+            accumulation_steps=2,
+            loss_reduction="sum",
+            training_context=check_counts,
+        )
+
+
 def list_gloo_threads():
     return {path for path in Path("/proc/self/task").glob("*/comm") if "gloo" in read_thread_name(path)}
 
@@ -124,6 +149,7 @@ def main(framework, credentials_path, records_path, directory):
         if parallel_model:
             with pytest.raises(bodega.InputError, match="has diverged"):
                 train_with_rising_loss(next(client.iter_tasks(32)), parallel_model)
+            accumulate_with_static_graph(next(client.iter_tasks(27)))
         token_counts = []
         # A task of one record has fewer windows than ranks, or an odd number of them.
         for max_records in itertools.chain([1] * 8, itertools.repeat(13)):

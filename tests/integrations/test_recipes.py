@@ -215,8 +215,8 @@ def test_diverged_recipe_task_is_refused_with_advice_for_recipes(monkeypatch, re
     write_chats(f"{index} of {record_count}" for index in range(record_count))
     create_optimizer, weights = RecipeTrainer._create_optimizer, []
 
-    def create_ascending_optimizer(trainer, parameters):
-        optimizer = create_optimizer(trainer, parameters)
+    def create_ascending_optimizer(*arguments):
+        optimizer = create_optimizer(*arguments)
         optimizer.param_groups[0].update(lr=learning_rate, maximize=True)
         weights.extend(optimizer.param_groups[0]["params"])
         return optimizer

@@ -147,10 +147,10 @@ def test_groups_and_scheduler_behave_as_if_created_with_the_scheduled_rate(creat
     assert train_parameters(DerivedOptimizer, [3.0, 0.3], 0.5) == pytest.approx(expected)
 
 
-def measure_step_rates(create_scheduler=None, assigned_rates=(None,) * 10):
-    """The optimizer is created with a rate of 1, and the run's rate is 0.1."""
+def measure_step_rates(create_scheduler=None, assigned_rates=(None,) * 10, initial_rate=1):
+    """The run's rate is 0.1."""
     parameter, step_rates = torch.zeros((), requires_grad=True), []
-    apply_learning_rate(optimizer := torch.optim.SGD([parameter], lr=1), 0.1)
+    apply_learning_rate(optimizer := torch.optim.SGD([parameter], lr=initial_rate), 0.1)
     scheduler = create_scheduler and create_scheduler(optimizer, cycle_momentum=False)
     parameter.backward()
     for rate in assigned_rates:
@@ -189,14 +189,48 @@ def test_peak_of_assigned_rates_is_the_run_rate(assigned_rates, expected_rates):
     assert measure_step_rates(assigned_rates=assigned_rates) == pytest.approx(expected_rates)
 
 
-def test_a_scheduler_of_absolute_rates_is_refused_before_the_first_step():
-    optimizer = torch.optim.SGD([weight := torch.zeros(1, requires_grad=True)], lr=1)
-    torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: 1e-5 * (step + 1))
-    apply_learning_rate(optimizer, 3e-4)
-    weight.grad = torch.ones(1)
-    with pytest.raises(bodega.InputError, match="turns lr=1 into 1e-05"):
-        optimizer.step()
-    assert weight.item() == 0
+def test_an_optimizer_with_rate_zero_may_get_its_rates_by_assignment():
+    step_rates = measure_step_rates(assigned_rates=[0.025, 0.05, 0.05], initial_rate=0)
+    assert step_rates == pytest.approx([0.025, 0.05, 0.1])
+
+
+def train_with_scheduler(task, initial_rate, compute_factor):
+    return train_model(
+        task,
+        ConstantLossModel(),
+        compute_loss=lambda model, ids: model(ids)["loss"],
+        create_optimizer=functools.partial(torch.optim.SGD, lr=initial_rate),
+        create_scheduler=lambda optimizer, _: torch.optim.lr_scheduler.LambdaLR(optimizer, compute_factor),
+        transform=lambda row: row["id"],
+        batch_size=1,
+    )
+
+
+@pytest.mark.parametrize("initial_rate", [1, 0.1, 0.01])
+@pytest.mark.parametrize(("warmup_steps", "max_records"), [(10, 10_000), (4000, RECORD_COUNT)])
+def test_a_scheduler_of_absolute_rates_is_refused_before_the_submission(
+    counting_cluster, counting_run, initial_rate, warmup_steps, max_records
+):
+    def compute_factor(step):
+        return 2**-12 / initial_rate * min((step + 1) / warmup_steps, (warmup_steps / (step + 1)) ** 0.5)
+
+    bodega.RunControl(counting_cluster.cluster).set_schedule([(0, 2**-12)])
+    with counting_run.create_client() as client:
+        task = next(client.iter_tasks(max_records))
+        with pytest.raises(bodega.InputError, match=f"no step exceeded .* has lr={initial_rate} "):
+            train_with_scheduler(task, initial_rate, compute_factor)
+        assert counting_run.fetch_counts() == [0] * RECORD_COUNT
+        assert train_with_scheduler(task, initial_rate, lambda _: 1).accepted
+
+
+@pytest.mark.parametrize("record_count", [1, 3])
+@pytest.mark.parametrize("compute_factor", [lambda step: (step + 1) / 256, lambda _: 1 / 128])
+def test_a_warmup_in_a_short_task_is_accepted_at_the_end_of_a_decay(
+    counting_cluster, counting_run, record_count, compute_factor
+):
+    bodega.RunControl(counting_cluster.cluster).set_schedule([(0, 2**-12)])
+    with counting_run.create_client(range(record_count)) as client:
+        assert train_with_scheduler(next(client.iter_tasks(256)), 1, compute_factor).accepted
 
 
 def test_a_rate_that_the_closure_assigns_follows_the_schedule():

@@ -12,8 +12,7 @@ from bodega.cli.recipes import base_model_option, require_huggingface_extra
 from bodega.cli.user_functions import load_function, redirect_stdout_to_stderr
 from bodega.client.evaluation import EvaluationResult, iter_evaluations
 from bodega.client.opening import load_credentials
-from bodega.client.recipe import choose_text_field, find_pinned_recipe
-from bodega.client.sources.options import SourceOptions
+from bodega.client.recipe import create_source_options, find_pinned_recipe
 from bodega.client.sources.whole_source import read_rows
 from bodega.protocol.curves import is_valid_loss
 from bodega.protocol.errors import InputError
@@ -69,7 +68,7 @@ def evaluate_versions(
     member = load_credentials(credentials)
     if not (scorer_name or find_pinned_recipe(member.manifest.model_metadata)):
         raise click.UsageError("this run has no recipe, so pass --scorer MODULE:FUNCTION")
-    options = SourceOptions(text_field=choose_text_field(text_field, member.manifest), **format_options)
+    options = create_source_options(text_field, member.manifest, **format_options)
     if not (rows := read_rows(list(data), options)):
         raise InputError(f"{', '.join(data)} has no record")
     with redirect_stdout_to_stderr():

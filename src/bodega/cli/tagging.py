@@ -9,8 +9,7 @@ from typing import Any
 
 from bodega.client.connection.outage_monitor import log_outages
 from bodega.client.opening import MemberCorpus, get_credentials_path, load_credentials, open_member_corpus
-from bodega.client.recipe import choose_text_field
-from bodega.client.sources.options import SourceOptions
+from bodega.client.recipe import create_source_options
 from bodega.client.tag_cache.cached_corpus import CachedCorpus
 from bodega.protocol.config import Credentials
 from bodega.protocol.tags import TagArray
@@ -32,7 +31,7 @@ async def open_tagged_corpus(
     """Take the values of `add_source_options`, and yield the corpus and the windows of its tags."""
     logging.basicConfig(level=logging.INFO, format="%(message)s")
     path, credentials = get_credentials_path(credentials), load_credentials(credentials)
-    options = SourceOptions(choose_text_field(text_field, credentials.manifest), **format_options)
+    options = create_source_options(text_field, credentials.manifest, **format_options)
     async with (
         open_member_corpus(
             credentials, list(data), options, state_directory, tagging_worker_count, path

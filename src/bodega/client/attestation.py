@@ -14,8 +14,7 @@ from bodega.client.attestation_file import Attestation, AttestationFile, TagBatc
 from bodega.client.connection.outage_monitor import log_outages
 from bodega.client.opening import MemberCorpus, PathArgument, load_credentials, open_member_corpus
 from bodega.client.queries import ask_shards, run_query
-from bodega.client.recipe import choose_text_field
-from bodega.client.sources.options import SourceOptions
+from bodega.client.recipe import create_source_options
 from bodega.client.sources.source import Source
 from bodega.protocol.attestations import (
     AttestTags,
@@ -62,8 +61,7 @@ async def attest_records_async(
 ) -> Attestation:
     """Write the statement to `output`, as `bodega attest` does. The source's options are `AsyncClient`'s."""
     credentials = load_credentials(credentials)
-    text_field = choose_text_field(text_field, credentials.manifest)
-    options = SourceOptions(text_field, encoding=encoding, format=format)
+    options = create_source_options(text_field, credentials.manifest, encoding=encoding, format=format)
     async with (
         open_member_corpus(credentials, source, options, state_directory, tagging_worker_count) as member,
         contextlib.aclosing(member.corpus.iter_tags()) as windows,

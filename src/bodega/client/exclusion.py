@@ -14,8 +14,7 @@ from bodega.client.connection.outage_monitor import log_outages
 from bodega.client.connection.saved_topology import add_saved_addresses
 from bodega.client.opening import PathArgument, load_credentials, open_member_corpus, open_tagger
 from bodega.client.queries import ask_shards, run_query
-from bodega.client.recipe import choose_text_field
-from bodega.client.sources.options import SourceOptions
+from bodega.client.recipe import create_source_options
 from bodega.client.sources.source import Source
 from bodega.client.state_directory import get_default_state_directory
 from bodega.protocol.config import Credentials
@@ -72,7 +71,7 @@ async def exclude_records_async(
     """
     credentials = load_credentials(credentials)
     manifest = credentials.manifest
-    options = SourceOptions(choose_text_field(text_field, manifest), encoding=encoding, format=format)
+    options = create_source_options(text_field, manifest, encoding=encoding, format=format)
     async with (
         open_member_corpus(credentials, source, options, state_directory, tagging_worker_count) as member,
         contextlib.aclosing(member.corpus.iter_tags()) as windows,

@@ -5,7 +5,7 @@ The operator writes it and members read it, so no field may name code or a file 
 
 import math
 from collections.abc import Mapping, Sequence
-from typing import Annotated, Literal, TypeAlias
+from typing import Annotated, Any, Literal, TypeAlias
 
 import msgspec
 
@@ -97,9 +97,15 @@ def find_pinned_recipe(model_metadata: Mapping[str, str]) -> PinnedRecipe | None
         raise InputError(f"the run's recipe is invalid, or needs a newer bodega: {error}") from error
 
 
-def choose_text_field(text_field: str | Sequence[str] | None, manifest: RunManifest) -> str | Sequence[str]:
+class _RecipeSourceOptions(SourceOptions, frozen=True):
+    is_field_from_recipe = True
+
+
+def create_source_options(
+    text_field: str | Sequence[str] | None, manifest: RunManifest, **options: Any
+) -> SourceOptions:
     """Members deduplicate only if they select the same fields, so a run's recipe sets the default."""
     if text_field is not None:
-        return text_field
+        return SourceOptions(text_field, **options)
     pinned = find_pinned_recipe(manifest.model_metadata)
-    return pinned.recipe.text_field if pinned else DEFAULT_TEXT_FIELD
+    return _RecipeSourceOptions(pinned.recipe.text_field, **options) if pinned else SourceOptions(**options)

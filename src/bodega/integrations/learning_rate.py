@@ -6,36 +6,49 @@ from typing import Any
 
 import torch
 
+from bodega.integrations.distributed import AnyTask, as_distributed_task
+from bodega.integrations.task_account import get_records
 from bodega.protocol.errors import InputError
 
 # OneCycleLR saves its peak as `max_lr`, and other schedulers the configured rate as `initial_lr`.
 _SCHEDULER_KEYS = ("max_lr", "initial_lr")
 _RATE_KEYS = ("lr",)
-# From this `initial_lr` on, as with Adam(lr=1), a scheduler may return rates instead of fractions of a peak.
-_MIN_MULTIPLIER_RATE = 0.5
-_MAX_PLAUSIBLE_RATE_RATIO = 100
+_MIN_RATE_FRACTION = 0.1
+_MAX_EXTRAPOLATED_STEP_COUNT = 1000  # `max_records` may be far above the size of any task.
 
 
-def apply_learning_rate(optimizer: torch.optim.Optimizer, learning_rate: float | None) -> None:
+def follow_schedule(task: AnyTask, optimizer: torch.optim.Optimizer) -> None:
+    """Apply the task's learning rate, and refuse its update if no step has come near that rate."""
+    task = as_distributed_task(task)
+    scaler = apply_learning_rate(optimizer, task.learning_rate)
+    if scaler is not None and task.local_task is not None:
+        get_records(task.local_task).steps.rate_checks.append(scaler.check_peak_rate)
+
+
+def apply_learning_rate(
+    optimizer: torch.optim.Optimizer, learning_rate: float | None
+) -> "_RateScaler | None":
     """Make `optimizer` step as if its highest configured learning rate were `learning_rate`.
 
     All parameter groups are scaled by one factor, and only during `step`. So their ratios stay, and a
     scheduler of any class still shapes the rate within the task. No step's rate exceeds `learning_rate`.
     """
     if learning_rate is None:
-        return
+        return None
     while isinstance(wrapped := getattr(optimizer, "optimizer", None), torch.optim.Optimizer):
         optimizer = wrapped
     if "_bodega_rate_scaler" in vars(optimizer):  # A task may have several loops over `iter_steps`.
-        return
-    if not (own_rate := _find_highest_rate(optimizer, _SCHEDULER_KEYS + _RATE_KEYS)):
+        return None
+    if all(group.get("lr") is None for group in optimizer.param_groups):
         raise InputError(
             f"the run's schedule sets {learning_rate=:.3g}, but {type(optimizer).__name__} has no learning "
-            "rate above 0 to scale; create it with lr=task.learning_rate"
+            "rate to scale; create it with lr=task.learning_rate"
         )
+    own_rate = _find_highest_rate(optimizer, _SCHEDULER_KEYS + _RATE_KEYS) or learning_rate
     vars(optimizer)["_bodega_rate_scaler"] = scaler = _RateScaler(learning_rate, own_rate)
     optimizer.register_step_pre_hook(scaler.start_step)
     optimizer.register_step_post_hook(scaler.finish_step)
+    return scaler
 
 
 def _find_highest_rate(optimizer: torch.optim.Optimizer, keys: tuple[str, ...]) -> float:
@@ -51,6 +64,9 @@ class _RateScaler:
         self._observed_peak = 0.0
         self._peaks_before_step = self._expected_peak, self._observed_peak
         self._own_rates: list[Any] = []
+        self._applied_peak = 0.0
+        self._step_count = 0
+        self._has_decayed = False  # The last step's rate was below an earlier one.
         self._step_depth = 0  # An optimizer may call the `step` of its base class.
 
     def start_step(
@@ -66,7 +82,28 @@ class _RateScaler:
     def finish_step(self, optimizer: torch.optim.Optimizer, *_: object) -> None:
         self._step_depth -= 1
         if self._step_depth == 0:
+            self._applied_peak = max(self._applied_peak, _find_highest_rate(optimizer, _RATE_KEYS))
+            self._step_count += 1
             self._restore_rates(optimizer)
+            self._has_decayed = _find_highest_rate(optimizer, _RATE_KEYS) < self._observed_peak
+
+    def check_peak_rate(self, task_fraction: float) -> None:
+        """Raise InputError if every step's rate was far below both the run's rate and the member's own.
+
+        Then the optimizer's `lr` is not the peak, as with a scheduler that returns absolute rates. If the
+        task has trained only `task_fraction` of its `max_records`, a warmup is extrapolated to a full task.
+        """
+        peak_rate = self._applied_peak
+        if self._step_count and not self._has_decayed:
+            peak_rate *= max(1, min(1 / task_fraction, _MAX_EXTRAPOLATED_STEP_COUNT / self._step_count))
+        if peak_rate < _MIN_RATE_FRACTION * min(self._run_rate, self._observed_peak):
+            raise InputError(
+                f"the update was not sent: the run's schedule sets a learning rate of {self._run_rate:.3g}, "
+                f"but no step exceeded {self._applied_peak:.3g}, because the optimizer has "
+                f"lr={self._expected_peak:.3g} and its own rates reached only {self._observed_peak:.3g}. "
+                "Create it with lr=task.learning_rate, and let a scheduler return factors that reach 1 "
+                "within a task"
+            )
 
     def _run_closure(self, optimizer: torch.optim.Optimizer, closure: Callable[[], object]) -> object:
         self._restore_rates(optimizer)
@@ -87,13 +124,6 @@ class _RateScaler:
     def _update_peak_rate(self, optimizer: torch.optim.Optimizer) -> float:
         rate = _find_highest_rate(optimizer, _RATE_KEYS)
         if scheduler_peak := _find_highest_rate(optimizer, _SCHEDULER_KEYS):
-            highest_rate = max(rate, self._observed_peak, self._run_rate)
-            if scheduler_peak >= max(_MIN_MULTIPLIER_RATE, _MAX_PLAUSIBLE_RATE_RATIO * highest_rate):
-                raise InputError(
-                    f"the run's schedule sets a peak rate of {self._run_rate:.3g}, but the peak of a "
-                    f"scheduler that turns lr={scheduler_peak:.3g} into {rate:.3g} is unknown; create the "
-                    "optimizer with lr=task.learning_rate, and let the scheduler return factors of up to 1"
-                )
             self._expected_peak = scheduler_peak
         elif rate == self._run_rate or 0 < rate <= self._observed_peak:
             self._expected_peak = 0.0  # Only a rising rate may be a warmup to the configured one.

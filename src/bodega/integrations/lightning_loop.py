@@ -21,7 +21,7 @@ from lightning.pytorch.loops.training_epoch_loop import _TrainingEpochLoop
 from lightning.pytorch.utilities.model_helpers import is_overridden
 
 from bodega.integrations.collation import CollatedBatch
-from bodega.integrations.learning_rate import apply_learning_rate
+from bodega.integrations.learning_rate import follow_schedule
 from bodega.integrations.lightning_options import find_run_model, validate_callbacks, validate_optimizer
 from bodega.integrations.model_tensors import list_trainable_parameters, unwrap_model
 from bodega.integrations.optimizer_step import check_learning_rate, has_learning_rate, register_optimizer
@@ -152,7 +152,7 @@ class _TaskEpochLoop(_TrainingEpochLoop):
         validate_optimizer(optimizer)
         parameters = list_trainable_parameters(self.trainer.lightning_module)
         register_optimizer(optimizer, parameters, "return a new optimizer from configure_optimizers")
-        apply_learning_rate(optimizer, self._dataset.task.learning_rate)
+        follow_schedule(self._dataset.task, optimizer)
 
     def _start_schedule(self) -> None:
         """A warmup that starts at learning rate 0 gets one more step, and its first one is left out."""

@@ -11,7 +11,7 @@ import torch
 from bodega.integrations.collation import CollatedBatch
 from bodega.integrations.distributed import AnyTask, as_distributed_task
 from bodega.integrations.iteration import Iteration, StepBatches
-from bodega.integrations.learning_rate import apply_learning_rate
+from bodega.integrations.learning_rate import follow_schedule
 from bodega.integrations.optimizer_step import (
     StepFlag,
     check_learning_rate,
@@ -71,7 +71,7 @@ class StepTracker:
         self._has_unexplained_iteration = False  # One ended with neither a backward pass nor a statement.
         self._has_zeroed_gradients: StepFlag = False
         optimizer.register_step_pre_hook(self._start_step)
-        apply_learning_rate(optimizer, self._task.learning_rate)  # Between the hooks that may raise.
+        follow_schedule(task, optimizer)  # Between the hooks that may raise.
         optimizer.register_step_post_hook(self._finish_step)
 
     @contextlib.contextmanager

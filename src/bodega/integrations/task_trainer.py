@@ -15,7 +15,7 @@ from transformers import Trainer
 from bodega.integrations.batch_fields import move_to_device
 from bodega.integrations.collation import Collator
 from bodega.integrations.distributed import DistributedTask
-from bodega.integrations.learning_rate import apply_learning_rate
+from bodega.integrations.learning_rate import follow_schedule
 from bodega.integrations.optimizer_step import (
     has_learning_rate,
 )
@@ -109,7 +109,7 @@ class TaskTrainer(Trainer):
 
     def _run_epoch(self, **options: Any) -> None:  # type: ignore[override, unused-ignore]
         """Run the plan, and then any passes that finish split records or repeat skipped steps."""
-        apply_learning_rate(self.optimizer, self._task_dataset.task.learning_rate)
+        follow_schedule(self._task_dataset.task, self.optimizer)
         for plan in self._step_loader.iter_passes(self._plan):
             if plan is not self._plan:
                 self._start_further_pass(plan)

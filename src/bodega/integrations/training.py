@@ -12,8 +12,8 @@ import torch
 
 from bodega.integrations.batch_fields import move_to_device
 from bodega.integrations.collation import CollatedBatch, Collator, PaddingCollator
-from bodega.integrations.distributed import AnyTask, Ranks, as_distributed_task
-from bodega.integrations.learning_rate import apply_learning_rate
+from bodega.integrations.distributed import AnyTask, as_distributed_task
+from bodega.integrations.learning_rate import follow_schedule
 from bodega.integrations.optimizer_step import (
     StepFlag,
     check_learning_rate,
@@ -101,9 +101,8 @@ def train_model(
         max_grad_norm,
         autocast_dtype,
         after_step,
-        distributed_task.learning_rate,
     )
-    trainer = _Trainer(model, options, scaler, distributed_task.ranks)
+    trainer = _Trainer(model, options, scaler, task)
     start_attempt(task, model)
     with abandon_on_error(task, "train_model"), contextlib.closing(trainer):
         dataset = TaskDataset(task, transform, split_row=split_row, pack_length=pack_length)
@@ -135,7 +134,6 @@ class _StepOptions:
     max_grad_norm: float | None
     autocast_dtype: torch.dtype | None
     after_step: Callable[[StepResult], object] | None
-    learning_rate: float | None
 
     def __post_init__(self) -> None:
         if self.loss_reduction not in ("mean", "sum"):
@@ -157,7 +155,8 @@ class _StepOptions:
 class _Trainer:
     """Runs the optimizer steps of one attempt. It never reads a value from the device."""
 
-    def __init__(self, model: torch.nn.Module, options: _StepOptions, scaler: Any, ranks: Ranks) -> None:
+    def __init__(self, model: torch.nn.Module, options: _StepOptions, scaler: Any, task: AnyTask) -> None:
+        self._task, ranks = task, as_distributed_task(task).ranks
         ranks.call_on_all(lambda: check_sharding(model, ranks.count))
         self._parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]
         if not self._parameters:
@@ -214,7 +213,7 @@ class _Trainer:
         if not isinstance(optimizer, torch.optim.Optimizer):
             raise InputError(f"create_optimizer returned a {type(optimizer).__name__}; {_OPTIMIZER_ADVICE}")
         register_optimizer(optimizer, self._parameters, _OPTIMIZER_ADVICE)
-        apply_learning_rate(optimizer, self._options.learning_rate)
+        follow_schedule(self._task, optimizer)
         create_scheduler = self._options.create_scheduler
         self._scheduler = create_scheduler(optimizer, step_count) if create_scheduler else None
 
@@ -251,7 +250,9 @@ class _Trainer:
         """Add the batch's gradient, and return its term of the step's loss."""
         dtype, had_gradient = self._options.autocast_dtype, batch is not step[0] and self._has_gradient()
         with contextlib.ExitStack() as contexts:
-            if self._defers_reduction and batch is not step[-1]:
+            # DDP's static_graph needs a reduction in the model's first backward pass.
+            may_record_graph = self._step_number == 0 and getattr(self._model, "static_graph", False)
+            if self._defers_reduction and batch is not step[-1] and not may_record_graph:
                 contexts.enter_context(self._model.no_sync())
             if batch.is_filler:
                 contexts.enter_context(zero_new_gradients(self._parameters))

@@ -4,6 +4,7 @@ import codecs
 import enum
 import io
 from collections.abc import Sequence
+from typing import ClassVar
 
 import msgspec
 
@@ -34,6 +35,7 @@ class SourceOptions(msgspec.Struct, frozen=True):
     encoding: str = "utf-8"
     format: str | None = None  # A SourceFormat value; by default, each file's extension decides.
     skip_invalid: bool = False
+    is_field_from_recipe: ClassVar[bool] = False  # Not a field, because the fields identify a tag cache.
 
     def __post_init__(self) -> None:
         check_argument_type("text_field", self.text_field, str, list, tuple)

@@ -41,11 +41,16 @@ _LINE_END = re.compile("\r\n?|\n")
 def check_options(files: Sequence[SourceFile], options: SourceOptions) -> None:
     """Raise for an option that would have no effect."""
     text_files = [file for file in files if file.format in PLAIN_TEXT_FORMATS]
-    is_field_ignored = len(text_files) == len(files) or len(options.field_paths) > 1
-    if options.text_field != DEFAULT_TEXT_FIELD and text_files and is_field_ignored:
+    is_field_ignored = len(options.field_paths) > 1 or (
+        len(text_files) == len(files) and not options.is_field_from_recipe
+    )
+    if options.field_paths != (DEFAULT_TEXT_FIELD,) and text_files and is_field_ignored:
+        advice = "omit --text-field"
+        if options.is_field_from_recipe:
+            advice = f"pass --text-field text in place of the recipe's {list(options.field_paths)}"
         raise InputError(
             f"{text_files[0].path} is read as format {text_files[0].format}, which has no fields; "
-            "omit --text-field, or pass --format csv, tsv or jsonl if the file is a table"
+            f"{advice}, or pass --format csv, tsv or jsonl if the file is a table"
         )
     if not options.is_utf8 and files and all(file.format in COLUMNAR_FORMATS for file in files):
         raise InputError(f"{files[0].path} has format {files[0].format}, which is UTF-8; omit --encoding")

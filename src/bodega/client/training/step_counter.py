@@ -47,6 +47,8 @@ class StepCounter:
         self.has_automatic_marks = False
         self.samples_parameters = True  # False if a connector runs the attempt's loop.
         self.before_next_step: Callable[[], None] | None = None
+        # They get the trained fraction of the task's `max_records`, and may refuse the attempt's update.
+        self.rate_checks: list[Callable[[float], None]] = []
         self.parameter_ids: set[int] = set()  # Of the optimizers that have stepped in this attempt.
         self.watched_ids: set[int] = set()  # Of the parameters whose steps a connector marks.
         self._is_watched_model_overwritten = False
@@ -83,7 +85,7 @@ class StepCounter:
         self.watched_ids, self._is_watched_model_overwritten = set(), False
         self._parameter_lists, self._versions = {}, {}
         self._samples, self.samples_parameters, self.before_next_step = [], True, None
-        self._first_step_number = self.step_count
+        self._first_step_number, self.rate_checks = self.step_count, []
         self._reader_parameter_ids, self._other_thread_steps = set(), {}
 
     def save_attempt(self) -> Callable[[], None]:

@@ -74,7 +74,7 @@ class TaskState:
         self.is_stopped = False
         self.time_limit = TimeLimit(max_seconds, asyncio.get_running_loop().time)
         self._engine = engine
-        self._max_records = max_records
+        self.max_records = max_records
         self._range_budget = RangeBudget(engine.shard_count)
         self._expected_count = expected_count
         self._initial_step_count = initial_step_count
@@ -149,7 +149,7 @@ class TaskState:
         """A trainer that ended this task early will probably end the next, so few records are claimed."""
         handed_count = self.records.handed_count
         is_ended_early = self.is_stopped or not self._has_ended_batches
-        if is_ended_early and 0 < handed_count < self._max_records:
+        if is_ended_early and 0 < handed_count < self.max_records:
             return min(max_records, _DEMAND_GROWTH_FACTOR * handed_count)
         return max_records
 
@@ -220,14 +220,14 @@ class TaskState:
         self._is_exhausted = False
         previous_count, self._recovered_count = self._recovered_count, self.records.trained_count
         self._engine.recovered_record_count += self._recovered_count - previous_count
-        self._engine.report_task(self.session, self.update_id, self._task_number, self._max_records)
+        self._engine.report_task(self.session, self.update_id, self._task_number, self.max_records)
 
     def _report_progress(self, auto_mark: bool) -> None:
         """A trainer that marks its own records may read all of them before its first step."""
         models = self._engine.models
         if auto_mark or models.is_upload_overlapped:
             count = self.records.handed_count if auto_mark else self.records.trained_count
-            models.report_task_progress(count / self._max_records)
+            models.report_task_progress(count / self.max_records)
         else:  # A download during the submission, for which the trainer waits anyway, gets a newer version.
             models.cancel_scheduled_prefetch()
 
@@ -241,13 +241,13 @@ class TaskState:
     async def _take_records(self, claimer: Claimer, batch_size: int) -> None:
         """Take a chunk from the hot queue, waiting for a full batch only while more is imminent."""
         engine, records, hot_queue = self._engine, self.records, claimer.hot_queue
-        if self._expected_count < min(records.handed_count + batch_size, self._max_records):
+        if self._expected_count < min(records.handed_count + batch_size, self.max_records):
             required_count = records.handed_count + batch_size
-            self._expected_count = min(self._max_records, _DEMAND_GROWTH_FACTOR * required_count)
+            self._expected_count = min(self.max_records, _DEMAND_GROWTH_FACTOR * required_count)
             engine.set_demand(self._expected_count)
         chunk_count = max(min(engine.read_record_count, self._expected_count) // batch_size, 1) * batch_size
-        chunk_stop = min(records.handed_count + chunk_count, self._max_records)
-        batch_stop = min(records.handed_count + batch_size, self._max_records)
+        chunk_stop = min(records.handed_count + chunk_count, self.max_records)
+        batch_stop = min(records.handed_count + batch_size, self.max_records)
 
         def has_ended() -> bool:
             return claimer.session.has_ended or self.is_over()
@@ -275,7 +275,7 @@ class TaskState:
     async def _read_records(self, session: Session, batch_size: int) -> None:
         engine, records = self._engine, self.records
         unread_count = records.taken_count - records.handed_count
-        if unread_count > batch_size and records.taken_count < self._max_records:
+        if unread_count > batch_size and records.taken_count < self.max_records:
             unread_count -= unread_count % batch_size  # The rest starts the next chunk.
         if unread_count <= records.buffered_count or session.has_ended or self.is_over():
             return

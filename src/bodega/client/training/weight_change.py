@@ -140,6 +140,8 @@ def _check_covered_records(
     needs_tensors = has_steps and records.trained_count and is_comparable
     tensors = _list_submitted_tensors(state, arguments.weights, delta) if needs_tensors else []
     records.check_unambiguous(has_optimizer, state.has_lost_lease, tensors, is_unchanged)
+    for check_rate in records.steps.rate_checks if records.trained_count else ():
+        check_rate(records.trained_count / state.max_records)
     if is_unchanged and expects_change and not arguments.allow_unchanged:
         raise InputError(
             f"update {state.update_id} was not sent: it leaves the initial weights unchanged, although "

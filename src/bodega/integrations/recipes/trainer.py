@@ -55,7 +55,7 @@ class RecipeTrainer:
                 task,
                 self._model,
                 compute_loss=lambda model, batch: model(**batch, use_cache=False).loss,
-                create_optimizer=self._create_optimizer,
+                create_optimizer=functools.partial(self._create_optimizer, task),
                 create_scheduler=self._create_scheduler,
                 split_row=self._encode_row,
                 batch_size=self._batch_size,
@@ -97,11 +97,12 @@ class RecipeTrainer:
                 f"the operator for {advice}"
             )
 
-    def _create_optimizer(self, parameters: list[torch.nn.Parameter]) -> torch.optim.Optimizer:
+    def _create_optimizer(self, task: Task, parameters: list[torch.nn.Parameter]) -> torch.optim.Optimizer:
         section = self._recipe.optimizer
         create_adamw = functools.partial(torch.optim.AdamW, fused=self.device.type == "cuda")
         optimizer_class = create_adamw if section.type == "adamw" else torch.optim.SGD
-        return optimizer_class(parameters, lr=section.learning_rate, weight_decay=section.weight_decay)
+        learning_rate = task.learning_rate or section.learning_rate
+        return optimizer_class(parameters, lr=learning_rate, weight_decay=section.weight_decay)
 
     def _create_scheduler(self, optimizer: torch.optim.Optimizer, _: int) -> Any:
         warmup_steps = self._recipe.optimizer.warmup_steps
