@@ -5,6 +5,8 @@ A download is `exact`, `bf16`, `plain-bf16` (without random low bits) or `differ
 S bits for the step between two anchors, and V bits for a version.
 """
 
+import collections
+import math
 import zlib
 
 import numpy as np
@@ -17,10 +19,11 @@ from bodega.protocol.manifest import Encoding
 from bodega.protocol.tensors import describe_tensors
 
 VERSIONS_PER_ROUND = 16
+DEFAULT_VARIANT = "rotated2/differences"
 
 
 class EncodedRun(simulate.AsynchronousRun):
-    def __init__(self, problem, rows, arguments, variant):
+    def __init__(self, problem, rows, arguments, variant=DEFAULT_VARIANT):
         super().__init__(problem, rows, arguments)
         upload, self.download_encoding = variant.split("/")
         self.upload_encoding, self.shares_seed = Encoding(upload.removesuffix("-shared")), "-shared" in upload
@@ -31,10 +34,16 @@ class EncodedRun(simulate.AsynchronousRun):
         self.downloaded_names = [name for name in self.schema if name in names]
         self.anchor = differences.create_anchor(0, problem.initial_weights, names)
         self.round_count = self.anchor_round_count = 0
-        self.published = 0, self.encode_download(problem.initial_weights)
+        # Of (time, last update number, weights), from the version that a prefetch would return.
+        self.published = collections.deque([(-math.inf, 0, self.encode_download(problem.initial_weights))])
+
+    def start_task(self, time, member):
+        while len(self.published) > 1 and self.published[1][0] <= time - self.arguments.prefetch:
+            self.published.popleft()
+        super().start_task(time, member)
 
     def download_version(self, member):
-        return self.published
+        return self.published[-1 if self.must_wait.get(member) else 0][1:]
 
     def upload_delta(self, delta):
         seed = f"{self.arguments.seed} {self.round_count if self.shares_seed else len(self.updates)}".encode()
@@ -45,12 +54,12 @@ class EncodedRun(simulate.AsynchronousRun):
             )
         return delta
 
-    def finish_task(self, *arguments):
-        if weights := super().finish_task(*arguments):
+    def finish_task(self, time, *arguments):
+        if weights := super().finish_task(time, *arguments):
             update_count = len(self.updates) - 1
             self.round_count += self.updates[-1].weight.ends_round
             if update_count % max(1, round(self.arguments.members / VERSIONS_PER_ROUND)) == 0:
-                self.published = update_count, self.encode_download(weights)
+                self.published.append((time, update_count, self.encode_download(weights)))
         return weights
 
     def encode_download(self, weights):

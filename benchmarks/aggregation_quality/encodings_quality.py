@@ -6,6 +6,7 @@ autocast, except `distilgpt2-f32`.
 """
 
 import argparse
+import collections
 import concurrent.futures
 import gzip
 import itertools
@@ -17,7 +18,7 @@ import numpy as np
 import problems
 import simulate
 import torch
-from encoded_run import EncodedRun
+from encoded_run import DEFAULT_VARIANT, EncodedRun
 
 MODEL_NAME = "distilbert/distilgpt2"
 LANGUAGE_PROBLEMS = ("distilgpt2", "distilgpt2-f32", "distilgpt2-lora")
@@ -64,18 +65,21 @@ def create_language_problem(name, data_directory, record_count):
     return problem
 
 
-def measure_loss(case, variant, seed, data_directory):
+def measure_loss(case, variant, rule, seed, data_directory):
     name, member_count, record_count, task_record_count, scenario = case.split(",")
     arguments = simulate.parse_arguments(
         ["--members", member_count, "--task-records", task_record_count, "--scenario", scenario]
     )
-    arguments.seed = seed
+    arguments.seed, arguments.rule = seed, rule
     create_problem = create_language_problem if name in LANGUAGE_PROBLEMS else problems.create_problem
     problem = create_problem(name, data_directory, int(record_count))
     rows = problem.rows[np.random.default_rng(seed).permutation(len(problem.rows))]
+    if rule in simulate.SYNCHRONOUS_RULES:
+        versions = enumerate(simulate.run_synchronous(problem, rows, arguments), 1)
+        [(round_count, weights)] = collections.deque(versions, maxlen=1)
+        return problem.compute_loss(weights), round_count
     run = EncodedRun(problem, rows, arguments, variant)
-    for weights in run.iter_versions():  # noqa: B007
-        pass
+    [weights] = collections.deque(run.iter_versions(), maxlen=1)
     return problem.compute_loss(weights), run.updates[-1].weight.round_index
 
 
@@ -86,9 +90,10 @@ def main():
     parser.add_argument(
         "--variants",
         nargs="+",
-        default=["exact/exact", "rotated2/differences"],
+        default=["exact/exact", DEFAULT_VARIANT],
         metavar="UPLOAD/DOWNLOAD",
     )
+    parser.add_argument("--rules", nargs="+", choices=simulate.RULES, default=["mean"])
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
     parser.add_argument("--processes", type=int, default=1)
     arguments = parser.parse_args()
@@ -97,7 +102,7 @@ def main():
     with concurrent.futures.ProcessPoolExecutor(arguments.processes, context) as pool:
         runs = {
             key: [pool.submit(measure_loss, *key, seed, arguments.data_directory) for seed in arguments.seeds]
-            for key in itertools.product(arguments.cases, arguments.variants)
+            for key in itertools.product(arguments.cases, arguments.variants, arguments.rules)
         }
         for key, futures in runs.items():
             losses, round_counts = zip(*(future.result() for future in futures), strict=True)

@@ -14,8 +14,8 @@ from pathlib import Path
 import numpy as np
 from problems import PROBLEMS, RECORD_COUNT, create_problem, summarize_losses
 
-from bodega.aggregation import outer_step
 from bodega.aggregation.folding import UpdateAccumulator
+from bodega.ledger.format_4_weights import Format4WeightRule
 from bodega.ledger.outlier_rule import OutlierRule
 from bodega.ledger.outliers import NormSamples, OutlierState, UpdateNorms
 from bodega.ledger.weight_rule import WeightRule
@@ -31,15 +31,23 @@ SCENARIOS = {
     "mixed": "speeds differ tenfold, and tasks have a quarter to four times the records",
     "long": "member 1 has half of the text, in upper case and in records of LONG_RECORD_ROWS rows",
 }
+SYNCHRONOUS_RULES = {"fedavg": (1.0, 0.0), "diloco": (0.7, 0.9)}  # The outer learning rate and momentum.
+RULES = ["mean", "previous", *SYNCHRONOUS_RULES]
 LONG_RECORD_ROWS = 32
 TOKENS_PER_ROW = 32
+# With these attributes, WeightRule has the momentum, look-ahead and lateness penalty of release 0.4.0.
+PREVIOUS_CONSTANTS = {
+    "max_outer_step_share": 0.0,
+    "lateness_exponent": 4,
+    "max_lateness_penalty": Format4WeightRule.max_lateness_penalty,
+}
 
 
 def parse_arguments(arguments=None):
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--problem", choices=PROBLEMS, default="least-squares")
     parser.add_argument("--data-directory", type=Path, default=Path("data"))
-    parser.add_argument("--rule", choices=["mean", "fedavg", "diloco"], default="mean")
+    parser.add_argument("--rule", choices=RULES, default="mean")
     parser.add_argument(
         "--scenario", choices=SCENARIOS, default="staggered", help=str(SCENARIOS).replace("%", "%%")
     )
@@ -52,8 +60,7 @@ def parse_arguments(arguments=None):
         "--work-unit", choices=["records", "tokens"], default="records", help="that members state"
     )
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--momentum", type=float, default=outer_step.MAX_MOMENTUM)
-    parser.add_argument("--lateness-penalty", type=float, default=WeightRule.max_lateness_penalty)
+    parser.add_argument("--constants", type=json.loads, default={}, help="WeightRule's attributes, as JSON")
     parser.add_argument("--min-rebased-share", type=float, default=WeightRule.min_rebased_share)
     parser.add_argument("--min-task-limit", type=float, default=WeightRule.min_task_limit)
     parser.add_argument("--overstatement", type=int, default=1, help="multiplies the tokens of member 1")
@@ -82,7 +89,7 @@ def iter_synchronous_rounds(rows, arguments):
 
 
 def run_synchronous(problem, rows, arguments):
-    rate, beta = (0.7, 0.9) if arguments.rule == "diloco" else (1.0, 0.0)
+    rate, beta = SYNCHRONOUS_RULES[arguments.rule]
     weights = problem.initial_weights
     momentum = dict.fromkeys(weights, 0.0)
     for tasks in iter_synchronous_rounds(rows, arguments):
@@ -131,6 +138,9 @@ class AsynchronousRun:
         self.random = np.random.default_rng(arguments.seed)
         self.weighting = Weighting()
         self.rule = WeightRule(self.weighting)
+        vars(self.rule).update(
+            PREVIOUS_CONSTANTS if arguments.rule == "previous" else {}, **arguments.constants
+        )
         self.outliers = OutlierCheck(problem)
         self.refused_members = []
         self.events = []  # Of (time, member, task). No task means that the member starts one.
@@ -245,9 +255,7 @@ class AsynchronousRun:
         return weights
 
 
-def measure_losses(arguments):
-    outer_step.MAX_MOMENTUM = arguments.momentum
-    WeightRule.max_lateness_penalty = arguments.lateness_penalty
+def measure_losses(arguments, create_run=AsynchronousRun):
     WeightRule.min_rebased_share = arguments.min_rebased_share
     WeightRule.min_task_limit = arguments.min_task_limit
     problem = create_problem(arguments.problem, arguments.data_directory, arguments.records)
@@ -255,8 +263,8 @@ def measure_losses(arguments):
     if arguments.scenario == "skewed":
         problem.held_out_rows[::4] = convert_to_upper_case(problem.held_out_rows[::4])
     task_count = math.ceil(len(rows) / arguments.task_records)
-    run = AsynchronousRun(problem, rows, arguments)
-    if arguments.rule == "mean":
+    run = create_run(problem, rows, arguments)
+    if arguments.rule not in SYNCHRONOUS_RULES:
         versions = run.iter_versions()
     else:
         versions, task_count = run_synchronous(problem, rows, arguments), task_count // arguments.members

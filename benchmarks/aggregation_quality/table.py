@@ -1,9 +1,10 @@
-"""Runs simulate.py for each row of docs/performance/model-quality.md, and prints one JSON line per run."""
+"""Runs the rows of docs/performance/model-quality.md with the default encodings, and prints JSON lines."""
 
 import argparse
 import json
 
 import simulate
+from encoded_run import EncodedRun
 
 ROWS = [
     "--problem least-squares --members 256",
@@ -28,6 +29,13 @@ ROWS = [
     "--problem text --members 256 --prefetch 1",
     "--problem text --members 256 --prefetch 1 --records 262144",
     "--problem text --members 256 --prefetch 1 --records 524288",
+    "--problem text --members 5 --scenario long --records 32768",
+    "--problem text --members 5 --scenario long --records 8192",
+    "--problem text --members 5 --scenario long --records 16384 --long-fraction 0.25",
+    "--problem text --members 5 --scenario long --records 32768 --long-fraction 0.125",
+    "--problem text --members 2 --records 16384",
+    "--problem text --members 4 --records 2048",
+    "--problem text --members 64 --records 49152",
 ]
 
 
@@ -39,7 +47,7 @@ def main():
     for index in arguments.rows:
         for seed in arguments.seeds:
             options = [*ROWS[index].split(), "--seed", str(seed), *common_options]
-            result = simulate.measure_losses(simulate.parse_arguments(options))
+            result = simulate.measure_losses(simulate.parse_arguments(options), EncodedRun)
             print(json.dumps({"row": ROWS[index], "seed": seed} | result), flush=True)
 
 

@@ -215,7 +215,10 @@ MEAN_MUTATIONS = {
     "Mean: a share is out of bounds": partial(set_last_factor, "share", 0.0),
     "Mean: an accepted update is scaled down": partial(set_last_factor, "clip_factor", 0.5),
     "Mean: a round is not the sum of its shares": partial(set_last_factor, "round_progress", 0.0),
-    "Mean: a look-ahead passes the first round": partial(set_last_factor, "lookahead_factor", 100.0),
+    "Mean: a look-ahead passes its round": partial(set_last_factor, "lookahead_factor", 100.0),
+    "Mean: an outer learning rate is out of bounds": partial(
+        set_last_factor, "outer_step", {"learning_rate": 0.0}
+    ),
     "P1: a loaded model differs in weights": change_share,
     "P1: the final model has a buffer outside the members' values": partial(change_model, BUFFER_NAME),
     "P1: the final model is far from the optimum": partial(change_model, WEIGHTS_NAME),

@@ -13,7 +13,10 @@ TIMEOUT_SECONDS = 30.0
 
 def convert_update(update) -> dict:
     fields = msgspec.structs.asdict(update)
-    return fields | {"weight": update.weight and msgspec.structs.asdict(update.weight)}
+    weight = update.weight and msgspec.structs.asdict(update.weight)
+    if weight and weight.get("outer_step"):
+        weight["outer_step"] = msgspec.structs.asdict(weight["outer_step"])
+    return fields | {"weight": weight}
 
 
 async def fetch_ledger(directory: str) -> dict:

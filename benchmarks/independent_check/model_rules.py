@@ -30,10 +30,19 @@ MAX_SCALE_ERROR = 1e-3  # An upload's error is orthogonal to its delta. The leas
 MAX_POOLED_ERROR = 0.04  # Ten standard errors of the sum over n uploads, divided by the square root of n.
 MAX_DIFFERENCE_ERROR = 0.21  # Like MAX_QUANTIZATION_ERROR, for the 3 bits of a version's difference: 0.197.
 WORK_RELATIVE_ERROR = 1 / 16
-MAX_LATENESS_DIVISOR = 21  # docs/operator-guide.md
+MAX_LATENESS_DIVISOR = 49  # This and the following are from docs/operator-guide.md.
+OUTER_MOMENTUM = 0.9
+MIN_LEARNING_RATE = 0.45
+MAX_LOOKAHEAD_GAIN = 1.2
+
+
+def get_learning_rate(weight: dict) -> float:
+    return step["learning_rate"] if (step := weight.get("outer_step")) else 1.0
 
 
 def compute_momentum_factor(weight: dict) -> float:
+    if weight.get("outer_step"):
+        return OUTER_MOMENTUM
     if weight["round_index"] == 0 or weight["nominal_share"] > 0.4:
         return 0.0
     return min(0.7, round(1 - math.sqrt(weight["nominal_share"]), 1))
@@ -71,12 +80,12 @@ def find_weight_errors(history: History) -> Iterator[tuple[str, str]]:
         progress += weight["share"]
         if (weight["round_index"], weight["round_progress"]) != (round_index, progress):
             yield "a round is not the sum of its shares", update_id
-        if (
-            not 0
-            <= weight["lookahead_factor"] * progress
-            <= (0 if round_index else max(0, 1 - progress) + 1e-12)
-        ):
-            yield "a look-ahead passes the first round", update_id
+        step, learning_rate = weight.get("outer_step"), get_learning_rate(weight)
+        if step and not (round_index and MIN_LEARNING_RATE <= learning_rate <= 0.8 + 0.2 / round_index):
+            yield "an outer learning rate is out of bounds", update_id
+        max_gain = MAX_LOOKAHEAD_GAIN * learning_rate if step else round_index == 0
+        if not 0 <= weight["lookahead_factor"] * progress <= max_gain * (max(0, 1 - progress) + 1e-12):
+            yield "a look-ahead passes its round", update_id
         if progress > 1 - 1e-6:
             round_index, progress = round_index + 1, 0.0
 
@@ -176,13 +185,14 @@ def compute_expected_models(history: History) -> list[dict[str, np.ndarray]]:
         else:
             factor, beta = weight["share"], compute_momentum_factor(weight)
             float_delta = submission["weight_delta"] + history.updates[update_id].upload["copies"]
-            step = factor * np.frombuffer(float_delta, np.float32).astype(float)
+            float_factor = factor * get_learning_rate(weight)
+            step = float_factor * np.frombuffer(float_delta, np.float32).astype(float)
             if entry.get("rebased_version"):
                 old, new = (
                     models[history.run.ledger["versions"][entry[field]]["last_update_number"]][WEIGHTS_NAME]
                     for field in ("base_version", "rebased_version")
                 )
-                step[:WEIGHT_COUNT] -= factor * (new - old)
+                step[:WEIGHT_COUNT] -= float_factor * (new - old)
             weights = weights + (1 + beta) * step + beta * weight["share"] * momentum
             round_sum = round_sum + step
             if weight["round_progress"] > 1 - 1e-6:

@@ -8,7 +8,7 @@ from bodega.aggregation.folding import UpdateAccumulator, list_weights
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.tensors import FLOAT_DTYPE_NAMES, get_dtype
-from bodega.protocol.weights import UpdateWeight
+from bodega.protocol.weights import OuterStep, UpdateWeight
 
 float_dtypes = pytest.mark.parametrize("dtype", [get_dtype(name) for name in FLOAT_DTYPE_NAMES], ids=str)
 both_rules = pytest.mark.parametrize("is_mean", [False, True])
@@ -79,6 +79,17 @@ def test_lookahead_is_published_and_taken_out_again(dtype):
     weights[1].lookahead_factor = 1.0
     assert fold_deltas(np.ones(1, dtype), [2, 6], weights[:2]) == 5
     assert fold_deltas(np.ones(1, dtype), [2, 6, 0, 0], weights, version_length=2) == 3
+
+
+@pytest.mark.parametrize("version_length", [1, 3])
+def test_logged_outer_step_applies_to_floats_only(version_length):
+    weights = create_rounds([0.5, 0.5], 2, first_round=1)
+    for weight in weights:
+        weight.outer_step = OuterStep(momentum=0.75, learning_rate=0.5)
+    arguments = [32] * 4, weights, version_length
+    assert fold_deltas(np.zeros(1), *arguments) == 16 * (2 * 1.75 + 0.75**2)
+    assert fold_deltas(np.zeros(1, np.int64), *arguments) == 64
+    assert fold_deltas(np.zeros(1), *arguments, buffer_names={"t"}) == 32
 
 
 def test_clip_factor_scales_deltas_and_buffer_values():

@@ -10,6 +10,7 @@ from bodega.aggregation.folding import UpdateAccumulator
 from bodega.ledger import weighting
 from bodega.ledger.weight_rule import WeightRule
 from bodega.protocol.ledger_messages import GetRebaseVersion
+from bodega.protocol.weights import OuterStep
 from tests.aggregation.mean_schedules import check_schedule
 from tests.ledger.mean_ledger import Ledger
 
@@ -27,6 +28,10 @@ def test_every_schedule_keeps_the_bounds_and_ends_near_the_fixed_point():
     [
         ("lookahead_factor", 100.0, 0),
         ("lookahead_factor", 0.01, 1),
+        ("outer_step", OuterStep(0.9, 0.8), 0),
+        ("outer_step", OuterStep(0.9, 0.0), 2),
+        ("outer_step", OuterStep(0.9, 1.0), 2),
+        ("outer_step", OuterStep(1.0, 0.8), 2),
         ("share", 0.0, 2),
         ("nominal_share", 1.5, 2),
         ("clip_factor", 0.5, 2),
@@ -47,7 +52,7 @@ def test_checker_finds_a_wrong_factor(monkeypatch, field, value, round_index):
 
 
 def test_checker_finds_a_wrong_momentum(monkeypatch):
-    monkeypatch.setattr(outer_step, "MAX_MOMENTUM", 0.1)
+    monkeypatch.setattr(outer_step, "get_momentum", lambda _: 0.1)
     assert any("weighted mean" in text for text in list_violations(range(3)))
 
 

@@ -6,6 +6,7 @@ import pytest
 from bodega.aggregation.folding import UpdateAccumulator
 from bodega.aggregation.round_state import StoredState, join_state, split_state
 from bodega.protocol.tensors import encode_tensors, get_dtype
+from bodega.protocol.weights import OuterStep
 from tests.aggregation.test_folding import create_rounds
 
 ELEMENT_COUNT = 5000
@@ -44,6 +45,15 @@ def test_a_derived_round_sum_changes_the_weights_only_by_rounding(dtype_name, ve
     for weight in weights[:7]:
         weight.lookahead_factor = 1 / weight.round_progress - 1
     check_split_matches_whole(INITIAL.astype(get_dtype(dtype_name)), weights, version_length)
+
+
+def test_versions_with_outer_steps_and_lookaheads_share_their_round_state():
+    weights = create_rounds([1 / 16] * 16, 3)[:-1]
+    for weight in weights[16:]:
+        weight.outer_step = OuterStep(0.9, 0.7 + weight.round_progress / 10)
+        weight.lookahead_factor = 1 - weight.round_progress
+    states = check_split_matches_whole(INITIAL, weights, 3)
+    assert sum(old.round_state is not new.round_state for old, new in itertools.pairwise(states)) == 2
 
 
 def test_versions_within_a_round_store_no_array_besides_the_weights():

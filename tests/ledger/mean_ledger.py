@@ -2,6 +2,7 @@
 
 import asyncio
 
+import msgspec
 import numpy as np
 
 from bodega.ledger import commands
@@ -81,6 +82,12 @@ class Ledger:
 
     def list_weights(self):
         return [update.weight for update in self.list_updates()]
+
+    def list_released_weight_fields(self):
+        """Releases up to 0.4.0 lack a weight's last field, `outer_step`, which must therefore be None."""
+        rows = list(map(msgspec.structs.astuple, self.list_weights()))
+        assert all(row[-1] is None for row in rows)
+        return [row[:-1] for row in rows]
 
     def close(self):
         self.database.close()

@@ -30,7 +30,7 @@ def test_entries_of_format_3_get_the_released_verdicts_and_weights(ledger):
             ledger.publish_model()
         if step == 300:
             ledger.apply_command(commands.RevokeCommand(1))
-    results = msgspec.msgpack.encode([verdicts, ledger.list_weights()])
+    results = msgspec.msgpack.encode([verdicts, ledger.list_released_weight_fields()])
     assert hashlib.sha256(results).hexdigest()[:12] == RELEASED_DIGEST
     live = ledger.live
     assert not any((live.weighting.member_sizes, live.weighting.statements, live.outliers.largest_accepted))

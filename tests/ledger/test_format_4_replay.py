@@ -41,7 +41,7 @@ def iter_results(ledger, generator):
             ledger.publish_model()
         if step == 150:
             ledger.apply_command(commands.RevokeCommand(1))
-    yield ledger.list_weights()
+    yield ledger.list_released_weight_fields()
 
 
 def test_entries_of_format_4_get_the_released_verdicts_weights_and_state(tmp_path):
@@ -52,5 +52,6 @@ def test_entries_of_format_4_get_the_released_verdicts_weights_and_state(tmp_pat
             manifest = msgspec.structs.replace(MANIFEST, initial_model_norm=[0.0, 0.2, 100.0][seed % 3])
             ledger.state = LedgerState(manifest, ELEMENT_COUNT, ledger.live, ledger.database)
             for result in iter_results(ledger, random.Random(seed)):
-                digest.update(msgspec.msgpack.encode(result))
+                # Decoding normalizes a map's header, whose width also depends on the fields that are unset.
+                digest.update(msgspec.msgpack.encode(msgspec.msgpack.decode(msgspec.msgpack.encode(result))))
     assert digest.hexdigest()[:12] == RELEASED_DIGEST

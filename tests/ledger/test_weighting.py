@@ -59,7 +59,7 @@ def test_share_rises_three_tasks_after_the_others_have_finished(ledger):
     assert list(ledger.live.weighting.concurrent_works) == [1, 2, 3]
 
 
-def test_only_the_first_round_looks_ahead_and_only_as_far_as_tasks_run(ledger):
+def test_first_round_looks_ahead_only_as_far_as_tasks_run(ledger):
     ledger.start_tasks([1, 2, 3, 4, 5])
     for member in (1, 2):
         ledger.submit_update(member)
@@ -67,10 +67,9 @@ def test_only_the_first_round_looks_ahead_and_only_as_far_as_tasks_run(ledger):
     for member in (3, 4):
         ledger.submit_update(member)
     ledger.start_tasks([1, 2, 3])
-    for member in (1, 2):
-        ledger.submit_update(member)
+    ledger.submit_update(1)
     factors = [weight.lookahead_factor for weight in ledger.list_weights()]
-    assert factors[1:] == pytest.approx([0.6 / 0.4, 0.2 / 0.6, 0, 0, 0])
+    assert factors[1:] == pytest.approx([0.6 / 0.4, 0.2 / 0.6, 0, 0])
 
 
 def test_tasks_that_stop_early_count_with_what_they_train(ledger):

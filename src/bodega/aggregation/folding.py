@@ -151,7 +151,7 @@ class UpdateAccumulator:
         if last_weight and outer_step.get_momentum(last_weight) != outer_step.get_momentum(weight):
             self._apply_totals(last_weight)
             self._momentum_factor = np.nan
-        self._add_deltas(update, weight.share * weight.clip_factor)
+        self._add_deltas(update, weight.share * weight.clip_factor, outer_step.get_learning_rate(weight))
         for name in update.buffer_names:
             if name in self._floats and name in update.tensors:
                 self._floats[name].add_buffer_values(np.asarray(update.tensors[name]), weight)
@@ -162,17 +162,18 @@ class UpdateAccumulator:
             for tensor in self._floats.values():
                 tensor.end_buffer_round()
 
-    def _add_deltas(self, update: SliceUpdate, factor: float | None) -> None:
+    def _add_deltas(self, update: SliceUpdate, factor: float | None, learning_rate: float = 1.0) -> None:
+        float_factor = None if factor is None else factor * learning_rate
         for name, delta in update.tensors.items():
             if name in self._integers:
                 self._integers[name].add_delta(np.asarray(delta), factor)
             elif name not in update.buffer_names:
-                self._floats[name].add_delta(delta, factor)
+                self._floats[name].add_delta(delta, float_factor)
         if rotated := update.rotated:
             first = self._queued_updates[0][0] if self._queued_updates else rotated
             if rotated.layout is not first.layout or rotated.buffer is not first.buffer:
                 self._add_queued_updates()
-            self._queued_updates.append((rotated, 1.0 if factor is None else factor))
+            self._queued_updates.append((rotated, 1.0 if float_factor is None else float_factor))
 
     def _add_queued_updates(self) -> None:
         if not self._queued_updates:

@@ -44,16 +44,21 @@ class Format4WeightRule:
         """Decide on `update`, and record the decision. `base` is the last update in its base version."""
         counted = self._count_work(update, base)
         self._weighting.record_work(update, counted, self._rule_version)
+        decision = self._decide_weight(update, base, counted)
+        return decision, self._weighting.record_shares(update, decision)
+
+    def _decide_weight(
+        self, update: AcceptedUpdate, base: AcceptedUpdate | None, counted: CountedWork
+    ) -> WeightDecision:
         concurrent_work, remembered_work = self._measure_concurrency(update, base)
         mean_stale_work = self._weighting.mean_stale_work
         mean_stale_work += (self._get_work_since(base) - mean_stale_work) / self.staleness_window_updates
         nominal_work = counted.work + concurrent_work
         share = self._compute_share(update, base, counted.work, concurrent_work, mean_stale_work)
         lookahead_factor = self._compute_lookahead(update, share, nominal_work)
-        decision = WeightDecision(
+        return WeightDecision(
             counted, counted.work / nominal_work, share, lookahead_factor, remembered_work, mean_stale_work
         )
-        return decision, self._weighting.record_shares(update, decision)
 
     def _count_work(self, update: AcceptedUpdate, base: AcceptedUpdate | None) -> CountedWork:
         """Without stated work, records count at the run's mean, so the share is their part of the records."""
@@ -109,8 +114,11 @@ class Format4WeightRule:
             lateness = min(lateness, stale_work / work)
             stale_work = self._get_work_since(base)
         penalty = min(max(nominal_work / work, self.min_lateness_penalty), self.max_lateness_penalty)
-        penalty *= (lateness * lateness) * (lateness * lateness)
+        penalty *= self._compute_penalty_fraction(lateness)
         return work / max(nominal_work * (1 + penalty), work + stale_work)
+
+    def _compute_penalty_fraction(self, lateness: float) -> float:
+        return (lateness * lateness) * (lateness * lateness)
 
     def _measure_staleness(
         self, base: AcceptedUpdate | None, concurrent_work: float, mean_stale_work: float
@@ -135,7 +143,7 @@ class Format4WeightRule:
     def _compute_lookahead(self, update: AcceptedUpdate, share: float, nominal_work: float) -> float:
         """The first step is the largest, and a member that restarts without most of it would repeat it.
 
-        In later rounds a look-ahead makes the momentum unstable.
+        In later rounds such a look-ahead makes the momentum unstable.
         """
         weighting = self._weighting
         if weighting.round_index or (progress := weighting.round_progress + share) >= 1:

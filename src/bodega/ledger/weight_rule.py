@@ -12,7 +12,7 @@ from bodega.ledger.outliers import MIN_OTHER_MEMBER_COUNT
 from bodega.ledger.stated_work import scale_other_statements
 from bodega.ledger.weighting import WorkStatements
 from bodega.protocol.ledger_messages import AcceptedUpdate
-from bodega.protocol.weights import CountedWork
+from bodega.protocol.weights import CountedWork, OuterStep, WeightDecision
 
 
 class WeightRule(Format4WeightRule):
@@ -23,6 +23,20 @@ class WeightRule(Format4WeightRule):
     min_rebased_round_count = 1.99  # Rounds since its base version. Their shares may round to less than 2.
     min_rebased_share = 0.1  # Its part of the work since its base version.
     min_rebased_size_ratio = 4.0  # Its work over the mean work of the updates since its base version.
+    # journal/outer-step.md has the effect of each of the following.
+    momentum = 0.9
+    max_final_learning_rate = 0.8
+    initial_rate_increase = 0.2
+    max_outer_step_share = 0.3  # With fewer tasks, averaging removes too little noise for that momentum.
+    max_outer_step_size_ratio = 2.0  # Of the largest recent update's work to their mean.
+    rebase_decay_round_count = 8
+    max_lateness_penalty = 48.0
+    lateness_exponent = 6
+    # The look-ahead extrapolates a round's sum. Its gain grows with the task count, which reduces its noise.
+    min_lookahead_gain = 0.8
+    max_lookahead_gain = 1.2
+    lookahead_gain_per_task = 0.01
+    full_lookahead_progress = 0.35
 
     def is_rebase_due(
         self, update: AcceptedUpdate, base: AcceptedUpdate | None, newest: AcceptedUpdate | None
@@ -46,6 +60,61 @@ class WeightRule(Format4WeightRule):
             return update.norm
         work = self._count_work(update, base).work
         return update.norm * max(work / (work + self._get_work_since(base)), self.min_rebased_share)
+
+    def _decide_weight(
+        self, update: AcceptedUpdate, base: AcceptedUpdate | None, counted: CountedWork
+    ) -> WeightDecision:
+        decision = super()._decide_weight(update, base, counted)
+        if (outer_step := self._choose_outer_step(counted.work / decision.nominal_share)) is None:
+            return decision
+        lookahead_factor = outer_step.learning_rate * self._compute_later_lookahead(decision)
+        return msgspec.structs.replace(decision, outer_step=outer_step, lookahead_factor=lookahead_factor)
+
+    def _choose_outer_step(self, nominal_work: float) -> OuterStep | None:
+        """Return None for the lower momentum that the aggregator derives from the update's share.
+
+        The learning rate follows the mean of recent updates, so that weights stay proportional to work. It
+        starts higher, and falls as the momentum accumulates.
+        """
+        round_index = self._weighting.round_index
+        works = [sample.work for sample in self._weighting.samples.values()]
+        mean_work = sum(works) / len(works)
+        mean_share = mean_work / nominal_work
+        if (
+            round_index == 0
+            or mean_share > self.max_outer_step_share
+            or max(works) > self.max_outer_step_size_ratio * mean_work
+            or self._has_long_task(mean_share)
+        ):
+            return None
+        final_rate = min(self.max_final_learning_rate, 1 - math.sqrt(mean_share))
+        return OuterStep(self.momentum, final_rate + self.initial_rate_increase / round_index)
+
+    def _has_long_task(self, mean_share: float) -> bool:
+        """Tell whether an update was rebased recently, or one of few members is late with its first.
+
+        A high momentum would move the model further from that member's data, and would then multiply the
+        rebased delta, which reverses part of that movement.
+        """
+        weighting = self._weighting
+        oldest_task = next(iter(weighting.tasks.values()))
+        return (
+            mean_share >= self.min_rebased_share and oldest_task.member_number not in weighting.samples
+        ) or (
+            weighting.rebased_round_index is not msgspec.UNSET
+            and weighting.round_index < weighting.rebased_round_index + self.rebase_decay_round_count
+        )
+
+    def _compute_later_lookahead(self, decision: WeightDecision) -> float:
+        """A round's first updates are few and have the oldest base versions, so they predict little."""
+        progress = self._weighting.round_progress + decision.share
+        gain = self.lookahead_gain_per_task / decision.nominal_share
+        gain = min(max(gain, self.min_lookahead_gain), self.max_lookahead_gain)
+        confidence = min(1.0, progress / self.full_lookahead_progress) ** 3
+        return gain * confidence * max(0.0, 1 - progress) / progress
+
+    def _compute_penalty_fraction(self, lateness: float) -> float:
+        return lateness**self.lateness_exponent
 
     def _count_work(self, update: AcceptedUpdate, base: AcceptedUpdate | None) -> CountedWork:
         """The first member to state work had no limit, so it is compared with the second one now."""

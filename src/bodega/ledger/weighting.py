@@ -100,6 +100,7 @@ class Weighting(msgspec.Struct, rename=_STORED_NAMES):
     stated_record_count: int = 0
     statements: WorkStatements = {}
     member_sizes: dict[int, MemberSizes] = {}
+    rebased_round_index: int | msgspec.UnsetType = msgspec.UNSET  # Of the last rebased update.
 
     def create_copy(self) -> Self:
         return type(self)(*map(copy.copy, msgspec.structs.astuple(self)))
@@ -157,6 +158,8 @@ class Weighting(msgspec.Struct, rename=_STORED_NAMES):
             self.work_per_record[member_number] = counted.work / record_count
         else:
             self.work_per_record.pop(member_number, None)
+        if update.rebased_version:
+            self.rebased_round_index = self.round_index
         self._add_sample(update, counted.work)
         self._add_peak(self.create_peak(update.update_number))
 
@@ -171,10 +174,11 @@ class Weighting(msgspec.Struct, rename=_STORED_NAMES):
         weight = UpdateWeight(
             decision.nominal_share, decision.share, self.round_index, self.round_progress, self.total_work
         )
+        weight.outer_step = decision.outer_step
         if weight.ends_round:
             self.round_index += 1
             self.round_progress = 0.0
-        elif self.round_index == 0:
+        else:
             weight.lookahead_factor = decision.lookahead_factor
         return weight
 

@@ -7,6 +7,13 @@ import msgspec
 MAX_CONCURRENT_SHARE = 0.1
 
 
+class OuterStep(msgspec.Struct, array_like=True, gc=False, frozen=True):
+    """The outer optimizer's coefficients for one update. The ledger logs them from cluster version 5."""
+
+    momentum: float
+    learning_rate: float  # Scales the deltas of float tensors.
+
+
 class UpdateWeight(msgspec.Struct, array_like=True, gc=False):
     """A round is a sequence of updates whose shares add up to about 1: one task of each training session."""
 
@@ -18,9 +25,10 @@ class UpdateWeight(msgspec.Struct, array_like=True, gc=False):
     # These scale the deltas, and the weight of the buffer values. Only release 0.2.0 recorded less than 1.
     clip_factor: float = 1.0
     buffer_clip_factor: float = 1.0
-    # A version that ends with this update also holds this multiple of the round's step so far, as an
-    # estimate of what the running tasks will add. The next version takes it out again.
+    # A version that ends with this update also holds this multiple of the round's sum so far, as an
+    # estimate of what the rest of the round will add. The next version takes it out again.
     lookahead_factor: float = 0.0
+    outer_step: OuterStep | None = None  # With None, aggregation/outer_step.py derives the coefficients.
 
     @property
     def ends_round(self) -> bool:
@@ -47,3 +55,4 @@ class WeightDecision(msgspec.Struct, array_like=True, gc=False, frozen=True):
     # The ledger stores these two estimates for later decisions.
     concurrent_work: float
     mean_stale_work: float
+    outer_step: OuterStep | None = None

@@ -1,7 +1,7 @@
 """Checks a `mean` run, with none of the ledger's or the aggregator's code.
 
-The recorded shares and look-ahead factors must be within bounds that follow from the accepted updates.
-Rounds and momentum are derived from the shares, and the expected model one update at a time.
+The recorded shares, outer steps and look-ahead factors must be within the documented bounds.
+Rounds are derived from the shares, and the expected model one update at a time.
 """
 
 import itertools
@@ -16,6 +16,7 @@ from bodega.client.fake_trainer import FAKE_TENSOR_NAME, TILED_TENSOR_NAME
 from bodega.protocol.errors import InvariantError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from bodega.protocol.tensors import Tensors
+from bodega.protocol.weights import OuterStep
 from bodega.simulation.history.report import CheckReport, Promise
 
 _TOLERANCE = 1e-9
@@ -41,11 +42,14 @@ def check_weights(
         stale_work = total_works[update.update_number - 1] - total_works[base_number]
         # At most four times the update's part of the work since its base version.
         max_share = min(work / (work + stale_work / 4), weight.nominal_share)
-        # The look-ahead never passes the end of the first round.
-        max_lookahead = 0.0 if position.round_index else max(0.0, 1 - position.progress)
+        # An outer step adds 1.9 times the round's sum, so a gain of 1.2 does not pass the round's end.
+        step = weight.outer_step
+        max_gain = 1.2 * step.learning_rate if step else float(position.round_index == 0)
+        max_lookahead = max_gain * max(0.0, 1 - position.progress)
         is_valid = (
             0 < weight.share <= max_share * (1 + _TOLERANCE)
             and weight.nominal_share <= 1
+            and (step is None or _is_valid_outer_step(step, position.round_index))
             and weight.clip_factor == weight.buffer_clip_factor == 1
             and 0 <= weight.lookahead_factor * position.progress <= max_lookahead * (1 + _TOLERANCE)
             and (weight.round_index, weight.round_progress) == position[:2]
@@ -98,10 +102,13 @@ def replay_mean(
             return np.full(shape, np.nan)
         has_momentum = position.round_index and weight.nominal_share <= 0.4
         beta = min(0.7, round(1 - math.sqrt(weight.nominal_share), 1)) if has_momentum else 0.0
-        step = weight.share * delta
+        factor = weight.share
+        if weight.outer_step:
+            beta, factor = weight.outer_step.momentum, weight.outer_step.learning_rate * weight.share
+        step = factor * delta
         if update.rebased_version:
             old, new = (versions[version] for version in (update.base_version, update.rebased_version))
-            step = step - weight.share * (models[new.last_update_number] - models[old.last_update_number])
+            step = step - factor * (models[new.last_update_number] - models[old.last_update_number])
         weights = weights + (1 + beta) * step + beta * weight.share * momentum
         round_sum = round_sum + step
         lookahead = weight.lookahead_factor * round_sum
@@ -110,6 +117,10 @@ def replay_mean(
         if position.ends_round:
             round_sum, momentum = np.zeros(shape), beta * (round_sum + momentum)
     return weights + lookahead
+
+
+def _is_valid_outer_step(step: OuterStep, round_index: int) -> bool:
+    return round_index > 0 and step.momentum == 0.9 and 0.45 <= step.learning_rate <= 0.8 + 0.2 / round_index
 
 
 def _iter_works(updates: Sequence[AcceptedUpdate]) -> Iterator[int]:
