@@ -64,3 +64,28 @@ The distances from the fixed point are the median and the maximum of 60 schedule
 | Transformer's loss, 32 members; 4 | 1.965; 1.829 | 1.965; 1.838 |
 
 I expected it to cut the worst cases. But a round can oppose the momentum only after the overshoot, and the first such test is at the end of the third round.
+
+## A mask in the initial model
+
+The floors of the limits were fractions of the initial model's norm. A 128 × 128 causal mask of -10⁴ that was no declared buffer raised that norm from 36 to 900,000.
+After four updates with an RMS of 0.0001, one with an RMS of 10 was accepted.
+
+| Option | Result |
+|---|---|
+| Omit the magnitudes from 64 | A mask of -10 or of ones has the same effect, and a model may have only large weights. |
+| Clip at a quantile | A small model's masks may be most of its values, and the clipped ones still dominate. |
+| Replace `initial_model_norm` everywhere | The weight decay of a trainable mask is honest, and 1% of it is 60 times the new model limit. The replay of 0.4.0's entries needs the old value too. |
+| **A trimmed norm for the floors, and the total for the ceilings** | Chosen. A ceiling only caps a limit that other updates support. |
+
+That left the run's first update, which has only the ceiling. Its total norm cannot distinguish a mask's decay from divergence, so the member states the norm of its change to the small weights.
+Nobody verifies that number: it stops a broken trainer, not a dishonest member. Later, a member that alone decays a trainable mask is an outlier. By norms it equals the case above.
+
+The estimate reads at most 16,384 values per tensor. One run each:
+
+| Checkpoint | Total norm | Trimmed norm | Seconds |
+|---|---|---|---|
+| distilgpt2, with its six masks of ones | 2,172 | 1,245 | 0.24 |
+| distilgpt2 without them | 1,253 | 1,243 | 0.19 |
+| SmolLM2-135M-Instruct | 2,113 | 2,113 | 0.69 |
+
+Values of up to 2 still count, because normalization gains are most of the norm of a small untrained model. So a 1,200 × 1,200 ALiBi bias raises 36 to 86.

@@ -15,12 +15,14 @@ import numpy as np
 from problems import PROBLEMS, RECORD_COUNT, create_problem, summarize_losses
 
 from bodega.aggregation.folding import UpdateAccumulator
+from bodega.codec.trimmed_norm import estimate_trimmed_norm
 from bodega.ledger.format_4_weights import Format4WeightRule
 from bodega.ledger.outlier_rule import OutlierRule
 from bodega.ledger.outliers import NormSamples, OutlierState, UpdateNorms
 from bodega.ledger.weight_rule import WeightRule
 from bodega.ledger.weighting import Weighting
 from bodega.protocol.ledger_messages import AcceptedUpdate
+from bodega.protocol.outliers import ModelNorms
 from bodega.protocol.tensors import describe_tensors
 
 SCENARIOS = {
@@ -118,7 +120,9 @@ class OutlierCheck:
     def __init__(self, problem):
         self.samples, weights = NormSamples(OutlierState()), problem.initial_weights
         model_norm = compute_norms(weights, problem.buffer_names)[0]
-        self.rule = OutlierRule(self.samples, describe_tensors(weights), model_norm)
+        parameters = [values for name, values in weights.items() if name not in problem.buffer_names]
+        norms = ModelNorms(model_norm, min(model_norm, estimate_trimmed_norm(parameters)))
+        self.rule = OutlierRule(self.samples, describe_tensors(weights), norms)
 
     def submit_norms(self, member, norms):
         """Return the limit that `norms` exceed, or None."""

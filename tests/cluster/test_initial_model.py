@@ -41,7 +41,7 @@ def test_metadata_of_the_shards_and_the_index_is_merged(tmp_path):
     write_shards(tmp_path, shards, {"total_size": 96, BUFFER_NAMES_KEY: ["c"]})
     model = load_initial_model(tmp_path)
     assert model.metadata == {BUFFER_NAMES_KEY: '["a","c"]', TRAINABLE_COUNT_KEY: "4"}
-    assert model.norm == 2
+    assert model.norms.total == 2
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,7 @@
 """The state machine and database of a `mean` run's ledger, without Raft."""
 
 import asyncio
+import math
 
 import msgspec
 import numpy as np
@@ -14,6 +15,7 @@ from bodega.ledger.state import LedgerState
 from bodega.ledger.update_decider import UpdateDecider
 from bodega.protocol.ledger_messages import ModelVersion
 from bodega.protocol.manifest import TensorSpec
+from bodega.protocol.outliers import ModelNorms
 from bodega.runtime.disk import Disk
 from tests.ledger.released_ledgers import ELEMENT_COUNT, MANIFEST
 
@@ -34,8 +36,10 @@ class Ledger:
         self.update_ids = {}
         self.start_leading()
 
-    def start_leading(self, schema=SCHEMA, model_norm=0.0):
-        self.decider = UpdateDecider(self.state, OutlierRule(self.state.updates.outliers, schema, model_norm))
+    def start_leading(self, schema=SCHEMA, model_norm=0.0, mask_norm=0.0):
+        norms = ModelNorms(math.hypot(model_norm, mask_norm), model_norm)
+        rule = OutlierRule(self.state.updates.outliers, schema, norms)
+        self.decider = UpdateDecider(self.state, lambda: rule)
 
     def apply_command(self, command):
         return self.state.apply_command(self.live.applied_index + 1, command)

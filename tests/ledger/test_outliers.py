@@ -76,6 +76,14 @@ def test_initial_model_limits_the_first_update_and_outweighs_trials(
         ledger.submit_update(member, norm=1e-9)
 
 
+@pytest.mark.parametrize(("model_norm", "expected_limits"), [(6, [64, 3, 0.12]), (0, [3000, 3000, 3e-8])])
+def test_mask_in_the_initial_model_raises_no_floor(ledger, model_norm, expected_limits):
+    ledger.start_leading({"weight": TensorSpec("F32", [10**6])}, model_norm, mask_norm=1e6)
+    for member, expected_limit in enumerate(expected_limits, 1):
+        ledger.submit_update(member, norm=1e-9)
+        assert ledger.submit_update(9, norm=9999.0).outlier.max_norm == pytest.approx(expected_limit)
+
+
 def test_diverging_member_does_not_raise_its_own_limit(ledger):
     verdicts = [ledger.submit_update(1, norm=norm) for norm in (10.0, 30.0, 90.0, 270.0)]
     assert [verdict.accepted for verdict in verdicts] == [True, True, True, False]

@@ -200,6 +200,7 @@ class Session:
         rebased_version: int = 0,
         metrics: dict[str, float] | None = None,
         learning_rate: float = 0.0,
+        trimmed_norm: float = 0.0,
     ) -> Verdict:
         """Upload `update`, which covers `offsets` (shard -> distinct offsets), and retry until a verdict."""
         claims = [
@@ -219,6 +220,7 @@ class Session:
             features=SUPPORTED_FEATURES,
             metrics=metrics,
             learning_rate=learning_rate,
+            trimmed_norm=trimmed_norm,
         )
         request.rebased_version = rebased_version
         verdict = await request_verdict(self._router, request, update, slack_seconds)

@@ -67,7 +67,7 @@ from bodega.protocol.run_settings import (
     get_initial_settings,
 )
 from bodega.protocol.topology import ProcessRole, Topology
-from bodega.protocol.versions import LATEST_CLUSTER_VERSION
+from bodega.protocol.versions import CLUSTER_VERSION_5, LATEST_CLUSTER_VERSION
 from bodega.raft.storage import bootstrap_replica
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.runtime.disk import Disk
@@ -122,7 +122,7 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
     if previous is not None:
         options = _inherit_options(options, previous.plan)
     tags, tag_key = _choose_tag_key(options, previous_run)
-    model_data, model_schema, model_metadata, model_norm = load_initial_model(options.model_path)
+    model_data, model_schema, model_metadata, model_norms = load_initial_model(options.model_path)
     is_key_shared = tags.scheme == TagScheme.SHARED_KEY
     topology, machines = plan_machines(
         options,
@@ -149,10 +149,13 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         model_metadata=model_metadata,
         work_unit=WorkUnit(options.work_unit or default_unit),
         initial_model_digest=hash_blob(model_data),
-        initial_model_norm=model_norm,
+        initial_model_norm=model_norms.total,
         has_fixed_buffers=aggregation == Aggregation.MEAN,
         initial_cluster_version=options.cluster_version,
     )
+    if options.cluster_version >= CLUSTER_VERSION_5 and model_norms.total:
+        fraction = model_norms.trimmed / model_norms.total
+        manifest = msgspec.structs.replace(manifest, trimmed_norm_fraction=fraction)
     manifest = replace_upload_encoding(manifest, upload_encoding)
     manifest = replace_download_option(manifest, download_encoding)
     plan = ClusterPlan(

@@ -13,7 +13,7 @@ from bodega.protocol.curves import Evaluation
 from bodega.protocol.errors import check_format_version
 from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.protocol.ledger_messages import ModelVersion
-from bodega.protocol.outliers import LimitKind, Outlier
+from bodega.protocol.outliers import LimitKind, ModelNorms, Outlier
 from bodega.protocol.run_settings import (
     RunSettings,
 )
@@ -178,6 +178,7 @@ class ClusterVersionCommand(msgspec.Struct, array_like=True, tag=21):
     version: int
     optional_buffer_names: tuple[str, ...] | None = None  # See RaiseClusterVersion.
     settings: RunSettings | None = None  # The manifest's, which no replica reads after this entry.
+    model_norms: ModelNorms | None = None  # See RaiseClusterVersion.
 
 
 class SettingsCommand(msgspec.Struct, array_like=True, tag=60):

@@ -479,13 +479,16 @@ class LedgerLeader:
     async def raise_cluster_version(self, peer: Peer, request: messages.RaiseClusterVersion) -> None:
         async with self._topology_lock:
             await self._leadership.confirm_leadership()  # Every proposed topology has then been applied.
-            if self._live.cluster_version >= request.version and request.optional_buffer_names is None:
+            is_active = self._live.cluster_version >= request.version
+            has_new_norms = request.model_norms not in (None, self._live.model_norms)
+            if is_active and request.optional_buffer_names is None and not has_new_norms:
                 return
             processes = self._live.get_topology(self._config.topology).processes.values()
-            if names := [process.name for process in processes if process not in request.pinned_processes]:
+            names = [process.name for process in processes if process not in request.pinned_processes]
+            if names and not is_active:
                 raise ConflictError(f"{', '.join(names)} joined during the finalization; repeat the command")
             command = commands.ClusterVersionCommand(
-                request.version, request.optional_buffer_names, settings=self._state.settings
+                request.version, request.optional_buffer_names, self._state.settings, request.model_norms
             )
             await self._ungated_leadership.propose_command(commands.encode_command(command))
 

@@ -14,7 +14,7 @@ from bodega.protocol.contributions import LostLease, MemberTotals
 from bodega.protocol.exclusions import ExclusionPolicies
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.ledger_messages import AcceptedUpdate, LedgerEvent, ModelVersion
-from bodega.protocol.outliers import Outlier
+from bodega.protocol.outliers import ModelNorms, Outlier
 from bodega.protocol.run_settings import (
     RunSettings,
 )
@@ -102,6 +102,7 @@ class LiveState(msgspec.Struct):
     enabled_features: tuple[str, ...] = ()  # See protocol/features.py.
     member_names: dict[int, str] = {}  # By member number. Never mutated.
     sample_learning_rates: dict[int, float] = {}  # Of `outliers.delta_samples`, where they are known.
+    model_norms: ModelNorms | None = None  # See RaiseClusterVersion.
 
     @property
     def cluster_version(self) -> int:

@@ -20,7 +20,7 @@ from bodega.ledger.outliers import (
     scale_norms,
 )
 from bodega.protocol.manifest import TensorSpec
-from bodega.protocol.outliers import LimitKind, NormLimits, Outlier
+from bodega.protocol.outliers import LimitKind, ModelNorms, NormLimits, Outlier
 from bodega.protocol.tensors import CONSTANT_INTEGER_SUFFIX, FLOAT_DTYPE_NAMES
 
 _DEFAULT_RATIO = NormLimits().max_ratio
@@ -54,8 +54,9 @@ _KNOWN_INTEGER_SUFFIXES = (_BATCH_COUNTER_SUFFIX, CONSTANT_INTEGER_SUFFIX)
 
 
 class OutlierRule(Format4OutlierRule):
-    def __init__(self, samples: NormSamples, schema: Mapping[str, TensorSpec], model_norm: float) -> None:
-        super().__init__(samples, sum(math.prod(spec.shape) for spec in schema.values()), model_norm)
+    def __init__(self, samples: NormSamples, schema: Mapping[str, TensorSpec], norms: ModelNorms) -> None:
+        """Floors follow `norms.trimmed`. Ceilings follow `norms.total`, as weight decay does."""
+        super().__init__(samples, sum(math.prod(spec.shape) for spec in schema.values()), norms.total)
         integer_names = [
             name for name, spec in schema.items() if spec.dtype not in {*FLOAT_DTYPE_NAMES, "BOOL"}
         ]
@@ -65,19 +66,34 @@ class OutlierRule(Format4OutlierRule):
         self._small_update_norm = (
             _SMALL_ADAPTER_UPDATE_RMS * self._norm_per_rms
             if is_adapter
-            else _SMALL_UPDATE_FRACTION * model_norm
+            else _SMALL_UPDATE_FRACTION * norms.trimmed
         )
-        self._is_near_zero = model_norm <= _MAX_ZERO_MODEL_RMS * self._norm_per_rms
-        self._model_limit = max(
+        self._trimmed_norm = norms.trimmed
+        self._model_limit = self._compute_model_limit(norms.total)
+        self._trimmed_model_limit = min(self._model_limit, self._compute_model_limit(norms.trimmed))
+
+    def _is_near_zero(self, model_norm: float) -> bool:
+        return model_norm <= _MAX_ZERO_MODEL_RMS * self._norm_per_rms
+
+    def _compute_model_limit(self, model_norm: float) -> float:
+        min_rms = _ZERO_MODEL_LIMIT_RMS if self._is_near_zero(model_norm) else _MIN_LIMIT_RMS
+        return max(
             _MAX_MODEL_RATIO * model_norm,
             min(_SMALL_MODEL_LIMIT_NORM, _SMALL_MODEL_LIMIT_RMS * self._norm_per_rms),
-            (_ZERO_MODEL_LIMIT_RMS if self._is_near_zero else _MIN_LIMIT_RMS) * self._norm_per_rms,
+            min_rms * self._norm_per_rms,
         )
 
     def find_rms_outlier(self, delta_norm: float) -> Outlier | None:
         """The operator's absolute limit holds for a whole rebased delta, not for its estimated part."""
         max_norm = self._samples.state.limits.max_rms * self._norm_per_rms
         return Outlier(False, delta_norm, max_norm, LimitKind.RMS) if delta_norm > max_norm else None
+
+    def find_first_outlier(self, trimmed_norm: float) -> Outlier | None:
+        """In the first update, only the member's `trimmed_norm` tells divergence from a mask's decay."""
+        state = self._samples.state
+        max_norm = state.limits.max_ratio * self._trimmed_model_limit / _DEFAULT_RATIO
+        is_outlier = state.largest_accepted is None and trimmed_norm > max_norm
+        return Outlier(False, trimmed_norm, max_norm, LimitKind.RATIO) if is_outlier else None
 
     def compute_rate_reference(
         self, member_number: int, sample: NormSample, learning_rate: float, sample_rates: Mapping[int, float]
@@ -117,12 +133,14 @@ class OutlierRule(Format4OutlierRule):
             return self._model_limit
         other_norm = float(scale_norms(deltas.copy_other_columns(member_number), sample).max(initial=0.0))
         # The others' samples include refused updates, which the largest accepted one bounds.
-        ceiling = max(self._model_limit, _MAX_EARLY_RATIO * min(other_norm, scale_norm(largest, sample)))
-        floor = max(_MIN_EARLY_MODEL_FRACTION * self._model_norm, self._small_update_norm)
-        if self._is_near_zero or deltas.count_others(member_number) < 2:  # The updates so far may be trials.
+        supported_norm = _MAX_EARLY_RATIO * min(other_norm, scale_norm(largest, sample))
+        floor = max(_MIN_EARLY_MODEL_FRACTION * self._trimmed_norm, self._small_update_norm)
+        may_be_trials = deltas.count_others(member_number) < 2
+        if may_be_trials or self._is_near_zero(self._trimmed_norm):
             floor = max(floor, _SMALL_MODEL_LIMIT_RMS * self._norm_per_rms)
         limit = _DEFAULT_RATIO * scale_norm(largest, sample, sample.max_token_scaling)
-        return min(max(limit, floor), ceiling)
+        floor = min(floor, max(self._trimmed_model_limit, supported_norm))
+        return min(max(limit, floor), max(self._model_limit, supported_norm))
 
     def _compute_buffer_reference(self, member_number: int, sample: NormSample) -> float:
         """One or two samples may be of trials, whose running statistics have hardly left their start."""

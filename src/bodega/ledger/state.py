@@ -152,6 +152,7 @@ class LedgerState:
                 return self._change_settings(command)
             case ClusterVersionCommand():
                 self.live.settings = self.live.settings or command.settings
+                self.live.model_norms = command.model_norms or self.live.model_norms
                 if command.optional_buffer_names is not None:
                     self.live.optional_buffer_names = command.optional_buffer_names
                 self.updates.set_rule_version(max(self.live.rule_version, command.version))

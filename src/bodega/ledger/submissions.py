@@ -4,6 +4,7 @@ An entry is proposed in the same step of the event loop in which its receipts we
 Like the state machine, the methods return a final refusal instead of raising it.
 """
 
+import functools
 from collections.abc import Awaitable
 
 from bodega.ledger import commands
@@ -27,6 +28,7 @@ from bodega.protocol.ledger_messages import (
     Verdict,
 )
 from bodega.protocol.manifest import Aggregation
+from bodega.protocol.outliers import ModelNorms
 from bodega.protocol.store_messages import BlobKey
 from bodega.protocol.topology import Topology
 from bodega.protocol.versions import CLUSTER_VERSION_5
@@ -44,9 +46,11 @@ class Submissions:
         self._state = state
         self._leadership = leadership
         self._features = features
-        manifest = context.config.manifest
-        rule = OutlierRule(state.updates.outliers, context.config.model_schema, manifest.initial_model_norm)
-        self._decider = UpdateDecider(state, rule)
+        manifest, schema = context.config.manifest, context.config.model_schema
+        total_norm = manifest.initial_model_norm
+        manifest_norms = ModelNorms(total_norm, manifest.trimmed_norm_fraction * total_norm)
+        create_rule = functools.cache(functools.partial(OutlierRule, state.updates.outliers, schema))
+        self._decider = UpdateDecider(state, lambda: create_rule(state.live.model_norms or manifest_norms))
 
     def find_rebase_version(self, member_number: int, request: GetRebaseVersion) -> ModelVersion | None:
         return self._decider.find_rebase_version(member_number, request) if self._logs_decisions() else None
@@ -99,7 +103,7 @@ class Submissions:
             return self._leadership.propose_command(commands.encode_command(command))
         log_index = self._leadership.next_index
         command = self._decider.decide_update(
-            command, log_index, request.rebased_version, request.learning_rate
+            command, log_index, request.rebased_version, request.learning_rate, request.trimmed_norm
         )
         try:
             return self._leadership.propose_command(commands.encode_command(command))

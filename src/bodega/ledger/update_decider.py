@@ -5,6 +5,8 @@ rule works on a *projection*: a copy of the replicated Weighting plus the decisi
 rebuilt whenever the applied index has changed, so the leader has no state that its successor would lack.
 """
 
+from collections.abc import Callable
+
 import msgspec
 
 from bodega.ledger.commands import AcceptCommand, DecidedAcceptCommand
@@ -25,15 +27,21 @@ class _Projection(msgspec.Struct):
 
 
 class UpdateDecider:
-    def __init__(self, state: LedgerState, outlier_rule: OutlierRule) -> None:
+    def __init__(self, state: LedgerState, get_outlier_rule: Callable[[], OutlierRule]) -> None:
+        """The outlier rule changes within a term if finalization logs the model's norms."""
         self._state = state
-        self._outlier_rule = outlier_rule
+        self._get_outlier_rule = get_outlier_rule
         # The log index and the command of each proposal, by session id and update id, in log order.
         self._proposals: dict[tuple[int, str], tuple[int, DecidedAcceptCommand]] = {}
         self._projection: _Projection | None = None
 
     def decide_update(
-        self, command: AcceptCommand, log_index: int, rebased_version: int = 0, learning_rate: float = 0.0
+        self,
+        command: AcceptCommand,
+        log_index: int,
+        rebased_version: int = 0,
+        learning_rate: float = 0.0,
+        trimmed_norm: float = 0.0,
     ) -> AcceptCommand:
         """Return the entry for `log_index`. Propose it without suspending, or call `cancel_proposal`."""
         state, key = self._state, (command.session_id, command.update_id)
@@ -53,14 +61,16 @@ class UpdateDecider:
         rule, base = WeightRule(projection.weighting), state.updates.find_last_update(command.base_version)
         decided.sample_norm = rule.estimate_own_norm(update, base)
         norms = msgspec.structs.replace(get_update_norms(command), norm=decided.sample_norm)
-        decided.outlier = self._outlier_rule.find_outlier(command.member_number, norms)
+        outlier_rule = self._get_outlier_rule()
+        decided.outlier = outlier_rule.find_outlier(command.member_number, norms)
         decided.sample_learning_rate = learning_rate = limit_stated_rate(state.live, learning_rate)
         if decided.outlier and learning_rate:
-            reference = self._outlier_rule.compute_rate_reference(
+            reference = outlier_rule.compute_rate_reference(
                 command.member_number, norms.deltas, learning_rate, state.live.sample_learning_rates
             )
-            decided.outlier = self._outlier_rule.find_outlier(command.member_number, norms, reference)
-        decided.outlier = decided.outlier or self._outlier_rule.find_rms_outlier(command.norm)
+            decided.outlier = outlier_rule.find_outlier(command.member_number, norms, reference)
+        decided.outlier = decided.outlier or outlier_rule.find_rms_outlier(command.norm)
+        decided.outlier = decided.outlier or outlier_rule.find_first_outlier(trimmed_norm)
         if decided.outlier is None:
             decided.weight, _ = rule.add_update(update, base)
             projection.update_count += 1

@@ -23,7 +23,7 @@ from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.protocol.features import FeatureName, FeatureNames, ReleaseName
 from bodega.protocol.history import START_MARK, HistoryMark
 from bodega.protocol.identity import Role
-from bodega.protocol.outliers import Limit, LimitKind, NormLimits, Outlier
+from bodega.protocol.outliers import Limit, LimitKind, ModelNorms, NormLimits, Outlier
 from bodega.protocol.request import (
     EVERYONE,
     MEMBERS,
@@ -179,6 +179,8 @@ class AcceptUpdate(LedgerRequest[Verdict]):
     features: FeatureNames = ()  # Checked as by OpenSession, unless the update already has a verdict.
     metrics: Any = None  # See `curves.read_loss`. It has no type, so that no value makes the request invalid.
     learning_rate: float = 0.0  # Of the task's Directive, or 0 if it had none. It scales the outlier limit.
+    # Of the float deltas of the weights with a magnitude of up to 2, or 0 if unknown.
+    trimmed_norm: float = 0.0
 
 
 class AcceptMemberUpdate(LedgerRequest[Verdict]):
@@ -551,6 +553,7 @@ class RaiseClusterVersion(LedgerRequest[None]):
     # Only for a run whose initial model does not declare all buffers: the further tensors that an update may
     # list as buffers. None keeps the current set, which at first is every tensor.
     optional_buffer_names: tuple[str, ...] | None = None
+    model_norms: ModelNorms | None = None  # They replace the manifest's. None keeps the current ones.
 
 
 class EnableFeature(LedgerRequest[None]):

@@ -106,3 +106,5 @@ class RunManifest(msgspec.Struct, frozen=True):
     required_features: tuple[str, ...] = ()  # See features.py. The ledger has those that were enabled later.
     # Replaces `upload_encoding` once the run requires `rotated-uploads`; see `get_upload_encoding`.
     rotated_upload_encoding: Encoding = Encoding.ROTATED2
+    # `ModelNorms.trimmed` over `initial_model_norm`. For a run of an earlier release, finalization logs both.
+    trimmed_norm_fraction: float = 1.0

@@ -16,6 +16,13 @@ class NormLimits(msgspec.Struct, frozen=True):
     max_buffer_rms: Limit = 1e12  # Buffers are values, and a variance is a square.
 
 
+class ModelNorms(msgspec.Struct, frozen=True):
+    """Of the initial model's floating-point tensors, without the buffers."""
+
+    total: Annotated[float, msgspec.Meta(ge=0)]
+    trimmed: Annotated[float, msgspec.Meta(ge=0)]  # Without huge values and masks; at most `total`.
+
+
 class LimitKind(enum.StrEnum):
     RATIO = "max_ratio"
     RMS = "max_rms"

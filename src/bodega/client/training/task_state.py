@@ -23,6 +23,7 @@ from bodega.client.training.step_counter import count_process_steps
 from bodega.client.training.time_limit import TimeLimit
 from bodega.client.training.update_encoding import WeightChange, encode_change
 from bodega.client.training.work import create_outlier_error, round_work
+from bodega.codec.trimmed_norm import compute_trimmed_update_norm
 from bodega.protocol.buffers import BlobData
 from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import GetRebaseVersion, Rejection, Verdict
@@ -36,6 +37,7 @@ _READ_GROWTH_FACTOR = 32
 _DEMAND_GROWTH_FACTOR = 2
 _SLACK_FRACTION = 0.1  # Of the duration of a task, for its submission.
 _MIN_SLACK_TASK_SECONDS = 2.0
+_MAX_TRIMMED_NORM_FRACTION = 0.5  # From this fraction, an update's total norm limits it nearly as well.
 _EXPIRED_VERDICT = Verdict(accepted=False, rejection=Rejection.SESSION_EXPIRED)
 
 
@@ -346,6 +348,9 @@ class TaskState:
         update = await run_in_thread(encode_change, change, model, self.manifest)
         self._is_encoded = True
         engine.changed.notify_waiters()
+        trimmed_norm = 0.0
+        if model.version == 0 and self.manifest.trimmed_norm_fraction < _MAX_TRIMMED_NORM_FRACTION:
+            trimmed_norm = await run_in_thread(compute_trimmed_update_norm, update, model.tensors)
         update, rebased_version = await self._rebase_update(update, model)
         verdict = _EXPIRED_VERDICT
         while verdict.rejection == Rejection.SESSION_EXPIRED:
@@ -353,7 +358,7 @@ class TaskState:
             if self._claims.is_lost or not self.records.is_acceptable():
                 break
             verdict = await self._request_verdict(
-                model.version, rebased_version, update, self._compute_slack(change)
+                model.version, rebased_version, update, trimmed_norm, self._compute_slack(change)
             )
         return verdict
 
@@ -368,7 +373,12 @@ class TaskState:
         return update, 0
 
     async def _request_verdict(
-        self, base_version: int, rebased_version: int, update: BlobData, slack_seconds: float
+        self,
+        base_version: int,
+        rebased_version: int,
+        update: BlobData,
+        trimmed_norm: float,
+        slack_seconds: float,
     ) -> Verdict:
         engine, trained = self._engine, self.records.split_entries().trained
         offsets = {shard: entries["offset"] for shard, entries in split_by_shard(trained, engine.shard_count)}
@@ -386,6 +396,7 @@ class TaskState:
                     rebased_version,
                     self.records.metrics.encode_metrics() if engine.settings.report_metrics else None,
                     self.records.learning_rate or 0.0,
+                    trimmed_norm,
                 )
         except BodegaError as error:
             if isinstance(error, AccessDeniedError) or not isinstance(error, InputError):

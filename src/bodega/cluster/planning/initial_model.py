@@ -15,6 +15,7 @@ from bodega.client.models.model_files import (
     map_file,
     read_model_type,
 )
+from bodega.codec.trimmed_norm import estimate_trimmed_norm
 from bodega.protocol.buffers import BufferList
 from bodega.protocol.errors import InputError
 from bodega.protocol.limits import MAX_MODEL_BYTES
@@ -27,6 +28,7 @@ from bodega.protocol.model_metadata import (
     list_buffer_names,
     mark_buffers,
 )
+from bodega.protocol.outliers import ModelNorms
 from bodega.protocol.tensors import (
     Tensors,
     describe_tensors,
@@ -41,6 +43,7 @@ logger = logging.getLogger(__name__)
 
 _INDEX_SUFFIX = ".safetensors.index.json"
 _MAX_INDEX_BYTES = 64 * 2**20
+_MIN_TRIMMED_WEIGHT_COUNT = 4096  # In a regression, one large intercept may show the scale of all weights.
 _match_shard_name = re.compile(r".*-\d{5}-of-(?!00001)\d{5}\.safetensors").fullmatch
 _CHECKPOINT_REMEDY = (
     "Load the model as the members will, write it with bodega.integrations.pytorch.save_initial_model, and "
@@ -53,7 +56,7 @@ class InitialModel(NamedTuple):
     data: BufferList  # One safetensors file, which maps the operator's files.
     schema: dict[str, TensorSpec]
     metadata: dict[str, str]  # For the manifest.
-    norm: float  # Of the floating-point tensors, without the buffers.
+    norms: ModelNorms
 
 
 class _ShardIndex(msgspec.Struct):
@@ -73,12 +76,22 @@ def load_initial_model(path: Path | None) -> InitialModel:
         schema, buffer_names = describe_tensors(tensors), list_buffer_names(tensors, metadata)
         if unknown_names := [name for name in buffer_names if name not in schema]:
             raise InputError(f"{BUFFER_NAMES_KEY} has {unknown_names[0]!r}, which is not one of its tensors")
-        norm, _ = validate_update(mark_buffers(schema, metadata), view_update(tensors, b"", buffer_names))
+        norms = compute_model_norms(tensors, metadata)
     except msgspec.DecodeError as error:
         raise InputError(f"{BUFFER_NAMES_KEY} of {path} must be a JSON array of names: {error}") from error
     except (OSError, InputError) as error:
         raise InputError(f"cannot use {path} as the model: {error}") from error
-    return InitialModel(view_file(tensors), schema, metadata, norm)
+    return InitialModel(view_file(tensors), schema, metadata, norms)
+
+
+def compute_model_norms(tensors: Tensors, metadata: dict[str, str]) -> ModelNorms:
+    """Raise InputError if a value is not finite."""
+    schema = mark_buffers(describe_tensors(tensors), metadata)
+    total_norm, _ = validate_update(schema, view_update(tensors, b"", list_buffer_names(tensors, metadata)))
+    weights = [tensors[name] for name in sorted(schema) if schema[name].is_buffer is False]
+    if sum(tensor.size for tensor in weights) < _MIN_TRIMMED_WEIGHT_COUNT:
+        return ModelNorms(total_norm, total_norm)
+    return ModelNorms(total_norm, min(total_norm, estimate_trimmed_norm(weights)))
 
 
 def _read_model(path: Path) -> tuple[Tensors, dict[str, str]]:
