@@ -8,6 +8,7 @@ import pytest
 from bodega.client.fake_trainer import FAKE_TENSOR_LENGTH, FAKE_TENSOR_NAME
 from bodega.client.models.model_copy import Model, fetch_model
 from bodega.client.training.rebase import rebase_update
+from bodega.client.training.update_encoding import WeightChange, encode_change
 from bodega.codec.deltas import decode_delta, encode_delta
 from bodega.ledger.submissions import Submissions
 from bodega.protocol.encodings import MIN_ENCODED_ELEMENTS
@@ -84,6 +85,19 @@ def test_tensor_with_an_additive_mask_stays_exact_in_a_rotated_update():
     delta = -1e-4 * base.tensors["bias"]
     data = bytes(rebase_update(view_update({"bias": delta}, b"", (), b"seed"), base, base, MANIFEST))
     np.testing.assert_array_equal(view_tensors(data)["bias"], delta)
+
+
+@pytest.mark.parametrize("encoding", [Encoding.INT4, Encoding.INT8])
+def test_tensor_with_an_additive_mask_is_exact_in_an_integer_update_and_its_rebase(encoding):
+    weight = np.full((64, 64), 0.5, np.float32)
+    base = create_model(bias=np.where(np.tri(64), weight, -1e4), weight=weight)
+    manifest = msgspec.structs.replace(MANIFEST, upload_encoding=encoding)
+    delta = {name: -1e-4 * values for name, values in base.tensors.items()}
+    update = encode_change(WeightChange(delta, None, may_change=False), base, manifest)
+    for data in (update, rebase_update(update, base, base, manifest)):
+        tensors = view_tensors(bytes(data))
+        assert tensors["bias"].tobytes() == delta["bias"].tobytes()
+        assert tensors["weight"].nbytes < weight.nbytes / 3
 
 
 def test_noise_of_difference_downloads_does_not_change_a_frozen_weight():

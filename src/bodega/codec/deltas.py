@@ -22,7 +22,7 @@ _MIN_LARGE_WEIGHT = 64.0
 
 
 def has_large_outliers(weights: NDArray[Any]) -> bool:
-    """Return whether a rotated delta of `weights` could corrupt small ones, as beside an additive mask."""
+    """Return whether a quantized delta of `weights` could corrupt small ones, as beside an additive mask."""
     return bool(find_wide_blocks(weights, min_magnitude=_MIN_LARGE_WEIGHT).any())
 
 

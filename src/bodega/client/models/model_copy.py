@@ -56,7 +56,7 @@ class Model:
         return view_tensors(self.data, self._header)
 
     @functools.cached_property
-    def rotatable_schema(self) -> dict[str, TensorSpec]:
+    def quantizable_schema(self) -> dict[str, TensorSpec]:
         """`schema` without the tensors whose deltas must be exact. The first access reads all weights."""
         return {
             name: spec

@@ -50,6 +50,6 @@ def rebase_update(update: BlobData, base: Model, newest: Model, manifest: RunMan
             has_progress &= values != 0
         values -= np.subtract(new, old, out=np.zeros_like(values), where=has_progress, dtype=values.dtype)
         values = values.astype(get_dtype(spec.dtype), copy=False)
-        is_exact = old_seed and name not in base.rotatable_schema
+        is_exact = encoding not in (Encoding.EXACT, Encoding.BF16) and name not in base.quantizable_schema
         tensors[name] = values if is_exact else encode_delta(name, values, spec, encoding, seed)
     return view_update(tensors, salt, buffer_names, seed if old_seed else b"")

@@ -75,7 +75,7 @@ def choose_bit_counts(model: Model, manifest: RunManifest, encoding: Encoding) -
     """Return the bits per value of each tensor whose delta from `model` is uploaded as rotated blocks."""
     if encoding not in ROTATED_BIT_COUNTS:  # Avoids reading the weights and loading Numba.
         return {}
-    return find_rotated_bit_counts(model.rotatable_schema, manifest, encoding)
+    return find_rotated_bit_counts(model.quantizable_schema, manifest, encoding)
 
 
 def check_not_weights(delta: Delta, model: Model, manifest: RunManifest) -> None:
@@ -153,9 +153,10 @@ def encode_change(change: WeightChange, model: Model, manifest: RunManifest) -> 
             delta = {**delta, **replaced}
             update = view_update(delta, salt, names, seed)
     if encoding not in (Encoding.EXACT, *ROTATED_BIT_COUNTS):
+        schema = model.schema if encoding == Encoding.BF16 else model.quantizable_schema
         encoded = {
             name: encode_delta(name, delta[name], spec, encoding, salt)
-            for name, spec in model.schema.items()
+            for name, spec in schema.items()
             if name not in names
         }
         update = view_update({**delta, **encoded}, salt, names)
