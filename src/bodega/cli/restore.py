@@ -101,7 +101,9 @@ def restore_backup(
         machines_file = read_config_file(machines_path, MachinesFile)
         arguments |= {"machines": machines_file.machines, "settings": machines_file.settings}
     options = RestoreOptions(**arguments)
-    cluster, point, is_old_cluster_serving, steering = restore_cluster(repository, directory, options)
+    cluster, point, is_old_cluster_serving, steering, reverted_options = restore_cluster(
+        repository, directory, options
+    )
     plan = cluster.read_config().plan
     print_progress(
         f"Restored {point.describe_cut()} into {cluster.path}, as run {plan.manifest.run_id} with "
@@ -111,6 +113,9 @@ def restore_backup(
         print_progress(f"Its schedule has the points {steering.schedule.points}; see `bodega schedule`.")
     if steering and steering.is_paused:
         print_progress("It is paused until `bodega resume`.")
+    if reverted_options:
+        heading = "It reverts these later changes. To keep one, repeat it before the members refresh:"
+        print_progress("\n  ".join([heading, *reverted_options]))
     if is_old_cluster_serving and not options.is_trial:
         print_progress("The old cluster still serves. Stop it: this run gets none of its further changes.")
     if options.tag_manifest_path:

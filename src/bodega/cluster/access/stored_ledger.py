@@ -1,4 +1,4 @@
-"""Reads the members, operators, revocations, schedule and pause from the ledger's stopped replicas."""
+"""Reads the members, operators, revocations, steering and run options from the ledger's stopped replicas."""
 
 import logging
 import sqlite3
@@ -8,6 +8,7 @@ from msgspec.structs import asdict, replace
 
 from bodega.cluster.access.roster import Roster
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.run_options import RunOptions, get_command_options, get_state_options
 from bodega.ledger import commands
 from bodega.node.layout import get_group_directory
 from bodega.node.stopped_replica import iter_entries, open_database_copy
@@ -26,6 +27,7 @@ logger = logging.getLogger(__name__)
 class StoredLedger(NamedTuple):
     roster: Roster
     steering: Steering
+    options: RunOptions
     last_entry: tuple[int, int] | None  # Its term and index. None if the replica is damaged or incomplete.
 
 
@@ -45,12 +47,14 @@ async def _read_replica(directory: ReplicaDirectory) -> StoredLedger:
     """
     names: dict[int, str] = {}
     revocation_ids: list[int] = []
+    options: RunOptions = {}
     access, steering, applied_index, last_entry = AccessRecords(), Steering(), 0, None
     try:
         with open_database_copy(directory.state_path) as database:
             if live := await database.load_live_state():
                 names, access = live.member_names, live.access_records
                 steering, applied_index = live.steering or steering, live.applied_index
+                options = get_state_options(live)
                 revocation_ids += live.control.revoked_members if live.control else []
         if not (directory.log_path / METADATA_NAME).exists():
             raise CorruptionError("the log is missing")
@@ -60,6 +64,8 @@ async def _read_replica(directory: ReplicaDirectory) -> StoredLedger:
             command = None if entry.command is None else commands.decode_command(entry.command)
             if isinstance(command, commands.LoggedCommand):
                 command = commands.decode_command(command.command)
+            if index > applied_index:
+                options |= get_command_options(command)
             match command:
                 case commands.MemberNamesCommand():
                     names |= command.names
@@ -77,4 +83,4 @@ async def _read_replica(directory: ReplicaDirectory) -> StoredLedger:
     except (OSError, BodegaError, sqlite3.Error) as error:
         logger.warning("cannot read all members and operators from %s: %s", directory.path, error)
     roster = Roster(members=[], access=access).merge_members(names, revocation_ids)
-    return StoredLedger(roster, steering, last_entry)
+    return StoredLedger(roster, steering, options, last_entry)

@@ -3,6 +3,7 @@
 import contextlib
 import socket
 from collections.abc import AsyncIterator
+from typing import NamedTuple
 
 import msgspec
 
@@ -18,6 +19,7 @@ from bodega.cluster.backup.restore_point import RestorePoint
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.history_check import describe_stale_ledger
 from bodega.cluster.planning.plan import OPERATOR
+from bodega.cluster.run_options import RunOptions, fetch_options
 from bodega.protocol.access_messages import Change
 from bodega.protocol.backup_messages import BackupRecord, ChangeBackupRecord
 from bodega.protocol.identity import Role
@@ -27,6 +29,11 @@ from bodega.protocol.steering_messages import GetSteering
 from bodega.transport.certificates import CertificateAuthority, issue_identity
 from bodega.transport.router import Router
 from bodega.transport.tls import create_runtime, split_address
+
+
+class RunControls(NamedTuple):
+    steering: Steering
+    options: RunOptions
 
 
 def has_successor(cluster: ClusterDirectory) -> bool:
@@ -55,28 +62,31 @@ async def fetch_old_changes(point: RestorePoint, authority: CertificateAuthority
     return ()
 
 
-async def fetch_old_steering(point: RestorePoint, authority: CertificateAuthority) -> Steering | None:
-    """Return the schedule and pause of the run that wrote `point`, or None if its ledger does not answer."""
+async def fetch_old_controls(point: RestorePoint, authority: CertificateAuthority) -> RunControls | None:
+    """Ask the ledger of the run that wrote `point`. Return None if it does not answer."""
     async with connect_to_old_run(point, authority) as router:
-        return await _fetch_steering(router)
+        return await _fetch_controls(router)
     return None
 
 
-async def collect_steering(cluster: ClusterDirectory) -> Steering | None:
+async def collect_controls(cluster: ClusterDirectory) -> RunControls | None:
     """Ask the ledger of `cluster`, or else read its most recent intact replica."""
     with contextlib.suppress(*LEDGER_UNAVAILABLE_ERRORS):
         cluster.check_started()
         async with cluster.connect_as_operator() as router:
-            return await _fetch_steering(router)
+            return await _fetch_controls(router)
     values = {
-        item.last_entry: item.steering for item in await read_stored_ledgers(cluster) if item.last_entry
+        item.last_entry: RunControls(item.steering, item.options)
+        for item in await read_stored_ledgers(cluster)
+        if item.last_entry
     }
     return values[max(values)] if values else None
 
 
-async def _fetch_steering(router: Router) -> Steering:
+async def _fetch_controls(router: Router) -> RunControls:
+    options = await fetch_options(router)
     report = await router.call_leader(GetSteering(), LEDGER_TIMEOUT_SECONDS)
-    return Steering(report.schedule, report.is_paused)
+    return RunControls(Steering(report.schedule, report.is_paused), options)
 
 
 async def report_restored_run(point: RestorePoint, authority: CertificateAuthority, run_id: str) -> None:

@@ -19,11 +19,11 @@ from bodega.cluster.access.roster import Roster
 from bodega.cluster.access.tag_keys import TagKeyFile, TagManifestFile
 from bodega.cluster.backup.authority import AuthorityFile, read_authority_file
 from bodega.cluster.backup.members import (
-    collect_steering,
+    collect_controls,
     connect_to_old_run,
     fetch_old_changes,
+    fetch_old_controls,
     fetch_old_roster,
-    fetch_old_steering,
     has_successor,
     report_restored_run,
 )
@@ -38,6 +38,7 @@ from bodega.cluster.exclusions.snapshot import merge_exclusions
 from bodega.cluster.initialize import ClusterOptions
 from bodega.cluster.planning.machines import Machine
 from bodega.cluster.planning.plan import OPERATOR, ClusterPlan
+from bodega.cluster.run_options import get_state_options, list_reverted_options
 from bodega.ledger.change_log import append_change
 from bodega.ledger.live_state import LiveState
 from bodega.protocol.access_messages import Change
@@ -79,6 +80,7 @@ class RestoreResult(NamedTuple):
     point: RestorePoint
     is_old_cluster_serving: bool
     steering: Steering | None
+    reverted_options: list[str]  # The commands that set them again.
 
 
 def restore_cluster(
@@ -105,13 +107,18 @@ def restore_cluster(
     roster = _merge_rosters(newest, old_roster, restored_run_ids, options)
     previous_run = ClusterDirectory(options.previous_run_path) if options.previous_run_path else None
     changes = asyncio.run(fetch_old_changes(newest, authority_file.authority)) if old_roster else ()
-    newest_state, steering = _read_newest_state(repository, newest, state), None
+    newest_state, steering, reverted_options = _read_newest_state(repository, newest, state), None, []
     if state.cluster_version >= CLUSTER_VERSION_5:  # An earlier schedule may be what damaged the model.
+        controls = None
         if previous_run and previous_run.read_config().plan.manifest.run_id not in newest.superseded_run_ids:
-            steering = asyncio.run(collect_steering(previous_run))
-        if steering is None and old_roster:
-            steering = asyncio.run(fetch_old_steering(newest, authority_file.authority))
-        steering = steering or newest_state.steering or Steering()
+            controls = asyncio.run(collect_controls(previous_run))
+        if controls is None and old_roster:
+            controls = asyncio.run(fetch_old_controls(newest, authority_file.authority))
+        steering, newest_options = controls or (
+            newest_state.steering or Steering(),
+            get_state_options(newest_state),
+        )
+        reverted_options = list_reverted_options(get_state_options(state), newest_options)
     details = f"point_number={point.number} run_id={config.plan.manifest.run_id}"
     changes = append_change(  # Like the revocations, the change log is never rolled back.
         changes or newest_state.changes,
@@ -152,7 +159,7 @@ def restore_cluster(
             )
         if old_roster is not None:
             asyncio.run(report_restored_run(newest, authority_file.authority, run_id))
-    return RestoreResult(cluster, point, old_roster is not None, steering)
+    return RestoreResult(cluster, point, old_roster is not None, steering, reverted_options)
 
 
 def _read_newest_state(repository: BackupRepository, newest: RestorePoint, state: LiveState) -> LiveState:
