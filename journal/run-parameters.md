@@ -143,9 +143,10 @@ the hosts whose latest handshake had version 4, while they are a minority. `stat
 
 ## What remains of K268
 
-- The edited host still leads if 0.4.0 has the majority, if no upgraded host can win an election, or if a stopping leader has no other successor. Upgraded followers then exit, and name the leader as a possible cause.
+- Beside an upgraded majority, the edited host still leads if no upgraded host can win an election, or if a stopping leader has no other successor. Upgraded followers then exit, and name the leader as a possible cause.
 - A host learns of the upgraded majority at its next poll, about 2 s later. Until then it acts as one of a minority.
 - All servers are stopped, every file is edited, and the edit changes no event that a shard or a later entry confirms. A node below `cluster.toml` refuses it if `gateway-parameters` differs. Nodes on other machines cannot read that file, and accept it.
+  Finalization replaces an edited `initial_model_norm` with that of the initial model. An aggregator could refuse it earlier, but the registries may have recorded it by then, and would refuse the revert.
 
 ## Edits that no program can refuse
 
@@ -160,6 +161,27 @@ Claim: while a majority of the ledger's voters runs 0.4.0, no program on the oth
 
 C could only act beforehand, by removing A or B from the voters, or by writing an entry that 0.4.0 cannot replay. The first leaves a ledger that does not survive the loss of one server; the second ends the rolling upgrade and the way back.
 Neither helps during C's first stop, before the new release has run at all.
+
+A second review tried to refute the claim. The last sentence has a gap: step 1 of the upgrade runs the new `status` before C stops, so a program could act earlier than it says.
+
+| Attempt | Why it fails |
+|---|---|
+| `status` protects the files, or leaves a process that watches the gateways. | It has no access to the servers' files. A watcher may be partitioned like C, and learns of the edit only after A runs. |
+| `status` or C logs the values, or forces a checkpoint. | 0.4.0 takes the lease from its file after a checkpoint too, and every later tick uses it. An entry that fails under another lease would not be replayed after the next checkpoint. |
+| C wins every election, or disrupts A's with higher terms. | That needs messages, which may be lost. It shortens the exposure and guarantees nothing. |
+| Add upgraded voters first, so that they are the majority. | 0.4.0 has the majority until that change commits, and the edit may precede it. |
+| Upgraded members and gateways compare each lease with the manifest. | Members and gateways of 0.4.0 must keep working. The replay drops updates before any request. |
+| Require a stop of all servers. | The new release cannot stop A and B, or keep them from starting again. |
+| C repairs the state from the log when it returns. | By then A may have accepted a dropped update's records again, from another member. Both verdicts were delivered, so no state honors both and trains each record once. |
+
+I ran the execution with three servers, a member and the commands of real 0.4.0, once per value. The member paused for 8 s under a lease of 30 s and finished. Then C stopped, and A restarted.
+
+| A's lease at the restart | Accepted updates before | 15 s later |
+|---|---|---|
+| 30 s | 300 | 300 |
+| 3 s | 300 | 31 |
+
+No process of a later release served in it, so none can prevent it. The claim survived, and the case is now in the fault model.
 
 ### An election that only 0.4.0 can win
 

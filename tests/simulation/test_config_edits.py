@@ -334,15 +334,17 @@ def test_an_edited_replica_that_is_elected_grants_no_wrong_lease():
 
 
 @pytest.mark.parametrize(
-    ("earlier_indexes", "kills_leader"),
+    ("earlier_indexes", "kills_leader", "has_stale_follower"),
     [
-        ([0], False),  # The preferred leader.
-        ([0], True),
-        ([2], False),
-        pytest.param([0, 1], False, marks=pytest.mark.xfail(strict=True, reason="K268: 0.4.0 is a majority")),
+        ([0], False, False),  # The preferred leader.
+        ([0], True, False),
+        ([2], False, False),
+        pytest.param([0], False, True, marks=pytest.mark.xfail(strict=True, reason="K268: only it can win")),
     ],
 )
-def test_an_edited_host_of_the_previous_release_does_not_lead(earlier_indexes, kills_leader, monkeypatch):
+def test_an_edited_host_of_the_previous_release_does_not_lead(
+    earlier_indexes, kills_leader, has_stale_follower, monkeypatch
+):
     earlier_names = set()
 
     class MixedParameterCheck(ParameterCheck):
@@ -378,6 +380,17 @@ def test_an_edited_host_of_the_previous_release_does_not_lead(earlier_indexes, k
             (leader := cluster.find_leader(LEDGER_GROUP)).kill()
             await asyncio.sleep(20)
             assert cluster.find_leader(LEDGER_GROUP) in upgraded
+            leader.start()
+        if has_stale_follower:
+            leader = cluster.find_leader(LEDGER_GROUP)
+            [follower] = (host for host in upgraded if host is not leader)
+            follower.kill()
+            start_client(cluster, create_texts("unreplicated", 1))
+            await asyncio.sleep(5)
+            leader.kill()
+            follower.start()
+            await asyncio.sleep(20)
+            assert cluster.find_leader(LEDGER_GROUP) not in earlier
             leader.start()
         start_load(cluster, seconds=2)
         await asyncio.sleep(5)
