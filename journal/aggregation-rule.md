@@ -93,4 +93,4 @@ timeline entry, which only this release writes. Updates that were pending then a
   tasks old. With downloads of 15 s they were 2 to 3 tasks old: the prefetch lead was capped at the task's duration, so every download counted as
   late and the cached version was reused. At 2.5 tasks, text ends 0.20 behind after 4 rounds, and least squares at 0.091 instead of 0.019.
   The cap is removed. The age is now 1.0, and that trainer idles for a third of the time. A prefetch that is unexpectedly late is still skipped once.
-- DiLoCo is 0.03 to 0.08 ahead on text. Its momentum of 0.9 needs a barrier.
+- DiLoCo is 0.03 to 0.08 ahead on text. Its momentum of 0.9 needs a barrier, we thought; release 0.5.0 [uses it without one](outer-step.md).
