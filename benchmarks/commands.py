@@ -26,7 +26,8 @@ with bodega.Client(credentials=sys.argv[1], source=[sys.argv[2]]) as client:
         weights = task.load_model()
         for batch in task.iter_batches(batch_size=32):
             batch.texts
-        assert task.submit(weights).accepted
+        deltas = {name: (tensor / 1024).astype(tensor.dtype) for name, tensor in weights.items()}
+        assert task.submit(deltas).accepted
 """
 
 

@@ -27,6 +27,7 @@ from bodega.cluster.launcher import launch_cluster, stop_cluster
 from bodega.cluster.model import fetch_model
 
 PADDING = "The quick brown fox jumps over the lazy dog. " * 11
+DELTA_PER_RECORD = 2.0**-20  # Keeps an update below the norm limit of a `mean` run.
 
 
 def run_proxy(listener, round_trip_seconds):
@@ -77,7 +78,7 @@ def train_member(options):
             delta = np.zeros_like(time_call("load_model", task.load_model)["count"])
             record_count = sum(len(batch.texts) for batch in task.iter_batches(options.batch_size))
             time.sleep(record_count * options.seconds_per_record)
-            delta[0] = record_count
+            delta[0] = record_count * DELTA_PER_RECORD
             time_call("submit", task.submit, {"count": delta})
             task_count += 1
         return {
@@ -107,7 +108,7 @@ def measure_loop(options, cleanup):
         cleanup.callback(proxy.kill)
         os.environ.update(https_proxy=f"http://127.0.0.1:{listener.getsockname()[1]}", no_proxy="")
     result = train_member(options)
-    count = asyncio.run(fetch_model(cluster))["count"][0]
+    count = asyncio.run(fetch_model(cluster))["count"][0] / DELTA_PER_RECORD
     return result | {"is_exact": bool(abs(count - options.records) < 0.5)}
 
 
