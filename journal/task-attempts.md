@@ -68,22 +68,21 @@ Five programs in the tests of 0.4.0 still lost records, because version counters
 
 | Option | Result |
 |---|---|
-| Look the delta up among all earlier states | That is the tracing of 0.4.0, which any scaling defeats. Not built. |
 | Refuse every write through `.data`, and every delta other than the optimizer's change | It would refuse manual weight decay, clamping, clipping and noise. Not built. |
-| **Keep up to 256 values of three parameters, at the first step and around the last one** | Chosen. The comparisons stay on the device until `submit`. |
+| Keep 256 values of three parameters. Refuse an occasional write to three quarters of the stepped values, and a delta that is shorter than the change and no multiple of it. | Built and replaced. It found scaled checkpoints, but refused programs that 0.4.0 accepts: averaged weights, sparsified or sign-quantized deltas, clipping with weak noise, occasional decay, and a rolled-back inner step in `iter_steps`. Some depended on the seed: a sign-quantized delta of a counting model in 4 of 10. |
+| Hash all parameters around each step | Exact, but it is the tracing of 0.4.0, with its cost. Not built. |
+| **Keep checksums of up to 4,096 values of four parameters around each step, and refuse only exact equality with an earlier state** | Chosen. The checksums stay on the device until `submit`. |
 
 | Program | Rule |
 |---|---|
-| It undoes a step | The values equal those before the step. That batch needs a mark. |
-| It restores a checkpoint | A write changes three quarters of the values that the last step changed, and not every step is followed by a write. All earlier batches need marks. |
+| It restores or submits a checkpoint | The sample equals an earlier state. The batches whose steps that state lacks need marks. Unless the sample has all of the optimizer's values, 32 of them must differ, and a rollback counts only in a loop without other writes: rounding or masking can restore a few values by chance. |
 | It resets the weights after explicit marks | The values equal the initial ones, and a marked step follows. The earlier records need new marks, unless the delta is not those parameters' change. |
-| It submits a checkpoint without loading it | The delta is shorter than the parameters' change, and no multiple of it. All batches need marks. |
-| It skips a batch while another thread steps another model | If the thread that reads the batches steps any parameters, only steps of those count. No value is read. |
-| It loads the initial weights and restores its own | `load_weights` hashes the trained parameters once. If the next step or submission finds the same hash, the attempt resumes. This replaces "the marks never return" in rule 2. |
+| It skips a batch while another thread steps another model | If the thread that reads the batches steps the submitted parameters, only steps of those count. |
+| It loads the initial weights and restores its own | `load_weights` hashes the trained parameters. If the next iteration, dataset, step or submission finds the same hash, the attempt resumes under its old number, so datasets and open loops continue. Each rank decides by its replica. This replaces "the marks never return" in rule 2. |
 
-The fourth rule also asks for marks from a correct trainer that submits an average of its weights, a sparsified delta, or a clipped one with weak noise. In the counting model a sparsified delta and a checkpoint are the same array.
-Flower is exempt, since its documented mods clip and add noise. I first required all three parameters to be shorter, which missed the ninth of twelve SGD steps; a majority finds it.
+I ran 17 correct programs on 7 models (dense, a rate of 1e-8, BF16, FP16, LoRA, sparse embedding, counting) with 10 seeds. None of the 1,190 tasks was refused. Of 140 tasks with a rollback or a submitted
+checkpoint, 114 were refused; 0.4.0 refuses all. The misses had BF16 weights or a sparse embedding, where a step changes few values (K300).
 
-An SGD step on 76 small tensors took 253, 319 and 309 µs of CPU time without the sample, and 374, 524 and 424 µs with it. Loops that a connector runs take no sample. What remains is K300 and K301.
+An SGD step on 76 small tensors took 219, 269 and 339 µs of CPU time without the sample, and 651, 443 and 641 µs with it, on a busy machine. Loops that a connector runs take no sample.
 
 **Tests.** `tests/integrations/test_parameter_sample.py`, `tests/integrations/test_attempts.py`, `tests/integrations/test_plain_loops.py` and `tests/client/test_submitted_weights.py`.

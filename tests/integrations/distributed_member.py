@@ -1,6 +1,7 @@
 """A member for torchrun. A step adds 1 to the counter of each of its windows, whichever rank has it."""
 
 import contextlib
+import copy
 import itertools
 import sys
 from pathlib import Path
@@ -45,7 +46,7 @@ def raise_row_error(row):
     raise RowError(row, "too long")
 
 
-def train_steps(task, module, model):
+def train_steps(task, module, model, evaluates_baseline=False):
     load_weights(task, model)
     optimizer = torch.optim.SGD(model.parameters(), lr=torch.distributed.get_world_size())
     dataset = TaskDataset(task, split_row=split_row)
@@ -53,6 +54,10 @@ def train_steps(task, module, model):
         for batch in batches:
             module(**batch)["loss"].backward()
         optimizer.step()
+        if evaluates_baseline:
+            trained_weights = copy.deepcopy(model.state_dict())
+            load_weights(task, model)
+            model.load_state_dict(trained_weights)
     return submit_weights(task, model)
 
 
@@ -150,7 +155,7 @@ def main(framework, credentials_path, records_path, directory):
             with pytest.raises(bodega.InputError, match="has diverged"):
                 train_with_rising_loss(next(client.iter_tasks(32)), parallel_model)
             accumulate_with_static_graph(next(client.iter_tasks(27)))
-        token_counts = []
+        token_counts, baseline_flags = [], itertools.cycle([True, False])
         # A task of one record has fewer windows than ranks, or an odd number of them.
         for max_records in itertools.chain([1] * 8, itertools.repeat(13)):
             if (task := next(client.iter_tasks(max_records), None)) is None:
@@ -158,7 +163,7 @@ def main(framework, credentials_path, records_path, directory):
             if client.client:
                 task.local_task.add_trained_tokens = token_counts.append
             if parallel_model:
-                assert train_steps(task, parallel_model, parallel_model).accepted
+                assert train_steps(task, parallel_model, parallel_model, next(baseline_flags)).accepted
             else:
                 eval_dataset = split_row({"id": 1})
                 assert train_task(task, model, args, split_row=split_row, eval_dataset=eval_dataset).accepted

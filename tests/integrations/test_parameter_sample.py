@@ -36,7 +36,7 @@ def has_missing_steps(request):
                     edit_values(parameter.data, history)
                     history.append(parameter.detach().clone())
             deltas = map(compute_delta or compute_change, histories.values())
-            tensors = [SubmittedTensor(delta.numpy(), None, False) for delta in deltas]
+            tensors = [SubmittedTensor(delta.numpy(), None) for delta in deltas]
             return any(counter.find_missing_steps(tensors, is_unchanged=False))
 
     return has_missing_steps
@@ -59,6 +59,8 @@ def add_noise(delta, relative_norm):
         pytest.param(lambda values, _: values.add_(torch.randn_like(values) / 100), id="noise"),
         pytest.param(lambda values, history: values.mul_(history[0] > 0), id="pruning"),
         pytest.param(lambda values, _: values.neg_().neg_(), id="temporary write"),
+        pytest.param(lambda values, history: len(history) % 4 or values.mul_(0.99), id="occasional decay"),
+        pytest.param(lambda values, _: values.copy_(values.bfloat16()), id="rounding"),
     ],
 )
 def test_edit_through_data_is_accepted(has_missing_steps, edit_values):
@@ -73,6 +75,8 @@ def test_edit_through_data_is_accepted(has_missing_steps, edit_values):
         pytest.param(lambda delta: delta.bfloat16().float(), id="rounded"),
         pytest.param(lambda delta: add_noise(delta, 0.1), id="weak noise"),
         pytest.param(lambda delta: add_noise(delta / 3, 10), id="clipped with strong noise"),
+        pytest.param(lambda delta: add_noise(delta / 3, 0.3), id="clipped with weak noise"),
+        pytest.param(lambda delta: delta * (delta.abs() >= delta.abs().median()), id="sparsified"),
     ],
 )
 def test_processed_delta_is_accepted(has_missing_steps, process_delta):
@@ -89,7 +93,13 @@ def test_rollback_through_data_is_found(has_missing_steps, step_count, undone_co
     assert has_missing_steps(restore_checkpoint)
 
 
-@pytest.mark.parametrize("scale", [1, 0.5])
-@pytest.mark.parametrize("step_count", [1, 6, 9])
+def test_averaged_weights_are_accepted(has_missing_steps):
+    assert not has_missing_steps(compute_delta=lambda history: sum(history) / len(history) - history[0])
+
+
+@pytest.mark.parametrize(
+    "scale", [1, pytest.param(0.5, marks=pytest.mark.xfail(strict=True, reason="K300: it equals no state"))]
+)
+@pytest.mark.parametrize("step_count", [1, 6, 9, 11])
 def test_delta_of_an_earlier_checkpoint_is_found(has_missing_steps, step_count, scale):
     assert has_missing_steps(compute_delta=lambda history: scale * (history[step_count] - history[0]))

@@ -309,9 +309,9 @@ def test_unambiguous_loop_is_exact(counting_run, train_task):
         (overflow_with_fused_optimizer, "no step .* batches of 4 records"),
         (undo_step, "written after its steps on 12 records"),
         (restore_checkpoint_after_loop, "written after its steps on 23 records"),
-        (undo_step_through_data, "written after its steps on 4 records"),
-        (undo_two_steps_through_data, "written after its steps on 12 records"),
-        (restore_checkpoint_through_data, "written after its steps on 23 records"),
+        (undo_step_through_data, "checkpoint .* steps on 4 records"),
+        (undo_two_steps_through_data, "checkpoint .* steps on 8 records"),
+        (restore_checkpoint_through_data, "checkpoint .* steps on 11 records"),
         (skip_while_another_thread_steps, "no step .* batches of 4 records"),
         (restore_initial_weights_after_loop, "leaves the initial weights unchanged"),
         (warm_up_from_zero, "no step .* batches of 4 records"),
@@ -349,7 +349,7 @@ def select_checkpoint_without_loading_it(task, learner):
     ("compute_delta", "message", "missing_indexes"),
     [
         (reset_weights_after_explicit_marks, "reset to their initial values after 8 records", range(8)),
-        (select_checkpoint_without_loading_it, "only a part of the change", range(12, RECORD_COUNT)),
+        (select_checkpoint_without_loading_it, "checkpoint .* steps on 33 records", range(12, RECORD_COUNT)),
     ],
 )
 def test_delta_that_lacks_steps_is_refused_until_its_records_are_marked(
@@ -388,6 +388,19 @@ def test_rollback_through_data_after_iter_steps_is_refused(counting_run):
         model.counts.data.copy_(checkpoints[2])
         with pytest.raises(bodega.InputError, match="edit_weights"):
             submit_weights(task, model)
+
+
+def test_iter_steps_allows_the_rollback_of_an_inner_step(counting_run):
+    with counting_run.create_client() as client:
+        load_weights(task := next(client.iter_tasks()), model := (learner := Learner()).model)
+        for (rows,) in iter_steps(TaskDataset(task), learner.optimizer, batch_size=4, collate_fn=list):
+            checkpoint = model.counts.detach().clone()
+            learner.compute_gradient(rows)
+            torch.optim.SGD(model.parameters(), lr=5).step()
+            model.counts.data.copy_(checkpoint)
+            learner.apply_gradient()
+        submit_weights(task, model)
+    assert counting_run.fetch_counts() == [1] * RECORD_COUNT
 
 
 def evaluate_baseline(task, model, uses_state_dict=False):
@@ -432,13 +445,47 @@ def test_marks_return_with_the_trained_weights(counting_run, train_task, uses_st
     assert counting_run.fetch_counts() == [1] * RECORD_COUNT
 
 
-@pytest.mark.xfail(strict=True, raises=bodega.InputError, reason="K301: the load resets the items' states")
-def test_iter_steps_may_continue_after_a_baseline_evaluation(counting_run):
+def evaluate_before_each_step(task, learner, evaluate_model):
+    for (rows,) in iter_steps(TaskDataset(task), learner.optimizer, batch_size=4, collate_fn=list):
+        evaluate_model()
+        learner.train_rows(rows)
+
+
+def evaluate_between_datasets(task, learner, evaluate_model):
+    for sampler in (range(10), None):
+        dataset, learner.optimizer = TaskDataset(task), torch.optim.SGD(learner.model.parameters(), lr=1)
+        for (rows,) in iter_steps(dataset, learner.optimizer, batch_size=4, sampler=sampler, collate_fn=list):
+            learner.train_rows(rows)
+        evaluate_model()
+
+
+def evaluate_between_marked_steps(task, learner, evaluate_model):
+    for index in range(len(dataset := TaskDataset(task))):
+        dataset.check_untrained([index])
+        assert dataset.trained_item_count == index
+        learner.train_rows([dataset[index]])
+        dataset.mark_trained([index])
+        evaluate_model()
+
+
+@pytest.mark.parametrize("uses_state_dict", [False, True])
+@pytest.mark.parametrize(
+    "train_task",
+    [train_over_dataset, evaluate_before_each_step, evaluate_between_datasets, evaluate_between_marked_steps],
+)
+def test_a_dataset_may_continue_after_a_baseline_evaluation(counting_run, train_task, uses_state_dict):
     with counting_run.create_client() as client:
         load_weights(task := next(client.iter_tasks()), model := (learner := Learner()).model)
-        train_over_dataset(task, learner, lambda: evaluate_baseline(task, model))
-        submit_weights(task, model)
+        train_task(task, learner, lambda: evaluate_baseline(task, model, uses_state_dict))
+        assert submit_weights(task, model).record_count == RECORD_COUNT
     assert counting_run.fetch_counts() == [1] * RECORD_COUNT
+
+
+def test_iter_steps_may_not_continue_without_a_restore(counting_run):
+    with counting_run.create_client() as client:
+        load_weights(task := next(client.iter_tasks()), model := (learner := Learner()).model)
+        with pytest.raises(bodega.InputError, match="create a new optimizer"):
+            train_over_dataset(task, learner, lambda: load_weights(task, model))
 
 
 def reset_before_each_batch(task, learner):
@@ -457,8 +504,8 @@ def test_restored_weights_are_not_trained_on_the_same_dataset_again(counting_run
         evaluate_baseline(task, model)
         learner.optimizer = torch.optim.SGD(model.parameters(), lr=1)
         train_over_dataset(task, learner)
-        with pytest.raises(bodega.InputError, match="would repeat records"):
-            submit_weights(task, model)
+        assert submit_weights(task, model).record_count == RECORD_COUNT
+    assert counting_run.fetch_counts() == [1] * RECORD_COUNT
 
 
 def sum_deltas_of_batches(task, learner):

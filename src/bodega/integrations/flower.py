@@ -131,7 +131,6 @@ class BodegaMod:
             if not reply.has_error():
                 _add_reported_loss(task, reply)
                 allow_unchanged = self._allow_unchanged or not task._state.has_optimizer_steps
-                task._state.records.is_delta_processed = True  # Another mod may clip it and add noise.
                 result = task.submit(weights=_pop_arrays(reply), allow_unchanged=allow_unchanged)
                 reply.content[RECORD_KEY] = ConfigRecord(
                     {

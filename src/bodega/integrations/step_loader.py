@@ -90,7 +90,7 @@ class StepLoader:
             )
         if collate_fn is None:
             collate_fn = PackingCollator(dataset.pack_length) if dataset.pack_length else default_collate
-        get_account(dataset.task).watch_parameters()
+        get_account(dataset.task).start_loop()
         self._dataset = dataset
         self._ranks = dataset.ranks
         self._layout = StepLayout(batch_size, accumulation_steps, dataset.ranks.count, dataset.pack_length)

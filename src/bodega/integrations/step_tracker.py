@@ -106,6 +106,7 @@ class StepTracker:
 
     def finish_iteration(self) -> None:
         """Call this on every rank when the loop asks for its next batches."""
+        self._account.resume_if_restored()
         iteration = self._iteration
         if self._step_depth:
             self._finish_loop()
@@ -131,9 +132,13 @@ class StepTracker:
         self._iteration = None
         self._iteration_resources.close()
 
-    def _finish_loop(self) -> None:
-        """Read the flags on the device. It makes no exchange, since only one rank may have left its loop."""
-        self._close_iteration()
+    def _finish_loop(self, keeps_iteration: bool = False) -> None:
+        """Read the flags on the device. It makes no exchange, since only one rank may have left its loop.
+
+        With `keeps_iteration`, an iteration that has not had its step may still take it.
+        """
+        if not (keeps_iteration and self._iteration and not self._iteration.is_finished):
+            self._close_iteration()
         if not self._is_attempt_open():
             return
         if self._step_depth:
@@ -151,6 +156,7 @@ class StepTracker:
     def _start_step(
         self, optimizer: torch.optim.Optimizer, arguments: tuple[Any, ...], options: dict[str, Any]
     ) -> tuple[tuple[Any, ...], dict[str, Any]]:
+        self._account.end_suspension(is_step=True)  # The step counter does this only on rank 0.
         if (iteration := self._iteration) is None or iteration.is_finished or not self._is_attempt_open():
             raise InputError(
                 f"optimizer.step() was called outside a step of task {self._task.update_id}; call it at most "
@@ -178,6 +184,7 @@ class StepTracker:
             options = options | {"closure": run_closure}
         else:
             arguments = (arguments[0], run_closure, *arguments[2:])
+        self._account.watch_step()
         self._step_depth = 1
         return arguments, options
 

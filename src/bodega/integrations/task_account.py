@@ -10,7 +10,7 @@ import dataclasses
 import functools
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 
@@ -31,8 +31,8 @@ _CHECKPOINT_REASON = (
     "model):`"
 )
 _RESTORED_REASON = (
-    "the trained weights were restored after load_weights, and steps over a TaskDataset followed, which "
-    "would repeat records. To evaluate the initial weights, call load_weights(task, another_model)"
+    "the trained weights were restored after load_weights, and steps followed over a TaskDataset that was "
+    "created before the restore, which would repeat records. Restore the weights first"
 )
 _OTHER_TASK_REASON = "load_weights for another task has overwritten the model; give each client its own"
 
@@ -45,11 +45,25 @@ class _Load:
     is_being_edited: bool = False
     # If the load has suspended an attempt: the trained parameters' names, and their hash before the load.
     trained_state: tuple[list[str], str] | None = None
+    is_unchanged: bool = False  # The trained weights equal the initial ones.
 
     def has_trained_weights(self, model: torch.nn.Module) -> bool:
         return self.trained_state is not None and self.trained_state == _hash_parameters(
             model, self.trained_state[0]
         )
+
+
+class _Suspension(NamedTuple):
+    """An attempt that resumes if the model has its trained weights again when its training goes on."""
+
+    load: _Load
+    get_model: Callable[[], torch.nn.Module | None]
+    attempt_number: int
+    dataset_number: int
+
+    def has_trained_weights(self) -> bool:
+        model = self.get_model()
+        return model is not None and self.load.has_trained_weights(model)
 
 
 class TaskAccount:
@@ -62,6 +76,7 @@ class TaskAccount:
             StepLosses
         )  # Of `iter_steps`, by attempt.
         self._attempt_number = 0
+        self._suspension: _Suspension | None = None
         self._get_records = weakref.ref(records) if records else lambda: None
         self._loads: weakref.WeakKeyDictionary[torch.nn.Module, _Load] = weakref.WeakKeyDictionary()
         self._rows: dict[int, dict[str, Any]] = {}  # By task index.
@@ -70,7 +85,7 @@ class TaskAccount:
 
     @property
     def attempt_number(self) -> int:
-        """It grows whenever all records become untrained again."""
+        """It changes whenever all records become untrained again, or an attempt resumes."""
         return records.attempt_number if (records := self._get_records()) else self._attempt_number
 
     @property
@@ -97,40 +112,56 @@ class TaskAccount:
             records.steps.watched_ids.update(map(id, parameters), *map(_list_trainable_ids, self.models))
             records.steps.start()
 
+    def watch_step(self) -> None:
+        """Refuse the update if a rollback undoes the optimizer step that is starting."""
+        if records := self._get_records():
+            records.steps.watched_steps.add(records.steps.step_count)
+
     def record_load(self, task: AnyTask, model: torch.nn.Module, starts_attempt: bool) -> None:
         """Call this on every rank before `model` gets the task's initial weights."""
         get_wrapper, model = weakref.ref(model), unwrap_model(model)
 
-        load, has_one_rank = _Load(0, get_wrapper), as_distributed_task(task).ranks.count == 1
+        load, distributed_task = _Load(0, get_wrapper), as_distributed_task(task)
+        if self._suspension and self._suspension.get_model() is model:
+            self.end_suspension()
 
-        def update_records(task: Task) -> tuple[int, int]:
-            if not (records := get_records(task)).is_sealed:
+        def update_records(task: Task) -> tuple[int, int, int, bool]:
+            records, is_suspended = get_records(task), False
+            previous_attempt_number = records.attempt_number
+            if not records.is_sealed:
                 records.steps.start()
-                if model in self._loads and self._loads[model].trained_state:
-                    records.end_suspension()
                 is_reload = self._is_trained_model(records, model)
                 optimizers = records.steps.list_optimizers(_list_trainable_ids(model)) if is_reload else []
                 is_intact = not (records.abandon_reason or records.steps.is_watched_model_overwritten())
-                if (
-                    optimizers
-                    and is_intact
-                    and has_one_rank
-                    and not (starts_attempt or is_model_sharded(model))
-                ):
-                    self._suspend_attempt(records, model, load)
+                is_training = bool(optimizers or (is_reload and self.loop_finalizers))
+                is_suspended = is_training and is_intact and not (starts_attempt or is_model_sharded(model))
+                if is_suspended:
+                    records.suspend_attempt(self._try_resume)
                 elif starts_attempt or is_reload or records.abandon_reason:
                     records.restart_attempt()
                     records.steps.samples_parameters = not starts_attempt
                 else:
                     records.record_load()
                 records.steps.retired_optimizers.update(optimizers)
-            return records.attempt_number, records.mark_count
+            return previous_attempt_number, records.attempt_number, records.mark_count, is_suspended
 
-        previous_attempt_number = self._attempt_number
-        self._attempt_number, load.mark_count = as_distributed_task(task).call_task(update_records)
+        if model in self._loads:
+            with contextlib.suppress(InputError):  # It has abandoned the attempt.
+                self.finish_loops(keeps_iteration=True)
+        result = distributed_task.call_task(update_records)
+        previous_attempt_number, self._attempt_number, load.mark_count, is_suspended = result
+        is_same_attempt = self._attempt_number == previous_attempt_number
+        if is_suspended:
+            names = [name for name, parameter in model.named_parameters() if parameter.requires_grad]
+            load.trained_state = _hash_parameters(model, names)
+            self._suspension = _Suspension(
+                load, weakref.ref(model), previous_attempt_number, self.dataset_number
+            )
+        elif not is_same_attempt:
+            self._suspension = None
         self._loads[model] = load
         for account in _list_accounts():
-            is_continued = account is self and self._attempt_number == previous_attempt_number
+            is_continued = account is self and (is_same_attempt or is_suspended)
             if account.loop_finalizers and not is_continued and model in account._loads:
                 with contextlib.suppress(InputError):  # It concerns the attempt that this load ends.
                     account.finish_loops()
@@ -144,36 +175,58 @@ class TaskAccount:
                 module._load_state_dict_pre_hooks[_HOOK_ID] = _CheckpointHook(self, module, names)
 
     def finish_load(self, model: torch.nn.Module) -> None:
-        """If the steps before a load have changed no weight, equal weights do not show a restore."""
-        if (load := self._loads[model := unwrap_model(model)]).has_trained_weights(model):
+        """If the load has changed no weight, only a loop that goes on shows that the attempt continues."""
+        load = self._loads[model := unwrap_model(model)]
+        load.is_unchanged = load.has_trained_weights(model)
+        if load.is_unchanged and not self.loop_finalizers:
             load.trained_state = None
 
-    def _suspend_attempt(self, records: TaskRecords, model: torch.nn.Module, load: _Load) -> None:
-        """The attempt resumes if `model` has its trained weights again at the next step or submission."""
-        names = [name for name, parameter in model.named_parameters() if parameter.requires_grad]
-        load.trained_state = _hash_parameters(model, names)
-        get_model, attempt_number = weakref.ref(model), records.attempt_number
-        has_open_loop = bool(self.loop_finalizers)
+    def resume_if_restored(self) -> None:
+        """Call this before the items' states are read for further steps. Each rank decides by its replica."""
+        if self._suspension and self._suspension.has_trained_weights():
+            self.end_suspension(is_step=True)
 
-        def may_resume(is_step: bool) -> bool:
-            if (model := get_model()) is None or not load.has_trained_weights(model):
+    def _resume_for_new_loop(self) -> None:
+        """A new loop over the initial weights ends the open loops of a suspended attempt."""
+        if (suspension := self._suspension) is None:
+            return
+        if suspension.load.is_unchanged:
+            suspension.load.trained_state = None
+        self.resume_if_restored()
+        if self._suspension:
+            self.finish_loops()
+
+    def end_suspension(self, is_step: bool = False) -> None:
+        """Resume a suspended attempt if its weights were restored, and otherwise discard it."""
+        if records := self._get_records():
+            records.end_suspension(is_step)
+        else:
+            self._try_resume(is_step)
+        self._suspension = None
+
+    def _try_resume(self, is_step: bool) -> bool:
+        suspension, self._suspension, records = self._suspension, None, self._get_records()
+        if suspension is None or not suspension.has_trained_weights():
+            return False
+        if self.dataset_number != suspension.dataset_number:  # The new dataset has the trained records.
+            if is_step:
+                if records:
+                    records.abandon_attempt(_RESTORED_REASON)
                 return False
-            if has_open_loop or (is_step and self._rows):
-                records.abandon_attempt(_RESTORED_REASON)
-                return False
-            if records.abandon_reason == load.overwrite_reason:
-                records.abandon_reason = None
-            load.overwrite_reason = load.trained_state = None
-            self.step_losses[records.attempt_number] = self.step_losses[attempt_number]
-            self.dataset_number += 1  # The load has made the dataset's items untrained.
-            return True
+            self.dataset_number += 1
+        if records and records.abandon_reason == suspension.load.overwrite_reason:
+            records.abandon_reason = None
+        suspension.load.overwrite_reason, self._attempt_number = None, suspension.attempt_number
+        return True
 
-        records.suspend_attempt(may_resume)
+    def start_loop(self) -> None:
+        self._resume_for_new_loop()
+        self.watch_parameters()
 
-    def finish_loops(self) -> None:
-        """Finish the loops over `iter_steps` whose generators are still open after `break`."""
+    def finish_loops(self, keeps_iteration: bool = False) -> None:
+        """Finish the loops over `iter_steps` whose generators are still open, as after `break`."""
         for finish_loop in list(self.loop_finalizers):
-            finish_loop()
+            finish_loop(keeps_iteration)
 
     def record_overwrite(self, parameters: Iterable[torch.Tensor], reason: str) -> None:
         ids, records = set(map(id, parameters)), self._get_records()
@@ -200,8 +253,7 @@ class TaskAccount:
         load, records = self._get_load(model), self._get_records()
         if records and records.is_sealed:
             return
-        if records:
-            records.end_suspension()
+        self.end_suspension()
         if load.overwrite_reason:
             raise InputError(f"the model cannot be submitted: {load.overwrite_reason}")
         if records:
@@ -223,6 +275,7 @@ class TaskAccount:
                 records.restart_attempt()
             return records.attempt_number
 
+        self._resume_for_new_loop()
         self._attempt_number = as_distributed_task(task).call_task(restart_after_load)
         self.dataset_number += 1
         return self.dataset_number

@@ -36,8 +36,7 @@ class TaskDataset(Dataset[Any]):
     items' lengths, and an item with more tokens than that is cut into several.
     """
 
-    _attempt_number: int
-    _states: ItemStates
+    _states: dict[int, ItemStates]  # By attempt number.
 
     def __init__(
         self,
@@ -78,9 +77,9 @@ class TaskDataset(Dataset[Any]):
             raise InputError(
                 f"a newer TaskDataset has the records of task {self.task.update_id}; use that one"
             )
-        if self._attempt_number != self._account.attempt_number:
-            self._attempt_number, self._states = self._account.attempt_number, ItemStates(self.record_ids)
-        return self._states
+        if (attempt_number := self._account.attempt_number) not in self._states:
+            self._states[attempt_number] = ItemStates(self.record_ids)
+        return self._states[attempt_number]
 
     @property
     def trained_item_count(self) -> int:
@@ -97,6 +96,7 @@ class TaskDataset(Dataset[Any]):
 
     def list_required_indexes(self) -> list[int]:
         """Return the untrained items of partly trained records. The update is refused without them."""
+        self._account.resume_if_restored()
         return self.states.list_required_indexes()
 
     def check_untrained(self, indexes: Sequence[int]) -> None:
@@ -104,6 +104,7 @@ class TaskDataset(Dataset[Any]):
 
         Every rank calls it with its own items, and every rank raises. Only rank 0 has the source.
         """
+        self._account.resume_if_restored()
         rank_indexes = self.ranks.gather_values([int(index) for index in indexes])
         for own_indexes in rank_indexes:
             self._check_distinct_and_untrained(own_indexes)
@@ -114,6 +115,7 @@ class TaskDataset(Dataset[Any]):
 
         See `Task.add_trained_tokens` for `token_count`.
         """
+        self._account.end_suspension(is_step=True)  # Only rank 0 has observed the step.
         # A rank without an item of its own may repeat another's, with zero gradients.
         token_counts = dict(self.ranks.gather_values((tuple(map(int, indexes)), token_count)))
         total_count = sum_token_counts(list(token_counts.values()))
@@ -176,8 +178,7 @@ class TaskDataset(Dataset[Any]):
         self._windows: list[Any] = windows
         self.record_ids: list[int] = record_ids  # A record's id is its task index.
         self.item_lengths = [len(window.item["input_ids"]) for window in windows] if self.pack_length else []
-        self._attempt_number = self._account.attempt_number
-        self._states = ItemStates(record_ids)
+        self._states = {}
 
     def _check_distinct_and_untrained(self, indexes: Sequence[int]) -> None:
         states = set(map(self.states.get_state, indexes))

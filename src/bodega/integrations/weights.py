@@ -165,7 +165,8 @@ def submit_weights(
         if not task.record_count:
             _check_unchanged(task, delta, values)
         records.ignore_reloads()
-        is_stepped = not records.steps.parameter_ids.isdisjoint(map(id, tensors.values()))
+        records.steps.submitted_ids = set(map(id, tensors.values()))
+        is_stepped = not records.steps.parameter_ids.isdisjoint(records.steps.submitted_ids)
         submit = task.submit if wait else task.submit_in_background
         result = submit(
             delta,

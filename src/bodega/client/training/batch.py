@@ -64,11 +64,11 @@ Say which, during the loop or now, and submit again:
     batch.mark_trained()    # The delta contains the batch.
     batch.mark_untrained()  # It does not; a later task gets the records."""
 
-_PARTIAL_DELTA_MESSAGE = """\
-update {update_id} was not sent: it has only a part of the change that a PyTorch optimizer's steps on \
-{record_count} records have made, as an earlier checkpoint has, so it is unknown which of them it contains. \
-Say which, during the loop or now, and submit again:
-    batch.mark_trained()    # The delta contains the batch, although it is averaged, sparse or noisy.
+_CHECKPOINT_MESSAGE = """\
+update {update_id} was not sent: a checkpoint was restored or submitted, and lacks a PyTorch optimizer's \
+steps on {record_count} records. Say whether the delta contains them, during the loop or now, and submit \
+again:
+    batch.mark_trained()    # The delta contains the batch.
     batch.mark_untrained()  # It does not; a later task gets the records."""
 
 _RESET_MESSAGE = """\
@@ -213,15 +213,15 @@ class TaskRecords:
         self.learning_rate: float | None = None
         self.metrics = TaskMetrics()
         self.is_sealed = False  # True while a submission runs, and once the task is over.
-        self.attempt_number = 0
+        self.attempt_number = 0  # A resumed attempt gets its number back.
+        self._restart_count = 0
         self.abandon_reason: str | None = None  # Why the current attempt cannot be submitted.
         self.mark_count = 0  # A logical clock. Each statement of training advances it.
         self.initial_mark_count = 0  # At the start of the current attempt.
         self._is_reloaded = False  # The model was loaded after the attempt's latest mark.
         self.owner_pid = os.getpid()
         # One per open loop of a connector. It makes the loop's outstanding marks before a submission.
-        self.loop_finalizers: list[Callable[[], None]] = []
-        self.is_delta_processed = False  # A connector states that it may differ from the optimizer's change.
+        self.loop_finalizers: list[Callable[..., None]] = []
         self.token_count: int | None = None  # None unless the trainer has stated any.
         # What the trainer's reason to decline a record may depend on, besides its text.
         self.has_read_rows = self.has_read_record_indexes = False
@@ -385,9 +385,7 @@ class TaskRecords:
             undone = (
                 indexes for indexes, steps in batches if missing.undone_steps and not has_kept_step(steps)
             )
-            check_count(self._count_marks(Mark.FINISHED, undone), _OVERWRITTEN_MESSAGE)
-            if missing.is_delta_partial:
-                check_count(self._marks.count(Mark.FINISHED), _PARTIAL_DELTA_MESSAGE)
+            check_count(self._count_marks(Mark.FINISHED, undone), _CHECKPOINT_MESSAGE)
             if reset_count := self.steps.count_reset_steps(missing.reset_steps):
                 check_count(self._count_marks_before_reset(reset_count), _RESET_MESSAGE)
 
@@ -424,7 +422,7 @@ class TaskRecords:
         self.metrics = TaskMetrics()
         self.ignore_reloads()
         self.token_count, self.abandon_reason, self.initial_mark_count = None, None, self.mark_count
-        self.attempt_number += 1
+        self.attempt_number = self._restart_count = self._restart_count + 1
 
     def suspend_attempt(self, may_resume: Callable[[bool], bool]) -> None:
         """Restart the attempt, and undo that at the next step or submission if `may_resume(is_step)`."""
@@ -432,11 +430,13 @@ class TaskRecords:
         unfinished, finished = dict(self._unfinished_batches), self._finished_batches
         explicit_marks, indexes_before_reload = self._explicit_marks, self._indexes_before_reload
         metrics, token_count, restore_steps = self.metrics, self.token_count, self.steps.save_attempt()
+        attempt_number = self.attempt_number
 
         def resume_if_restored(is_step: bool) -> None:
             if not may_resume(is_step):
                 return
             restore_steps()
+            self.attempt_number = attempt_number
             for index, mark in self._suspended_marks.items():
                 self._marks[index] = mark
             for batch, step_count in unfinished.items():

@@ -5,7 +5,6 @@ batch, so that `submit` must ask for an explicit one (journal/task-attempts.md).
 synchronize with the device.
 """
 
-import collections
 import contextlib
 import contextvars
 import functools
@@ -16,12 +15,7 @@ import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from typing import Any, NamedTuple
 
-from bodega.client.training.parameter_sample import (
-    DeltaRelation,
-    ParameterSample,
-    SubmittedTensor,
-    select_parameters,
-)
+from bodega.client.training.parameter_sample import ParameterSample, SubmittedTensor, select_parameters
 from bodega.protocol.errors import InputError
 
 _OPTIMIZER_MODULE = "torch.optim.optimizer"
@@ -37,7 +31,6 @@ class MissingSteps(NamedTuple):
     undone_steps: set[int]
     reset_steps: set[int]
     is_watched_step_undone: bool
-    is_delta_partial: bool
 
 
 class StepCounter:
@@ -51,6 +44,8 @@ class StepCounter:
         self.rate_checks: list[Callable[[float], None]] = []
         self.parameter_ids: set[int] = set()  # Of the optimizers that have stepped in this attempt.
         self.watched_ids: set[int] = set()  # Of the parameters whose steps a connector marks.
+        self.watched_steps: set[int] = set()  # The numbers of the steps that `iter_steps` marks.
+        self.submitted_ids: set[int] = set()  # Of the parameters whose change is known to be the delta.
         self._is_watched_model_overwritten = False
         self._is_write_allowed = False
         self._optimizers: weakref.WeakSet[Any] = weakref.WeakSet()
@@ -84,6 +79,7 @@ class StepCounter:
         self.parameter_ids, self._optimizers = set(), weakref.WeakSet()
         self.watched_ids, self._is_watched_model_overwritten = set(), False
         self._parameter_lists, self._versions = {}, {}
+        self.watched_steps, self.submitted_ids = set(), set()
         self._samples, self.samples_parameters, self.before_next_step = [], True, None
         self._first_step_number, self.rate_checks = self.step_count, []
         self._reader_parameter_ids, self._other_thread_steps = set(), {}
@@ -133,7 +129,7 @@ class StepCounter:
             if not parameter_ids.isdisjoint(map(id, _list_parameters(optimizer)))
         ]
 
-    def has_applied_step(self, steps: range, excluded_steps: Set[int] = frozenset()) -> bool:
+    def has_applied_step(self, steps: Iterable[int], excluded_steps: Set[int] = frozenset()) -> bool:
         """This reads flags from the device, so call it only when the task is submitted."""
         return any(
             number not in excluded_steps and self._is_own_step(number) and not self._skip_flags[number]
@@ -149,25 +145,16 @@ class StepCounter:
 
     def find_missing_steps(self, tensors: Sequence[SubmittedTensor], is_unchanged: bool) -> MissingSteps:
         """Read the samples from the device. `is_unchanged` says that the submitted delta is 0."""
-        undone_steps, reset_steps, is_watched_step_undone = set[int](), set[int](), False
-        relation_counts = collections.Counter[DeltaRelation]()
+        undone_steps, reset_steps = set[int](), set[int]()
         for sample in self._samples:
-            report = sample.read_report()
-            relations = list(sample.compare_delta(report, tensors))
-            # Beside the model's parameters, the sample may have a small local one.
-            changed_count = sum(change.size for change in report.changes if change.any())
-            has_initial_values = 4 * changed_count < sum(change.size for change in report.changes)
-            is_other_delta = bool(relations) and DeltaRelation.MULTIPLE not in relations
-            if not is_unchanged and (has_initial_values or (report.reset_steps and is_other_delta)):
-                continue  # The trainer has saved the change of these parameters before it reset them.
+            sample.start_step(self._is_write_allowed)
+            report = sample.read_report(tensors, is_unchanged)
             undone_steps |= report.undone_steps
             reset_steps |= report.reset_steps
-            if report.undone_steps and not self.watched_ids.isdisjoint(sample.list_parameter_ids()):
-                is_watched_step_undone = True
-            relation_counts.update(relations)
-        del relation_counts[DeltaRelation.UNRELATED]
-        is_delta_partial = 2 * relation_counts[DeltaRelation.SHORTER] > relation_counts.total()
-        return MissingSteps(undone_steps, reset_steps, is_watched_step_undone, is_delta_partial)
+            if report.is_submitted:
+                self.submitted_ids |= sample.list_parameter_ids()
+        undone_watched_steps = undone_steps & self.watched_steps
+        return MissingSteps(undone_steps, reset_steps, self.has_applied_step(undone_watched_steps))
 
     def count_overwritten_steps(self) -> int:
         """Return how many steps precede the last write, outside a step, to all parameters of an optimizer."""
@@ -195,7 +182,8 @@ class StepCounter:
             sample.start_step(self._is_write_allowed)
         needs_sample = self.samples_parameters and not samples and len(self._samples) < _MAX_SAMPLE_COUNT
         if needs_sample and is_own_step and (parameters := select_parameters(_list_parameters(optimizer))):
-            self._samples.append(ParameterSample(parameters))
+            value_count = sum(parameter.numel() for parameter in _list_parameters(optimizer))
+            self._samples.append(ParameterSample(parameters, value_count))
 
     def finish_step(self, optimizer: Any, is_counted: bool, is_reader_thread: bool) -> None:
         if optimizer not in self._optimizers:
@@ -215,9 +203,9 @@ class StepCounter:
         self._skip_flags.append(_compute_skip_flag(optimizer) if is_counted else True)
 
     def _is_own_step(self, step_number: int) -> bool:
-        """If the thread that reads the batches steps a model, other threads' steps count only for that."""
+        """If the batches' thread steps the submitted model, other threads' steps count only for that."""
         parameter_id, reader_ids = self._other_thread_steps.get(step_number), self._reader_parameter_ids
-        return parameter_id is None or not reader_ids or parameter_id in reader_ids
+        return parameter_id is None or reader_ids.isdisjoint(self.submitted_ids) or parameter_id in reader_ids
 
     def _list_samples(self, optimizer: Any) -> list[ParameterSample]:
         groups = optimizer.param_groups if self._samples else ()

@@ -136,7 +136,7 @@ def _check_covered_records(
     # An optimizer that has never stepped belongs to this trainer unless something else changed the weights.
     has_optimizer = has_steps or (is_unchanged and has_created_optimizer())
     # Only `submit_weights` passes a rotated delta, which it has computed from the parameters.
-    is_comparable = not records.is_delta_processed and (arguments.weights is not None or not is_rotated)
+    is_comparable = arguments.weights is not None or not is_rotated
     needs_tensors = has_steps and records.trained_count and is_comparable
     tensors = _list_submitted_tensors(state, arguments.weights, delta) if needs_tensors else []
     records.check_unambiguous(has_optimizer, state.has_lost_lease, tensors, is_unchanged)
@@ -154,9 +154,7 @@ def _check_covered_records(
 def _list_submitted_tensors(state: TaskState, weights: Delta | None, delta: Delta) -> list[SubmittedTensor]:
     bases = state.model.tensors if state.model else {}
     return [
-        SubmittedTensor(
-            values, None if weights is None else bases[name], bases.get(name, values).itemsize == 2
-        )
+        SubmittedTensor(values, None if weights is None else bases[name])
         for name, values in (weights or delta).items()
         if values.dtype.name in ("float16", "bfloat16", "float32", "float64")
     ]
