@@ -15,7 +15,23 @@ import time
 from pathlib import Path
 
 import numpy as np
-from history import CONTESTED, DONE, NOT_DONE, UNCLAIMED, WON, Answer, History, Session, Tag, load_run
+from exclusion_rules import ExcludableRecords, find_tag_errors, get_exclusion_time, resolve_answers
+from history import (
+    CLOCK_TOLERANCE_SECONDS,
+    CONTESTED,
+    DONE,
+    EXCLUDED,
+    NOT_DONE,
+    UNCLAIMED,
+    WON,
+    Answer,
+    History,
+    Session,
+    Tag,
+    is_before,
+    load_run,
+    precedes,
+)
 from model_rules import (
     compute_difference_tolerances,
     compute_expected_models,
@@ -33,20 +49,10 @@ from workload import (
     summarize_copies,
 )
 
-CLOCK_TOLERANCE_SECONDS = 0.25  # Between two machines. Times from one machine are compared exactly.
 TAKEOVER_SECONDS = 30.0
 OUTAGE_SECONDS = 1.5  # A longer gap between a group's answers to the probe is an outage.
 RATE_WINDOW_SECONDS = 30
 STALL_SECONDS = 3.0  # The limit for the failure of one server.
-
-
-def is_before(first_time: float, first_machine: str, second_time: float, second_machine: str) -> bool:
-    """Whether the first time is certainly earlier."""
-    return first_time + (first_machine != second_machine) * CLOCK_TOLERANCE_SECONDS < second_time
-
-
-def precedes(first: Answer, second: Answer) -> bool:
-    return is_before(first.end, first.machine, second.start, second.machine)
 
 
 def get_slot(job_name: str) -> str:
@@ -78,6 +84,7 @@ class Checker:
             key: intersect_intervals(outages, history.run.majority_faults)
             for key, outages in self.outages.items()
         }
+        self._excludable_records = ExcludableRecords(history)
         self._tags_by_offset = {}
         self._sessions_by_process = collections.defaultdict(list)
         for session in history.sessions.values():
@@ -92,6 +99,7 @@ class Checker:
         self._check_verdicts()
         self._check_models()
         self._check_records()
+        self._check_exclusions()
         self._check_sessions()
         self._check_notices()
         self._check_holders()
@@ -215,21 +223,44 @@ class Checker:
                 self._require(is_trained, "P3: finished with an untrained record", job.name, record_id)
                 if job.kind == "text":
                     text_ids.add(record_id)
+            if stream:
+                skipped_ids = self._excludable_records.list_skipped_ids(corpora[-1], stream, finish_time)
+                self._require(
+                    not len(skipped_ids),
+                    "P3: finished with a record that is neither trained nor excluded",
+                    job.name,
+                    skipped_ids,
+                )
         record_ids = np.concatenate(corpora)
         record_ids.sort()
         distinct_ids = record_ids[np.append(True, record_ids[1:] != record_ids[:-1])]
+        distinct_ids = np.setdiff1d(
+            distinct_ids, self._excludable_records.list_untrained_ids(), assume_unique=True
+        )
         expected_model = sum(map(compute_delta, np.array_split(distinct_ids, 256)))
         trained_sum = sum(map(self._get_delta, history.accepted))
         counts = trained_sum[0], len(distinct_ids), history.run.audit["done_tag_count"]
         self._require((trained_sum == expected_model).all(), "P3: not the distinct sum", counts)
         self._require(counts[1] == counts[2], "P3: done tags and distinct records differ", counts)
-        self.figures["record occurrences"], self.figures["distinct records"] = len(record_ids), counts[1]
+        self.figures["record occurrences"] = len(record_ids)
+        self.figures["distinct records, without the excluded ones"] = len(distinct_ids)
         self.figures["distinct records from raw text"] = int((distinct_ids < 1 << 50).sum())
         self._check_retraining(updates_by_record)
         for text in (format_text(record_id).encode() for record_id in text_ids):
             for name in HASH_NAMES:
                 prefix = hashlib.new(name, text).digest()[:16]
                 self._require(prefix not in history.tags, "P7: a tag is an unkeyed hash", name)
+        for stream, event in history.events["leak"]:
+            self._require(False, "P7: a request contains a record or an unkeyed hash", stream.job, event)
+
+    def _check_exclusions(self) -> None:
+        history = self.history
+        self._require(not history.unrequested_excluded_answers, "P1: excluded without report_exclusions")
+        for name, exclusion in history.exclusions.items():
+            self.figures[f"{'reported' if exclusion.report else 'interrupted'} exclusion lists"] += 1
+            if exclusion.report:
+                for rule, record_ids in self._excludable_records.find_report_errors(exclusion, self.figures):
+                    self._require(False, rule, name, record_ids[:5])
 
     def _check_retraining(self, updates_by_record: dict) -> None:
         """Each pause allows one batch."""
@@ -313,8 +344,15 @@ class Checker:
             if start <= win.offset < stop
         ]
         self._require(len(update_ids) <= 1, "P2: a tag is in two accepted updates", name, update_ids)
-        self._require(update_ids, "P3: a tag is in no accepted update", name)
+        self._require(update_ids or tag.exclusions, "P3: a tag is in no accepted update", name)
         update = history.updates[update_ids[0]] if update_ids else None
+        tag.answers = list(resolve_answers(tag, update, update and wins[update.session_id]))
+        for rule, answer in find_tag_errors(tag, wins):
+            self._require(False, rule, name, answer)
+        self.figures["sampled excluded answers"] += sum(answer.state == EXCLUDED for answer in tag.answers)
+        self.figures["sampled tags that were excluded during a claim"] += any(
+            replies and replies[0].state == CONTESTED for replies in tag.exclusions.values()
+        )
 
         def can_be_released(session_id: int, answer: Answer) -> bool:
             session = history.sessions[session_id]
@@ -341,7 +379,7 @@ class Checker:
             if answer.state != DONE:
                 self._require(not (first_done and precedes(first_done, answer)), "P5: done reverted", name)
                 self._require(not 0 < position <= answer.ledger_position, "P1: saved but not done", name)
-            if answer.state == UNCLAIMED:
+            if answer.state in (UNCLAIMED, EXCLUDED):
                 for win in wins.values():
                     is_valid = not precedes(win, answer) or can_be_released(win.session_id, answer)
                     self._require(is_valid, "P5: a claim vanished", name, win, answer)
@@ -355,7 +393,7 @@ class Checker:
             releases = (
                 other
                 for other in (tag.answers if session_id in wins else ())
-                if other.state in (UNCLAIMED, WON, DONE)
+                if other.state in (UNCLAIMED, WON, DONE, EXCLUDED)
                 and other.session_id != session_id
                 and precedes(wins[session_id], other)
             )
@@ -388,7 +426,9 @@ class Checker:
                 continue
             for waiter in self._sessions_by_process[answer.process]:
                 start_time = max(answer.end, grant_time, min(waiter.confirmations)[1])
-                stop_time = min(takeover_time, get_last_live_time(waiter, start_time))
+                stop_time = min(
+                    takeover_time, get_last_live_time(waiter, start_time), get_exclusion_time(tag, answer)
+                )
                 delay_seconds = self._compute_delay(waiter, tag.shard, renewal_time, start_time, stop_time)
                 is_in_time = delay_seconds <= TAKEOVER_SECONDS
                 self._require(is_in_time, "P4: late takeover of a registered tag", name, delay_seconds)
@@ -416,7 +456,9 @@ class Checker:
         successors = [win for win in wins.values() if win.end > answer.end and win.session_id not in holders]
         if answer.session_id and successors:
             waiter = sessions[answer.session_id]
-            stop_time = min(successors[0].end, get_last_live_time(waiter, answer.end))
+            stop_time = min(
+                successors[0].end, get_last_live_time(waiter, answer.end), get_exclusion_time(tag, answer)
+            )
             delay_seconds = self._compute_delay(waiter, tag.shard, renewal_time, answer.end, stop_time)
             self._require(delay_seconds <= TAKEOVER_SECONDS, "P4: late takeover", name, delay_seconds)
             if stop_time == successors[0].end:
@@ -468,7 +510,7 @@ def print_report(checker: Checker) -> None:
         return time.strftime("%H:%M:%S", time.gmtime(seconds))
 
     history = checker.history
-    counts = {f"{name} events": len(history.events[name]) for name in ("job", "kill", "pause")}
+    counts = {f"{name} events": len(history.events[name]) for name in ("job", "kill", "pause", "lift")}
     for name, count in (
         counts | {"sessions": len(history.sessions)} | history.counts | checker.figures
     ).items():

@@ -1,9 +1,12 @@
 """Shows that check.py can fail: `check_mutations.py RUN_DIRECTORY` of a run that passes.
 
 Each mutation edits the loaded history as one bug in the service would, and must trigger its rule.
+Each harmless edit is a rare but correct behavior, and must not trigger its rule.
 """
 
 import gc
+import hashlib
+import math
 import pickle
 import sys
 from functools import partial
@@ -14,10 +17,13 @@ from check import Checker
 from history import (
     CONTESTED,
     DONE,
+    DONE_OR_EXCLUDED,
+    EXCLUDED,
     NOT_DONE,
     UNCLAIMED,
     WON,
     Answer,
+    Exclusion,
     History,
     Session,
     Stream,
@@ -25,14 +31,15 @@ from history import (
     Update,
     load_run,
 )
-from workload import BUFFER_NAME, COPIES_NAME, TENSOR_NAME, WEIGHTS_NAME
+from model_rules import compute_root_mean_square
+from workload import BUFFER_NAME, COPIES_NAME, TENSOR_NAME, WEIGHT_COUNT, WEIGHTS_NAME, format_text
 
 
 def find_win(history: History) -> tuple[Tag, Answer]:
-    """Return a tag that only one session ever won, and that answer."""
+    """Return a tag that only one session ever won and that nobody excluded, and that answer."""
     for tag in history.tags.values():
         wins = [answer for answer in tag.answers if answer.state == WON]
-        is_single = len(wins) == 1 and len(tag.claim_times) == 1
+        is_single = len(wins) == 1 and len(tag.claim_times) == 1 and not tag.exclusions
         if is_single and wins[0].end + 1 < history.sessions[wins[0].session_id].earliest_expiry:
             return tag, wins[0]
     raise LookupError("no tag has exactly one winner")
@@ -174,6 +181,113 @@ def add_outage_without_fault(history: History) -> None:
     times += [times[-1] + 60]
 
 
+def find_exclusion(history: History) -> tuple[Tag, Exclusion, Answer]:
+    """Return a tag that was reported as excluded and never lifted, its exclusion, and that answer."""
+    return next(
+        (tag, exclusion, replies[-1])
+        for tag in history.tags.values()
+        for exclusion, replies in tag.exclusions.items()
+        if exclusion.report and exclusion.lift_start_time == math.inf and replies[-1].state == EXCLUDED
+    )
+
+
+def change_excluded_tag(state: int, history: History) -> None:
+    tag, _, reply = find_exclusion(history)
+    answer = reply._replace(state=state, start=reply.end + 1, end=reply.end + 1, session_id=-1)
+    history.sessions[-1] = Session(job="text-rival", confirmations=[(0.0, 0.0)])
+    tag.answers.append(answer)
+    tag.claim_times[-1] = answer.start
+
+
+def report_claimed_tag(history: History) -> None:
+    tag, exclusion, reply = find_exclusion(history)
+    tag.exclusions[exclusion][-1] = reply._replace(state=CONTESTED)
+
+
+def ignore_lift(state: int, history: History) -> None:
+    tag, _, reply = find_exclusion(history)
+    for exclusion in tag.exclusions:
+        exclusion.lift_start_time = exclusion.lift_end_time = reply.end + 5000
+    tag.answers.append(reply._replace(state=state, start=reply.end + 5001, end=reply.end + 5001))
+
+
+def end_claim_by_exclusion(history: History) -> None:
+    tag, win = find_win(history)
+    add_answer(history, EXCLUDED, 0.001)
+    tag.exclusions[Exclusion(win.machine, np.zeros(0, np.uint64), win.end)] = []
+
+
+def keep_excluded_claim(history: History) -> None:
+    tag, win = find_win(history)
+    keep_claim(history)
+    tag.exclusions[Exclusion(win.machine, np.zeros(0, np.uint64), win.end)] = tag.answers[-1:]
+
+
+def ignore_lifted_tag(history: History) -> None:
+    """An exclusion that was lifted before the wait began must not excuse a late takeover."""
+    tag, win = find_win(history)
+    ignore_registered_tag(history)
+    tag.exclusions[Exclusion(win.machine, np.zeros(0, np.uint64), 0.0, None, 1.0, 2.0)] = []
+
+
+def find_excluded_index(history: History) -> tuple[Exclusion, int]:
+    _, exclusion, _ = find_exclusion(history)
+    indexes = set(range(len(exclusion.record_ids))) - set(exclusion.report["already_trained_indexes"])
+    return exclusion, min(indexes)
+
+
+def train_excluded_record(history: History) -> None:
+    exclusion, index = find_excluded_index(history)
+    update = history.updates[next(reversed(history.accepted))]
+    update.submission["excludable_ids"] += exclusion.record_ids[index].tobytes()
+
+
+def report_excluded_record_as_trained(history: History) -> None:
+    exclusion, index = find_excluded_index(history)
+    exclusion.report["already_trained_indexes"].append(index)
+
+
+def skip_lifted_records(history: History) -> None:
+    """The largest update's records were instead excluded and lifted before the run, and never trained."""
+    submission = max(
+        (history.updates[i].submission for i in history.accepted), key=lambda s: len(s["excludable_ids"])
+    )
+    record_ids = np.frombuffer(submission["excludable_ids"], np.uint64)
+    history.exclusions["lifted"] = Exclusion("", record_ids, 0.0, None, 1.0, 2.0)
+    submission["excludable_ids"] = b""
+
+
+def send_unkeyed_hash(history: History) -> None:
+    history.tags[hashlib.sha256(format_text(0).encode()).digest()[:16]] = Tag()
+
+
+def reuse_rotation_seed(history: History) -> None:
+    history.updates[next(reversed(history.accepted))].upload["seed"] = get_first_update(history).upload[
+        "seed"
+    ]
+
+
+def add_orthogonal_error(max_error: float, history: History) -> None:
+    """Change the first upload by up to `max_error` of its delta's root mean square, but not its scale."""
+    update = get_first_update(history)
+    delta = np.frombuffer(update.submission["weight_delta"], np.float32)
+    errors = delta[::-1] * np.repeat([1, -1], WEIGHT_COUNT // 2)
+    errors *= max_error * compute_root_mean_square(delta) / np.abs(errors).max()
+    copies = np.frombuffer(update.upload["copies"], np.float32).reshape(-1, WEIGHT_COUNT)
+    update.upload["copies"] = (copies + errors).astype(np.float32).tobytes()
+
+
+def rebase_first_update(history: History, max_error: float = 0, scale: float = 1) -> None:
+    """Rebase it on a copy of the initial model. Its upload becomes its delta, with the given errors."""
+    versions, update = history.run.ledger["versions"], get_first_update(history)
+    set_first_entry("rebased_version", len(versions), history)
+    versions.append({"last_update_number": 0, "slices": [[True] * 6]})  # It has a BF16 copy.
+    delta = update.submission["weight_delta"]
+    update.upload["copies"] = delta * (len(update.upload["copies"]) // len(delta))
+    scale_upload("copies", scale, history)
+    add_orthogonal_error(max_error, history)
+
+
 SUM_MUTATIONS = {
     "P1: the ledger lists another update than was sent": partial(set_first_entry, "session_id", -1),
     "P2: an update is in two sessions": resend_without_verdict,
@@ -200,6 +314,22 @@ SUM_MUTATIONS = {
     "P5: done reverted": revert_done,
     "P5: lease cut short": accept_after_expiry,
     "P6: two unexpired sessions hold a tag": grant_twice,
+    "P7: a tag is an unkeyed hash": send_unkeyed_hash,
+}
+EXCLUSION_MUTATIONS = {
+    "P1: done before its update was sent": partial(ignore_lift, DONE_OR_EXCLUDED),
+    "P3: finished with a record that is neither trained nor excluded": skip_lifted_records,
+    "P3: not the distinct sum": lambda history: history.exclusions.clear(),
+    "P4: late takeover of a registered tag": ignore_lifted_tag,
+    "P4: still claimed": keep_excluded_claim,
+    "P5: a claim vanished": end_claim_by_exclusion,
+    "P5: excluded before an exclusion or after its lift": partial(ignore_lift, EXCLUDED),
+    "P8: a report's counts differ from its list": report_excluded_record_as_trained,
+    "P8: a tag was granted after its exclusion": partial(change_excluded_tag, WON),
+    "P8: an excluded record is in an accepted update": train_excluded_record,
+    "P8: an excluded tag changed its state without a lift": partial(change_excluded_tag, UNCLAIMED),
+    "P8: reported as trained, but in no earlier update": report_excluded_record_as_trained,
+    "P8: reported while a session may hold the tag": report_claimed_tag,
 }
 MEAN_MUTATIONS = {
     "Mean: an outlier is accepted": lambda history: get_first_update(history).submission.update(
@@ -209,6 +339,12 @@ MEAN_MUTATIONS = {
     "Mean: the quantization error is too large": partial(scale_upload, "deviations", 1.2),
     "Mean: quantization is biased": partial(scale_upload, "copies", 0.997),
     "Mean: quantization errors accumulate": shift_uploads,
+    "Mean: an upload is not the encoding of its delta": partial(add_orthogonal_error, 0.003),
+    "Mean: two uploads share a rotation seed": reuse_rotation_seed,
+    "Mean: a rebased upload is not the delta minus the model's change": partial(
+        rebase_first_update, max_error=0.09
+    ),
+    "Mean: a rebased upload is biased": partial(rebase_first_update, scale=0.985),
     "P1: the final model differs in copies": round_export,
     "P1: the final model differs in record_sum": aggregate_update_twice,
     "P1: a loaded model differs in copies": partial(scale_upload, "copies", 0.5),
@@ -222,6 +358,11 @@ MEAN_MUTATIONS = {
     "P1: a loaded model differs in weights": change_share,
     "P1: the final model has a buffer outside the members' values": partial(change_model, BUFFER_NAME),
     "P1: the final model is far from the optimum": partial(change_model, WEIGHTS_NAME),
+}
+HARMLESS_MEAN_EDITS = {
+    "Mean: a rebased upload is not the delta minus the model's change": partial(
+        rebase_first_update, max_error=0.058
+    ),
 }
 
 
@@ -240,7 +381,12 @@ def main() -> None:
     run_data = pickle.dumps(run)
     if rules := find_violated_rules(run_data, lambda _: None):
         sys.exit(f"the run fails without a mutation: {rules}")
-    for rule, mutate_history in (MEAN_MUTATIONS if WEIGHTS_NAME in run.model else SUM_MUTATIONS).items():
+    is_mean = WEIGHTS_NAME in run.model
+    for rule, edit_history in HARMLESS_MEAN_EDITS.items() if is_mean else ():
+        if rule in find_violated_rules(run_data, edit_history):
+            sys.exit(f"a harmless edit triggers {rule=}")
+    mutations = MEAN_MUTATIONS.items() if is_mean else [*SUM_MUTATIONS.items(), *EXCLUSION_MUTATIONS.items()]
+    for rule, mutate_history in mutations:
         is_caught = rule in find_violated_rules(run_data, mutate_history)
         missed_count += not is_caught
         print(f"{'caught' if is_caught else 'MISSED'}: {rule}", flush=True)

@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import dataclasses
+import itertools
 import json
 import os
 import random
@@ -21,12 +22,14 @@ from bodega.simulation.processes.startup import build_hook_environment
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 DRAIN_TIMEOUT_SECONDS = 600
 PROBE_TIMEOUT_SECONDS = 3600
+PERMANENT_EXCLUDER, LIFTED_EXCLUDER = "excluder-permanent", "excluder-lifted"  # Member names.
 
 
 class Driver:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self._arguments = arguments
         self._stop_time = time.time() + arguments.duration_seconds
+        self._newest_jobs = {}  # By slot.
 
     async def run_clients(self) -> None:
         arguments = self._arguments
@@ -41,6 +44,8 @@ class Driver:
             async with asyncio.timeout(timeout_seconds), asyncio.TaskGroup() as self._tasks:
                 for slot, kind in enumerate(kinds, arguments.first_slot):
                     self._tasks.create_task(self._run_slot(slot, kind))
+                for member in (PERMANENT_EXCLUDER, LIFTED_EXCLUDER) if arguments.operator else ():
+                    self._tasks.create_task(self._run_exclusions(member))
                 first_slot, process_count = arguments.first_slot + len(kinds), arguments.crowd_processes
                 slots = range(first_slot, first_slot + arguments.crowd_members)
                 for index in range(min(process_count, len(slots))):
@@ -51,7 +56,9 @@ class Driver:
         print("every job has finished")
 
     def _create_job(self, kind: str, slot: int, generation: int) -> Job:
-        job = Job(self._arguments.seed, kind, slot, generation, int(time.time() / WAVE_SECONDS) % 50_000)
+        wave = int(time.time() / WAVE_SECONDS) % 50_000
+        has_long_tasks = self._arguments.long_tasks and kind == "bulk" and slot % 3 == 2
+        job = Job(self._arguments.seed, kind, slot, generation, wave, has_long_tasks)
         recorder.record_event("job", job=dataclasses.asdict(job))
         return job
 
@@ -67,10 +74,49 @@ class Driver:
             if process.returncode is None:
                 process.kill()
 
+    def _has_load_ended(self) -> bool:
+        return time.time() >= self._stop_time or (self._arguments.history / "STOP").exists()
+
+    async def _run_exclusions(self, member: str) -> None:
+        """Exclude records of running jobs, one list at a time. Every third process may be killed."""
+        arguments = self._arguments
+        generator = random.Random(f"{arguments.seed}-{member}")
+        for index in itertools.takewhile(lambda _: not self._has_load_ended(), itertools.count()):
+            name, job = f"{member}-{index}", generator.choice(list(self._newest_jobs.values()))
+            process = await self._start_script(
+                name,
+                PROFILES[job.kind].sampling_modulus,
+                "excluder.py",
+                arguments.members / f"{member}.toml",
+                arguments.work / name,
+                json.dumps(dataclasses.asdict(job)),
+                generator.getrandbits(32),
+            )
+            try:
+                await asyncio.wait_for(process.wait(), generator.uniform(1, 5) if index % 3 == 2 else None)
+            except TimeoutError:
+                recorder.record_event("kill", job=name, pid=process.pid)
+            finally:
+                if process.returncode is None:
+                    process.kill()
+            recorder.record_event("exit", job=name, pid=process.pid, exit_code=await process.wait())
+            await self._sleep_during_load(generator.uniform(1, 8))
+            if member == LIFTED_EXCLUDER:
+                await self._lift_exclusions(member)
+
+    async def _lift_exclusions(self, member: str) -> None:
+        """The command fails while a group has no leader, so it is repeated."""
+        start_time = time.time()
+        command = [sys.executable, "-m", "bodega", "exclusions", "lift", self._arguments.operator, member]
+        with (self._arguments.history / "lift.log").open("ab") as log:
+            while await (await asyncio.create_subprocess_exec(*command, stdout=log, stderr=log)).wait():
+                await asyncio.sleep(1)
+        recorder.record_event("lift", member=member, start_time=start_time)
+
     async def _run_slot(self, slot: int, kind: str) -> None:
         generation = 0
-        while time.time() < self._stop_time and not (self._arguments.history / "STOP").exists():
-            job = self._create_job(kind, slot, generation)
+        while not self._has_load_ended():
+            job = self._newest_jobs[slot] = self._create_job(kind, slot, generation)
             generator = random.Random(f"{job.seed}-{job.name}")
             if not await self._run_job(job, generator, has_faults=True):
                 self._tasks.create_task(self._restart_job(job, generator))
@@ -138,10 +184,14 @@ def main() -> None:
     parser.add_argument("--members", type=Path, required=True, help="holds SLOT.toml for each slot")
     parser.add_argument("--history", type=Path, required=True, help="a file STOP in it ends the load early")
     parser.add_argument("--work", type=Path, required=True)
+    parser.add_argument(
+        "--operator", type=Path, help="the operator's credentials; enables exclusions and lifts"
+    )
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--first-slot", type=int, default=0, help="slots must differ between machines")
     parser.add_argument("--text-clients", type=int, default=10)
     parser.add_argument("--bulk-clients", type=int, default=5)
+    parser.add_argument("--long-tasks", action="store_true", help="for a third of the bulk clients")
     parser.add_argument("--crowd-members", type=int, default=0, help="each runs one job, and has no faults")
     parser.add_argument("--crowd-processes", type=int, default=6)
     parser.add_argument("--idle-sessions", type=int, default=50)

@@ -1,4 +1,4 @@
-"""Loads a run directory, and indexes its events by session, update and tag."""
+"""Loads a run directory, and indexes its events by session, update, exclusion and tag."""
 
 import collections
 import dataclasses
@@ -12,8 +12,10 @@ import safetensors.numpy
 from recorder import decode_events
 from workload import Job
 
-UNCLAIMED, WON, CONTESTED, DONE, UNREAD = range(5)
-NOT_DONE = 5  # A registration's UNIQUE or SHARED.
+UNCLAIMED, WON, CONTESTED, DONE, UNREAD, EXCLUDED = range(6)
+NOT_DONE = 6  # A registration's UNIQUE or SHARED.
+DONE_OR_EXCLUDED = 7  # DONE, in the answer to a request without `report_exclusions`.
+CLOCK_TOLERANCE_SECONDS = 0.25  # Between two machines. Times from one machine are compared exactly.
 
 
 class Stream(NamedTuple):
@@ -73,12 +75,26 @@ class Update:
     lacks_rejection: bool = False  # It was sent under a new session before the old one's rejection.
 
 
+@dataclasses.dataclass(eq=False)
+class Exclusion:
+    """One process's attempt to exclude a list. No lift of its member overlaps that process."""
+
+    machine: str
+    record_ids: np.ndarray
+    start_time: float
+    report: dict | None = None  # None if the process was killed.
+    lift_start_time: float = math.inf  # Of the first attempt of its member's next lift.
+    lift_end_time: float = math.inf
+
+
 @dataclasses.dataclass
 class Tag:
     shard: int = -1
     answers: list[Answer] = dataclasses.field(default_factory=list)
     # Session id -> when it first sent a claim that was not definitely refused or lost.
     claim_times: dict[int, float] = dataclasses.field(default_factory=dict)
+    # Each exclusion that sent the tag -> the answers that it got, in order.
+    exclusions: dict[Exclusion, list[Answer]] = dataclasses.field(default_factory=dict)
 
 
 def load_run(directory: Path) -> Run:
@@ -94,6 +110,15 @@ def load_run(directory: Path) -> Run:
     return Run(streams, ledger, audit, model, majority_faults)
 
 
+def is_before(first_time: float, first_machine: str, second_time: float, second_machine: str) -> bool:
+    """Whether the first time is certainly earlier."""
+    return first_time + (first_machine != second_machine) * CLOCK_TOLERANCE_SECONDS < second_time
+
+
+def precedes(first: Answer, second: Answer) -> bool:
+    return is_before(first.end, first.machine, second.start, second.machine)
+
+
 def split_tags(data: bytes) -> list[bytes]:
     return [data[offset : offset + 16] for offset in range(0, len(data), 16)]
 
@@ -104,11 +129,13 @@ class History:
         self.sessions = collections.defaultdict(Session)
         self.updates = collections.defaultdict(Update)
         self.tags = collections.defaultdict(Tag)
+        self.exclusions = {}  # By the name of the process, MEMBER-INDEX.
         self.events = collections.defaultdict(list)  # Event name -> (stream, event), calls excepted.
         self.version_reads = []  # (start, end, machine, ModelVersion)
         self.probe_times = collections.defaultdict(list)  # (machine, shard or "ledger") -> reply times.
         self.notices = []  # (stream, end, the request's positions, the sampled reply)
         self.unrequested_unread_answers = []  # Claims that were unread without `skip_disk_reads`.
+        self.unrequested_excluded_answers = []  # EXCLUDED without `report_exclusions`.
         self.counts = collections.Counter()  # For the report.
         self.waits = []  # (kind, start, end, stream) of a member's openings, claims and submissions.
         self.pauses = collections.defaultdict(list)  # Job -> (start, end).
@@ -119,6 +146,10 @@ class History:
             self._index_stream(stream)
         self.jobs = [Job(**event["job"]) for _, event in self.events["job"]]
         self.accepted = {update["update_id"]: update for update in run.ledger["updates"]}
+        for name, exclusion in self.exclusions.items():
+            for _, lift in reversed(self.events["lift"]):
+                if lift["member"] == name.rpartition("-")[0] and lift["time"] > exclusion.start_time:
+                    exclusion.lift_start_time, exclusion.lift_end_time = lift["start_time"], lift["time"]
         exit_times = {(event["job"], event["pid"]): event["time"] for _, event in self.events["exit"]}
         for stream, pause in self.events["pause"]:
             resume_times = (
@@ -171,6 +202,11 @@ class History:
                 self.updates[event["update_id"]].submission = event
             elif name == "upload":
                 self.updates[event["update_id"]].upload = event
+            elif name == "exclusion":
+                record_ids = np.frombuffer(event["record_ids"], np.uint64)
+                self.exclusions[stream.job] = Exclusion(stream.machine, record_ids, event["time"])
+            elif name == "exclusion_report":
+                self.exclusions[stream.job].report = event
             elif name == "verdict":
                 update = self.updates[event["result"]["update_id"]]
                 update.result = event["result"]
@@ -187,6 +223,9 @@ class History:
         if event["call"] == "RegisterTags":
             for tag in split_tags(request["tags"]):
                 self.registering_jobs[tag].add(stream.job)
+        elif event["call"] == "ExcludeTags":
+            for tag in split_tags(request["tags"]):
+                self.tags[tag].exclusions.setdefault(self.exclusions[stream.job], [])
         elif event["call"] == "CloseSession":
             session = self.sessions[request["session_id"]]
             session.close_time = min(session.close_time, event["time"])
@@ -237,13 +276,18 @@ class History:
                     self.counts["sampled unread answers"] += 1
                     self.unrequested_unread_answers += [] if request.get("skip_disk_reads") else [event]
                     continue
-                if call == "RegisterTags" and state != DONE:
+                if call == "RegisterTags" and state not in (DONE, EXCLUDED):
                     state = NOT_DONE
+                if call != "ExcludeTags" and not request.get("report_exclusions"):
+                    self.unrequested_excluded_answers += [event] if state == EXCLUDED else []
+                    state = DONE_OR_EXCLUDED if state == DONE else state
                 tag = self.tags[tag_bytes]
                 tag.shard = request["shard"]
                 offset = next(offsets) if state == WON else -1
                 answer = Answer(state, start, end, stream.machine, session_id, offset, position, process)
                 tag.answers.append(answer)
+                if call == "ExcludeTags":
+                    tag.exclusions[self.exclusions[stream.job]].append(answer)
                 if state == WON:
                     self._add_possible_claim(tag, session_id, start)
 

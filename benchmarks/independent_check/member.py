@@ -27,6 +27,7 @@ from workload import (
     format_text,
     mix_bits,
     sample_record_ids,
+    select_excludable_ids,
     summarize_copies,
 )
 
@@ -99,6 +100,7 @@ class Trainer:
             delta=delta.tobytes(),
             weight_delta=self._float_deltas[WEIGHTS_NAME].tobytes() if self._float_deltas else b"",
             record_ids=sample_record_ids(record_ids, self._job.kind),
+            excludable_ids=select_excludable_ids(record_ids).tobytes(),
             token_count=self._job.tokens_per_record * len(record_ids),
             is_outlier=self._is_outlier,
             first_session_id=self._first_session_id,
@@ -118,16 +120,20 @@ class Trainer:
             record_event("verdict", result=result | {"rejection": "outlier"})
 
 
+def write_texts(path: Path, record_ids: np.ndarray) -> None:
+    texts = (format_text(int(i), random.choice(["NFC", "NFD"])) for i in record_ids)
+    partial_path = path.with_suffix(".partial")
+    partial_path.write_text("".join(json.dumps({"text": text}) + "\n" for text in texts))
+    partial_path.rename(path)
+
+
 def train_texts(credentials_path: str, work_directory: Path, job: Job, slow_stop_time: float) -> None:
     profile, source_path = PROFILES[job.kind], work_directory / "records.jsonl"
     if not source_path.exists():
-        texts = (format_text(int(i), random.choice(["NFC", "NFD"])) for i in job.generate_record_ids())
-        partial_path = source_path.with_suffix(".partial")
-        partial_path.write_text("".join(json.dumps({"text": text}) + "\n" for text in texts))
-        partial_path.rename(source_path)
+        write_texts(source_path, job.generate_record_ids())
     state_directory = work_directory / "state"
     with bodega.Client(credentials_path, [source_path], state_directory, tagging_worker_count=1) as client:
-        for task_index, task in enumerate(client.iter_tasks(profile.update_record_count)):
+        for task_index, task in enumerate(client.iter_tasks(job.update_record_count)):
             trainer = Trainer(job, task, task_index, task.load_model(), slow_stop_time)
             for batch in task.iter_batches(profile.batch_size):
                 time.sleep(trainer.train_batch(batch.texts))
@@ -148,7 +154,7 @@ async def train_tagged_records(
     async with bodega.AsyncClient.from_parts(
         credentials, corpus, runtime, state_directory=state_directory
     ) as client:
-        async for task in client.iter_tasks(profile.update_record_count):
+        async for task in client.iter_tasks(job.update_record_count):
             task_index = next(task_indexes)
             trainer = Trainer(job, task, task_index, await task.load_model(), slow_stop_time)
             async for batch in task.iter_batches(profile.batch_size):

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 import numpy as np
 from history import History
+from uploads import compute_quantized_moments
 from workload import (
     BUFFER_NAME,
     BUFFER_RANGE,
@@ -26,7 +27,9 @@ MAX_QUANTIZATION_ERROR = 0.39  # The standard deviation of 2 bits with an unbias
 BIAS_TOLERANCE = 0.02  # Five standard errors of the copies' mean.
 # One upload's blocks share their inner signs, so that mean's error has heavy tails: 0.058 in 200,000 seeds.
 MAX_MEAN_ERROR = 0.08
+MAX_ENCODER_ERROR = 2e-3  # Between two encoders with one seed, which may round a few codes differently.
 MAX_SCALE_ERROR = 1e-3  # An upload's error is orthogonal to its delta. The least-error scale would give 0.12.
+MAX_REBASED_SCALE_ERROR = 0.01  # Only the second quantization's error has a component along the delta.
 MAX_POOLED_ERROR = 0.04  # Ten standard errors of the sum over n uploads, divided by the square root of n.
 MAX_DIFFERENCE_ERROR = 0.21  # Like MAX_QUANTIZATION_ERROR, for the 3 bits of a version's difference: 0.197.
 WORK_RELATIVE_ERROR = 1 / 16
@@ -124,20 +127,26 @@ def compute_difference_tolerances(history: History, models: list[dict]) -> list[
 def find_upload_errors(history: History) -> Iterator[tuple[str, str]]:
     """Compare the quantized values that each accepted update sent with its trainer's delta."""
     models = compute_expected_models(history)
-    tolerances, mean_errors = compute_difference_tolerances(history, models), []
+    tolerances, mean_errors, seeds = compute_difference_tolerances(history, models), [], set()
     for update_id in history.accepted if WEIGHTS_NAME in history.run.model else ():
+        update = history.updates[update_id]
+        if (seed := update.upload["seed"]) in seeds:
+            yield "two uploads share a rotation seed", update_id
+        seeds.add(seed)
         if history.accepted[update_id].get("rebased_version"):
             yield from find_rebase_errors(history, models, tolerances, update_id)
             continue
-        update = history.updates[update_id]
         delta = np.frombuffer(update.submission["weight_delta"], np.float32)
         copies, deviations = (
             np.frombuffer(update.upload[name], np.float32).reshape(-1, WEIGHT_COUNT)
             for name in ("copies", "deviations")
         )
         magnitude = compute_root_mean_square(delta)
-        if not (deviations <= magnitude * MAX_QUANTIZATION_ERROR).all():
+        expected_means, expected_deviations = compute_quantized_moments(delta.tobytes(), seed)
+        if not (deviations <= expected_deviations + magnitude * MAX_ENCODER_ERROR).all():
             yield "the quantization error is too large", update_id
+        if not np.abs(copies[-1] - expected_means).max() <= magnitude * MAX_ENCODER_ERROR:
+            yield "an upload is not the encoding of its delta", update_id
         mean_errors.append(errors := (copies[-1] - delta) / magnitude)
         scale_error = np.mean(errors * delta) / magnitude
         if not (abs(scale_error) <= MAX_SCALE_ERROR and np.abs(errors).max() <= MAX_MEAN_ERROR):
@@ -159,15 +168,19 @@ def find_rebase_errors(
     delta = np.frombuffer(update.submission["weight_delta"], np.float32)
     copies = np.frombuffer(update.upload["copies"], np.float32)
     # The second quantization has 4 bits, and under a third of the error.
-    magnitude = compute_root_mean_square(delta) + compute_root_mean_square(copies) / 3
-    errors = np.abs(copies.reshape(old.shape) - (delta - (new - old)))
-    errors -= BF16_RELATIVE_ERROR * (np.abs(old) + np.abs(new))
-    errors -= (tolerances[entry["base_version"]] + tolerances[entry["rebased_version"]]).reshape(old.shape)
-    if not (
-        errors.max() <= 7 * magnitude * MAX_QUANTIZATION_ERROR
-        and errors[-1].max() <= magnitude * BIAS_TOLERANCE
-    ):
+    magnitude = math.hypot(compute_root_mean_square(delta), compute_root_mean_square(copies) / 3)
+    errors = copies.reshape(old.shape) - (delta - (new - old))
+    download_errors = BF16_RELATIVE_ERROR * (np.abs(old) + np.abs(new))
+    for field in ("base_version", "rebased_version"):
+        download_errors += tolerances[entry[field]].reshape(old.shape)
+    excess_errors = (np.abs(errors) - download_errors) / magnitude
+    # The first quantization's seed is not sent, so only the limits that hold for any seed apply.
+    if not (excess_errors.max() <= 7 * MAX_QUANTIZATION_ERROR and excess_errors[-1].max() <= MAX_MEAN_ERROR):
         yield "a rebased upload is not the delta minus the model's change", update_id
+    direction = delta / compute_root_mean_square(delta)
+    scale_error = abs(np.mean(errors[-1] * direction)) - np.mean(download_errors[-1] * np.abs(direction))
+    if not scale_error <= magnitude * MAX_REBASED_SCALE_ERROR:
+        yield "a rebased upload is biased", update_id
 
 
 def compute_expected_models(history: History) -> list[dict[str, np.ndarray]]:

@@ -1,4 +1,4 @@
-"""Reads recently claimed tags and the model version through every gateway, even one that is cut off.
+"""Reads claimed and excluded tags and the model version through every gateway, even one that is cut off.
 
 `probe.py CREDENTIALS DURATION_SECONDS`. A deposed leader that still answers shows up as a stale read, and
 a gap between a group's answers as an outage.
@@ -13,6 +13,7 @@ import random
 import sys
 from pathlib import Path
 
+from history import split_tags
 from recorder import DIRECTORY_VARIABLE, decode_events
 
 from bodega.client.opening import load_credentials
@@ -26,6 +27,11 @@ from bodega.transport.tls import create_runtime
 
 INTERVAL_SECONDS = 0.25
 TAGS_PER_LOOKUP = 8
+EXCLUDED_TAGS_PER_LOOKUP = 3
+
+
+def sample_tags(tags: collections.deque, max_count: int) -> set[bytes]:
+    return set(random.sample(tags, min(len(tags), max_count)))
 
 
 async def probe_gateways(credentials_path: str, duration_seconds: float) -> None:
@@ -33,10 +39,11 @@ async def probe_gateways(credentials_path: str, duration_seconds: float) -> None
     # Unlike a MemberRouter, it calls the gateway that it is given.
     router = Router(create_runtime(credentials.tls), credentials.topology)
     claimed_tags = collections.defaultdict(lambda: collections.deque(maxlen=500))
+    excluded_tags = collections.defaultdict(lambda: collections.deque(maxlen=50))
     offsets = collections.Counter()
 
-    def read_new_claims() -> None:
-        for path in Path(os.environ[DIRECTORY_VARIABLE]).glob("[tb]*.history"):
+    def read_new_tags() -> None:
+        for path in Path(os.environ[DIRECTORY_VARIABLE]).glob("[tbe]*.history"):
             if path.stat().st_size > offsets[path]:
                 with path.open("rb") as file:
                     file.seek(offsets[path])
@@ -46,6 +53,15 @@ async def probe_gateways(credentials_path: str, duration_seconds: float) -> None
                     if event["event"] == "send" and event["call"] == "ClaimTags":
                         tags = event["request"]["tags"]
                         claimed_tags[event["request"]["shard"]].extend([tags[:16]] if tags else [])
+                    elif event["event"] == "send" and event["call"] == "ExcludeTags":
+                        recent_tags = excluded_tags[event["request"]["shard"]]
+                        recent_tags.extend(set(split_tags(event["request"]["tags"])) - set(recent_tags))
+
+    def create_lookup(shard: int) -> LookUpTags:
+        tags = sample_tags(claimed_tags[shard], TAGS_PER_LOOKUP) | sample_tags(
+            excluded_tags[shard], EXCLUDED_TAGS_PER_LOOKUP
+        )
+        return LookUpTags(shard, b"".join(tags), report_exclusions=random.random() < 0.5)
 
     async def ask_gateway(name: str, request) -> None:
         with contextlib.suppress(BodegaError):
@@ -57,13 +73,11 @@ async def probe_gateways(credentials_path: str, duration_seconds: float) -> None
     stop_time = loop.time() + duration_seconds
     async with asyncio.TaskGroup() as tasks:
         while loop.time() < stop_time:
-            read_new_claims()
+            read_new_tags()
             names = router.topology.get_process_names(ProcessRole.GATEWAY)
             tasks.create_task(ask_gateway(random.choice(names), GetTopology()))
             requests = [GetModelVersion()] + [
-                LookUpTags(shard, b"".join(random.sample(tags, min(len(tags), TAGS_PER_LOOKUP))))
-                for shard, tags in claimed_tags.items()
-                if tags
+                create_lookup(shard) for shard, tags in claimed_tags.items() if tags
             ]
             for name, request in itertools.product(names, requests):
                 tasks.create_task(ask_gateway(name, request))

@@ -14,6 +14,7 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+from scan_for_leaks import find_leaks
 from uploads import summarize_upload
 
 from bodega.protocol.errors import NotLeaderError, RequestRefusedError, RetryableError
@@ -22,9 +23,13 @@ DIRECTORY_VARIABLE = "CHECK_HISTORY_DIRECTORY"
 JOB_VARIABLE = "CHECK_JOB"
 MODULUS_VARIABLE = "CHECK_SAMPLING_MODULUS"
 
-_RECORDED_CALLS = {
-    *("OpenSession", "RenewSession", "CloseSession", "AcceptUpdate", "GetModelVersion"),
-    *("ClaimTags", "LookUpTags", "RegisterTags", "WatchRecords", "VerifyHistory"),
+_WRITING_CALLS = {"ClaimTags", "RegisterTags", "ExcludeTags", "AcceptUpdate", "CloseSession", "RenewSession"}
+_RECORDED_CALLS = _WRITING_CALLS | {
+    "OpenSession",
+    "GetModelVersion",
+    "LookUpTags",
+    "WatchRecords",
+    "VerifyHistory",
 }
 _call_numbers = itertools.count()
 _chunks_by_digest = collections.defaultdict(dict)  # Of unfinished uploads, by offset.
@@ -85,6 +90,8 @@ def observe_call(request):
     call = type(request).__name__
     if call == "UploadChunk":
         _record_upload(request)
+    elif patterns := find_leaks(msgspec.msgpack.encode(request)):
+        record_event("leak", call=call, patterns=patterns)
     if call not in _RECORDED_CALLS:
         return lambda _: None
     number, fields = next(_call_numbers), _convert_struct(request)
@@ -103,7 +110,7 @@ def observe_call(request):
     is_lease_request = call in ("OpenSession", "RenewSession")
     is_identified = is_lease_request and (fields.get("opening_id") or fields.get("send_time_ms"))
     send_time = _get_first_send_time(repr(request)) if is_identified else time.time()
-    has_effect = call in ("ClaimTags", "RegisterTags", "AcceptUpdate", "CloseSession", "RenewSession")
+    has_effect = call in _WRITING_CALLS
     if has_effect:
         record_event("send", call=call, number=number, request=fields)
 

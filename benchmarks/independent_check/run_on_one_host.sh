@@ -1,16 +1,28 @@
 #!/bin/bash
-# usage: run_on_one_host.sh NEW_DIRECTORY sum|mean SEED DURATION_SECONDS
-# The whole check on loopback. PYTHONPATH may name a modified copy of the product.
+# usage: run_on_one_host.sh NEW_DIRECTORY sum|mean SEED DURATION_SECONDS [NAMESPACE_PREFIX]
+# The whole check on loopback or, with a prefix, on the network namespaces of machines.py.
+# PYTHONPATH may name a modified copy of the product.
 set -eu
 scripts=$(dirname "$(realpath "$0")")
-directory=$1 aggregation=$2 seed=$3 duration_seconds=$4
+directory=$1 aggregation=$2 seed=$3 duration_seconds=$4 prefix=${5:-}
+export OPENBLAS_NUM_THREADS=1  # Its idle threads spin.
 mkdir -p "$directory/members" "$directory/run"
+if [ "$prefix" ]; then
+    machines=(python "$scripts/machines.py" "$prefix")
+    "${machines[@]}" describe > "$directory/machines.toml"
+    node_options=(--machines "$directory/machines.toml") drive_options=(--long-tasks)
+    start_cluster=("${machines[@]}" up) stop_cluster=("${machines[@]}" down) inject_faults=("${machines[@]}" faults)
+else
+    node_options=(--nodes 5 --registry-processes 1) drive_options=()
+    start_cluster=(python -m bodega up --detach) stop_cluster=(python -m bodega down)
+    inject_faults=(python "$scripts/server_faults.py")
+fi
 model_options=()
 if [ "$aggregation" = mean ]; then
     python "$scripts/workload.py" "$directory/initial.safetensors"
     model_options=(--model "$directory/initial.safetensors")
 fi
-python -m bodega init "$directory/cluster" --nodes 5 --shards 3 --registry-processes 1 --lease-seconds 10 "${model_options[@]}"
+python -m bodega init "$directory/cluster" "${node_options[@]}" --shards 3 --lease-seconds 10 "${model_options[@]}"
 for node in "$directory"/cluster/nodes/server-*; do  # So that a short run has checkpoints, merges and segments.
     printf '[settings.shard]\ncheckpoint_log_bytes = 2000000\n' >> "$node/node.toml"
     printf '[settings.ledger]\ncheckpoint_log_bytes = 20000\nsegment_update_count = 16\n' >> "$node/node.toml"
@@ -18,16 +30,21 @@ done
 for slot in 0 1 2 3 4; do
     python -m bodega member add "$directory/cluster" "member-$slot" --output "$directory/members/$slot.toml"
 done
-trap 'python -m bodega down "$directory/cluster"' EXIT
-python -m bodega up "$directory/cluster" --detach
-python "$scripts/server_faults.py" "$directory/cluster" "$seed" "$duration_seconds" "$directory/run" &
+trap '"${stop_cluster[@]}" "$directory/cluster"' EXIT
+"${start_cluster[@]}" "$directory/cluster"
+for name in excluder-permanent excluder-lifted; do
+    python -m bodega member add "$directory/cluster" $name --output "$directory/members/$name.toml" --may-exclude
+done
+"${inject_faults[@]}" "$directory/cluster" "$seed" "$duration_seconds" "$directory/run" &
 faults_pid=$!
-python "$scripts/drive.py" --members "$directory/members" --history "$directory/run/local" \
-    --work "$directory/work" --seed "$seed" --text-clients 2 --bulk-clients 3 --duration-seconds "$duration_seconds"
+python "$scripts/drive.py" --members "$directory/members" --history "$directory/run/local" --operator "$directory/cluster" \
+    --work "$directory/work" --seed "$seed" --text-clients 2 --bulk-clients 3 --duration-seconds "$duration_seconds" \
+    "${drive_options[@]}"
 wait $faults_pid
 python -m bodega model export "$directory/cluster" --output "$directory/run/model.safetensors"
 python "$scripts/export_ledger.py" "$directory/cluster" > "$directory/run/ledger.json"
 python -m bodega audit "$directory/cluster" --json > "$directory/run/audit.json" || echo "the audit failed"
-python -m bodega down "$directory/cluster"
+trap - EXIT
+"${stop_cluster[@]}" "$directory/cluster"
 python "$scripts/scan_for_leaks.py" "$directory/cluster/nodes"
 python "$scripts/check.py" "$directory/run"

@@ -5,6 +5,7 @@ intervals in which a group may have lacked a majority.
 """
 
 import contextlib
+import functools
 import itertools
 import json
 import os
@@ -15,6 +16,7 @@ import subprocess
 import sys
 import threading
 import time
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 MAJORITY_FAULTS = ("kill two", "kill all")
@@ -52,7 +54,7 @@ def send_signal(processes: list[dict], signal_number: int) -> None:
             os.kill(process["pid"], signal_number)
 
 
-def inject_fault(cluster: str, fault: str, generator: random.Random) -> None:
+def inject_fault(cluster: str, fault: str, generator: random.Random) -> bool:
     processes = [p for p in json.loads(run_command("status", cluster, "--json"))["processes"] if p["pid"]]
     servers = sorted({process["node"] for process in processes if process["role"] == "registry"})
     nodes = generator.sample(servers, 2 if fault == "kill two" else 1)
@@ -72,27 +74,39 @@ def inject_fault(cluster: str, fault: str, generator: random.Random) -> None:
         shutil.rmtree(data_directory)
     elif fault == "corrupt":
         corrupt_files(data_directory, generator)
-    deadline = time.monotonic() + HEALTH_TIMEOUT_SECONDS
+    start_time = time.monotonic()
     run_command("up", cluster, "--detach")
+    wait_for_health(cluster, f"{fault=}", start_time)
+    return fault in MAJORITY_FAULTS
+
+
+def wait_for_health(cluster: str, cause: str, start_time: float) -> None:
+    deadline = start_time + HEALTH_TIMEOUT_SECONDS
     while ": healthy\n" not in (status := run_command("status", cluster)):
         if time.monotonic() > deadline:
-            sys.exit(f"not healthy {HEALTH_TIMEOUT_SECONDS} s after {fault=}:\n{status}")
+            sys.exit(f"not healthy {HEALTH_TIMEOUT_SECONDS} s after {cause}:\n{status}")
         time.sleep(1)
 
 
-def main() -> None:
-    generator, stop_time = random.Random(sys.argv[2]), time.monotonic() + float(sys.argv[3])
-    threading.Thread(target=evict_index_files, args=[sys.argv[1]], daemon=True).start()
-    intervals = []
-    for fault in itertools.cycle(generator.sample(FAULTS, len(FAULTS))):
+def run_faults(faults: Iterable, inject: Callable, generator: random.Random, arguments: list[str]) -> None:
+    """`inject(fault, generator)` returns whether a group may have lacked a majority."""
+    cluster, _, duration_seconds, run_directory = arguments
+    stop_time, intervals = time.monotonic() + float(duration_seconds), []
+    threading.Thread(target=evict_index_files, args=[cluster], daemon=True).start()
+    for fault in faults:
         time.sleep(FAULT_SECONDS / 2)
         if time.monotonic() > stop_time:
             break
         start_time = time.time()
-        inject_fault(sys.argv[1], fault, generator)
-        if fault in MAJORITY_FAULTS:
+        if inject(fault, generator):
             intervals.append((start_time, time.time()))
-    Path(sys.argv[4], "majority_faults.json").write_text(json.dumps(intervals))
+    Path(run_directory, "majority_faults.json").write_text(json.dumps(intervals))
+
+
+def main() -> None:
+    generator = random.Random(sys.argv[2])
+    faults = itertools.cycle(generator.sample(FAULTS, len(FAULTS)))
+    run_faults(faults, functools.partial(inject_fault, sys.argv[1]), generator, sys.argv[1:])
 
 
 if __name__ == "__main__":

@@ -24,6 +24,8 @@ OUTLIER_VALUE = 1e4  # Ten times the default limit of an update's root mean squa
 WAVE_SECONDS = 40.0  # Jobs that start in one wave draw from one pool of shared records.
 SLOW_START_SECONDS = 90.0  # A slow job keeps shared records queued for longer than a lease plus a takeover.
 SLOW_START_FACTOR = 10
+LONG_TASK_FACTOR = 3
+EXCLUDABLE_MODULUS = 16  # Exclusion lists hold only ids with the remainder 1, so no sampled record.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -56,6 +58,11 @@ class Job:
     slot: int
     generation: int
     wave: int
+    has_long_tasks: bool = False  # In a `mean` run, some of their updates are rebased.
+
+    @property
+    def update_record_count(self) -> int:
+        return PROFILES[self.kind].update_record_count * (LONG_TASK_FACTOR if self.has_long_tasks else 1)
 
     @property
     def name(self) -> str:
@@ -64,7 +71,7 @@ class Job:
     @property
     def has_slow_start(self) -> bool:
         generator = np.random.default_rng([self.seed, self.slot, self.generation, 1])
-        return self.kind != "crowd" and generator.random() < 0.2
+        return self.has_long_tasks or (self.kind != "crowd" and generator.random() < 0.2)
 
     @property
     def has_outlier(self) -> bool:
@@ -101,6 +108,12 @@ class Job:
             parts.append(unique_start + np.arange(int(profile.unique_count * generator.uniform(0.1, 2))))
         record_ids = generator.permutation(np.concatenate(parts)) + ((self.kind != "text") << 50)
         return record_ids.astype(np.uint64)
+
+    def generate_exclusion_list(self, list_seed: int) -> np.ndarray:
+        """Return a third of the excludable records of this job, and of its slot's next one in this wave."""
+        jobs = self, dataclasses.replace(self, generation=self.generation + 1)
+        record_ids = np.union1d(*(select_excludable_ids(job.generate_record_ids()) for job in jobs))
+        return np.random.default_rng(list_seed).choice(record_ids, len(record_ids) // 3, replace=False)
 
 
 def format_text(record_id: int, form: str = "NFC") -> str:
@@ -151,6 +164,10 @@ def compute_float_deltas(model: dict[str, np.ndarray], is_outlier: bool) -> dict
 
 def sample_record_ids(record_ids: np.ndarray, kind: str) -> list[int]:
     return record_ids[record_ids % np.uint64(PROFILES[kind].sampling_modulus) == 0].tolist()
+
+
+def select_excludable_ids(record_ids: np.ndarray) -> np.ndarray:
+    return record_ids[record_ids % np.uint64(EXCLUDABLE_MODULUS) == 1]
 
 
 if __name__ == "__main__":
