@@ -201,7 +201,7 @@ def change_excluded_tag(state: int, history: History) -> None:
 
 def report_claimed_tag(history: History) -> None:
     tag, exclusion, reply = find_exclusion(history)
-    tag.exclusions[exclusion][-1] = reply._replace(state=CONTESTED)
+    tag.exclusions[exclusion] = [reply._replace(state=CONTESTED)]
 
 
 def ignore_lift(state: int, history: History) -> None:

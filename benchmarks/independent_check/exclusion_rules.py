@@ -53,7 +53,7 @@ def resolve_answers(tag: Tag, update: Update | None, accepted_win: Answer | None
             yield answer._replace(state=EXCLUDED)
 
 
-def find_tag_errors(tag: Tag, wins: dict[int, Answer]) -> Iterator[tuple[str, Answer]]:
+def find_tag_errors(tag: Tag, wins: dict[int, Answer]) -> Iterator[tuple[str, Answer | None]]:
     """Yield each broken rule with its answer. `wins` has each session's first win."""
     for answer in tag.answers:
         if answer.state == EXCLUDED and not any(
@@ -67,11 +67,12 @@ def find_tag_errors(tag: Tag, wins: dict[int, Answer]) -> Iterator[tuple[str, An
             is_later = is_before(replies[0].end, exclusion.machine, claim_time, win.machine)
             if is_later and is_before_lift(win.end, win.machine, exclusion):
                 yield "P8: a tag was granted after its exclusion", win
-        if exclusion.report and (not replies or replies[-1].state not in (EXCLUDED, DONE)):
-            yield "P8: reported while a session may hold the tag", replies[-1:]
-        if replies and replies[-1].state == EXCLUDED:
+        final_reply = next((reply for reply in replies if reply.state in (EXCLUDED, DONE)), None)
+        if exclusion.report and not final_reply:
+            yield "P8: reported while a session may hold the tag", None
+        if final_reply and final_reply.state == EXCLUDED:
             for answer in tag.answers:
-                is_changed = answer.state != EXCLUDED and precedes(replies[-1], answer)
+                is_changed = answer.state != EXCLUDED and precedes(final_reply, answer)
                 if is_changed and is_before_lift(answer.end, answer.machine, exclusion):
                     yield "P8: an excluded tag changed its state without a lift", answer
 

@@ -16,6 +16,7 @@ import numpy as np
 from recorder import record_event
 from workload import (
     COPIES_NAME,
+    LONG_TASK_DELAY_SECONDS,
     PROFILES,
     SLOW_START_FACTOR,
     SLOW_START_SECONDS,
@@ -143,7 +144,11 @@ def train_texts(credentials_path: str, work_directory: Path, job: Job, slow_stop
 
 
 async def train_tagged_records(
-    credentials_path: str, work_directory: Path, job: Job, slow_stop_time: float = 0.0
+    credentials_path: str,
+    work_directory: Path,
+    job: Job,
+    slow_stop_time: float = 0.0,
+    load_stop_time: float = 0.0,
 ) -> None:
     profile, credentials = PROFILES[job.kind], load_credentials(credentials_path)
     corpus, runtime = TaggedCorpus(job.generate_record_ids()), create_runtime(bind_to_run(credentials))
@@ -159,6 +164,8 @@ async def train_tagged_records(
             trainer = Trainer(job, task, task_index, await task.load_model(), slow_stop_time)
             async for batch in task.iter_batches(profile.batch_size):
                 await asyncio.sleep(trainer.train_batch(batch.texts))
+            if job.has_long_tasks:
+                await asyncio.sleep(min(LONG_TASK_DELAY_SECONDS, load_stop_time - time.time()))
             if job.has_blocked_loop and task_index == 0:
                 record_event("pause", job=job.name)
                 time.sleep(BLOCKED_LEASE_FRACTION * credentials.manifest.lease_seconds)
@@ -171,11 +178,12 @@ async def train_tagged_records(
 def main() -> None:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s %(message)s")
     job = Job(**json.loads(sys.argv[3]))
-    slow_stop_time = min(time.time() + SLOW_START_SECONDS * job.has_slow_start, float(sys.argv[4]))
+    load_stop_time = float(sys.argv[4])
+    slow_stop_time = min(time.time() + SLOW_START_SECONDS * job.has_slow_start, load_stop_time)
     if job.kind == "text":
         train_texts(sys.argv[1], Path(sys.argv[2]), job, slow_stop_time)
     else:
-        asyncio.run(train_tagged_records(sys.argv[1], Path(sys.argv[2]), job, slow_stop_time))
+        asyncio.run(train_tagged_records(sys.argv[1], Path(sys.argv[2]), job, slow_stop_time, load_stop_time))
 
 
 if __name__ == "__main__":

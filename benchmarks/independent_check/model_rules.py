@@ -24,7 +24,7 @@ OPTIMUM_TOLERANCE = 0.5  # Five standard deviations of one member's noise.
 BF16_RELATIVE_ERROR = 2**-8
 # The next two are relative to the root mean square of the quantized values.
 MAX_QUANTIZATION_ERROR = 0.39  # The standard deviation of 2 bits with an unbiased scale is 0.367.
-BIAS_TOLERANCE = 0.02  # Five standard errors of the copies' mean.
+BIAS_TOLERANCE = 0.02  # Of the copies' mean in a version's difference: at most 0.016 in 13,000 deltas.
 # One upload's blocks share their inner signs, so that mean's error has heavy tails: 0.058 in 200,000 seeds.
 MAX_MEAN_ERROR = 0.08
 MAX_ENCODER_ERROR = 2e-3  # Between two encoders with one seed, which may round a few codes differently.

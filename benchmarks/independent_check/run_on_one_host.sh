@@ -7,13 +7,15 @@ scripts=$(dirname "$(realpath "$0")")
 directory=$1 aggregation=$2 seed=$3 duration_seconds=$4 prefix=${5:-}
 export OPENBLAS_NUM_THREADS=1  # Its idle threads spin.
 mkdir -p "$directory/members" "$directory/run"
+drive_options=()
 if [ "$prefix" ]; then
     machines=(python "$scripts/machines.py" "$prefix")
     "${machines[@]}" describe > "$directory/machines.toml"
-    node_options=(--machines "$directory/machines.toml") drive_options=(--long-tasks)
+    node_options=(--machines "$directory/machines.toml")
+    if [ "$aggregation" = mean ]; then drive_options=(--long-tasks); fi
     start_cluster=("${machines[@]}" up) stop_cluster=("${machines[@]}" down) inject_faults=("${machines[@]}" faults)
 else
-    node_options=(--nodes 5 --registry-processes 1) drive_options=()
+    node_options=(--nodes 5 --registry-processes 1)
     start_cluster=(python -m bodega up --detach) stop_cluster=(python -m bodega down)
     inject_faults=(python "$scripts/server_faults.py")
 fi

@@ -24,7 +24,8 @@ OUTLIER_VALUE = 1e4  # Ten times the default limit of an update's root mean squa
 WAVE_SECONDS = 40.0  # Jobs that start in one wave draw from one pool of shared records.
 SLOW_START_SECONDS = 90.0  # A slow job keeps shared records queued for longer than a lease plus a takeover.
 SLOW_START_FACTOR = 10
-LONG_TASK_FACTOR = 3
+LONG_TASK_RECORD_COUNT = 45_000
+LONG_TASK_DELAY_SECONDS = 55.0  # Before its submission. A rebase needs two rounds of the other members.
 EXCLUDABLE_MODULUS = 16  # Exclusion lists hold only ids with the remainder 1, so no sampled record.
 
 
@@ -62,7 +63,7 @@ class Job:
 
     @property
     def update_record_count(self) -> int:
-        return PROFILES[self.kind].update_record_count * (LONG_TASK_FACTOR if self.has_long_tasks else 1)
+        return LONG_TASK_RECORD_COUNT if self.has_long_tasks else PROFILES[self.kind].update_record_count
 
     @property
     def name(self) -> str:
@@ -71,7 +72,7 @@ class Job:
     @property
     def has_slow_start(self) -> bool:
         generator = np.random.default_rng([self.seed, self.slot, self.generation, 1])
-        return self.has_long_tasks or (self.kind != "crowd" and generator.random() < 0.2)
+        return self.kind != "crowd" and generator.random() < 0.2
 
     @property
     def has_outlier(self) -> bool:
