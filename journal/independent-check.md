@@ -437,3 +437,41 @@ Over 60,000 seeds, the same delta had a mean error below 0.00005, so the encoder
 
 Three limits replace it. An upload's scale must be right within 0.001, where the old limit allowed about 0.01. The mean error over 100 uploads must be below 0.004, instead of 0.02.
 One value of one upload may be off by 0.08, which is wider. Inner signs per block should remove the heavy tails, but change the format; that was not tried.
+
+## Version 0.5.0: exclusions, exact encodings and partitions
+
+### Exclusions
+
+Two members exclude lists of the running jobs' records, and of records that no job has yet. The operator lifts one member's exclusions after each list, and every third excluding process may be killed.
+Only one id in 16 can be listed, and each submission records all such ids. So the rules on records need no sample, and the final sum stays exact.
+
+| Promise | Rule |
+|---|---|
+| P8 | A record that is reported as excluded is in no accepted update that was sent before its lift began. One that is reported as trained is in an earlier one. No claim that starts after an exclusion's first answer wins. |
+| P1 | Half of the probe's lookups omit `report_exclusions`. Their "done" needs an update or an exclusion, and then follows that state's rules. |
+| P3 | When a client ends, each of its records is trained, or in a list that was not lifted before the client's last claim, registration or verdict. |
+| P4 | A wait counts until the tag's exclusion begins. The claim of an excluded tag must still end in time. |
+| P5 | "Excluded" needs an exclusion that is not lifted, and the expiry of every earlier claim. |
+
+Two bugs were planted in a copy of the product, and each broke its rule: a shard that ignores exclusions in half of the claims, and a client that ignores lifts.
+
+### Lossy uploads
+
+The limits above missed an error of 2 to 8% in one upload, if it was orthogonal to the delta. A limit on the fraction of uploads above 0.02 would still miss a single one, so it was not built.
+The upload has its seed, so the checker now encodes the trainer's delta itself, from docs/protocol.md, and compares the results. It also requires distinct seeds.
+These are 2,084 random deltas and seeds, encoded by the product. Errors are relative to the delta's root mean square.
+
+| Quantity | Maximum | Old limit | Now |
+|---|---|---|---|
+| Difference between the two encoders' means | 0.00005 | None | 0.002 |
+| Standard deviation of a value's copies | **0.391** | 0.39, which one upload exceeded | The checker's own, plus 0.002 |
+| Error of a rebased upload's mean | **0.021** | 0.02, which one upload exceeded | 0.08, as for any upload. **That is wider.** |
+| Its component along the delta | 0.0014 | About 0.02 | 0.01 |
+
+The last two rows also count the second quantization's magnitude. A rebased upload does not send the seed of its first quantization, so it has no exact comparison.
+Its rule did not run in CI's workload, which has no long task. `--long-tasks` adds them, and the mutations rebase the first update.
+
+### Partitions on one host
+
+Loopback has no partitions, so machines.py puts each node into a network namespace. Each round combines a fault of a machine with one of the network, mostly on leaders' servers.
+A round that affects two servers excuses P4's outages until the cluster is healthy, even if every group kept its majority.

@@ -132,6 +132,18 @@ def ignore_registered_tag(history: History) -> None:
     tag.claim_times = {-1: win.start}
 
 
+def ignore_contested_tag(history: History) -> None:
+    tag, win = find_win(history)
+    ignore_registered_tag(history)
+    late_win = win._replace(start=win.end + 5000, end=win.end + 5000, session_id=-2)
+    tag.answers[1:] = [win._replace(state=CONTESTED, session_id=-2), late_win]
+
+
+def lose_saved_tag(history: History) -> None:
+    for tag in history.tags.values():
+        tag.answers[:] = [a._replace(ledger_position=2**62) if a.state == WON else a for a in tag.answers]
+
+
 def list_held_tag(history: History) -> None:
     tag, win = find_win(history)
     tag_bytes = next(key for key, value in history.tags.items() if value is tag)
@@ -299,6 +311,7 @@ SUM_MUTATIONS = {
     "P1: an update is held in one zone": keep_one_copy,
     "P3: not the distinct sum": skip_record,
     "P1: done before its update was sent": lambda history: add_answer(history, DONE, -60),
+    "P1: saved but not done": lose_saved_tag,
     "P1: a verdict differs from the ledger": lose_accepted_update,
     "P1: the final model differs in record_sum": aggregate_update_twice,
     "P2: a tag is in two accepted updates": accept_tag_twice,
@@ -308,6 +321,7 @@ SUM_MUTATIONS = {
     "P3: finished with an untrained record": lose_accepted_update,
     "P4: an outage despite a majority": add_outage_without_fault,
     "P4: late takeover of a registered tag": ignore_registered_tag,
+    "P4: late takeover": ignore_contested_tag,
     "P4: still claimed": keep_claim,
     "P5: a claim vanished": lambda history: add_answer(history, UNCLAIMED, 0.001),
     "P5: contested without a holder": lambda history: add_answer(history, CONTESTED, -60),
