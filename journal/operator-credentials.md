@@ -64,9 +64,18 @@ Versions and generations were counters. A ledger that had lost "revoke, add agai
 
 A revocation or reissue revokes every epoch of the name up to the greater of its current epoch and the time in tenths of a second. The next key takes the epoch after that. So the epoch of a key is the time of the revocation
 that preceded it, and any later revocation covers it without knowing of it. The set of ids still only grows: the epochs below a bound are one aligned range per 1 bit of the bound, about 16 ids, which one log entry adds.
-A key of epoch 0 needs one more lookup, and any other 40.
+A key of epoch 0 needs one more lookup per scope (name and number, see below), and any other 40.
 
-A known key is revoked whatever the clock shows. A lost one is covered unless the revoking machine's clock is behind the clock reading of the lost revocation, although an outage and a restore lie between them.
+A known key is revoked whatever the clock shows. A lost one is covered unless the clock is behind the time of an earlier revocation. We first read the operator's clock, and guessed that an outage and a restore outlast any skew.
+That was wrong: a clock that was 30 minutes behind missed the lost keys, and one command with a clock one day ahead made the name's epochs counters for a day. Commands now ask the ledger for the time (K333).
+The caller still computes the ids, so a repeated request revokes no later key. Without a ledger only the local clock exists, and refusing a revocation would be worse, so K274 stays open for that case.
+
+Ranges of a name also refused new members with that name (K335):
+
+- An offline `member add` lacked a named operator's reissue. It now reads the stopped ledger's replicas, as `member revoke` does. Replicas on other hosts cannot be read (K334).
+- After a restore, the `refresh` of a lost member revoked a newer one. It now revokes ranges of its own number, and the earlier generations of its name.
+
+Ranges of the number for a reissue too would have fixed both, but a reissue would then miss a lost re-addition, which has another number.
 
 The third case was a stopped run without its ledger's data. `--previous-run` took its `members.toml` for complete because the node directories existed. It now needs a majority of intact replicas, or the operator's
 confirmation, and `member revoke --unlisted` revokes a name that nobody lists.

@@ -1,6 +1,8 @@
 """Revocations after the loss of the ledger's latest changes, on real processes."""
 
 import shutil
+import time
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -73,6 +75,110 @@ def test_revocations_cover_the_keys_that_a_restore_has_lost(
     run_command("status", successor.path, "--wait-until-healthy", 30)  # Every process has the revocations.
     for kind, path in lost_files:
         assert "revoked" in read_refusal(*refresh_commands[kind], path)
+
+
+def run_with_clock_offset(offset_seconds, *arguments):
+    """The servers are other processes, so their clock stays correct."""
+    get_time = time.time
+    with mock.patch("time.time", side_effect=lambda: get_time() + offset_seconds):
+        run_command(*arguments)
+
+
+@pytest.mark.parametrize(("first_offset_seconds", "last_offset_seconds"), [(86_400, 0), (0, -1800)])
+def test_lost_keys_are_revoked_whatever_the_operators_clock_shows(
+    start_new_cluster, add_holder, successor, tmp_path, first_offset_seconds, last_offset_seconds
+):
+    def replace_keys(directory, offset_seconds, file_name):
+        path = tmp_path / file_name
+        run_with_clock_offset(offset_seconds, "member", "reissue", directory, "reissued", "--output", path)
+        run_with_clock_offset(offset_seconds, "member", "revoke", directory, "readmitted")
+        return [path, add_holder("member", directory, "readmitted")]
+
+    cluster = start_new_cluster(**OPTIONS)
+    for name in ("reissued", "readmitted"):
+        add_holder("member", cluster.path, name)
+    replace_keys(cluster.path, first_offset_seconds, "first.toml")
+    restore_arguments = create_backup(cluster, successor)
+    lost_paths = replace_keys(cluster.path, 0, "lost.toml")
+    stop_cluster(cluster)
+    run_command(*restore_arguments, "--trust-backup-members")
+    run_command("up", successor.path, "--detach")
+    valid_paths = replace_keys(successor.path, last_offset_seconds, "last.toml")
+    run_command("status", successor.path, "--wait-until-healthy", 30)
+    for path in lost_paths:
+        assert "revoked" in read_refusal("refresh", "--credentials", path)
+    for path in valid_paths:
+        run_command("refresh", "--credentials", path)
+
+
+@pytest.mark.xfail(reason="K274", raises=AssertionError, strict=True)
+def test_an_offline_revocation_covers_a_lost_key_although_the_clock_is_behind(
+    start_new_cluster, add_holder, successor
+):
+    cluster = start_new_cluster(**OPTIONS)
+    add_holder("member", cluster.path, "library")
+    restore_arguments = create_backup(cluster, successor)
+    run_command("member", "revoke", cluster.path, "library")
+    lost_path = add_holder("member", cluster.path, "library")
+    stop_cluster(cluster)
+    run_with_clock_offset(-1800, *restore_arguments, "--trust-backup-members", "--revoke", "library")
+    run_command("up", successor.path, "--detach")
+    assert "revoked" in read_refusal("refresh", "--credentials", lost_path)
+
+
+@pytest.mark.parametrize(
+    "is_local",
+    [True, pytest.param(False, marks=pytest.mark.xfail(reason="K334", raises=AssertionError, strict=True))],
+)
+def test_a_member_that_is_added_offline_after_a_named_operators_reissue_is_admitted(
+    start_new_cluster, add_holder, tmp_path, is_local
+):
+    cluster = start_new_cluster(**OPTIONS)
+    operator_path = add_holder("operator", cluster.path, "admin")
+    add_holder("member", cluster.path, "library")
+    run_command("member", "reissue", operator_path, "library", "--output", old_path := tmp_path / "old.toml")
+    stop_cluster(cluster)
+    run_command("member", "revoke", cluster.path, "--credentials", old_path)
+    directory = cluster.path
+    if not is_local:
+        directory = shutil.copytree(directory, tmp_path / "copy", ignore=shutil.ignore_patterns("nodes"))
+    new_path = add_holder("member", directory, "library")
+    run_command("up", cluster.path, "--detach")
+    run_command("refresh", "--credentials", new_path)
+    assert "revoked" in read_refusal("refresh", "--credentials", old_path)
+
+
+def test_a_name_that_a_named_operator_has_readmitted_is_revoked_and_added_offline(
+    start_new_cluster, add_holder
+):
+    cluster = start_new_cluster(**OPTIONS)
+    operator_path = add_holder("operator", cluster.path, "admin")
+    add_holder("member", cluster.path, "library")
+    run_command("member", "revoke", operator_path, "library")
+    old_path = add_holder("member", operator_path, "library")
+    stop_cluster(cluster)
+    run_command("member", "revoke", cluster.path, "library")
+    new_path = add_holder("member", cluster.path, "library")
+    run_command("up", cluster.path, "--detach")
+    run_command("refresh", "--credentials", new_path)
+    assert "revoked" in read_refusal("refresh", "--credentials", old_path)
+
+
+def test_the_refresh_of_a_lost_member_does_not_revoke_a_newer_one_with_its_name(
+    start_new_cluster, add_holder, successor, tmp_path
+):
+    cluster = start_new_cluster(**OPTIONS)
+    restore_arguments = create_backup(cluster, successor)
+    replaced_path = add_holder("member", cluster.path, "library")
+    run_command("member", "reissue", cluster.path, "library", "--output", lost_path := tmp_path / "lost.toml")
+    stop_cluster(cluster)
+    run_command(*restore_arguments, "--trust-backup-members")
+    run_command("up", successor.path, "--detach")
+    new_path = add_holder("member", successor.path, "library")
+    run_command("refresh", "--credentials", lost_path)
+    run_command("status", successor.path, "--wait-until-healthy", 30)
+    assert "revoked" in read_refusal("refresh", "--credentials", replaced_path)
+    run_command("refresh", "--credentials", new_path)
 
 
 def test_a_previous_run_without_its_ledger_data_is_not_trusted(start_new_cluster, add_holder, successor):

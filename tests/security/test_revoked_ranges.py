@@ -23,10 +23,19 @@ def test_range_ids_revoke_exactly_the_earlier_epochs_of_one_name(stop_epoch):
     assert find_current_key(MEMBER, ids).key_version == stop_epoch * KEY_VERSIONS_PER_EPOCH
 
 
-def test_a_known_key_is_revoked_although_the_clock_has_stopped_or_gone_back(monkeypatch):
+def test_a_known_key_is_revoked_although_the_clock_has_stopped_or_gone_back():
     ids = []
     for unix_time in (2e9, 2e9, 1e9):
-        monkeypatch.setattr(revocations.time, "time", lambda unix_time=unix_time: unix_time)
         key = find_current_key(MEMBER, ids)
-        ids += revocations.list_past_key_ids(key)
+        ids += revocations.list_past_key_ids(key, unix_time)
         assert is_key_revoked(key, ids)
+
+
+def test_predecessor_ids_revoke_earlier_epochs_and_generations_but_no_other_member():
+    number = revocations.NUMBERS_PER_GENERATION + 7
+    key = Peer(Role.MEMBER, "alice", number, 17_995_123_457 * KEY_VERSIONS_PER_EPOCH)
+    ids = revocations.list_predecessor_ids(key)
+    assert find_current_key(key, ids) == key
+    assert revocations.describe_revocation(MEMBER, ids)
+    for name in ("alice", str(number)):
+        assert not revocations.describe_revocation(Peer(Role.MEMBER, name, number + 1), ids)

@@ -50,7 +50,8 @@ def _exchange_roster_if_serving(cluster: ClusterDirectory) -> Iterator[None]:
             return False
         return True
 
-    is_serving = try_exchange()
+    if not (is_serving := try_exchange()):
+        asyncio.run(revocation.merge_stopped_ledger(cluster))
     yield
     if is_serving:
         try_exchange()

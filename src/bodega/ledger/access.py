@@ -35,6 +35,7 @@ class AccessControl:
     def __init__(self, context: ServiceContext, state: LedgerState, leadership: Leadership) -> None:
         self._config = context.config
         self._network = context.runtime.network
+        self._get_unix_time = context.runtime.get_unix_time
         self._state = state
         self._live = state.live
         self._leadership = leadership
@@ -82,7 +83,10 @@ class AccessControl:
             current = revocations.find_current_key(Peer(Role.OPERATOR, request.name), self._revocation_ids)
             if listed and listed.key_version > current.key_version:
                 current = listed.peer
-            await self._add_revocation_ids(revocations.list_past_key_ids(current))
+            await self._add_revocation_ids(revocations.list_past_key_ids(current, self._get_unix_time()))
+
+    async def get_time(self, peer: Peer, request: messages.GetLedgerTime) -> float:
+        return self._get_unix_time()
 
     async def get_records(self, peer: Peer, request: messages.GetAccessRecords) -> AccessRecords:
         return self._live.access_records
@@ -102,7 +106,7 @@ class AccessControl:
         if peer.name != DIRECTORY_OPERATOR_NAME and (not listed or listed.key_version < peer.key_version):
             record = OperatorRecord(peer.name, peer.role == Role.READ_ONLY_OPERATOR, peer.key_version)
             with attribute_change(peer, "RecordUnlistedOperator", f"key_version={peer.key_version}"):
-                await self._revoke_key_versions(peer, peer.key_version)
+                await self._revoke_earlier_keys(peer)
                 await self._commit_command(commands.AccessRecordsCommand(AccessRecords((record,))))
         config = self._config
         return messages.ClusterDescription(
@@ -188,7 +192,7 @@ class AccessControl:
     async def revoke_old_keys(self, peer: Peer, request: messages.RevokeOldKeys) -> None:
         self._network.check_certificate(request.certificate, peer)
         with attribute_change(peer, type(request).__name__, f"key_version={peer.key_version}"):
-            await self._revoke_key_versions(peer, peer.key_version)
+            await self._revoke_earlier_keys(peer)
 
     async def revoke_member_keys(self, peer: Peer, request: messages.RevokeMemberKeys) -> None:
         if peer.name != DIRECTORY_OPERATOR_NAME:  # It needs the ledger's signature for the new key.
@@ -237,9 +241,11 @@ class AccessControl:
         self._network.check_certificate(result, subject)
         return result
 
-    async def _revoke_key_versions(self, holder: Peer, stop_version: int) -> None:
-        stop_epoch = stop_version // revocations.KEY_VERSIONS_PER_EPOCH
-        await self._add_revocation_ids(revocations.list_range_ids(holder, stop_epoch))
+    async def _revoke_earlier_keys(self, holder: Peer) -> None:
+        stop_version = holder.key_version
+        epoch_start_version = stop_version - stop_version % revocations.KEY_VERSIONS_PER_EPOCH
+        if revocations.find_current_key(holder, self._revocation_ids).key_version < epoch_start_version:
+            await self._add_revocation_ids(revocations.list_predecessor_ids(holder))
         while (key := revocations.find_current_key(holder, self._revocation_ids)).key_version < stop_version:
             await self._commit_command(commands.RevokeCommand(revocations.compute_key_id(key)))
 
@@ -264,6 +270,7 @@ HANDLERS: dict[type[GroupRequest[Any]], Callable[[AccessControl, Peer, Any], Awa
     messages.AddOperator: AccessControl.add_operator,
     messages.RevokeOperator: AccessControl.revoke_operator,
     messages.GetAccessRecords: AccessControl.get_records,
+    messages.GetLedgerTime: AccessControl.get_time,
     messages.MergeAccessRecords: AccessControl.merge_records,
     messages.ListChanges: AccessControl.list_changes,
     messages.DescribeCluster: AccessControl.describe_cluster,

@@ -86,6 +86,12 @@ class GetAccessRecords(LedgerRequest[AccessRecords]):
     roles = OPERATORS
 
 
+class GetLedgerTime(LedgerRequest[float]):
+    """Return the leader's Unix time, so that no key's epoch depends on an operator's clock."""
+
+    roles = OPERATORS
+
+
 class MergeAccessRecords(LedgerRequest[None]):
     roles = OPERATORS
     records: AccessRecords

@@ -19,6 +19,7 @@ READ_REQUEST_NAMES = frozenset(
         "GetCurves",
         "GetExclusionPolicies",
         "GetLedgerSummary",
+        "GetLedgerTime",
         "GetModelVersion",
         "GetProcessStatus",
         "GetRunParameters",

@@ -11,12 +11,12 @@ thief has obtained, or is about to obtain.
 
 A restored ledger may lack ids, and then cannot know a name's last generation or key version. So epochs are
 timestamps of a hybrid logical clock. Each revocation or reissue adds range ids for all epochs of the name up
-to the present, and the name's next key has the first epoch after them.
+to the present, and the name's next key has the first epoch after them. A serving ledger gives the time.
+A member that repeats a lost reissue adds range ids for its number only, as a newer member may have its name.
 """
 
 import functools
 import hashlib
-import time
 import unicodedata
 from collections.abc import Collection
 
@@ -74,37 +74,58 @@ def _format_holder(peer: Peer) -> str:
     return f"operator {peer.name}" if peer.role in OPERATOR_ROLES else f"member {peer.member_number}"
 
 
-def list_past_key_ids(current_key: Peer) -> list[int]:
-    """Return the ids that revoke `current_key`, and every other key issued for its name until now."""
-    last_epoch = max(current_key.key_version // KEY_VERSIONS_PER_EPOCH, int(time.time() * _EPOCHS_PER_SECOND))
+def list_past_key_ids(current_key: Peer, unix_time: float) -> list[int]:
+    """Return the ids that revoke `current_key`, and every other key issued for its name until `unix_time`."""
+    last_epoch = max(current_key.key_version // KEY_VERSIONS_PER_EPOCH, int(unix_time * _EPOCHS_PER_SECOND))
     return list_range_ids(current_key, last_epoch + 1)
 
 
 def list_range_ids(holder: Peer, stop_epoch: int) -> list[int]:
-    """Return the ids that revoke the epochs of `holder.name` below `stop_epoch`.
+    """Return the ids that revoke the epochs of `holder.name` below `stop_epoch`."""
+    return _list_scope_range_ids(_format_name_scope(holder), stop_epoch)
 
-    Each 1 bit of `stop_epoch` contributes one aligned range. Epoch 0 also gets a range of its own.
-    """
+
+def list_predecessor_ids(key: Peer) -> list[int]:
+    """Return the ids that revoke the earlier epochs of `key`'s holder, and its name's earlier generations."""
+    generations = range(key.member_number // NUMBERS_PER_GENERATION)
+    return [
+        *_list_scope_range_ids(_format_holder_scope(key), key.key_version // KEY_VERSIONS_PER_EPOCH),
+        *(compute_name_id(key.name, generation) for generation in generations),
+    ]
+
+
+def _format_name_scope(peer: Peer) -> str:
+    return f"{'operator' if peer.role in OPERATOR_ROLES else 'member'} {normalize_member_name(peer.name)}"
+
+
+def _format_holder_scope(peer: Peer) -> str:
+    return _format_name_scope(peer) if peer.role in OPERATOR_ROLES else f"number {peer.member_number}"
+
+
+def _list_scope_range_ids(scope: str, stop_epoch: int) -> list[int]:
+    """Each 1 bit of `stop_epoch` contributes one aligned range. Epoch 0 also gets a range of its own."""
     ranges = [(level, (stop_epoch >> level) - 1) for level in range(_EPOCH_BITS) if stop_epoch >> level & 1]
-    return [_compute_range_id(holder, *item) for item in sorted({(0, 0), *ranges})] if stop_epoch else []
+    return [_compute_range_id(scope, *item) for item in sorted({(0, 0), *ranges})] if stop_epoch else []
 
 
-def _compute_range_id(holder: Peer, level: int, prefix: int) -> int:
+def _compute_range_id(scope: str, level: int, prefix: int) -> int:
     """The range consists of each `epoch` with `epoch >> level == prefix`."""
-    kind = "operator" if holder.role in OPERATOR_ROLES else "member"
-    return _hash_statement(f"range {prefix} at level {level} of {kind} {normalize_member_name(holder.name)}")
+    return _hash_statement(f"range {prefix} at level {level} of {scope}")
 
 
-def _list_enclosing_range_ids(peer: Peer) -> tuple[int, ...]:
-    """Return them by level. Almost every key is in epoch 0, which needs only one lookup."""
+def _compute_range_levels(peer: Peer) -> dict[int, int]:
+    """Map the id of each enclosing range to its level. Most keys are in epoch 0, which needs only level 0."""
     epoch = peer.key_version // KEY_VERSIONS_PER_EPOCH
-    levels = range(_EPOCH_BITS if epoch else 1)
-    return tuple(_compute_range_id(peer, level, epoch >> level) for level in levels)
+    return {
+        _compute_range_id(scope, level, epoch >> level): level
+        for scope in (_format_name_scope(peer), _format_holder_scope(peer))
+        for level in range(_EPOCH_BITS if epoch else 1)
+    }
 
 
 @functools.lru_cache(maxsize=2**16)
 def _collect_key_ids(peer: Peer) -> frozenset[int]:
-    return frozenset([compute_key_id(peer), compute_epoch_id(peer), *_list_enclosing_range_ids(peer)])
+    return frozenset([compute_key_id(peer), compute_epoch_id(peer), *_compute_range_levels(peer)])
 
 
 def is_key_revoked(peer: Peer, revocation_ids: Collection[int]) -> bool:
@@ -115,8 +136,8 @@ def find_current_key(peer: Peer, revocation_ids: Collection[int]) -> Peer:
     """Return `peer` with its first key version that is not revoked."""
     version = 0
     while is_key_revoked(key := msgspec.structs.replace(peer, key_version=version), revocation_ids):
-        range_ids = _list_enclosing_range_ids(key)
-        levels = [level for level, range_id in enumerate(range_ids) if range_id in revocation_ids]
+        range_levels = _compute_range_levels(key)
+        levels = [range_levels[range_id] for range_id in range_levels.keys() & revocation_ids]
         range_size = KEY_VERSIONS_PER_EPOCH << max(levels) if levels else 1
         version += range_size - version % range_size
     return key

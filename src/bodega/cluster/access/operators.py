@@ -104,8 +104,9 @@ async def revoke_member_keys(cluster: ClusterDirectory, name: str) -> None:
     if member.is_unnamed:  # Range ids depend on the name in the certificates.
         raise InputError(f"the name of {name!r} is unknown; revoke that member, and add it under its name")
     key = cluster.read_roster().find_current_key(member, Role.MEMBER)
-    request = messages.RevokeMemberKeys(key, list_past_key_ids(key))
     async with cluster.connect_as_operator() as router:
+        unix_time = await router.call_leader(messages.GetLedgerTime(), COMMAND_TIMEOUT_SECONDS)
+        request = messages.RevokeMemberKeys(key, list_past_key_ids(key, unix_time))
         await router.call_leader(request, COMMAND_TIMEOUT_SECONDS)
         await pull_roster(cluster, router, COMMAND_TIMEOUT_SECONDS)
 

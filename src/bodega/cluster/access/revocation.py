@@ -4,6 +4,7 @@ import contextlib
 import enum
 import functools
 import shlex
+import time
 from pathlib import Path
 
 import msgspec
@@ -16,12 +17,13 @@ from bodega.cluster.access.roster_exchange import (
     get_tolerated_errors,
     pull_roster,
 )
-from bodega.cluster.access.stored_ledger import read_stored_ledgers
+from bodega.cluster.access.stored_ledger import StoredLedger, read_stored_ledgers
 from bodega.cluster.directory import ClusterDirectory
 from bodega.node.control import load_control_state
 from bodega.node.layout import get_config_path, get_control_path
 from bodega.node.status_poll import StatusPoll
 from bodega.node.supervisor import update_node_config
+from bodega.protocol.access_messages import GetLedgerTime
 from bodega.protocol.config import Credentials, NodeConfig
 from bodega.protocol.errors import (
     BodegaError,
@@ -47,13 +49,13 @@ async def revoke_member(cluster: ClusterDirectory, name: str, is_unlisted: bool 
 
     That covers a cluster on this host; for any other, OutcomeUnknownError is raised.
     """
-    is_finalized = cluster.read_config().plan.known_cluster_version >= CLUSTER_VERSION_5
+    unix_time: float | None = None  # The end of the revoked epochs. It stays None below cluster version 5.
 
     def start_revocation(roster: Roster) -> Roster:
         roster = (roster.add_unlisted_name(name) if is_unlisted else roster).start_revocation(name)
         return (
-            roster.revoke_past_keys(Role.MEMBER, name)
-            if is_finalized and roster.find_member(name)
+            roster.revoke_past_keys(Role.MEMBER, name, unix_time)
+            if unix_time is not None and roster.find_member(name)
             else roster
         )
 
@@ -62,15 +64,20 @@ async def revoke_member(cluster: ClusterDirectory, name: str, is_unlisted: bool 
         cluster.check_started()
         async with cluster.connect_as_operator() as router:
             ledger_roster = await pull_roster(cluster, router)
+            if ledger_roster.names is not None:
+                unix_time = await router.call_leader(GetLedgerTime(), LEDGER_TIMEOUT_SECONDS)
         if cluster.read_roster().find_member(name) is None:
             raise InputError(
                 f"the cluster in {cluster.path} has no member {name!r}; pass --unlisted for one that a lost "
                 "ledger or directory has added"
             )
-        is_finalized = ledger_roster.names is not None
         cluster.update_roster(start_revocation)
         await exchange_roster(cluster)
     except get_tolerated_errors(cluster) as error:
+        if unix_time is None and _is_finalized(cluster):
+            await merge_stopped_ledger(cluster)
+            unix_time = time.time()
+            cluster.update_roster(start_revocation)
         await _defer_revocation(cluster, cluster.get_member(name).name, error)
         return RevocationResult.DEFERRED
     if ledger_roster.names is not None or cluster.get_member(name).is_unnamed:
@@ -135,14 +142,29 @@ async def collect_revocations(cluster: ClusterDirectory) -> bool:
             await pull_roster(cluster, router)
             await router.refresh_topology()  # Another copy of the directory may have changed the nodes too.
         return True
-    replicas = await read_stored_ledgers(cluster)  # Named operators' changes bypass members.toml.
-    for replica in replicas:
-        cluster.update_roster(functools.partial(Roster.merge_roster, other=replica.roster))
+    replicas = await _merge_stored_ledgers(cluster)
     voters = topology.replicas[LEDGER_GROUP]
     intact_count = sum(replica.last_entry is not None for replica in replicas)
     return 2 * intact_count > len(voters) and all(
         cluster.is_local(topology.processes[name]) for name in voters
     )
+
+
+async def merge_stopped_ledger(cluster: ClusterDirectory) -> None:
+    """Add the named operators' changes to members.toml, if the cluster is stopped on this host."""
+    if _is_finalized(cluster) and cluster.is_stopped():
+        await _merge_stored_ledgers(cluster)
+
+
+async def _merge_stored_ledgers(cluster: ClusterDirectory) -> list[StoredLedger]:
+    replicas = await read_stored_ledgers(cluster)  # Named operators' changes bypass members.toml.
+    for replica in replicas:
+        cluster.update_roster(functools.partial(Roster.merge_roster, other=replica.roster))
+    return replicas
+
+
+def _is_finalized(cluster: ClusterDirectory) -> bool:
+    return cluster.read_config().plan.known_cluster_version >= CLUSTER_VERSION_5
 
 
 def write_revocations_to_nodes(cluster: ClusterDirectory, directories: list[Path] | None = None) -> None:

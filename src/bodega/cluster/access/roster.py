@@ -68,10 +68,10 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True):
         )
         return msgspec.structs.replace(self, access=access.merge_records(AccessRecords(tokens=used_tokens)))
 
-    def revoke_past_keys(self, role: Role, name: str) -> "Roster":
-        """Revoke every key issued for `name` until now, listed or not. It needs cluster version 5."""
+    def revoke_past_keys(self, role: Role, name: str, unix_time: float) -> "Roster":
+        """Revoke every key issued for `name` until `unix_time`, listed or not. It needs cluster version 5."""
         current_key = find_current_key(Peer(role, name), self.revoked_name_ids)
-        return self.merge_members({}, list_past_key_ids(current_key))
+        return self.merge_members({}, list_past_key_ids(current_key, unix_time))
 
     def find_member(self, name: str) -> Member | None:
         """Return the last member with `name` that is not revoked, or else the last revoked one."""

@@ -225,9 +225,10 @@ def _merge_rosters(
     for name in options.revoked_names:
         if roster.find_member(name) is None:
             logger.warning("the backup has no member %r; revoking that name regardless", name)
-        roster = roster.add_unlisted_name(name).start_revocation(name).revoke_past_keys(Role.MEMBER, name)
+        roster = roster.add_unlisted_name(name).start_revocation(name)
+        roster = roster.revoke_past_keys(Role.MEMBER, name, time.time())
     for name in options.revoked_operator_names:
-        roster = roster.revoke_past_keys(Role.OPERATOR, name)
+        roster = roster.revoke_past_keys(Role.OPERATOR, name, time.time())
     return roster.finish_revocations(uses_name_ids=True)
 
 
