@@ -69,3 +69,31 @@ One `model_downloads` run of 219e562a that timed out had logged an operation on 
 | `rolling_restart 1000 0.5` | 1.73, 1.63, 1.76; 5.03, 7.38, 4.82 | |
 
 Earlier single runs of `rolling_restart`, at 350,000 and 600,000 records/s, had waits of at most 0.71 and 2.17 s. The rate, the host and the commit all differ, and the cause was not isolated.
+
+## The index and the crowd: 06291065, Zen 3 without IFMA
+
+Each benchmark ran alone, except that the cold `registry_cost` and `large_model` ran during the fill of `rebuild_rate`. The virtual CPUs waited 343 and 607 s for the host in the third pair of runs, and at most 45 s in the others.
+
+| Figure | Now | 0.4.0 |
+|---|---|---|
+| `crowd`: server CPU-s per million | 20.1, 19.5, 22.7 | 20.6, 21.5, 19.5 |
+| Cores: key service; registries | 2.58, 2.53, 2.89; 0.89, 0.83, 0.99 | 2.57, 2.71, 2.56; 0.94, 0.90, 0.79 |
+| Gateways; stores | 0.41, 0.41, 0.50; 0.12, 0.11, 0.14 | 0.46, 0.53, 0.43; 0.11, 0.13, 0.10 |
+| Cores for training alone; trainers' idle time, % | **1.27, 1.45, 1.39**; 0.180, 0.175, 0.204 | 1.08, 1.14, 1.01; 0.195, 0.199, 0.186 |
+| p99, ms: urgent claim; any claim; submission | 32, 63, 128; 2,112, 2,076, 2,091; 1,250, 631, 685 | 56, 39, 39; 2,391, 2,113, 2,113; 718, 663, 652 |
+| Join: million tags/s; first batch p99, s | 4.70, 5.72, 3.64; 3.62, 2.01, 3.35 | 3.25, 3.80, 2.93; 9.71, 8.70, 8.36 |
+| Join, p99, s: submission; urgent claim | **1.17, 1.05, 1.20**; 0.73, 0.93, 0.79 | 0.90, 0.81, 0.87; 8.86, 0.60, 0.46 |
+| `index_beyond_memory`, thousand tags/s: join; storm | 387, 330, 432; **342, 342, 342** | 360, 413, 372; 350, 349, 345 |
+| p99, ms: quiet; join | **46, 27, 37**; 210, 199, 222 | 14, 13, 23; 182, 207, 211 |
+| p99, ms: rejoin; storm | 15, 13, 246; 197, 187, 192 | 18, 7, 99; 186, 192, 194 |
+| Rejoin, s: first batch; all tags | **0.107, 0.131, 0.084; 0.74, 0.88, 0.72** | 0.082, 0.080, 0.076; 0.58, 0.53, 0.58 |
+| `registry_cost --cold`, per record: buckets; pages; µs | 0.237, 0.209, 0.253; 0.094, 0.087, 0.096; 4.42, 4.46, 4.31 | 0.247, 0.227, 0.247; 0.219, 0.212, 0.220; 6.14, 6.47, 6.01 |
+| `rebuild_rate`: MB; MB/s | 617, 584, 605; 260, **190, 189** | 483, 476, 509; 232, 222, 246 |
+| p99, ms: quiet; rebuilding | 23, 29, 27; 35, 50, 45 | 28, 24, 24; 42, 33, 46 |
+| `large_model`, s: load; submit; publish | 0.4, 0.5, 0.5; 2.1, 2.3, 2.0; 1.9, 2.1, 2.0 | 1.0, 1.1, 1.1; 3.1, 3.4, 2.5; 2.0, 3.1, 2.1 |
+| `first_day`: thousand tags/s; small join, s | 889, 950, 866; 0.47, 0.37, 0.27 | |
+| Per tag: reads; bytes; CPU µs | 0.012, 0.013, 0.015; 952, 928, 946; 2.06, 1.98, 2.11 | |
+| p99, ms: quiet; join | 23, 14, 15; 143, 151, 154 | |
+| `backup_restore 10000000 200000`, one run: restore; backup, s; claim p99 before; during, ms | 1.5; 17.5; 6.8; 9.8 | |
+
+Training alone costs 29% more, but the next phase, which includes the same training, does not. Merges that the faster join leaves behind would explain it; that is an untested guess.
