@@ -52,7 +52,8 @@ def test_checker_finds_a_wrong_factor(monkeypatch, field, value, round_index):
 
 
 def test_checker_finds_a_wrong_momentum(monkeypatch):
-    monkeypatch.setattr(outer_step, "get_momentum", lambda _: 0.1)
+    get_momentum = outer_step.get_momentum
+    monkeypatch.setattr(outer_step, "get_momentum", lambda weight: min(0.1, get_momentum(weight)))
     assert any("weighted mean" in text for text in list_violations(range(3)))
 
 

@@ -32,7 +32,7 @@ def test_learner_replaces_the_voter_of_its_own_failure_domain(replaced_voters, i
 
 
 @pytest.mark.parametrize(
-    ("zones", "expected_voters"), [("xyzxy", "abc"), ("vwxyz", "abcd"), ("xxxxx", "abcd")]
+    ("zones", "expected_voters"), [("xyzxy", "abc"), ("xyzxx", "abc"), ("vwxyz", "abcd"), ("xxxxx", "abcd")]
 )
 def test_growing_group_skips_a_size_with_half_of_the_voters_in_one_zone(zones, expected_voters):
     domains = {name: (name, zone) for name, zone in zip("abcde", zones, strict=True)}

@@ -47,3 +47,16 @@ def test_lost_fetch_is_repeated(lost_type):
     assert group["b"].log.position < group["a"].log.position
     group.run_rounds("ab", 4)
     assert group["b"].log.position == group["a"].log.position
+
+
+def test_recovering_replica_fetches_from_a_follower_after_its_leader_falls_silent():
+    group = start_led_group()
+    index = group.propose_command("a")
+    group.run_rounds("ac", 3)
+    group.start_replica("b", is_reboot=True)
+    group.exchange_messages(is_delivered=lambda message: not getattr(message, "entries", None))
+    group.run_rounds("abc", 2, lambda message: not getattr(message, "entries", None))
+    assert group["b"].recovery is not None
+    assert group["b"].leader_name == "a"
+    group.run_rounds("bc", 6 * group.settings.election_ticks)
+    assert min(group[name].commit_index for name in "bc") > index

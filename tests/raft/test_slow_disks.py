@@ -87,6 +87,19 @@ def test_leader_whose_write_hangs_hands_over(write_ticks, max_handover_ticks):
     assert group["b"].leader or group["c"].leader
 
 
+def test_leader_hands_over_while_its_write_of_a_committed_membership_hangs():
+    group = start_led_group("abcd")
+    group.stalled_disks.add("a")
+    group.propose_command("a")
+    group["a"].desired_voters = tuple("abc")
+    group.run_rounds("abc", 2)
+    group["a"].complete_write()
+    group.flush_core("a")
+    assert group["a"].log.committed_membership_index > group["a"].log.durable_index
+    group.run_rounds("abc", 70)
+    assert group["b"].leader or group["c"].leader
+
+
 @run_async
 async def test_replica_frees_the_log_of_a_lagging_follower_when_its_own_disk_fills(tmp_path):
     async with HostCluster(tmp_path, checkpoint_bytes=3000) as cluster:
