@@ -20,4 +20,4 @@ Both jobs were then exact. Of 3,924 tests on that interpreter, one failed: it ex
 Over 30 constants repeated the same few values. They now come from `protocol/timeouts.py`, which derives them from the election timeout and the call timeout. No value changed.
 The others, such as poll intervals and backoffs, were tuned one by one, and a common factor would suggest a relation that does not exist.
 
-I removed no setting. Of 110, ten are set by no test, benchmark or page, but 0.4.0's guides offer every field to users. Removing one would break a file or a program, and gain its user nothing.
+I removed no setting. Of 110, nine are set by no test, benchmark or page, but 0.4.0's guides offer every field to users. Removing one would break a file or a program, and gain its user nothing.
