@@ -1,5 +1,6 @@
 """Entries without a decision get the results of release 0.4.0, or replicas would diverge."""
 
+import asyncio
 import contextlib
 import hashlib
 import random
@@ -7,6 +8,7 @@ import random
 import msgspec
 
 from bodega.ledger import commands
+from bodega.ledger.encoding import encode_parts
 from bodega.ledger.state import LedgerState
 from bodega.protocol.topology import Topology
 from tests.ledger.mean_ledger import Ledger
@@ -36,7 +38,8 @@ def iter_results(ledger, generator):
         if generator.random() < 0.2:  # The next task overlaps the upload.
             ledger.start_tasks([command.member_number])
         verdict = ledger.apply_command(command)
-        yield getattr(verdict, "outlier", None), ledger.live.weighting, ledger.live.outliers
+        stored = asyncio.run(encode_parts(ledger.live))
+        yield getattr(verdict, "outlier", None), stored["weighting"], stored["outliers"]
         if step % 3 == 0:
             ledger.publish_model()
         if step == 150:
@@ -52,6 +55,5 @@ def test_entries_of_format_4_get_the_released_verdicts_weights_and_state(tmp_pat
             manifest = msgspec.structs.replace(MANIFEST, initial_model_norm=[0.0, 0.2, 100.0][seed % 3])
             ledger.state = LedgerState(manifest, ELEMENT_COUNT, ledger.live, ledger.database)
             for result in iter_results(ledger, random.Random(seed)):
-                # Decoding normalizes a map's header, whose width also depends on the fields that are unset.
-                digest.update(msgspec.msgpack.encode(msgspec.msgpack.decode(msgspec.msgpack.encode(result))))
+                digest.update(msgspec.msgpack.encode(result))
     assert digest.hexdigest()[:12] == RELEASED_DIGEST

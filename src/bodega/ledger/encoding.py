@@ -45,8 +45,14 @@ async def encode_parts(live: LiveState) -> object:
     if (
         state.cluster_version == CLUSTER_VERSION_4
     ):  # The bytes, and so the digest, are those of release 0.4.0.
+        state.weighting = compact_map_headers(state.weighting)
         return {name: getattr(state, name) for name in _VERSION_4_FIELDS}
     return state
+
+
+def compact_map_headers(encoded: msgspec.Raw) -> msgspec.Raw:
+    """msgspec gives a struct of over 15 fields a long header, even if it omits some as unset."""
+    return msgspec.Raw(msgspec.msgpack.encode(msgspec.msgpack.decode(encoded)))
 
 
 async def _encode_each(values: list[Any], max_value_length: int) -> list[msgspec.Raw]:
