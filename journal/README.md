@@ -125,6 +125,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [The cost of a model cycle in aggregators and members](aggregator-and-member-cost.md)
 - [Writing a round's state once](round-state.md)
 - [What an update costs a store](store-request-costs.md)
+- [The logged outer step](outer-step.md)
 
 ## Scale
 
@@ -140,6 +141,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Why the peak rate fell](peak-regression.md)
 - [One view of health](failure-detection.md)
 - [A warm successor, and the return of leadership](leader-warm-up.md)
+- [The rehearsal of the second target](rehearsal.md)
 
 ## Operation
 
@@ -174,6 +176,8 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [The independent check](independent-check.md)
 - [Tests that can fail: safety scenarios, power-loss sweeps and the mutation run](mutation-run.md)
 - [Review of the tagging code and the gateways](review-of-tagging-and-gateways.md)
+- [Release 0.5.0 beside 0.4.0, on the published benchmarks](comparison-with-0-4-0.md)
+- [Checks of release 0.5.0](release-0-5-0.md)
 
 ## Bugs
 
@@ -423,3 +427,4 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [What the fixes of 0.4.0 cost](cost-of-the-fixes.md)
 - [A ping's reply overwrote a newer defect report](ping-overwrites-defect-report.md)
 - [K267: the checker counted a learner as a voter](k267-learner-counted-as-voter.md)
+- [K310: After a hedge, a server retried without a backoff](k310-retries-without-backoff.md)
