@@ -97,3 +97,37 @@ Each benchmark ran alone, except that the cold `registry_cost` and `large_model`
 | `backup_restore 10000000 200000`, one run: restore; backup, s; claim p99 before; during, ms | 1.5; 17.5; 6.8; 9.8 | |
 
 Training alone costs 29% more, but the next phase, which includes the same training, does not. Merges that the faster join leaves behind would explain it; that is an untested guess.
+
+## The whole job, steady load, the model cycle and failover: eae6ea17, Zen 3 without IFMA
+
+Each benchmark ran alone, except that the six runs of `trainer_loop` were simultaneous. For `model`, 0.4.0 had the scenario of 5036a0bb applied.
+
+| Figure | Now | 0.4.0 |
+|---|---|---|
+| `whole_job`, CPU-s per million: servers; key service | 18.2, 17.3, 18.6; 15.0, 14.3, 15.2 | 18.9, 17.5, 18.4; 15.0, 14.4, 15.2 |
+| Clients; thousand records/s | 31.3, 30.1, 32.0; 456, 474, 436 | 31.8, 30.0, 30.8; 445, 479, 455 |
+| `steady`: million records/s; CPU-s per million | 3.94, 3.68, 4.05; 1.33, 1.45, 1.29 | 2.77, 2.86, 3.19; 1.96, 1.97, 1.70 |
+| Claim p99, ms; key service, µs | 29, 30, 28; 15.0, 15.6, 14.0 | 38, 30, 38; 15.4, 14.0, 14.6 |
+| `model`, 16 sessions: CPU-ms; million parameters/s | 15.6, 14.8, 14.2; 398, 308, 378 | 33.4, 32.5, 30.6; 181, 210, 205 |
+| Claim p99, ms | 34, 55, 95 | 43, 74, 36 |
+| `model`, 4,000 sessions: CPU-ms; million parameters/s; claim p99, ms | 9.79, 9.97; 834, 828; 83, 73 | Not repeated |
+| `trainer_loop --aggregation mean --records 100000`: thousand records/s; `submit`, ms | **10.3, 10.3, 10.4; 173, 174, 173** | 13.3, 13.1, 13.4; 91, 92, 90 |
+| `failover`: peak, million records/s; all reconnect; a connected member, s | 3.47, 3.34, 3.39; 5.84, 5.83, 5.44; 1.41, 0.57, 1.06 | Not repeated |
+| Server, s: kill; pause; partition | 2.39, 2.03, 2.64; 2.44, 2.73, 2.20; 3.88, 3.21, 2.77 | |
+| Site, s: kill; pause; partition | 2.52, 2.02, 2.19; 3.68, 3.21, 3.13; 2.79, 2.79, 3.18 | |
+
+The suspected rise of the key service's cost did not reproduce. Claims' p99 with 16 members varies threefold, and its median is within the range of 0.4.0.
+A submission to a `mean` run takes 82 ms longer, which is one round trip; that was not traced.
+
+## Not repeated
+
+| Benchmark | Reason |
+|---|---|
+| Every figure with IFMA, and the table of kernels | None of the four hosts had IFMA. |
+| `scale_cluster.py` | It needs separate machines. |
+| Model quality and `gpu_training.py` | They need hours or a GPU. |
+| Valkey, PostgreSQL, etcd, libsodium and Flower | They run none of the changed servers. |
+| `hot-tags` and `stranded` | Every run exceeded its timeout, and no time was left for longer ones. |
+| `mass_join.py`, `dense_machine.py`, `rolling_upgrade.py`, and the variants of `first_day.py` and `lone_member.py` | No time. They were measured during this release's development. |
+| The crowd's variants; 50 million records in `client_scale.py` and `index_beyond_memory.py`; 30 million updates in `ledger_history.py`; 780 s of `key_service_overload.py`; other options of `registry_cost.py` and `update_throughput.py` | No time. A smaller size or the default ran. |
+| `pytorch_loop.py` | The docs have no figure of it. |
