@@ -32,3 +32,8 @@ def test_random_scenario_clears_faults_that_block_its_exclusions():
         assert cluster.excluders
 
     assert run_scenario(drop_all_frames, 1, ClusterShape(has_exclusions=True)).failures == []
+
+
+@pytest.mark.xfail(strict=True, reason="K336")
+def test_the_history_explains_a_duplicated_claim_that_wins_after_a_lift():
+    assert run_seed(5_163_473).failures == []
