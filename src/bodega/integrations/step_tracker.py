@@ -77,7 +77,8 @@ class StepTracker:
     @contextlib.contextmanager
     def track_loop(self) -> Iterator[None]:
         """After `break`, a variable may keep the loop's generator open, so a submission also finishes it."""
-        self._account.loop_finalizers.append(self._finish_loop)
+        self._has_exited = False
+        self._account.loop_finalizers.append(self._finalize_loop)
         try:
             yield
         except GeneratorExit:
@@ -85,8 +86,14 @@ class StepTracker:
                 self._finish_loop()
             raise
         finally:
-            self._finish_loop()
-            self._account.loop_finalizers.remove(self._finish_loop)
+            self._has_exited = True
+            self._finalize_loop()
+
+    def _finalize_loop(self, keeps_iteration: bool = False) -> None:
+        """If an exception interrupts this at the loop's exit, the next call finishes and removes it."""
+        self._finish_loop(keeps_iteration and not self._has_exited)
+        if self._has_exited and self._finalize_loop in self._account.loop_finalizers:
+            self._account.loop_finalizers.remove(self._finalize_loop)
 
     def start_iteration(self, batches: list[CollatedBatch]) -> StepBatches:
         """Clear the gradients, and allow one optimizer step on `batches`."""
