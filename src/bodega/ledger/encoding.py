@@ -1,7 +1,6 @@
 """Encodes the live state in short steps of the event loop, while commands go on changing it."""
 
 import asyncio
-import copy
 from collections.abc import AsyncIterator, Sequence
 from typing import Any, TypeVar, cast
 
@@ -13,6 +12,7 @@ from bodega.protocol.versions import CLUSTER_VERSION_4
 SequenceT = TypeVar("SequenceT", bound=Sequence[Any])
 
 _VALUES_PER_SLICE = 16_384  # Of ranges or events: about half a millisecond.
+_SLICED_FIELDS = ("sessions", "feeds")
 _VERSION_4_FIELDS = LiveState.__struct_fields__[: LiveState.__struct_fields__.index("closed_opening_ids") + 1]
 
 
@@ -24,29 +24,22 @@ async def iter_slices(values: SequenceT, slice_length: int) -> AsyncIterator[Seq
 
 
 async def encode_parts(live: LiveState) -> object:
-    """Return a value that encodes as `live` does at the call, with its sessions and feeds already encoded."""
-    state: Any = copy.copy(live)
-    for name in (
-        "members",
-        "weighting",
-        "deferred_updates",
-        "outliers",
-        "refusals",
-        "curves",
-        "closed_opening_ids",
-    ):
-        setattr(state, name, msgspec.Raw(msgspec.msgpack.encode(getattr(live, name))))
+    """Return a value that encodes as `live` does at the call, with its fields already encoded."""
+    # At cluster version 4, the bytes, and so the digest, are those of release 0.4.0.
+    is_version_4 = live.cluster_version == CLUSTER_VERSION_4
+    # Commands change fields in place, so each is encoded or copied before the first `await`.
+    state: dict[str, Any] = {
+        name: None if name in _SLICED_FIELDS else msgspec.Raw(msgspec.msgpack.encode(getattr(live, name)))
+        for name in (_VERSION_4_FIELDS if is_version_4 else LiveState.__struct_fields__)
+    }
     session_ids = list(live.sessions)
     sessions = list(map(msgspec.structs.replace, live.sessions.values()))
     feeds = [Feed(feed.cursor, feed.events.copy()) for feed in live.feeds]
     encoded_sessions = await _encode_each(sessions, len(feeds))
-    state.sessions = dict(zip(session_ids, encoded_sessions, strict=True))
-    state.feeds = await _encode_each(feeds, max(len(feed.events) for feed in feeds))
-    if (
-        state.cluster_version == CLUSTER_VERSION_4
-    ):  # The bytes, and so the digest, are those of release 0.4.0.
-        state.weighting = compact_map_headers(state.weighting)
-        return {name: getattr(state, name) for name in _VERSION_4_FIELDS}
+    state["sessions"] = dict(zip(session_ids, encoded_sessions, strict=True))
+    state["feeds"] = await _encode_each(feeds, max(len(feed.events) for feed in feeds))
+    if is_version_4:
+        state["weighting"] = compact_map_headers(state["weighting"])
     return state
 
 
