@@ -25,6 +25,7 @@ from bodega.protocol.tags import TagArray
 from bodega.protocol.topology import format_shard_group
 from bodega.raft.storage import ReplicaDirectory
 from bodega.runtime.disk import Disk
+from bodega.runtime.paths import path_exists
 from bodega.shard.settings import ShardSettings
 from bodega.shard.storage import ShardStorage
 
@@ -43,7 +44,7 @@ async def preload_cluster(cluster: ClusterDirectory, options: BenchOptions) -> N
     shard_count = len(topology.replicas) - 1
     parent = Path(options.preload_directory or cluster.path)
     directory = parent / f"preload-{options.preload_count}-{shard_count}-{int(options.register)}"
-    if not directory.exists():
+    if not path_exists(directory):
         partial_directory = directory.with_suffix(".partial")
         shutil.rmtree(partial_directory, ignore_errors=True)
         _check_free_space(parent, options)

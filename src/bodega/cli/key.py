@@ -14,6 +14,7 @@ from bodega.node.layout import get_config_path
 from bodega.protocol.errors import NotFoundError
 from bodega.protocol.manifest import TagScheme
 from bodega.runtime.config_file import create_config_file, read_config_file
+from bodega.runtime.paths import path_exists
 from bodega.tagging.key_service import KeyServiceSettings
 
 _ROW_FORMAT = "{:>12}  {:>15}  {}"
@@ -35,7 +36,7 @@ def export_key(cluster: ClusterDirectory, output_path: Path) -> None:
 
     DIR is the cluster directory, or a key node's directory once that has moved to its machine.
     """
-    if get_config_path(cluster.path).exists():
+    if path_exists(get_config_path(cluster.path)):
         key = tag_keys.read_node_tag_key(cluster.path)
     else:
         try:

@@ -11,6 +11,7 @@ from bodega.cluster.upgrades.migration import migrate_cluster
 from bodega.node import layout
 from bodega.node.migration import NodeMigration
 from bodega.protocol.errors import InputError
+from bodega.runtime.paths import path_exists
 
 
 @click.command("migrate")
@@ -45,7 +46,7 @@ def migrate_data(
     On several machines, first start `bodega migrate NODE_DIR` on each server, and then run `bodega migrate
     DIR`. Both are safe to interrupt and repeat. Those releases cannot open the converted data.
     """
-    if layout.get_config_path(directory).exists():
+    if path_exists(layout.get_config_path(directory)):
         if lost_nodes or confirmed_nodes or preferred_nodes or without_initial_model:
             raise InputError("the options apply to the operator's DIR, not to a NODE_DIR")
         _migrate_node(directory)

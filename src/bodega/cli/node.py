@@ -18,6 +18,7 @@ from bodega.node.parameter_record import confirm_parameters
 from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole
 from bodega.runtime.config_file import read_config_file
+from bodega.runtime.paths import path_exists
 from bodega.tagging.quota import IMPORT_MARKER_FILE_NAME
 
 _timeout_option = click.option(
@@ -211,7 +212,7 @@ async def _start_nodes(
                 f"{', '.join(dict.fromkeys(key_nodes))} cannot serve until you run `bodega key install`."
             )
     for directory in map(cluster.get_node_directory, dict.fromkeys(key_nodes)):
-        if (directory / IMPORT_MARKER_FILE_NAME).exists():
+        if path_exists(directory / IMPORT_MARKER_FILE_NAME):
             print_progress(
                 f"{directory.name} cannot serve until it has another key node's counts and limits: run "
                 "`bodega key import-usage OLD_NODE_DIR NODE_DIR` where both directories are."

@@ -10,10 +10,11 @@ from bodega.cluster.access.operator_file import open_cluster
 from bodega.cluster.backup.successors import find_successor_run_ids
 from bodega.cluster.directory import ClusterDirectory
 from bodega.protocol.errors import InputError
+from bodega.runtime.paths import is_regular_file
 
 
 def _open_directory(context: click.Context, parameter: click.Parameter, path: Path) -> ClusterDirectory:
-    if path.is_file():
+    if is_regular_file(path):
         raise click.BadParameter(
             f"{path} is a file, and this command needs the cluster directory; "
             "`bodega operator recover` rebuilds a lost one"

@@ -28,6 +28,7 @@ from bodega.protocol.errors import ConflictError, InputError
 from bodega.protocol.ledger_messages import CountAcceptedUpdates, GetModelVersion
 from bodega.protocol.limits import MAX_CLAIM_TAGS
 from bodega.protocol.tags import TagArray, decode_tags, select_distinct_tags
+from bodega.runtime.paths import is_regular_file
 from bodega.runtime.temporary_files import open_output_file
 from bodega.transport.router import Router
 
@@ -140,7 +141,7 @@ async def fetch_statement(
 
 def _check_output_path(path: Path, start_pattern: bytes, kind: str) -> None:
     """Only an empty file or an earlier output of the same `kind` may be replaced."""
-    if path.is_file():
+    if is_regular_file(path):
         with path.open("rb") as file:
             if (start := file.read(65_536)) and not re.match(start_pattern, start):
                 raise InputError(f"{path} exists and is no earlier {kind}; choose another path, or delete it")

@@ -32,6 +32,7 @@ from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 from bodega.runtime.config_file import create_config_file, create_private_file, write_config_file
 from bodega.runtime.disk import Disk
+from bodega.runtime.paths import path_exists
 from bodega.transport.certificate_renewal import renew_if_due
 from bodega.transport.certificates import (
     check_identity,
@@ -53,7 +54,7 @@ async def enroll_member(token: EnrollmentToken, output_path: Path) -> Credential
     # The token's hash in the name ensures that only a key created for this token is used and deleted.
     token_hash = hashlib.sha256((token.issuer_certificate or token.tls.certificate).encode()).hexdigest()[:16]
     key_path = output_path.with_name(f"{output_path.name}.{token_hash}.key")
-    if output_path.exists() and key_path.exists():  # A call may have ended before it deleted the key.
+    if path_exists(output_path) and path_exists(key_path):  # A call may have ended before it deleted the key.
         credentials = load_credentials(output_path)
         if credentials.tls.private_key == key_path.read_text(errors="replace"):
             Disk().sync_directory(output_path.parent)
@@ -151,7 +152,7 @@ def describe_gateway(address: str) -> ProcessInfo:
 
 
 def _load_or_create_key(key_path: Path) -> ec.EllipticCurvePrivateKey:
-    if not key_path.exists():
+    if not path_exists(key_path):
         create_private_file(key_path, encode_private_key(generate_key()).encode())
     return load_private_key(key_path.read_text(errors="replace"), str(key_path))
 

@@ -23,6 +23,7 @@ from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import CountAcceptedUpdates, GetModelVersion
 from bodega.protocol.tensors import Tensors
 from bodega.runtime.loop_thread import LoopThread
+from bodega.runtime.paths import is_directory
 from bodega.transport.certificates import check_identity
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import bind_to_run, create_runtime
@@ -79,7 +80,7 @@ def iter_evaluations(
     try:
         router = call_on_loop(thread.loop, pid, open_router())
         while True:
-            directory = state_directory if state_directory.is_dir() else None
+            directory = state_directory if is_directory(state_directory) else None
             model = call_on_loop(thread.loop, pid, _fetch_later_model(router, directory, version))
             start_time, version = time.monotonic(), model.version
             loss, token_count = _compute_mean_loss(score_weights(model.create_arrays()))

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError
+from bodega.runtime.paths import match_paths, path_exists
 
 logger = logging.getLogger(__name__)
 
@@ -63,7 +64,7 @@ def _compute_source_digest(source: object) -> bytes:
 
 
 def list_slot_directories(root: Path) -> list[Path]:
-    return [root, *sorted(root.glob(f"{_SLOT_PREFIX}*"))]
+    return [root, *sorted(match_paths(root, f"{_SLOT_PREFIX}*"))]
 
 
 def list_sibling_slots(slot: Path) -> list[Path]:
@@ -73,7 +74,7 @@ def list_sibling_slots(slot: Path) -> list[Path]:
 
 def _iter_slots(root: Path, source_digest: bytes) -> Iterator[Path]:
     for slot in list_slot_directories(root):
-        if (slot / _LOCK_FILE_NAME).exists() and (slot / _LOCK_FILE_NAME).read_bytes() == source_digest:
+        if path_exists(slot / _LOCK_FILE_NAME) and (slot / _LOCK_FILE_NAME).read_bytes() == source_digest:
             yield slot
     yield root
     for number in itertools.count(1):

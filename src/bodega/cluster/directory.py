@@ -32,6 +32,7 @@ from bodega.protocol.run_settings import (
 )
 from bodega.protocol.topology import ProcessInfo, Topology
 from bodega.runtime.config_file import create_config_file, read_config_file, write_config_file
+from bodega.runtime.paths import is_directory, match_paths, path_exists
 from bodega.transport.certificates import (
     CertificateAuthority,
     get_validity_seconds,
@@ -115,7 +116,7 @@ class ClusterDirectory:
     def is_local(self, process: ProcessInfo) -> bool:
         """Tell whether `process` runs on this host, out of this directory."""
         host, _ = split_address(process.address)
-        return is_loopback_host(host) and self.get_node_directory(process.node).is_dir()
+        return is_loopback_host(host) and is_directory(self.get_node_directory(process.node))
 
     def get_local_process(self, process: ProcessInfo) -> LocalProcess:
         return LocalProcess(self.get_node_directory(process.node), process.name)
@@ -135,7 +136,7 @@ class ClusterDirectory:
 
     def is_audit_running(self) -> bool:
         """Tell whether another command runs the processes on a temporary copy of their state."""
-        if not any(self.nodes_path.glob(str(layout.get_audit_directory(Path("*"), "*")))):
+        if not any(match_paths(self.nodes_path, str(layout.get_audit_directory(Path("*"), "*")))):
             return False
         descriptor = os.open(self.nodes_path, os.O_RDONLY | os.O_DIRECTORY)
         try:
@@ -164,8 +165,8 @@ class ClusterDirectory:
     def list_node_directories(self) -> list[Path]:
         """Return every node directory that is present, whether or not its node is local or a member."""
         self._check_initialized()
-        directories = sorted(self.nodes_path.glob("*"))
-        return [directory for directory in directories if layout.get_config_path(directory).exists()]
+        directories = sorted(match_paths(self.nodes_path, "*"))
+        return [directory for directory in directories if path_exists(layout.get_config_path(directory))]
 
     @contextlib.asynccontextmanager
     async def connect_as_operator(self) -> AsyncIterator[Router]:
@@ -262,7 +263,7 @@ class ClusterDirectory:
                 self.write_config(msgspec.structs.replace(config, operator_tls=tls))
 
     def _check_initialized(self) -> None:
-        if not self.config_path.exists():
+        if not path_exists(self.config_path):
             raise InputError(
                 f"{self.path} is not a cluster directory: it has no {self.config_path.name}; "
                 "create one with `bodega init`"

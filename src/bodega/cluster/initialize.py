@@ -71,6 +71,7 @@ from bodega.protocol.versions import CLUSTER_VERSION_5, LATEST_CLUSTER_VERSION
 from bodega.raft.storage import bootstrap_replica
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.runtime.disk import Disk
+from bodega.runtime.paths import is_directory, path_exists
 from bodega.tagging.keys import create_tag_manifest
 from bodega.transport.certificates import (
     CertificateAuthority,
@@ -256,7 +257,7 @@ def write_node_directory(
     cluster.nodes_path.mkdir(mode=0o700, exist_ok=True)
     directory.mkdir(mode=0o700)
     # A directory from a backup lacks the file. An aggregator needs it only to publish version 0.
-    if ProcessRole.AGGREGATOR in machine.roles and (cluster.path / INITIAL_MODEL_FILE_NAME).exists():
+    if ProcessRole.AGGREGATOR in machine.roles and path_exists(cluster.path / INITIAL_MODEL_FILE_NAME):
         model_data = map_file(cluster.path / INITIAL_MODEL_FILE_NAME)
         write_model_file(directory / INITIAL_MODEL_FILE_NAME, BufferList([model_data]))
     tls = issue_node_identity(config, machine.name)
@@ -273,7 +274,7 @@ def write_gateway_config(cluster: ClusterDirectory, config: ClusterConfig, machi
 
 
 def check_empty(path: Path) -> None:
-    if path.exists() and (not path.is_dir() or any(path.iterdir())):
+    if path_exists(path) and (not is_directory(path) or any(path.iterdir())):
         raise InputError(f"{path} exists and is not an empty directory; nothing was changed")
 
 
@@ -376,7 +377,7 @@ def write_cluster(
     write_data: Callable[[], None],
 ) -> None:
     """`write_data` adds to the bootstrapped node directories. A failure deletes all that was written."""
-    did_exist = cluster.path.exists()
+    did_exist = path_exists(cluster.path)
     nodes_directory = cluster.path / "nodes"
     try:
         cluster.path.mkdir(parents=True, exist_ok=True)

@@ -20,6 +20,7 @@ from bodega.index.resources import CacheLimits, IndexResources
 from bodega.index.run_file import EntrySource, ResidentFilter, Run, RunDirectory, RunReader, RunWriter
 from bodega.index.run_set import RunSet
 from bodega.index.scratch_buffer import ScratchBuffer
+from bodega.runtime.paths import match_paths
 from bodega.runtime.tasks import WorkerThreads
 
 _logger = logging.getLogger(__name__)
@@ -41,7 +42,7 @@ def open_runs(directory: RunDirectory, descriptors: Sequence[RunDescriptor]) -> 
     # A killed process may not have synced the checkpoint that makes the other runs obsolete.
     directory.disk.sync_directory(directory.path)
     for path in sorted(
-        set(directory.path.glob(f"{directory.kind.value}-*.run")) - {run.path for run in runs}
+        set(match_paths(directory.path, f"{directory.kind.value}-*.run")) - {run.path for run in runs}
     ):
         path.unlink()
     directory.disk.sync_directory(directory.path.parent)

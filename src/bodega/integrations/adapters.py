@@ -35,6 +35,7 @@ from bodega.protocol.model_metadata import (
     AdapterLayout,
     encode_compressed,
 )
+from bodega.runtime.paths import list_descendants
 
 # They change the base weights by random numbers or calibration data, which `from_pretrained` does not have.
 _UNREPEATABLE_INITIALIZATIONS = ("pissa_niter", "corda", "astra", "lora_ga")
@@ -156,7 +157,7 @@ def _save_adapter(model: Any) -> tuple[NamedTensors, dict[str, Any]]:
     if isinstance(model, peft.PeftModel):
         with tempfile.TemporaryDirectory() as directory:
             model.save_pretrained(directory, selected_adapters=[name], save_embedding_layers=is_resized)
-            (path,) = Path(directory).rglob(ADAPTER_FILE_NAME)
+            (path,) = (path for path in list_descendants(Path(directory)) if path.name == ADAPTER_FILE_NAME)
             tensors = safetensors.torch.load(path.read_bytes())
             config = json.loads(path.with_name(ADAPTER_CONFIG_FILE_NAME).read_bytes())
     else:  # The adapter was injected. Transformers' `save_pretrained` adds the same prefix.

@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+from bodega.runtime.paths import path_exists
+
 CONFIG_FILE_NAME = "node.toml"
 GATEWAY_CONFIG_FILE_NAME = "gateway.toml"
 CLUSTER_CONFIG_FILE_NAME = "cluster.toml"  # In the operator's directory, whose nodes/ holds local nodes.
@@ -18,7 +20,7 @@ def get_gateway_config_path(node_directory: Path) -> Path:
 
 def list_config_paths(node_directory: Path) -> list[Path]:
     gateway_path = get_gateway_config_path(node_directory)
-    return [get_config_path(node_directory), *([gateway_path] if gateway_path.exists() else [])]
+    return [get_config_path(node_directory), *([gateway_path] if path_exists(gateway_path) else [])]
 
 
 def get_data_directory(node_directory: Path, process_name: str) -> Path:

@@ -35,6 +35,7 @@ from bodega.raft.segments import METADATA_NAME, SegmentStore, read_metadata, wri
 from bodega.raft.settings import RaftSettings
 from bodega.raft.storage import ReplicaDirectory
 from bodega.runtime.disk import Disk
+from bodega.runtime.paths import path_exists
 from bodega.runtime.tasks import cancel_tasks, run_blocking
 from bodega.shard.storage import derive_index_seed, read_index_seed
 from bodega.transport.server import Handlers, RpcServer
@@ -95,7 +96,7 @@ class NodeMigration:
             (name, group): directory
             for name, path in self._data_directories.items()
             for group, directory in run_identity.get_replica_directories(path, self._config).items()
-            if (directory.log_path / METADATA_NAME).exists()
+            if path_exists(directory.log_path / METADATA_NAME)
         }
 
     def _describe_data(self, run_id: str) -> NodeData:

@@ -17,6 +17,7 @@ from bodega.protocol.topology import ProcessRole
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.config_file import read_config_file
 from bodega.runtime.disk import Disk
+from bodega.runtime.paths import match_paths, path_exists
 
 logger = logging.getLogger(__name__)
 
@@ -68,7 +69,7 @@ def check_other_files(node_directory: Path, parameters: RunParameters) -> bool:
     Return whether cluster.toml was compared.
     """
     path = layout.get_config_path(node_directory)
-    if (gateway_path := layout.get_gateway_config_path(node_directory)).exists():
+    if path_exists(gateway_path := layout.get_gateway_config_path(node_directory)):
         expected = RunParameters(read_config_file(gateway_path, NodeConfig).manifest)
         check_run_parameters(path, parameters, expected, str(gateway_path))
     cluster_path, plan = node_directory.parent.parent / layout.CLUSTER_CONFIG_FILE_NAME, None
@@ -89,7 +90,7 @@ def confirm_parameters(node_directory: Path) -> None:
     config = read_config_file(path := layout.get_config_path(node_directory), NodeConfig)
     parameters = compute_run_parameters(config)
     check_other_files(node_directory, parameters)
-    for record_path in layout.get_data_directory(node_directory, "").glob(f"*/{RECORD_FILE_NAME}"):
+    for record_path in match_paths(layout.get_data_directory(node_directory, ""), f"*/{RECORD_FILE_NAME}"):
         if record := read_record(record_path.parent):
             check_run_parameters(path, parameters, record, str(record_path))
     names = config.topology.get_process_names(ProcessRole.REGISTRY)

@@ -8,6 +8,7 @@ from bodega.node import layout
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.config_file import read_config_file
+from bodega.runtime.paths import path_exists
 
 
 def read_process_config(node_directory: Path, process_name: str | None = None) -> NodeConfig:
@@ -16,7 +17,7 @@ def read_process_config(node_directory: Path, process_name: str | None = None) -
     A gateway that was added to an existing node brings a newer topology, which then applies to both.
     """
     gateway_path = layout.get_gateway_config_path(node_directory)
-    if not gateway_path.exists():
+    if not path_exists(gateway_path):
         return read_config_file(layout.get_config_path(node_directory), NodeConfig)
     gateway_config = read_config_file(gateway_path, NodeConfig)
     if process_name in gateway_config.topology.get_process_names(ProcessRole.GATEWAY):

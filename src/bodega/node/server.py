@@ -35,6 +35,7 @@ from bodega.protocol.run_parameters import CompareClusterFile, GetRunParameters,
 from bodega.protocol.topology import ControlState, ProcessRole, Topology
 from bodega.protocol.versions import CLUSTER_VERSION_5, LATEST_CLUSTER_VERSION, RELEASE, check_cluster_version
 from bodega.runtime.environment import Runtime
+from bodega.runtime.paths import path_exists
 from bodega.transport.router import Router
 from bodega.transport.server import Handlers, RpcServer
 from bodega.transport.service import Service, ServiceContext
@@ -145,7 +146,7 @@ class ServerProcess:
     def get_status(self, includes_resource_usage: bool = False) -> ProcessStatus:
         directory = self.context.data_directory
         if not self.has_persistent_state:
-            directory = next(filter(Path.exists, [directory, *directory.parents]))
+            directory = next(filter(path_exists, [directory, *directory.parents]))
         return ProcessStatus(
             pid=os.getpid(),
             cpu_seconds=time.process_time(),

@@ -12,6 +12,7 @@ from bodega.raft.consensus.log import Log
 from bodega.raft.messages import Entry
 from bodega.raft.segments import SegmentStore
 from bodega.runtime.disk import Disk
+from bodega.runtime.paths import match_paths
 
 
 def iter_entries(store: SegmentStore, log: Log) -> Iterator[tuple[int, Entry]]:
@@ -28,7 +29,7 @@ def iter_entries(store: SegmentStore, log: Log) -> Iterator[tuple[int, Entry]]:
 def open_database_copy(state_path: Path) -> Iterator[LedgerDatabase]:
     """Open a temporary copy of the ledger's database, because SQLite changes the files that it opens."""
     with tempfile.TemporaryDirectory() as copy_path:
-        for path in state_path.glob("*"):
+        for path in match_paths(state_path, "*"):
             if path.name.startswith(DATABASE_FILE_NAME):
                 shutil.copyfile(path, Path(copy_path, path.name))
             else:

@@ -22,6 +22,7 @@ from bodega.node.process_config import read_process_config
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import BodegaError, InputError
 from bodega.runtime.config_file import read_config_file, write_config_file
+from bodega.runtime.paths import match_paths, path_exists
 
 logger = logging.getLogger(__name__)
 
@@ -124,7 +125,7 @@ class LocalProcess:
 def list_started_processes(node_directory: Path) -> list[LocalProcess]:
     """Return the server processes that have ever run here. It works even if node.toml is damaged."""
     pattern = layout.get_pid_path(node_directory, "*")
-    names = sorted(path.stem for path in pattern.parent.glob(pattern.name))
+    names = sorted(path.stem for path in match_paths(pattern.parent, pattern.name))
     return [LocalProcess(node_directory, name) for name in names if name != _SUPERVISOR_NAME]
 
 
@@ -255,7 +256,7 @@ class Supervisor:
 
     def _check_child(self, child: _Child) -> None:
         now = time.monotonic()
-        if not layout.get_config_path(child.process.node_directory).exists():
+        if not path_exists(layout.get_config_path(child.process.node_directory)):
             return  # The node has been removed.
         if child.pid is None:
             if now >= child.next_start_time and child.process.read_pid() is None:

@@ -36,6 +36,7 @@ from bodega.raft.settings import MAX_PAYLOAD_BYTES, RaftSettings
 from bodega.raft.status import ReplicaStatus
 from bodega.raft.storage import DIVERGED_INFIX, ReplicaDirectory, delete_directory, validate_voters
 from bodega.runtime.disk import Disk
+from bodega.runtime.paths import match_paths, path_exists
 from bodega.runtime.tasks import run_blocking, unwrap_exception_group, wait_uninterrupted
 
 logger = logging.getLogger(__name__)
@@ -202,7 +203,7 @@ class ReplicaHost:
     def has_group(self, group: str) -> bool:
         """Tell whether `group` runs here, or has a directory that is not being deleted."""
         return group in self._supervisors or (
-            group not in self._removals and (self._directory / group).exists()
+            group not in self._removals and path_exists(self._directory / group)
         )
 
     def set_awaited_witnesses(self, names: Sequence[str], has_polled: bool) -> None:
@@ -219,7 +220,7 @@ class ReplicaHost:
             replica.handle_message(peer, BranchNotice(branch))
 
     def count_diverged_directories(self) -> int:
-        return len(list(self._directory.glob(f"*{DIVERGED_INFIX}*")))
+        return len(match_paths(self._directory, f"*{DIVERGED_INFIX}*"))
 
     def _start_supervisors(self) -> None:
         for group, supervisor in self._supervisors.items():

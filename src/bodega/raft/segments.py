@@ -27,6 +27,7 @@ from bodega.raft.messages import Entry, LogBase, WriteBatch
 from bodega.raft.settings import RaftSettings
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import DIRECT_BLOCK_BYTES, Disk, enable_direct_io
+from bodega.runtime.paths import match_paths, path_exists
 
 FORMAT_VERSION = 2  # Version 1 has no run id and no branch markers.
 METADATA_NAME = "metadata"
@@ -79,7 +80,7 @@ class SegmentStore:
         self._disk = disk
         self._directory = directory
         self._settings = settings
-        if not (directory / METADATA_NAME).exists():
+        if not path_exists(directory / METADATA_NAME):
             if self._list_segments():
                 raise CorruptionError(f"{directory} has segments but no {METADATA_NAME} file")
             self.write_metadata(LogMetadata(secrets.token_bytes(8), run_id=run_id))
@@ -107,7 +108,7 @@ class SegmentStore:
     def load_log(self) -> tuple[Log, int]:
         """Finish an interrupted compaction, and return the result of `read_log`."""
         self._retire_obsolete_segments()
-        self._spare_paths = deque(sorted(self._directory.glob("*" + _SPARE_SUFFIX)))
+        self._spare_paths = deque(sorted(match_paths(self._directory, "*" + _SPARE_SUFFIX)))
         return self.read_log()
 
     def read_log(self) -> tuple[Log, int]:
@@ -307,7 +308,7 @@ class SegmentStore:
                     path.unlink()
 
     def _list_segments(self) -> list[int]:
-        return sorted(int(path.stem) for path in self._directory.glob("*" + _SUFFIX))
+        return sorted(int(path.stem) for path in match_paths(self._directory, "*" + _SUFFIX))
 
     def _get_path(self, segment: int) -> Path:
         return self._directory / f"{segment:016d}{_SUFFIX}"

@@ -25,6 +25,7 @@ from bodega.raft.segments import METADATA_NAME, LogMetadata, SegmentStore
 from bodega.raft.settings import RaftSettings
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import Disk
+from bodega.runtime.paths import path_exists
 
 DIVERGED_INFIX = ".diverged-"
 _REPAIR_FORMAT_VERSION = 1
@@ -33,7 +34,7 @@ _REPAIR_FORMAT_VERSION = 1
 def bootstrap_replica(disk: Disk, directory: Path, voters: Sequence[str], run_id: str = "") -> None:
     """Create one of the initial replicas of a new group. Each must get the same `voters`."""
     validate_voters(voters)
-    if directory.exists() and any(directory.iterdir()):
+    if path_exists(directory) and any(directory.iterdir()):
         raise InputError(f"cannot bootstrap a replica in {directory}: the directory is not empty")
     store = ReplicaDirectory(disk, directory, run_id).open_store(RaftSettings())
     try:
@@ -49,7 +50,7 @@ def validate_voters(voters: Sequence[str]) -> None:
 
 
 def delete_directory(directory: Path) -> None:
-    if directory.exists():
+    if path_exists(directory):
         shutil.rmtree(directory)
 
 
@@ -77,8 +78,8 @@ class ReplicaDirectory:
         self._repair_path = path / "repair"
 
     def open_store(self, settings: RaftSettings) -> SegmentStore:
-        has_state = self.state_path.exists() and any(self.state_path.iterdir())
-        if has_state and not (self.log_path / METADATA_NAME).exists():
+        has_state = path_exists(self.state_path) and any(self.state_path.iterdir())
+        if has_state and not path_exists(self.log_path / METADATA_NAME):
             raise CorruptionError(f"{self.path} has a state machine but no log")
         self.log_path.mkdir(parents=True, exist_ok=True)
         store = SegmentStore(self._disk, self.log_path, settings, self._run_id)
@@ -101,7 +102,7 @@ class ReplicaDirectory:
         self._swap_state(store)
 
     def _swap_state(self, store: SegmentStore) -> None:
-        if self.incoming_path.exists():
+        if path_exists(self.incoming_path):
             delete_directory(self.state_path)
             self.incoming_path.rename(self.state_path)
         self._disk.sync_directory(self.path)
@@ -120,21 +121,21 @@ class ReplicaDirectory:
 
         During an unfinished repair the first copy stays, since the newer data came from the peers.
         """
-        if not self._repair_path.exists():
+        if not path_exists(self._repair_path):
             delete_directory(self.damaged_path)
             write_checked_file(self._disk, self._repair_path, damage, _REPAIR_FORMAT_VERSION)
         self.damaged_path.mkdir(exist_ok=True)
         self._disk.sync_directory(self.path)  # Otherwise the moves could outlive their destination.
         for path in (self.log_path, self.state_path):
-            if (self.damaged_path / path.name).exists():
+            if path_exists(self.damaged_path / path.name):
                 delete_directory(path)
-            elif path.exists():
+            elif path_exists(path):
                 path.rename(self.damaged_path / path.name)
         self._disk.sync_directory(self.damaged_path)
         self._disk.sync_directory(self.path)
 
     def has_quarantined_data(self) -> bool:
-        return all((self.damaged_path / path.name).exists() for path in (self.log_path, self.state_path))
+        return all(path_exists(self.damaged_path / path.name) for path in (self.log_path, self.state_path))
 
     def restore_quarantined_data(self) -> None:
         """Undo `quarantine_data`. What this deletes came from the peers, and was never acknowledged."""
@@ -148,7 +149,7 @@ class ReplicaDirectory:
 
     def archive_diverged_data(self) -> Path:
         paths = (self.path.with_name(f"{self.path.name}{DIVERGED_INFIX}{n}") for n in itertools.count(1))
-        archive_path = self.path.rename(next(path for path in paths if not path.exists()))
+        archive_path = self.path.rename(next(path for path in paths if not path_exists(path)))
         self._disk.sync_directory(self.path.parent)
         return archive_path
 

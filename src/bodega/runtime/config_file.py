@@ -14,6 +14,7 @@ from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.model_metadata import decode_compressed, encode_compressed
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.disk import Disk
+from bodega.runtime.paths import path_exists
 from bodega.runtime.temporary_files import open_output_file
 
 ConfigT = TypeVar("ConfigT", bound=msgspec.Struct)
@@ -45,7 +46,7 @@ def read_config_file(path: Path, config_type: type[ConfigT]) -> ConfigT:
 def write_config_file(path: Path, config: msgspec.Struct) -> None:
     """Write atomically, with mode 0600. The owner stays, so that a service can read what root has changed."""
     try:
-        owner = path.stat() if path.exists() else None
+        owner = path.stat() if path_exists(path) else None
         with open_output_file(path.resolve()) as descriptor:
             Disk().write_at(descriptor, _encode_config(config), 0)
             if owner is not None and owner.st_uid != os.geteuid():

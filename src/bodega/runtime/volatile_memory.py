@@ -9,6 +9,8 @@ import mmap
 import os
 from pathlib import Path
 
+from bodega.runtime.paths import path_exists
+
 PAGE_BYTES = 2048
 _SHARED_MEMORY_PATH = Path("/dev/shm")
 
@@ -30,7 +32,7 @@ def delete_orphaned_pages() -> None:
     """
     for path in _create_user_directory().iterdir():
         with contextlib.suppress(FileNotFoundError):  # Other processes do the same.
-            if (key := path.read_bytes()[PAGE_BYTES:]) and not Path(os.fsdecode(key)).parent.exists():
+            if (key := path.read_bytes()[PAGE_BYTES:]) and not path_exists(Path(os.fsdecode(key)).parent):
                 path.unlink()
 
 

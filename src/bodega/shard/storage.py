@@ -26,6 +26,7 @@ from bodega.runtime.checked_file import (
     write_checked_parts,
 )
 from bodega.runtime.disk import Disk, link_or_copy_file
+from bodega.runtime.paths import match_paths, path_exists
 from bodega.runtime.tasks import run_blocking
 from bodega.shard.exclusions import SavedExclusions, ShardExclusions
 from bodega.shard.freed_tags import Expiry, ExpiryLog
@@ -144,7 +145,7 @@ class ShardStorage:
         if self._saved_manifests[0] is None:
             await self.save_checkpoint()
         for name in (CHECKPOINT_FILE_NAME, EXPIRIES_FILE_NAME):
-            if name == CHECKPOINT_FILE_NAME or (self._directory / name).exists():
+            if name == CHECKPOINT_FILE_NAME or path_exists(self._directory / name):
                 await run_blocking(link_or_copy_file, self._directory / name, directory / name)
         for index, manifest in zip((self.done, self.registrants), self._saved_manifests, strict=True):
             if manifest is not None:
@@ -247,7 +248,7 @@ def read_index_seed(directory: Path) -> int | None:
 
 def read_saved_exclusions(directory: Path) -> tuple[int, list[SavedExclusions]]:
     """Return the applied index and the exclusions of the checkpoint, without changing a file."""
-    if not (directory / CHECKPOINT_FILE_NAME).exists():
+    if not path_exists(directory / CHECKPOINT_FILE_NAME):
         return 0, []
     checkpoint = read_checked_file(directory / CHECKPOINT_FILE_NAME, Checkpoint, FORMAT_VERSION)
     return checkpoint.progress.applied_index, checkpoint.exclusions
@@ -256,8 +257,8 @@ def read_saved_exclusions(directory: Path) -> tuple[int, list[SavedExclusions]]:
 def _load_checkpoint(directory: Path, disk: Disk) -> Checkpoint:
     """A new shard saves an empty checkpoint first, so runs without one are never deleted as leftovers."""
     path = directory / CHECKPOINT_FILE_NAME
-    if not path.exists():
-        if any(directory.glob("*.run")):
+    if not path_exists(path):
+        if any(match_paths(directory, "*.run")):
             raise CorruptionError(f"{directory} has runs but no {CHECKPOINT_FILE_NAME} file")
         directory.mkdir(parents=True, exist_ok=True)
         write_checked_file(disk, path, Checkpoint(Progress(), {}, None, None), FORMAT_VERSION)

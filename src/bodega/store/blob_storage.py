@@ -21,6 +21,7 @@ from bodega.protocol.store_messages import MAX_BATCH_BYTES, BlobKey
 from bodega.protocol.tensors import ACCEPTED_UPDATE_RULES, UpdateRules, UpdateValidator
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import Disk
+from bodega.runtime.paths import is_directory
 from bodega.store import blob_format
 from bodega.store.blob_format import DAMAGE_ERRNOS, STORE_FORMAT_VERSION, BlobInfo, FileScan, StoredBlob
 from bodega.store.blob_index import BlobIndex
@@ -334,7 +335,7 @@ class BlobStorage:
         """Delete files without blobs, and move the blobs out of the sparsest old segment."""
         self._older_blobs, self._recent_blobs, self._recent_byte_count = self._recent_blobs, {}, 0
         self._chunk_cache.evict_idle_chunks()
-        if not self._directory.is_dir():
+        if not is_directory(self._directory):
             logger.error("recreating %s, which was deleted", self._directory)
             await asyncio.to_thread(self._create_directory)
         sealed_files = {

@@ -17,6 +17,7 @@ from bodega.protocol.errors import InputError, InvariantError, QuotaExceededErro
 from bodega.protocol.identity import Peer
 from bodega.protocol.key_messages import ELEMENT_BYTES, EvaluateElements, GetRemainingQuota
 from bodega.protocol.manifest import TagScheme
+from bodega.runtime.paths import path_exists
 from bodega.runtime.tasks import unwrap_exception_group
 from bodega.tagging import libsodium
 from bodega.tagging.keys import check_tag_key
@@ -62,7 +63,7 @@ class KeyService:
         if not context.config.tag_key:
             raise InputError(f"node {context.config.name} has no tag key; run `bodega key install` on it")
         check_tag_key(tag_manifest, context.config.tag_key)
-        if (marker_path := context.node_directory / IMPORT_MARKER_FILE_NAME).exists():
+        if path_exists(marker_path := context.node_directory / IMPORT_MARKER_FILE_NAME):
             raise InputError(
                 f"node {context.config.name} lacks the quota counts and limits of its predecessor; run "
                 f"`bodega key import-usage OLD_NODE_DIR {context.node_directory}`, or delete {marker_path} "

@@ -21,6 +21,7 @@ from bodega.protocol.model_metadata import (
 )
 from bodega.protocol.tensors import Tensors, read_schema, view_file
 from bodega.runtime.disk import Disk
+from bodega.runtime.paths import is_directory, is_regular_file, path_exists
 from bodega.runtime.temporary_files import open_output_file
 
 ADAPTER_FILE_NAME = "adapter_model.safetensors"
@@ -62,14 +63,14 @@ def choose_output_file(path: Path, metadata: Mapping[str, str]) -> Path:
 
     Only a model may be replaced, since another file may be the only copy of a private key or of records.
     """
-    if TRANSFORMERS_CONFIGS_KEY in metadata and path.is_dir():
+    if TRANSFORMERS_CONFIGS_KEY in metadata and is_directory(path):
         _check_existing_config(path, metadata)
         path = path.resolve() / TRANSFORMERS_FILE_NAME
     else:
         path = _resolve_adapter_path(path) if ADAPTER_CONFIG_KEY in metadata else path.resolve()
-    if not path.parent.is_dir() or (path.exists() and not path.is_file()):
+    if not is_directory(path.parent) or (path_exists(path) and not is_regular_file(path)):
         raise InputError(f"--output {path} must name a regular file in an existing directory")
-    if path.exists() and path.stat().st_size:
+    if path_exists(path) and path.stat().st_size:
         try:
             read_schema(map_file(path))
         except (OSError, InputError) as error:
@@ -86,7 +87,7 @@ def _list_config_files(metadata: Mapping[str, str]) -> dict[str, str]:
 
 def _check_existing_config(directory: Path, metadata: Mapping[str, str]) -> None:
     model_type = json.loads(_list_config_files(metadata)[_CONFIG_FILE_NAME])["model_type"]
-    if (directory / _CONFIG_FILE_NAME).exists() and read_model_type(directory) != model_type:
+    if path_exists(directory / _CONFIG_FILE_NAME) and read_model_type(directory) != model_type:
         raise InputError(
             f"--output {directory} has a {_CONFIG_FILE_NAME} without {model_type=}; it was not overwritten"
         )
@@ -94,7 +95,7 @@ def _check_existing_config(directory: Path, metadata: Mapping[str, str]) -> None
 
 def _resolve_adapter_path(path: Path) -> Path:
     """The file's name decides its format, so following a symbolic link must not change that name."""
-    if path.is_dir():
+    if is_directory(path):
         return path.resolve() / ADAPTER_FILE_NAME
     if (path.name == ADAPTER_FILE_NAME) == (path.resolve().name == ADAPTER_FILE_NAME):
         return path.resolve()
@@ -119,7 +120,7 @@ def write_exported_model(path: Path, tensors: Tensors, metadata: Mapping[str, st
         metadata = {}
     elif TRANSFORMERS_CONFIGS_KEY in metadata and path.name == TRANSFORMERS_FILE_NAME:
         for name, text in _list_config_files(metadata).items():
-            if text and not path.with_name(name).exists():
+            if text and not path_exists(path.with_name(name)):
                 write_model_file(path.with_name(name), BufferList([text.encode()]))
     elif any(_CHECKPOINT_PREFIX in name for name in tensors):
         tensors, metadata = _remove_checkpoint_prefixes(tensors, metadata)

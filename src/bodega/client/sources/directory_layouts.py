@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 
 from bodega.protocol.errors import InputError
+from bodega.runtime.paths import is_regular_file, match_paths
 
 # Hidden, lock and marker files, and the uncommitted output of Hadoop, Spark and Hive.
 _IGNORED_NAME = re.compile(
@@ -93,7 +94,7 @@ def _check_table_log(directory: str, names: Sequence[str]) -> None:
     for name, description in _TABLE_LOGS.items():
         if name in names:
             raise _create_table_error(directory, description)
-    if "metadata" in names and any(Path(directory, "metadata").glob("*.metadata.json")):
+    if "metadata" in names and any(match_paths(Path(directory, "metadata"), "*.metadata.json")):
         raise _create_table_error(directory, "an Iceberg table")
 
 
@@ -215,7 +216,9 @@ def _read_metadata(directory: str, name: str, *, is_required: bool = True) -> _D
 
 
 def _read_declared_splits(readme_path: Path) -> list[str]:
-    match = readme_path.is_file() and _FRONT_MATTER.match(readme_path.read_text("utf-8-sig", "replace"))
+    match = is_regular_file(readme_path) and _FRONT_MATTER.match(
+        readme_path.read_text("utf-8-sig", "replace")
+    )
     return sorted(set(_DECLARED_SPLIT.findall(match[1]))) if match else []
 
 

@@ -16,6 +16,7 @@ from bodega.protocol.errors import CorruptionError, InputError
 from bodega.protocol.topology import ProcessRole, Topology
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.runtime.disk import Disk
+from bodega.runtime.paths import path_exists
 from bodega.tagging.quota import (
     IMPORT_MARKER_FILE_NAME,
     QUOTA_FILE_NAME,
@@ -57,7 +58,7 @@ def import_usage(
             if LocalProcess(directory, name).read_pid() is not None:
                 raise InputError(f"{name} is running in {directory}; stop it, so that its counts are final")
     for directory in source_directories:
-        if (directory / IMPORT_MARKER_FILE_NAME).exists():
+        if path_exists(directory / IMPORT_MARKER_FILE_NAME):
             raise InputError(f"{directory} has not imported the counts of the run before it")
     _import_counts(read_node_usage(source_directories), target_directories)
     _finish_import(source_directories, target_directories, limit_names)
@@ -108,7 +109,7 @@ def inherit_replaced_usage(old_directory: Path | None, node_directory: Path) -> 
     """Import a replaced key node's counts. Unless `old_directory` has them, the new node waits for them."""
     Disk().replace_file(node_directory / IMPORT_MARKER_FILE_NAME, b"")
     with contextlib.suppress(InputError, CorruptionError):
-        if old_directory and all(path.parent.exists() for path in _list_quota_paths([old_directory])):
+        if old_directory and all(path_exists(path.parent) for path in _list_quota_paths([old_directory])):
             import_usage([old_directory], [node_directory])
 
 
@@ -121,7 +122,7 @@ def inherit_peer_usage(cluster: ClusterDirectory, node_directory: Path, added_no
     local_nodes = {process.node for process in cluster.list_local_processes()}
     directories = _list_key_node_directories(cluster, cluster.read_topology())
     sources = [path for path in directories if path.name not in added_nodes]
-    if all(path.name in local_nodes and not (path / IMPORT_MARKER_FILE_NAME).exists() for path in sources):
+    if all(path.name in local_nodes and not path_exists(path / IMPORT_MARKER_FILE_NAME) for path in sources):
         with contextlib.suppress(InputError, CorruptionError):
             for source in sources:
                 _import_counts(read_node_usage([source]), [node_directory])

@@ -24,6 +24,7 @@ from bodega.protocol.identity import Peer, TlsIdentity
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.protocol.topology import ProcessInfo
 from bodega.runtime.config_file import read_config_file, write_config_file
+from bodega.runtime.paths import is_regular_file
 from bodega.runtime.tasks import cancel_tasks
 from bodega.transport import certificates
 from bodega.transport.certificate_renewal import renew_if_due
@@ -150,4 +151,4 @@ def build_identity(own_tls: TlsIdentity, certificate: str, key: ec.EllipticCurve
 
 
 def open_cluster(path: str | os.PathLike[str]) -> ClusterDirectory:
-    return OperatorFile(path) if Path(path).is_file() else ClusterDirectory(path)
+    return OperatorFile(path) if is_regular_file(Path(path)) else ClusterDirectory(path)

@@ -20,6 +20,7 @@ from bodega.raft.segments import METADATA_NAME, SegmentStore
 from bodega.raft.settings import RaftSettings
 from bodega.raft.storage import ReplicaDirectory
 from bodega.runtime.disk import Disk
+from bodega.runtime.paths import path_exists
 
 logger = logging.getLogger(__name__)
 
@@ -37,7 +38,7 @@ async def read_stored_ledgers(cluster: ClusterDirectory) -> list[StoredLedger]:
         get_group_directory(cluster.get_node_directory(process.node), process.name, LEDGER_GROUP)
         for process in cluster.read_topology().processes.values()
     ]
-    return [await _read_replica(ReplicaDirectory(Disk(), path)) for path in paths if path.exists()]
+    return [await _read_replica(ReplicaDirectory(Disk(), path)) for path in paths if path_exists(path)]
 
 
 async def _read_replica(directory: ReplicaDirectory) -> StoredLedger:
@@ -56,7 +57,7 @@ async def _read_replica(directory: ReplicaDirectory) -> StoredLedger:
                 steering, applied_index = live.steering or steering, live.applied_index
                 options = get_state_options(live)
                 revocation_ids += live.control.revoked_members if live.control else []
-        if not (directory.log_path / METADATA_NAME).exists():
+        if not path_exists(directory.log_path / METADATA_NAME):
             raise CorruptionError("the log is missing")
         store = SegmentStore(Disk(), directory.log_path, RaftSettings())
         log, _ = store.read_log()

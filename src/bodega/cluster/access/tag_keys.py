@@ -15,6 +15,7 @@ from bodega.protocol.identity import Role
 from bodega.protocol.manifest import Normalization, TagManifest, TagScheme
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.config_file import read_config_file, write_config_file
+from bodega.runtime.paths import path_exists
 from bodega.tagging.keys import (
     RUN_SALT_BYTES,
     check_tag_key,
@@ -84,7 +85,7 @@ def find_tag_key(cluster: ClusterDirectory) -> TagKeyFile:
     keys = [plan.shared_tag_key]
     for process in plan.topology.processes.values():
         config_path = layout.get_config_path(cluster.get_node_directory(process.node))
-        if process.role == ProcessRole.KEY_SERVICE and config_path.exists():
+        if process.role == ProcessRole.KEY_SERVICE and path_exists(config_path):
             try:
                 keys.append(read_config_file(config_path, NodeConfig).tag_key)
             except InputError as error:

@@ -22,6 +22,7 @@ from bodega.node.topology_changes import DATA_ROLES
 from bodega.protocol.errors import InputError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import GetModelVersion
 from bodega.protocol.topology import ProcessRole
+from bodega.runtime.paths import match_paths
 from bodega.runtime.tasks import cancel_tasks
 from bodega.transport.tls import split_address
 
@@ -103,7 +104,10 @@ async def _start_for_audit(cluster: AuditCopy, descriptors: list[int], pipe_desc
 
 def _count_blob_files(cluster: ClusterDirectory) -> dict[str, int]:
     """Return the counts by store. A store that has ever started has a blob directory, and so an item."""
-    return {path.parent.name: len(list(path.glob("*"))) for path in cluster.nodes_path.glob("*/data/*/blobs")}
+    return {
+        path.parent.name: len(match_paths(path, "*"))
+        for path in match_paths(cluster.nodes_path, "*/data/*/blobs")
+    }
 
 
 async def _list_emptied_stores(cluster: ClusterDirectory, blob_counts: dict[str, int]) -> list[str]:
@@ -125,8 +129,9 @@ def _list_stored_replicas(cluster: ClusterDirectory) -> set[tuple[str, str]]:
     return {
         (directory.name, process.name)
         for process in cluster.list_local_processes()
-        for directory in layout.get_data_directory(
-            cluster.get_node_directory(process.node), process.name
-        ).glob(f"{layout.GROUPS_DIRECTORY_NAME}/*")
-        if any(directory.glob("*/*"))
+        for directory in match_paths(
+            layout.get_data_directory(cluster.get_node_directory(process.node), process.name),
+            f"{layout.GROUPS_DIRECTORY_NAME}/*",
+        )
+        if any(match_paths(directory, "*/*"))
     }

@@ -21,6 +21,7 @@ from bodega.node.topology_changes import DATA_ROLES
 from bodega.protocol.errors import InputError
 from bodega.protocol.topology import Topology
 from bodega.runtime.disk import Disk
+from bodega.runtime.paths import is_directory, match_paths, path_exists
 
 _RESERVED_BYTES = 256 * 2**20  # Per file system, for what the processes write during the audit.
 _SPACE_ADVICE = "Nothing was changed. Free some space, or audit a copy of the directory on a larger disk."
@@ -53,7 +54,7 @@ class AuditCopy(ClusterDirectory):
             await asyncio.sleep(0)  # A signal cancels the task here.
             try:
                 destination.parent.mkdir(parents=True, exist_ok=True)
-                if source.is_dir():
+                if is_directory(source):
                     destination.mkdir(exist_ok=True)
                 else:
                     shutil.copyfile(source, destination)
@@ -95,7 +96,7 @@ class AuditCopy(ClusterDirectory):
 
 def _list_state_paths(node_directory: Path, process_name: str, errors: list[OSError]) -> list[Path]:
     control_path = layout.get_control_path(node_directory, process_name)
-    paths = [control_path] if control_path.exists() else []
+    paths = [control_path] if path_exists(control_path) else []
     if os.path.lexists(data_directory := layout.get_data_directory(node_directory, process_name)):
         for parent, directories, files in os.walk(data_directory, onerror=errors.append, followlinks=True):
             paths += [Path(parent, name) for name in directories + files]
@@ -104,7 +105,7 @@ def _list_state_paths(node_directory: Path, process_name: str, errors: list[OSEr
 
 def list_audit_directories(cluster: ClusterDirectory) -> list[Path]:
     patterns = [layout.get_audit_directory(directory, "*") for directory in cluster.list_node_directories()]
-    return [path for pattern in patterns for path in pattern.parent.glob(pattern.name)]
+    return [path for pattern in patterns for path in match_paths(pattern.parent, pattern.name)]
 
 
 def delete_audit_copies(cluster: ClusterDirectory) -> None:

@@ -9,6 +9,7 @@ from typing import IO, Any
 
 from bodega.protocol.errors import InputError
 from bodega.runtime.disk import Disk
+from bodega.runtime.paths import is_directory
 from bodega.runtime.temporary_files import open_output_file
 
 _URL_PREFIXES = ("s3://", "gs://", "az://")
@@ -76,7 +77,7 @@ class BackupStorage:
     def _open_store(self) -> Iterator[Any]:
         import obstore  # Only the commands that use a backup load the library.
 
-        if self._directory is not None and not self._directory.is_dir():
+        if self._directory is not None and not is_directory(self._directory):
             raise InputError(f"{self.location} is not a backup: there is no such directory")
         try:
             if self._store is None and self._directory is not None:

@@ -15,6 +15,7 @@ from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import WatchControlState
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.disk import Disk
+from bodega.runtime.paths import path_exists
 from bodega.runtime.tasks import run_blocking
 
 logger = logging.getLogger(__name__)
@@ -55,4 +56,4 @@ async def find_successor_run_ids(cluster: ClusterDirectory) -> set[str]:
 
 def _read_locations(cluster: ClusterDirectory) -> list[str]:
     path = cluster.path / _LOCATIONS_FILE_NAME
-    return path.read_text().splitlines() if path.exists() else []
+    return path.read_text().splitlines() if path_exists(path) else []

@@ -12,6 +12,7 @@ from bodega.protocol.config import CONFIG_FORMAT_VERSION
 from bodega.protocol.exclusion_messages import GetExclusionPolicies, SetExclusionQuota, SuspendExclusions
 from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.runtime.config_file import read_config_file, write_config_file
+from bodega.runtime.paths import path_exists
 
 _FILE_NAME = "exclusion-quotas.toml"
 
@@ -66,4 +67,4 @@ async def deliver_initial_quotas(cluster: ClusterDirectory, timeout_seconds: flo
 
 def _read_file(cluster: ClusterDirectory) -> _QuotasFile:
     path = cluster.path / _FILE_NAME
-    return read_config_file(path, _QuotasFile) if path.exists() else _QuotasFile()
+    return read_config_file(path, _QuotasFile) if path_exists(path) else _QuotasFile()

@@ -16,6 +16,7 @@ from bodega.raft.segments import METADATA_NAME, SegmentStore
 from bodega.raft.settings import RaftSettings
 from bodega.raft.storage import ReplicaDirectory
 from bodega.runtime.disk import Disk
+from bodega.runtime.paths import path_exists
 from bodega.shard.state import AddExclusions, ApplyEvents, decode_command
 from bodega.shard.storage import read_saved_exclusions
 
@@ -55,7 +56,7 @@ def _read_newest_topology(cluster: ClusterDirectory) -> Topology:
 def _read_replica(path: Path) -> list[MemberExclusions]:
     """Uncommitted entries count too: they only add tags, or repeat what the ledger has committed."""
     replica = ReplicaDirectory(Disk(), path)
-    if not (replica.log_path / METADATA_NAME).exists() or replica.read_damage():
+    if not path_exists(replica.log_path / METADATA_NAME) or replica.read_damage():
         raise CorruptionError("the replica is missing or under repair")
     store = SegmentStore(Disk(), replica.log_path, RaftSettings())
     log, _ = store.read_log()

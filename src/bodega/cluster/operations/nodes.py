@@ -35,6 +35,7 @@ from bodega.protocol.errors import (
 from bodega.protocol.ledger_messages import SetTopology, WatchControlState
 from bodega.protocol.manifest import TagScheme
 from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole, Topology
+from bodega.runtime.paths import path_exists
 from bodega.transport.router import Router
 
 _LEDGER_TIMEOUT_SECONDS = 15.0
@@ -70,7 +71,7 @@ async def add_nodes(cluster: ClusterDirectory, machines: list[Machine]) -> list[
     for machine in machines:
         if is_key_shared and ProcessRole.KEY_SERVICE in machine.roles:
             raise InputError(f"tag scheme {TagScheme.SHARED_KEY} has no key service, such as {machine.name}")
-        if (directory := cluster.get_node_directory(machine.name)).exists():
+        if path_exists(directory := cluster.get_node_directory(machine.name)):
             raise InputError(f"node {machine.name} already has the directory {directory}")
 
     def add_processes(topology: Topology) -> Topology:
@@ -229,7 +230,7 @@ def _write_empty_node(cluster: ClusterDirectory, machine: Machine) -> Path | Non
 def _archive_node_directory(cluster: ClusterDirectory, node: str) -> Path | None:
     """No command deletes data: it may be the last copy."""
     directory = cluster.get_node_directory(node)
-    if not directory.exists():
+    if not path_exists(directory):
         return None
     archive = cluster.path / "archive"
     archive.mkdir(mode=0o700, exist_ok=True)

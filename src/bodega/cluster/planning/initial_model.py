@@ -38,6 +38,7 @@ from bodega.protocol.tensors import (
     view_tensors,
     view_update,
 )
+from bodega.runtime.paths import is_directory, is_regular_file, match_paths, path_exists
 
 logger = logging.getLogger(__name__)
 
@@ -96,13 +97,13 @@ def compute_model_norms(tensors: Tensors, metadata: dict[str, str]) -> ModelNorm
 
 def _read_model(path: Path) -> tuple[Tensors, dict[str, str]]:
     """Transformers and PEFT store other tensors than their loaded models have, which members train."""
-    directory = path if path.is_dir() else path.parent
-    is_adapter = (directory / ADAPTER_CONFIG_FILE_NAME).is_file()
+    directory = path if is_directory(path) else path.parent
+    is_adapter = is_regular_file(directory / ADAPTER_CONFIG_FILE_NAME)
     is_adapter &= path in (directory, directory / ADAPTER_FILE_NAME)
     checkpoint_paths = (directory, directory / TRANSFORMERS_FILE_NAME, directory / f"model{_INDEX_SUFFIX}")
     if not is_adapter and not (path in checkpoint_paths and read_model_type(directory)):
         return _map_model(path)
-    if path != directory or any(directory.glob("*.safetensors")):
+    if path != directory or any(match_paths(directory, "*.safetensors")):
         tensors, metadata = _map_model(path)
         if FROZEN_TENSORS_KEY in metadata or FROZEN_HASH_KEY in metadata:  # Written from a loaded model.
             return tensors, metadata
@@ -122,14 +123,16 @@ def _read_model(path: Path) -> tuple[Tensors, dict[str, str]]:
 
 
 def _map_model(path: Path) -> tuple[Tensors, dict[str, str]]:
-    if (path / TRANSFORMERS_FILE_NAME).is_file():
-        if (path / f"model{_INDEX_SUFFIX}").exists() and any(path.glob("model-*-of-*.safetensors")):
+    if is_regular_file(path / TRANSFORMERS_FILE_NAME):
+        if path_exists(path / f"model{_INDEX_SUFFIX}") and any(match_paths(path, "model-*-of-*.safetensors")):
             logger.warning(
                 "%s also has shards; using its %s, as Transformers does", path, TRANSFORMERS_FILE_NAME
             )
         path /= TRANSFORMERS_FILE_NAME
-    elif path.is_dir():
-        candidates = sorted(path.glob(f"*{_INDEX_SUFFIX}")) or sorted(path.glob("*.safetensors"))
+    elif is_directory(path):
+        candidates = sorted(match_paths(path, f"*{_INDEX_SUFFIX}")) or sorted(
+            match_paths(path, "*.safetensors")
+        )
         if len(candidates) != 1:
             names = [candidate.name for candidate in candidates[:5]]
             raise InputError(f"expected one *{_INDEX_SUFFIX} or one *.safetensors in it, found {names}")

@@ -17,6 +17,7 @@ from bodega.cluster.planning.ports import reserve_port_range
 from bodega.node import layout
 from bodega.node.supervisor import terminate_pids
 from bodega.protocol.topology import ProcessRole, Topology
+from bodega.runtime.paths import path_exists
 from bodega.transport.tls import split_address
 
 
@@ -53,7 +54,7 @@ def _list_unconfigured_nodes(cluster: ClusterDirectory) -> list[str]:
         for node, machine in config.machines.items()
         if has_gateway(config.plan.topology, node)
         and ProcessRole.GATEWAY not in machine.roles
-        and not layout.get_gateway_config_path(cluster.get_node_directory(node)).exists()
+        and not path_exists(layout.get_gateway_config_path(cluster.get_node_directory(node)))
     ]
 
 

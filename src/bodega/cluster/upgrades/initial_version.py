@@ -11,6 +11,7 @@ from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import ListModelVersions, ModelVersion
 from bodega.protocol.timeouts import QUERY_TIMEOUT_SECONDS
+from bodega.runtime.paths import match_paths, path_exists
 from bodega.runtime.tasks import run_blocking
 from bodega.transport.router import Router
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME
@@ -20,7 +21,7 @@ logger = logging.getLogger(__name__)
 
 def require_reference_copy(cluster: ClusterDirectory) -> None:
     """Raise InputError if the checks of version 0 would be skipped for lack of the cluster's copy."""
-    if _lacks_digest(cluster) and not (path := cluster.path / INITIAL_MODEL_FILE_NAME).exists():
+    if _lacks_digest(cluster) and not path_exists(path := cluster.path / INITIAL_MODEL_FILE_NAME):
         raise InputError(
             f"model version 0 cannot be checked, because {path} is missing. Put back the file that `init` "
             "wrote there, or add --without-initial-model to continue unchecked. Nothing was changed."
@@ -29,7 +30,7 @@ def require_reference_copy(cluster: ClusterDirectory) -> None:
 
 def check_initial_copies(cluster: ClusterDirectory) -> None:
     """Before the first start, raise InputError if an aggregator's copy differs from the cluster's."""
-    has_started = any(cluster.nodes_path.glob("*/data/*/blobs"))
+    has_started = any(match_paths(cluster.nodes_path, "*/data/*/blobs"))
     if not has_started and (path := _find_reference_copy(cluster)):
         _compare_copies(cluster, path)
 
@@ -68,7 +69,7 @@ def check_published_version(cluster: ClusterDirectory, model: ModelVersion) -> N
 def _find_reference_copy(cluster: ClusterDirectory) -> Path | None:
     """Return the cluster's copy of the initial model, unless it is missing or the manifest has a digest."""
     path = cluster.path / INITIAL_MODEL_FILE_NAME
-    return path if path.exists() and _lacks_digest(cluster) else None
+    return path if path_exists(path) and _lacks_digest(cluster) else None
 
 
 def _lacks_digest(cluster: ClusterDirectory) -> bool:
@@ -76,7 +77,7 @@ def _lacks_digest(cluster: ClusterDirectory) -> bool:
 
 
 def _compare_copies(cluster: ClusterDirectory, path: Path) -> None:
-    for copy_path in cluster.nodes_path.glob(f"*/{INITIAL_MODEL_FILE_NAME}"):
+    for copy_path in match_paths(cluster.nodes_path, f"*/{INITIAL_MODEL_FILE_NAME}"):
         if not filecmp.cmp(path, copy_path, shallow=False):
             raise InputError(f"{copy_path} differs from {path}; replace the damaged file with the other")
 

@@ -14,6 +14,7 @@ import huggingface_hub
 
 from bodega.client.models.model_files import ADAPTER_CONFIG_FILE_NAME
 from bodega.protocol.errors import InputError
+from bodega.runtime.paths import is_directory, path_exists
 
 CONFIG_FILE_NAME = "config.json"
 _INDEX_FILE_NAME = "model.safetensors.index.json"
@@ -54,7 +55,7 @@ def download_files(name: str, revision: str, patterns: list[str]) -> Path:
 
 def check_files(directory: Path) -> None:
     """Raise InputError if loading `directory` could run code, unpickle a file or read one outside it."""
-    if not directory.is_dir():
+    if not is_directory(directory):
         raise InputError(f"the base model {directory} is not a directory")
     if setting := next(_iter_refused_settings(directory), None):
         raise InputError(
@@ -64,7 +65,7 @@ def check_files(directory: Path) -> None:
 
 
 def _iter_refused_settings(directory: Path) -> Iterator[str]:
-    if (directory / ADAPTER_CONFIG_FILE_NAME).exists():
+    if path_exists(directory / ADAPTER_CONFIG_FILE_NAME):
         yield f"an {ADAPTER_CONFIG_FILE_NAME}"
     for key, value in _read_settings(directory / CONFIG_FILE_NAME):
         is_kernel = _match_implementation_key(key) and value not in _BUILT_IN_IMPLEMENTATIONS
@@ -89,7 +90,7 @@ def _read_settings(path: Path) -> list[tuple[str, Any]]:
         return members
 
     try:
-        json.loads(path.read_bytes() if path.exists() else b"{}", object_hook=collect_members)
+        json.loads(path.read_bytes() if path_exists(path) else b"{}", object_hook=collect_members)
     except ValueError as error:
         raise InputError(f"{path} is not valid JSON: {error}") from error
     return settings

@@ -25,6 +25,7 @@ from bodega.raft.messages import (
     SnapshotRequest,
 )
 from bodega.raft.storage import count_directory_bytes, delete_directory
+from bodega.runtime.paths import is_directory, is_regular_file, list_descendants
 from bodega.runtime.tasks import run_blocking
 
 _SNAPSHOT_WINDOW_CHUNKS = 8  # Divided among a process's transfers from one peer.
@@ -78,7 +79,7 @@ class SnapshotSender:
         return None
 
     def _list_files(self) -> list[tuple[str, int]]:
-        paths = sorted(path for path in self._directory.rglob("*") if path.is_file())
+        paths = sorted(path for path in list_descendants(self._directory) if is_regular_file(path))
         return [(path.relative_to(self._directory).as_posix(), path.stat().st_size) for path in paths]
 
     def _read_chunk(self, request: ChunkRequest) -> ChunkResponse:
@@ -229,8 +230,8 @@ class SnapshotReceiver:
                 raise InvariantError(f"snapshot file {name=} is outside the snapshot directory")
             (self._directory / name).parent.mkdir(parents=True, exist_ok=True)
             (self._directory / name).touch(0o600)
-        for directory, _, _ in os.walk(self._directory):
-            self._disk.sync_directory(Path(directory))
+        for directory in filter(is_directory, [self._directory, *list_descendants(self._directory)]):
+            self._disk.sync_directory(directory)
         self._disk.sync_directory(self._directory.parent)
         return [self._directory / name for name in names]
 

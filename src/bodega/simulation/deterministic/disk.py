@@ -22,6 +22,7 @@ from pathlib import Path
 from typing import NamedTuple, cast
 
 from bodega.runtime.disk import Disk
+from bodega.runtime.paths import list_descendants
 from bodega.runtime.volatile_memory import PAGE_BYTES
 from bodega.simulation.deterministic.directories import DirectoryTracker
 from bodega.simulation.deterministic.scheduler import ProcessLoop
@@ -149,7 +150,7 @@ def _lose_writes(data: bytes, writes: list[_UnsyncedWrite], generator: random.Ra
 
 
 def _list_inodes(root: Path) -> set[tuple[Path, int]]:
-    return {(path, path.stat().st_ino) for path in root.rglob("*")}
+    return {(path, path.stat().st_ino) for path in list_descendants(root)}
 
 
 def _get_descriptor_path(descriptor: int) -> str:

@@ -12,6 +12,7 @@ from bodega.client.settings import ClientSettings
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.steering_messages import SetPaused
 from bodega.protocol.versions import CLUSTER_VERSION_5
+from bodega.runtime.paths import is_regular_file, list_descendants
 from bodega.simulation.deterministic.cluster import ClusterShape, SimulatedCluster
 from bodega.simulation.deterministic.disk import damage_file
 from bodega.simulation.deterministic.exclusions import run_random_exclusions
@@ -247,7 +248,9 @@ class RandomFaults:
         server = self._choose_unreliable_server()
         server.kill()
         if paths := sorted(
-            path for path in server.data_directory.rglob("*") if path.is_file() and path.stat().st_size
+            path
+            for path in list_descendants(server.data_directory)
+            if is_regular_file(path) and path.stat().st_size
         ):
             damage_file(self._random.choice(paths), self._random)
         await self._restart_servers([server], loses_power=False)

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import numpy as np
 
+from bodega.runtime.paths import is_regular_file, list_descendants
 from bodega.simulation.history.report import CheckReport, Promise
 
 _HASH_NAMES = ("md5", "sha1", "sha256", "sha512", "sha3_256", "blake2b", "blake2s")
@@ -58,8 +59,8 @@ class LeakScanner:
         report.require(Promise.P7, leak is None, f"{source} contains {leak}")
 
     def check_directories(self, report: CheckReport, directories: Iterable[Path]) -> None:
-        for path in itertools.chain.from_iterable(directory.rglob("*") for directory in directories):
-            if path.is_file():
+        for path in itertools.chain.from_iterable(list_descendants(directory) for directory in directories):
+            if is_regular_file(path):
                 self.check_data(report, str(path), path.read_bytes())
 
     def _add_pattern(self, pattern: bytes, description: str) -> None:

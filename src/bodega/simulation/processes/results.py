@@ -12,6 +12,7 @@ from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import ListUpdates
 from bodega.protocol.shard_messages import ClaimTags, RegisterTags
 from bodega.protocol.tensors import decode_tensors
+from bodega.runtime.paths import match_paths, path_exists
 from bodega.simulation.history.calls import Call, iter_complete_lines, merge_recordings, write_history
 from bodega.simulation.history.checker import check_history, check_training
 from bodega.simulation.history.leaks import LeakScanner
@@ -52,7 +53,9 @@ class _SummaryOutages(msgspec.Struct):
 def read_outages(output_directory: Path) -> list[tuple[float, float]]:
     path = output_directory / _SUMMARY_FILE_NAME
     try:
-        return msgspec.json.decode(path.read_bytes(), type=_SummaryOutages).outages if path.exists() else []
+        return (
+            msgspec.json.decode(path.read_bytes(), type=_SummaryOutages).outages if path_exists(path) else []
+        )
     except msgspec.DecodeError as error:
         raise InputError(f"{path} is not a summary: {error}") from error
 
@@ -64,7 +67,7 @@ async def collect_results(
     required_texts = set(itertools.chain(*live_texts))
     listing_calls, model_data = await _fetch_final_state(runner)
     runner.kill_processes()
-    history = merge_recordings(runner.directory.glob(f"*{CALLS_SUFFIX}")) + listing_calls
+    history = merge_recordings(match_paths(runner.directory, f"*{CALLS_SUFFIX}")) + listing_calls
     write_history(output_directory / "history.jsonl", history)
 
     accepted_updates = get_listed_updates(listing_calls)
@@ -138,5 +141,7 @@ async def _fetch_final_state(runner: ScheduleRunner) -> tuple[list[Call], memory
 
 def _read_trained_texts(directory: Path) -> dict[str, list[str]]:
     decode_update = msgspec.json.Decoder(TrainedUpdate).decode
-    lines = itertools.chain.from_iterable(map(iter_complete_lines, directory.glob(f"*{TRAINING_SUFFIX}")))
+    lines = itertools.chain.from_iterable(
+        map(iter_complete_lines, match_paths(directory, f"*{TRAINING_SUFFIX}"))
+    )
     return {update.update_id: update.texts for update in map(decode_update, lines)}

@@ -9,6 +9,7 @@ from pathlib import Path
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import Normalization
+from bodega.runtime.paths import match_paths
 from bodega.simulation.processes.results import Summary, collect_results
 from bodega.simulation.processes.runner import ScheduleRunner
 from bodega.simulation.workload import read_client_texts, read_schedule
@@ -45,5 +46,8 @@ async def simulate_workload(
             return await collect_results(runner, client_texts, output_directory)
         finally:
             runner.kill_processes()
-            for log_path in [*directory.glob("*.log"), *cluster.path.glob("nodes/*/logs/*.log")]:
+            for log_path in [
+                *match_paths(directory, "*.log"),
+                *match_paths(cluster.path, "nodes/*/logs/*.log"),
+            ]:
                 shutil.copy(log_path, output_directory / "logs")

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from bodega.runtime.environment import Runtime
+from bodega.runtime.paths import path_exists
 
 
 def build_hook_environment(directory: Path, hook_name: str) -> dict[str, str]:
@@ -15,7 +16,7 @@ def build_hook_environment(directory: Path, hook_name: str) -> dict[str, str]:
     They put a `sitecustomize` module, which this writes under `directory`, first on the import path.
     """
     module_directory = directory.resolve() / "startup" / hook_name.replace(":", ".")
-    if not module_directory.exists():
+    if not path_exists(module_directory):
         module_directory.mkdir(parents=True)
         statements = f"import {__name__}\n{__name__}.{patch_runtime.__name__}({hook_name!r})\n"
         (module_directory / "sitecustomize.py").write_text(statements)

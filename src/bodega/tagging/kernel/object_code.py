@@ -15,6 +15,7 @@ from typing import Any
 import llvmlite
 import llvmlite.binding as llvm
 
+from bodega.runtime.paths import match_paths
 from bodega.tagging.kernel.stages import generate_module
 from bodega.tagging.kernel.targets import Target
 
@@ -78,7 +79,7 @@ def load_object_code(target: Target) -> bytes:
 def get_cache_path(target: Target) -> Path:
     identity = [target, llvm.get_process_triple(), llvmlite.__version__, llvm.llvm_version_info]
     digest = hashlib.sha256(repr(identity).encode())
-    for source_path in sorted(Path(__file__).parent.glob("*.py")):
+    for source_path in sorted(match_paths(Path(__file__).parent, "*.py")):
         digest.update(hashlib.sha256(source_path.read_bytes()).digest())
     directory = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "bodega" / "kernels"
     return directory / f"{target.name}-{digest.hexdigest()[:32]}"
