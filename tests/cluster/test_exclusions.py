@@ -110,7 +110,9 @@ def test_exclusions_survive_a_restore_and_gate_the_next_run(tmp_path, start_clus
     assert exclude_texts(publisher_path, create_texts(18, 48))["missing_record_count"] == 10
     assert get_exclusion_counts(next_path) == (30, 30, 40)
     assert "training waits" in run_command("status", next_path).stdout
-    assert exclude_texts(publisher_path, create_texts(40, 58))["missing_record_count"] == 0
+    report = exclude_texts(publisher_path, create_texts(40, 58))
+    assert (report["missing_record_count"], report["is_awaited"]) == (0, True)
+    assert not exclude_texts(publisher_path, create_texts(40, 58), "--complete")["is_awaited"]
     assert trainer.train_records().trained_record_count == 60
     run_command("exclusions", "lift", next_path, "publisher")
     assert trainer.train_records().trained_record_count == 40

@@ -41,7 +41,8 @@ def test_repeated_and_outdated_requests_change_no_policy(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "last_request", [messages.FinishExclusion(0, 5), messages.FinishExclusion(0, 4, is_complete=True)]
+    "last_request",
+    [messages.LiftExclusions(OWNER.member_number, 0), messages.FinishExclusion(0, 4, is_complete=True)],
 )
 def test_no_session_opens_until_the_awaited_exclusions_are_complete(tmp_path, last_request):
     async def run_scenario():
@@ -49,9 +50,10 @@ def test_no_session_opens_until_the_awaited_exclusions_are_complete(tmp_path, la
             await ledger.propose_command(encode_command(ClusterVersionCommand(5)))
             policy = ExclusionPolicy(OWNER.member_number, 9, awaited_record_count=5)
             await ledger.propose_command(encode_command(ExclusionPoliciesCommand((policy,), True)))
-            await ledger.call(messages.FinishExclusion(0, 4))
-            with pytest.raises(errors.RequestRefusedError, match="bodega exclude"):
-                await ledger.open_session()
+            for record_count in (4, 5, 9):  # No count shows that the member has repeated every list.
+                await ledger.call(messages.FinishExclusion(0, record_count))
+                with pytest.raises(errors.RequestRefusedError, match="bodega exclude"):
+                    await ledger.open_session()
             await ledger.call(last_request)
             assert await ledger.open_session()
 

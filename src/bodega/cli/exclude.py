@@ -36,7 +36,7 @@ _SUMMARY_FORMAT = (
     "--complete",
     "is_complete",
     is_flag=True,
-    help="Let a run that waits for this member start, although it excludes fewer records than before. "
+    help="Declare this list the last one, which ends a next or restored run's wait for this member. "
     "DATA may then be omitted.",
 )
 @json_option
@@ -75,10 +75,10 @@ def exclude_records(
             else:
                 print_text_report(_SUMMARY_FORMAT, counts, chunks)
         print_progress("Only equal records match; excerpts and edited copies are still trained.")
-        if report.missing_record_count:
+        if report.is_awaited:
             print_progress(
-                f"The run still waits for up to {report.missing_record_count:,} exclusions of this member. "
-                "Exclude its other lists, or repeat this command with --complete."
+                "The run trains nothing until this member passes --complete. Exclude its other lists, the "
+                "last one with --complete, or repeat this command with --complete."
             )
 
     asyncio.run(run_exclusion())

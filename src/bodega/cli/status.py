@@ -63,7 +63,7 @@ def _format_status(status: ClusterStatus) -> str:
     if status.skipped_update_count:
         counts["Skipped updates"] = status.skipped_update_count
     if status.awaited_excluder_count:
-        state += "; training waits for the members' exclusions in `bodega exclusions list`"
+        state += "; training waits for `bodega exclude --complete`; see `bodega exclusions list`"
     if status.is_paused:
         state += "; paused until `bodega resume`"
     lines = [f"Run {status.run_id}: {state}", ""]

@@ -42,7 +42,8 @@ class ExclusionReport:
     excluded_record_count: int  # They are in no accepted update, and enter none until a lift.
     already_trained_record_count: int  # They are excluded too, so a restored run does not train them again.
     total_record_count: int  # The distinct records of all of this member's lists, which its quota limits.
-    missing_record_count: int  # The run trains nothing until this member has excluded that many more.
+    missing_record_count: int  # How many more records a waiting run expects from this member.
+    is_awaited: bool  # The run trains nothing until this member passes `is_complete`.
     already_trained_indexes: list[int] = dataclasses.field(repr=False)  # In the source's order, from 0.
 
 
@@ -66,8 +67,7 @@ async def exclude_records_async(
 ) -> ExclusionReport:
     """Exclude the records of `source`, as `bodega exclude` does. The arguments are those of `AsyncClient`.
 
-    With `is_complete`, a run that waits for this member's exclusions starts even if they are fewer than in
-    the previous run.
+    `is_complete` declares that this is the member's last list, which ends a run's wait for its exclusions.
     """
     credentials = load_credentials(credentials)
     manifest = credentials.manifest
@@ -118,6 +118,7 @@ async def exclude_tags(
         already_trained_record_count=len(trained_indexes),
         total_record_count=total_count,
         missing_record_count=max(0, policy.awaited_record_count - total_count),
+        is_awaited=bool(policy.awaited_record_count),
         already_trained_indexes=trained_indexes,
     )
 

@@ -87,8 +87,8 @@ class ExclusionServer:
     def check_sessions_allowed(self) -> None:
         if count := self._live.exclusions.awaited_member_count:
             raise RequestRefusedError(
-                f"the run waits for {count} of its members to repeat `bodega exclude`; "
-                "the operator's `bodega exclusions list` names them",
+                f"the run waits for {count} of its members to repeat `bodega exclude`, the last time with "
+                "--complete; the operator's `bodega exclusions list` names them",
                 retry_after_seconds=REFUSAL_RETRY_SECONDS,
             )
 
@@ -143,8 +143,7 @@ class ExclusionServer:
         policy = await self._fetch_policy(peer)
         if policy.generation != request.generation:
             raise ConflictError("the operator has lifted this member's exclusions during the request")
-        awaited_count = policy.awaited_record_count
-        if awaited_count and (request.is_complete or request.record_count >= awaited_count):
+        if policy.awaited_record_count and request.is_complete:  # No count shows that the lists are equal.
             await self._commit_command(FinishExclusionCommand(peer.member_number, request.generation))
         return self._live.exclusions.by_member[peer.member_number]
 

@@ -55,7 +55,7 @@ class FinishExclusion(LedgerRequest[ExclusionPolicy]):
     roles = MEMBERS
     generation: Count
     record_count: Count  # All that the caller has excluded in this run.
-    is_complete: bool = False  # End the run's wait even if that is below `awaited_record_count`.
+    is_complete: bool = False  # The caller has repeated all of its lists, which ends the run's wait for it.
 
 
 class WaitForLift(LedgerRequest[int]):

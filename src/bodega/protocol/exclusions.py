@@ -16,7 +16,8 @@ class ExclusionPolicy(msgspec.Struct, frozen=True):
     member_number: Count
     quota: Count  # Of distinct records. With 0, the member may exclude no further record.
     generation: Count = 0  # The number of times that the member's exclusions were lifted.
-    # Unless it is 0, no session opens until the member has excluded this many records in this run.
+    # The expected number of records. Unless it is 0, no session opens until a lift or a FinishExclusion
+    # with `is_complete`.
     awaited_record_count: Count = 0
     ledger_position: Count = 0  # Of the last change.
 

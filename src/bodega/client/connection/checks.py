@@ -160,7 +160,8 @@ class ConnectionChecks:
         if member_count:
             raise CheckFailedError(
                 f"training waits for {member_count} of the members to repeat `bodega exclude`",
-                "Repeat your own exclusions, if any, and ask the operator for `bodega exclusions list`.",
+                "Repeat your own exclusions, if any, the last list with --complete, and ask the operator for "
+                "`bodega exclusions list`.",
             )
         return "the run waits for none"
 

@@ -272,7 +272,7 @@ def _merge_exclusion_sources(
 
 
 def _mark_awaited(member: MemberExclusions) -> MemberExclusions:
-    """The count is unknown, so only the whole quota or `bodega exclude --complete` ends the wait."""
+    """The member's record count is unknown, so its quota serves as the expected count."""
     policy = msgspec.structs.replace(member.policy, awaited_record_count=max(1, member.policy.quota))
     return MemberExclusions(policy, member.tags)
 

@@ -94,7 +94,7 @@ async def _resume_exclusions(connect: Connector) -> None:
 
 
 def plan_next_policies(previous: CollectedExclusions) -> tuple[ExclusionPolicy, ...]:
-    """The next run has other tags, so it waits until each member has excluded as many records again."""
+    """The next run has other tags, so it waits for each member that may have excluded a record."""
     if previous.members and not previous.is_complete:
         logger.warning(
             "cannot read all exclusions of the previous run, so this run waits until every member that may "

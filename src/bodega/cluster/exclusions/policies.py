@@ -22,7 +22,7 @@ class MemberExclusionReport(msgspec.Struct):
     name: str
     quota: int
     lift_count: int
-    awaited_record_count: int  # Unless it is 0, the run waits until the member has excluded this many.
+    awaited_record_count: int  # Expected. Unless it is 0, the run waits for `bodega exclude --complete`.
     record_count: int = 0  # Distinct, with those that were already trained.
     excluded_record_count: int = 0  # Those that were reported as excluded.
 
