@@ -72,10 +72,11 @@ async def count_blob_copies(router: Router, topology: Topology) -> list[BlobCopi
     found_keys = dict(zip(keys_by_store, map(frozenset, found), strict=True))
 
     # The stores may have deleted whatever a version published meanwhile has made obsolete.
+    # That version may still list older blobs, such as the round state. Its new blobs have a quorum.
     model = await router.call_leader(GetModelVersion(), CALL_TIMEOUT_SECONDS) or before.model
     copies = []
     for (location, update_number), stores in zip(blobs, assignments, strict=True):
-        if update_number > model.last_update_number or (not update_number and model == before.model):
+        if update_number > model.last_update_number or location.key in model.blob_keys:
             key = location.key
             receipt_stores = [store for store in stores if key in found_keys[store]]
             is_retiring = any(key in found_keys[store] for store in retiring_stores)

@@ -1,0 +1,33 @@
+"""The count of copies while the aggregator publishes versions."""
+
+import asyncio
+from types import SimpleNamespace
+
+from bodega.node.blob_copies import count_blob_copies
+from bodega.protocol import ledger_messages as messages
+from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, Topology
+from tests.transport.loopback import describe_process
+
+STORES = ("store-0", "store-1")
+
+
+def test_round_state_is_counted_although_a_version_is_published_during_the_count(monkeypatch):
+    round_state = messages.RoundState(0, 3, messages.StoredSlice(b"s" * 33, 100, STORES))
+    old_model, new_model = (
+        messages.ModelVersion(version, bytes([version]) * 33, version, round_states=(round_state,))
+        for version in (4, 5)
+    )
+    processes = [describe_process("ledger"), *(describe_process(name, ProcessRole.STORE) for name in STORES)]
+    topology = Topology(1, {process.name: process for process in processes}, {LEDGER_GROUP: ["ledger"]})
+
+    async def call_leader(request, timeout_seconds):
+        if isinstance(request, messages.GetLedgerSummary):
+            return SimpleNamespace(model=old_model, accepted_update_count=old_model.last_update_number)
+        return new_model
+
+    async def find_no_blobs(router, store, keys):
+        return []
+
+    monkeypatch.setattr("bodega.node.blob_copies.find_blobs", find_no_blobs)
+    copies = asyncio.run(count_blob_copies(SimpleNamespace(call_leader=call_leader), topology))
+    assert [(blob.key, blob.has_quorum) for blob in copies] == [(round_state.location.key, False)]
