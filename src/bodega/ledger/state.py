@@ -71,6 +71,7 @@ from bodega.protocol.ledger_messages import (
     UpdateAccepted,
     Verdict,
 )
+from bodega.protocol.limits import MAX_COMBINED_EVENT_BYTES
 from bodega.protocol.manifest import RunManifest
 from bodega.protocol.outliers import Outlier
 from bodega.protocol.run_settings import (
@@ -257,12 +258,13 @@ class LedgerState:
         batch = EventBatch(self.live.position, [], self.live.get_mark())
         range_byte_count = 0
         for position, event in events[start : start + _MAX_BATCH_EVENTS + 1]:
-            if len(batch.events) == _MAX_BATCH_EVENTS or range_byte_count >= _MAX_BATCH_RANGE_BYTES:
+            is_full = len(batch.events) == _MAX_BATCH_EVENTS or range_byte_count >= _MAX_BATCH_RANGE_BYTES
+            if isinstance(event, UpdateAccepted):
+                range_byte_count += len(event.ranges)
+            if is_full or (batch.events and range_byte_count > MAX_COMBINED_EVENT_BYTES):
                 batch.ledger_position = position - 1
                 break
             batch.events.append(event)
-            if isinstance(event, UpdateAccepted):
-                range_byte_count += len(event.ranges)
         return batch
 
     def _change_settings(self, command: SettingsCommand) -> RunSettings:
@@ -556,7 +558,10 @@ class LedgerState:
 
 
 def may_be_truncated(batch: EventBatch) -> bool:
-    """Tell whether `read_events` may have ended `batch` before the position of its mark."""
+    """Tell whether `read_events` may have ended `batch` before the position of its mark.
+
+    Only for updates within MAX_FRAME_BYTES, which never bring a batch to MAX_COMBINED_EVENT_BYTES.
+    """
     range_byte_count = sum(len(event.ranges) for event in batch.events if isinstance(event, UpdateAccepted))
     return len(batch.events) >= _MAX_BATCH_EVENTS or range_byte_count >= _MAX_BATCH_RANGE_BYTES
 

@@ -21,6 +21,9 @@ FILTER_PAGE_COUNT = 64
 MAX_BLINDED_ELEMENTS = 16_384
 
 MAX_UPDATE_RECORDS = 500_000
+# Of the ledger events that share an entry of a shard's log. A larger event gets its own entry, which has
+# room for the 8 bytes per record that the ranges of an update take at most.
+MAX_COMBINED_EVENT_BYTES = 3 * 2**20
 MAX_MODEL_BYTES = 64 * 2**30  # Of its tensors, and so of those of an update.
 MAX_BLOB_CHUNK_BYTES = 2**20
 MAX_BLOB_RANGE_BYTES = 4 * MAX_BLOB_CHUNK_BYTES  # Of one request or reply, from cluster version 5 on.

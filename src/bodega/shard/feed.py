@@ -22,6 +22,7 @@ from bodega.protocol.ledger_messages import (
     SessionExpired,
     UpdateAccepted,
 )
+from bodega.protocol.limits import MAX_COMBINED_EVENT_BYTES
 from bodega.raft.interface import Leadership
 from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS, LONG_BATCH_INTERVAL_SECONDS
 from bodega.runtime.waiting import ChangeSignal
@@ -88,6 +89,11 @@ class ShardFeed:
             self._first_position = batch.ledger_position
         if batch.ledger_position <= self.read_position:
             return
+        batch_byte_count = batch.estimate_byte_count()
+        if self._byte_count + batch_byte_count > MAX_COMBINED_EVENT_BYTES:
+            self._propose_events()
+            if self._events:  # The proposal was refused. The next read returns `batch` again.
+                return
         now, delay_seconds = self._loop.time(), 0.0 if is_first else _MAX_DELAY_SECONDS
         expects_round = now < self._round_time + _MAX_ROUND_AGE_SECONDS
         for event in batch.events:
@@ -100,7 +106,7 @@ class ShardFeed:
             ):
                 delay_seconds = 0.0
         self._events += batch.events
-        self._byte_count += batch.estimate_byte_count()
+        self._byte_count += batch_byte_count
         self._due_time = min(self._due_time, now + delay_seconds)
         self.read_position, self._read_mark = batch.ledger_position, batch.mark
 
