@@ -19,6 +19,7 @@ class WeightRule(Format4WeightRule):
     # Stated tokens count for as many of the others' tasks as run beside the update, but at least for these.
     min_task_limit = 6
     min_task_limit_among_few = 16  # If fewer than MIN_OTHER_MEMBER_COUNT other members have stated tokens.
+    max_task_growth = 1.25  # Over a member's largest update. Tasks with a time limit vary by less.
     # An update is rebased if it reaches all three (journal/k42-one-long-task.md).
     min_rebased_round_count = 1.99  # Rounds since its base version. Their shares may round to less than 2.
     min_rebased_share = 0.1  # Its part of the work since its base version.
@@ -69,6 +70,41 @@ class WeightRule(Format4WeightRule):
             return decision
         lookahead_factor = outer_step.learning_rate * self._compute_later_lookahead(decision)
         return msgspec.structs.replace(decision, outer_step=outer_step, lookahead_factor=lookahead_factor)
+
+    def _estimate_work(self, reported_work: float, task_count: int) -> float:
+        """The update shows that a task can reach its size, however early the members' last tasks ended."""
+        own_work = next(reversed(self._weighting.samples.values())).work
+        min_work = min(reported_work, float(task_count * own_work))
+        return max(super()._estimate_work(reported_work, task_count), min_work)
+
+    def _measure_concurrency(
+        self, update: AcceptedUpdate, base: AcceptedUpdate | None
+    ) -> tuple[float, float]:
+        """After an early stop, the ledger limits a task's reported size to its member's largest update.
+
+        That suits a time limit. It does not suit a stop, which ends the session, so the limit of a session's
+        first task is no evidence. Nor is any other, if `update` has exceeded its own limit by far.
+        """
+        concurrent_work, remembered_work = super()._measure_concurrency(update, base)
+        weighting = self._weighting
+        own_task, own_work = weighting.tasks[update.session_id], weighting.samples[update.member_number].work
+        has_grown = update.record_count > self.max_task_growth * own_task.record_count
+        is_first = update.session_id not in weighting.concurrent_works
+        peak = weighting.find_peak(min(base.update_number if base else 0, update.update_number - 1))
+        max_work = (peak.task_count - 1) * own_work
+        if concurrent_work >= max_work or not (is_first or has_grown):
+            return concurrent_work, remembered_work
+        running_work = sum(
+            min(own_work, weighting.compute_size(task) * max(1, task.reported_count / task.record_count))
+            for session_id, task in weighting.tasks.items()
+            if task is not own_task and (has_grown or session_id not in weighting.concurrent_works)
+        )
+        round_count = weighting.round_index + weighting.round_progress - self._count_rounds(base)
+        min_work = min(running_work + self._get_work_since(base) / max(1.0, round_count), float(max_work))
+        if own_task.work or update.member_number not in weighting.work_per_record:
+            # Otherwise `min_work` may rest on this member's long records alone.
+            remembered_work = max(remembered_work, min_work)
+        return max(concurrent_work, min_work), remembered_work
 
     def _choose_outer_step(self, nominal_work: float) -> OuterStep | None:
         """Return None for the lower momentum that the aggregator derives from the update's share.
