@@ -6,7 +6,7 @@ TRL chooses what to train by column name, so a whole row could train other field
 from collections.abc import Mapping, Sequence
 from typing import Any
 
-from bodega.client.sources.identity import InvalidRecordError
+from bodega.client.sources.identity import InvalidRecordError, select_values
 from bodega.integrations.recipes.encoding import select_example
 from bodega.protocol.errors import InputError
 
@@ -29,7 +29,8 @@ def build_example(field_paths: Sequence[str], has_recipe: bool, row: Mapping[str
         raise InputError(f"SFTTrainer cannot train {row!r:.200}: {error}; {_TRANSFORM_HINT}") from error
     if has_recipe:
         return example | _select_columns(row, ("tools",))
-    is_renamed = any(row.get(name) != value for name, value in example.items())
+    values = zip(example, select_values(row, content_paths), strict=True)
+    is_renamed = any(row.get(name) is not value and row.get(name) != value for name, value in values)
     if is_renamed and (other_columns := _select_columns(row, _CONTENT_COLUMNS)).keys() - set(field_paths):
         raise InputError(
             f"text_field selects {list(field_paths)}, but SFTTrainer would train the row's "

@@ -8,6 +8,7 @@ key order, null members (Parquet adds them) and the type of a selected scalar (C
 import contextlib
 import datetime
 import functools
+import json
 import math
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from decimal import Decimal
@@ -100,6 +101,16 @@ def encode_row(row: object, paths: Sequence[str], normalization: Normalization) 
     raise InvalidRecordError(f"field {paths[0]!r} is {type_name}, expected a string, a list or an object")
 
 
+def convert_to_tagged_value(value: Any) -> Any:
+    """Return `value` as its identity holds it, but with its text and the order of its keys unchanged."""
+    if isinstance(value, str):
+        return value
+    try:
+        return json.loads(msgspec.json.encode(_canonicalize_value(value, None, 0)))
+    except ValueError as error:  # Invalid Unicode, or an integer with too many digits.
+        raise InvalidRecordError(f"the value cannot be converted to JSON: {error}") from None
+
+
 def encode_identities(rows: Sequence[Any], paths: Sequence[str], normalization: Normalization) -> list[bytes]:
     """Apply `encode_row`, in bulk if the selected fields are top-level strings."""
     if set(map(type, rows)) == {dict}:
@@ -165,9 +176,13 @@ def _is_list(value: Any) -> bool:
     return isinstance(value, (list, tuple)) or getattr(value, "ndim", 0) > 0
 
 
-def _canonicalize_value(value: Any, normalization: Normalization, depth: int) -> Any:
+def _normalize_string(text: str, normalization: Normalization | None) -> str:
+    return text if normalization is None else normalize_text(text, normalization)
+
+
+def _canonicalize_value(value: Any, normalization: Normalization | None, depth: int) -> Any:
     if isinstance(value, str):
-        return normalize_text(str(value), normalization)  # msgspec does not encode subclasses.
+        return _normalize_string(str(value), normalization)  # msgspec does not encode subclasses.
     if depth >= _MAX_DEPTH:
         raise InvalidRecordError(f"the selected field is nested more than {_MAX_DEPTH} levels deep")
     if isinstance(value, (list, tuple)):
@@ -176,7 +191,7 @@ def _canonicalize_value(value: Any, normalization: Normalization, depth: int) ->
         members = {}
         for key, member in value.items():
             if (member := _canonicalize_value(member, normalization, depth + 1)) is not None:
-                if (name := normalize_text(str(key), normalization)) in members:
+                if (name := _normalize_string(str(key), normalization)) in members:
                     raise InvalidRecordError(f"two keys of an object are {name[:40]!r} after normalization")
                 members[name] = member
         return members
@@ -188,7 +203,7 @@ def _canonicalize_value(value: Any, normalization: Normalization, depth: int) ->
         digits = format(Decimal(repr(float(value) + 0.0)), "f").removesuffix(".0")
         return msgspec.Raw(digits) if math.isfinite(value) else None
     if isinstance(value, bytes):
-        return normalize_text(value.decode(), normalization)
+        return _normalize_string(value.decode(), normalization)
     if hasattr(value, "tolist"):  # NumPy and PyTorch.
         _check_float_spellings(value)
         _check_time_spellings(value)

@@ -27,9 +27,13 @@ TOKENIZER_PATTERNS = [
     "additional_chat_templates/*.jinja",
     "chat_template.jinja",
     "merges.txt",
+    "sentencepiece.bpe.model",
+    "sentencepiece.model",
+    "spiece.model",
     "tokenizer.json",
     "tokenizer.model",
     "vocab.json",
+    "vocab.txt",
 ]
 MODEL_PATTERNS = [*TOKENIZER_PATTERNS, "generation_config.json", _INDEX_FILE_NAME, "model*.safetensors"]
 

@@ -5,6 +5,7 @@ a completion that are both texts or both lists of messages.
 """
 
 import dataclasses
+import functools
 import json
 import logging
 import re
@@ -12,9 +13,10 @@ from collections.abc import Mapping, Sequence
 from typing import Any, TypeAlias
 
 from bodega.client.recipe import Recipe
-from bodega.client.sources.identity import InvalidRecordError, select_values
+from bodega.client.sources.identity import InvalidRecordError, convert_to_tagged_value, select_values
 from bodega.client.sources.options import SourceOptions
 from bodega.integrations.batch_fields import IGNORED_LABEL
+from bodega.integrations.recipes.text_checks import check_messages_rendered, check_text_encoded
 from bodega.integrations.task_dataset import TAGGED_FIELD_PATHS
 from bodega.protocol.errors import InputError
 
@@ -35,9 +37,11 @@ def check_record_format(recipe: Recipe, tokenizer: Any) -> None:
         )
     if recipe.tokenizer.chat_template is not None or "messages" in recipe.field_paths:
         try:
-            _encode_chat(tokenizer, _SAMPLE_CHAT, recipe.assistant_only_loss, tools=None)
+            _encode_chats(tokenizer, [_SAMPLE_CHAT], recipe.assistant_only_loss, tools=None)
         except InvalidRecordError as error:
-            raise InputError(f"{error}; check chat_template in the recipe's [tokenizer]") from error
+            raise InputError(
+                f"{error}; check chat_template in the recipe's [tokenizer], which must be Jinja text"
+            ) from error
 
 
 @dataclasses.dataclass(frozen=True)
@@ -80,14 +84,15 @@ def encode_record(
     if isinstance(values[0], str):
         ids, mask = _encode_texts(tokenizer, values)
     else:
-        ids, mask = _encode_chats(tokenizer, values, recipe.assistant_only_loss, row.get("tools"))
+        tools = convert_to_tagged_value(row.get("tools"))
+        ids, mask = _encode_chats(tokenizer, values, recipe.assistant_only_loss, tools)
     labels = [token if is_trained else IGNORED_LABEL for token, is_trained in zip(ids, mask, strict=True)]
     return split_into_windows(ids, labels, recipe.sequence_length)
 
 
 def select_example(row: Mapping[str, Any], field_paths: Sequence[str]) -> dict[str, Any]:
     """Return the values of `field_paths` under TRL's column names, or raise InvalidRecordError."""
-    values = select_values(row, field_paths)
+    values = list(map(convert_to_tagged_value, select_values(row, field_paths)))
     is_text = all(isinstance(value, str) for value in values)
     if len(values) > 2 or not (is_text or all(map(_is_chat, values))):
         raise InvalidRecordError(
@@ -113,6 +118,8 @@ def _is_chat(value: object) -> bool:
 
 
 def _encode_texts(tokenizer: Any, texts: list[str]) -> _TokensAndMask:
+    for part in texts:
+        check_text_encoded(tokenizer, part)
     text = "".join(texts).removesuffix(tokenizer.eos_token) + tokenizer.eos_token
     ids = tokenizer(text, verbose=False)["input_ids"]
     prompt_ids = tokenizer(texts[0], verbose=False)["input_ids"] if len(texts) == 2 else []
@@ -122,11 +129,23 @@ def _encode_texts(tokenizer: Any, texts: list[str]) -> _TokensAndMask:
 def _encode_chats(tokenizer: Any, chats: list[Any], is_assistant_only: bool, tools: Any) -> _TokensAndMask:
     if not chats[-1]:
         return [], []
-    ids, mask = _encode_chat(tokenizer, [item for chat in chats for item in chat], is_assistant_only, tools)
+    messages = [item for chat in chats for item in chat]
+    render_chat = functools.partial(_apply_template, tokenizer, tools=tools, tokenize=False)
+    check_messages_rendered(tokenizer, messages, render_chat)
+    ids, mask = _encode_chat(tokenizer, messages, is_assistant_only, tools)
     if len(chats) == 1 or not chats[0]:
         return ids, mask
     prompt_ids, _ = _encode_chat(tokenizer, chats[0], False, tools, add_generation_prompt=True)
     return ids, _mask_prompt(ids, mask, prompt_ids)
+
+
+def _apply_template(tokenizer: Any, messages: list[Any], tools: Any, **options: Any) -> Any:
+    """Transformers renders the template in Jinja's immutable sandbox, which has no file loader."""
+    try:
+        tools = json.loads(tools) if tools and isinstance(tools, str) else tools
+        return tokenizer.apply_chat_template(messages, tools=tools or None, **options)
+    except Exception as error:  # A template's expressions can raise any type.
+        raise InvalidRecordError(f"the chat template failed: {error}") from error
 
 
 def _encode_chat(
@@ -136,18 +155,15 @@ def _encode_chat(
     tools: Any,
     add_generation_prompt: bool = False,
 ) -> _TokensAndMask:
-    """Transformers renders the template in Jinja's immutable sandbox, which has no file loader."""
-    try:
-        result = tokenizer.apply_chat_template(
-            messages,
-            tools=(json.loads(tools) if tools and isinstance(tools, str) else tools) or None,
-            add_generation_prompt=add_generation_prompt,
-            return_assistant_tokens_mask=is_assistant_only,
-            return_dict=True,
-            tokenizer_kwargs={"verbose": False},
-        )
-    except Exception as error:  # A template's expressions can raise any type.
-        raise InvalidRecordError(f"the chat template failed: {error}") from error
+    result = _apply_template(
+        tokenizer,
+        messages,
+        tools,
+        add_generation_prompt=add_generation_prompt,
+        return_assistant_tokens_mask=is_assistant_only,
+        return_dict=True,
+        tokenizer_kwargs={"verbose": False},
+    )
     ids = result["input_ids"]
     return ids, list(map(bool, result["assistant_masks"])) if is_assistant_only else [True] * len(ids)
 

@@ -17,6 +17,7 @@ from bodega.integrations.initial_model import describe_initial_model
 from bodega.integrations.model_tensors import convert_to_array, list_tensors
 from bodega.integrations.recipes import checkpoint_files
 from bodega.integrations.recipes.encoding import RecordEncoder, check_record_format
+from bodega.integrations.recipes.text_checks import check_vocabulary
 from bodega.integrations.tokenizer_check import check_tokenizer, hash_tokenizer
 from bodega.integrations.transformers_checkpoint import describe_full_model
 from bodega.protocol.config import Credentials
@@ -65,6 +66,7 @@ def load_pinned_recipe(metadata: Mapping[str, str], base_model: PathArgument | N
         raise InputError(
             f"{error}; the run needs the unchanged files of {section.name} at revision {section.revision}"
         ) from error
+    check_record_format(loaded.recipe, loaded.tokenizer)  # An older `init` may have pinned an unusable one.
     return loaded
 
 
@@ -127,6 +129,7 @@ def _build_tokenizer(recipe: Recipe, directory: Path) -> Any:
     tokenizer: Any = transformers.AutoTokenizer.from_pretrained(
         directory, local_files_only=True, trust_remote_code=False
     )
+    check_vocabulary(tokenizer)
     if recipe.tokenizer.chat_template is not None:
         tokenizer.chat_template = recipe.tokenizer.chat_template
     if tokenizer.eos_token is None:

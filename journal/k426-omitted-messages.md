@@ -1,0 +1,19 @@
+# K426: chats were done although the template omitted their text
+
+Found by a model testing recipes, and by one testing record files.
+
+**Symptom.** Content in parts, another key or role, or `chat_template = "chatml"` gave sequences of markup alone, and the records were done.
+
+**Cause.** Nothing compared the rendered text with the record.
+
+**Fix.** `check_messages_rendered` renders a copy of the chat with a unique marker at the end of each content, part and tool call, and requires every marker. A search for the text itself would refuse templates that trim, escape or drop reasoning, and would miss an omitted message that repeats another. `init` and members run the same check on a sample chat.
+
+Of 117 templates in TRL's package, 114 accept a plain chat with reasoning; the other three omit string content. Two of Mistral's also omit a system message, so such chats are now invalid.
+
+**Failed attempt.** Retrying a tool call with `content=None` had no effect, because Transformers removes null members of a message.
+
+**Cost.** Each chat is rendered twice; the time was not measured.
+
+**Not covered.** A template that drops the reasoning of the last turn passes. So does one that prints a list of parts as Python source. In a member's own `SFTTrainer`, TRL renders the records, so only the sample chat is checked.
+
+**Tests.** `tests/integrations/test_recipe_text.py`: the tests with `template` in their names.

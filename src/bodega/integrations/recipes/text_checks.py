@@ -1,0 +1,102 @@
+"""Checks that a tokenizer and a chat template keep the text that they are given."""
+
+import itertools
+import unicodedata
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from bodega.client.sources.identity import InvalidRecordError
+from bodega.protocol.errors import InputError
+
+_METADATA_KEYS = frozenset({"role", "type", "id", "tool_call_id"})
+
+
+def check_vocabulary(tokenizer: Any) -> None:
+    """Without its vocabulary file, Transformers builds a tokenizer from the special and added tokens."""
+    added_ids = {*tokenizer.all_special_ids, *tokenizer.added_tokens_decoder}
+    texts = (tokenizer.decode([index]) for index in tokenizer.get_vocab().values() if index not in added_ids)
+    if not any(_count_alphanumerics(text) and _is_text_encoded(tokenizer, text) for text in texts):
+        raise InputError(
+            "the tokenizer has no vocabulary besides its special tokens, so it cannot encode text; the "
+            "repository or the --base-model directory must have its files, such as tokenizer.json"
+        )
+
+
+def check_text_encoded(tokenizer: Any, text: str) -> None:
+    """Raise InvalidRecordError if the tokens lack most of the letters and digits of `text`."""
+    if not _is_text_encoded(tokenizer, text):
+        raise InvalidRecordError(f"the tokenizer drops most of {text!r:.80}, or encodes it as unknown tokens")
+
+
+def check_messages_rendered(
+    tokenizer: Any, messages: list[dict[str, Any]], render_chat: Callable[[list[Any]], str]
+) -> None:
+    """Raise InvalidRecordError if the template or the tokenizer omits a message's content or tool call.
+
+    A copy of the chat is rendered with a unique marker at the end of each string. The marker survives a
+    template that trims or escapes the text, or removes the reasoning at its start.
+    """
+    marker_indexes = itertools.count()
+    expected_markers: dict[str, str] = {}  # The values describe what each marker is in.
+
+    def mark_value(value: Any, description: str) -> Any:
+        if not any(text.strip() for text in _iter_strings(value)):
+            return value
+        marker = f"7391{next(marker_indexes):08}5827"
+        expected_markers[marker] = description
+        return _append_marker(value, marker)
+
+    marked_messages = []
+    for index, message in enumerate(messages):
+        description = f"message {index}, with role={message['role']!r:.40} and the keys {list(message)}"
+        marked = dict(message)
+        keys = [key for key in ("content", "tool_calls") if key in message]
+        for key in keys:
+            value, location = message[key], f"the {key} ({type(message[key]).__name__}) of {description}"
+            is_list = isinstance(value, list)
+            marked[key] = (
+                [mark_value(item, location) for item in value] if is_list else mark_value(value, location)
+            )
+        marked_messages.append(marked if keys else mark_value(marked, f"the text of {description}"))
+        check_text_encoded(tokenizer, " ".join(_iter_strings(message.get("content"))))
+    rendered_text = render_chat(marked_messages)
+    for marker, description in expected_markers.items():
+        if marker not in rendered_text:
+            raise InvalidRecordError(f"the chat template omits {description}")
+
+
+def _is_text_encoded(tokenizer: Any, text: str) -> bool:
+    if tokenizer.unk_token:  # It may also be the end-of-text token, which a record can contain.
+        text = text.replace(tokenizer.unk_token, " ")
+    ids, unknown_id = (
+        tokenizer(text, add_special_tokens=False, verbose=False)["input_ids"],
+        tokenizer.unk_token_id,
+    )
+    decoded_text = tokenizer.decode([index for index in ids if index != unknown_id])
+    return 2 * _count_alphanumerics(decoded_text) >= _count_alphanumerics(text)
+
+
+def _count_alphanumerics(text: str) -> int:
+    """The count does not depend on the tokenizer's Unicode normalization."""
+    return sum(map(str.isalnum, unicodedata.normalize("NFKD", text)))
+
+
+def _iter_strings(value: Any) -> Iterator[str]:
+    if isinstance(value, str):
+        yield value
+    elif isinstance(value, list):
+        for item in value:
+            yield from _iter_strings(item)
+    elif isinstance(value, dict):
+        yield from _iter_strings([item for key, item in value.items() if key not in _METADATA_KEYS])
+
+
+def _append_marker(value: Any, marker: str) -> Any:
+    if isinstance(value, list):
+        return [_append_marker(item, marker) for item in value]
+    if isinstance(value, dict):
+        return {
+            key: item if key in _METADATA_KEYS else _append_marker(item, marker)
+            for key, item in value.items()
+        }
+    return value + marker if isinstance(value, str) else value
