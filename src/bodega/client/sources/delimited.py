@@ -38,6 +38,11 @@ from bodega.client.sources.table_ambiguity import (
 _DELIMITERS = {SourceFormat.CSV: ",;\t|", SourceFormat.TSV: "\t,;|", SourceFormat.UNQUOTED_TSV: "\t,;|"}
 _CR_PLACEHOLDER = "\udc0d"  # A lone surrogate that decoding never produces.
 _DELIMITER_DECLARATION = re.compile(r'"?sep=(.)"?[,;\t]*[\r\n]*')  # Excel's optional first line.
+_ZERO_FILLED_SECTOR = "\0" * 128  # 512 bytes in UTF-32. Shorter runs may be text or padding.
+_ZERO_FILLED_REASON = (
+    f"the line has {len(_ZERO_FILLED_SECTOR)} or more consecutive NUL characters, as after a crash or an "
+    "unfinished download; copy the file again, or, if they are text, export the table as JSON Lines"
+)
 _BACKSLASH_HINT = (
     "a quotation mark follows a backslash, as in Spark's and MySQL's output; write the file with doubled "
     "quotation marks instead (in Spark, escape='\"'), or as JSON Lines"
@@ -66,6 +71,7 @@ class _LineReader:
         self.has_placeholder = False
         self.has_backslash_quote = False
         self.has_quote_or_backslash = False
+        self.has_object_list = False
         self.is_exhausted = False
         self.row_line_number = 1  # Where the next row starts. The caller advances it.
         self.marked_line_number = 0  # Of the last row that followed a byte-order mark.
@@ -86,12 +92,16 @@ class _LineReader:
                 line, self.marked_line_number = line.lstrip(BYTE_ORDER_MARK), line_number
             elif self._misread_marks and line.startswith(self._misread_marks):
                 raise InvalidFileError(line_number, UTF8_PART_REASON)
+            if "\0" in line and _ZERO_FILLED_SECTOR in line:
+                raise InvalidFileError(line_number, _ZERO_FILLED_REASON)
             if BYTE_ORDER_MARK in line:
                 self.inner_mark_line = line
             if '"' in line or "\\" in line:
                 self.has_quote_or_backslash = True
                 if "\\" in line and '\\"' in line:
                     self.has_backslash_quote = True
+            elif "[{" in line:
+                self.has_object_list = True
             yield line
         self.is_exhausted = True
 
@@ -162,7 +172,9 @@ class _TableReader:
             previous_record: list[str] = []
             for values in reader:
                 # The rows before this condition holds are the same in every dialect.
-                if not is_checked and (line_reader.has_quote_or_backslash or has_several_fields):
+                if not is_checked and (
+                    line_reader.has_quote_or_backslash or line_reader.has_object_list or has_several_fields
+                ):
                     self._check_ambiguities()
                     is_checked = True
                 if line_reader.has_placeholder:

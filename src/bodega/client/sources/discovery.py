@@ -218,6 +218,10 @@ class FileFinder:
         )
 
 
+def get_extension_format(path: str) -> SourceFormat | None:
+    return _FORMATS.get(_split_extensions(path)[0])
+
+
 def _explain_extension(path: str) -> str:
     """Say why the file is not read, and what to do."""
     extension, _ = _split_extensions(path)

@@ -11,7 +11,14 @@ from collections.abc import Callable, Iterator
 
 import numpy as np
 
-from bodega.client.sources.payloads import BLOCK_BYTES, MAX_RECORD_BYTES, OVERSIZED_REASON, PayloadBlock
+from bodega.client.sources.identity import InvalidRecordError
+from bodega.client.sources.payloads import (
+    BLOCK_BYTES,
+    MAX_RECORD_BYTES,
+    OVERSIZED_REASON,
+    PayloadBlock,
+    decode_json,
+)
 from bodega.client.sources.streams import InvalidFileError
 
 # An array that starts with an object or a line break, or an object whose first line has no member.
@@ -20,6 +27,11 @@ VALUES_START = re.compile(rb"(?:\xef\xbb\xbf)*\s*(?:\[[ \t]*[{\]\r\n]|\{[ \t]*[\
 _PARTIAL_TOKEN = re.compile(r"[-+.\w\\]*")
 _skip_white_space = re.compile(r"[ \t\r\n]*(?:\xef\xbb\xbf[ \t\r\n]*)*").match  # And byte-order marks.
 _decode_value = json.JSONDecoder(strict=False, parse_int=len).raw_decode  # `int` refuses long numbers.
+_SPEAKERS = ("assistant", "bot", "gpt", "human", "model", "system", "tool", "user")
+_CONVERSATIONS_REASON = (
+    "the file has several arrays of messages, and each message would be a record; write each conversation as "
+    'an object such as {"messages": [...]}, or, if each message is a record, write one per line'
+)
 
 
 class _Scanner:
@@ -75,6 +87,14 @@ def _is_at_end(error: json.JSONDecodeError) -> bool:
     return error.msg.startswith("Unterminated string") or bool(_PARTIAL_TOKEN.fullmatch(error.doc, error.pos))
 
 
+def _is_message(payload: bytes) -> bool:
+    try:
+        value = decode_json(payload)
+    except InvalidRecordError:
+        return False  # It is reported with the other invalid records.
+    return isinstance(value, dict) and str(value.get("role", value.get("from"))).lower() in _SPEAKERS
+
+
 def read_json_values(
     data: bytes, read_bytes: Callable[[int], bytes], has_grown: Callable[[], bool]
 ) -> Iterator[PayloadBlock]:
@@ -84,6 +104,7 @@ def read_json_values(
     payloads: list[bytes] = []
     offsets: list[int] = []
     line = array_start_line = 0
+    last_payload = b""
 
     def create_block() -> PayloadBlock:
         lines = np.arange(line - len(payloads) + 1, line + 1, dtype=np.int64)
@@ -93,6 +114,8 @@ def read_json_values(
         if scanner.skip_character("]" if is_array else ""):
             if not scanner.skip_character("["):
                 break
+            if not array_start_line and _is_message(last_payload):
+                raise InvalidFileError(1, _CONVERSATIONS_REASON)
             array_start_line = line
             continue
         if is_array and line > array_start_line and not scanner.skip_character(","):
@@ -106,7 +129,7 @@ def read_json_values(
                 break
             raise
         line += 1
-        payloads.append(payload)
+        payloads.append(last_payload := payload)
         offsets.append(offset)
         if offset + len(payload) - offsets[0] >= BLOCK_BYTES:
             yield create_block()

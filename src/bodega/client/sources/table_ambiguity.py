@@ -18,6 +18,8 @@ _OPTIONAL_QUOTING_TRIGGERS = frozenset(", ")  # Excel quotes a value with a comm
 _ESCAPE = re.compile(r"\\[\\nrtbfvN0|\t\n]")
 _BOOLEANS = {"true": True, "false": False}
 _NUMBER = re.compile(r"-?(?:0|[1-9][0-9]*)(?P<fraction>(?:\.[0-9]+)?(?:[eE][-+]?[0-9]+)?)")
+_OBJECT_LIST = re.compile(r"""\[\s*\{\s*["']""")  # Its start, in JSON or Python source.
+_MISSING_LISTS = frozenset({"", "[]", "None", "null", "NULL", "NA", "nan", "NaN"})
 
 
 class Dialect(NamedTuple):
@@ -44,17 +46,19 @@ def find_ambiguities(
     quoting = _QuotingCheck(header, dialect)
     escapes = _EscapeCheck(is_settled=dialect.delimiter not in _DUMP_DELIMITERS)
     scalars = _ScalarCheck(selected_names if len(selected_names) > 1 else {})
+    lists = _ObjectListCheck(selected_names)
     for row in rows:
         if not quoting.is_settled:
             quoting.observe_row(row)
             escapes.observe_row(row)
-        elif not scalars.typed_names:
+        elif not scalars.typed_names and not lists.candidate_names:
             break
-        if scalars.typed_names and len(row.values) == len(header.values) and row.values != header.values:
+        if len(row.values) == len(header.values) and row.values != header.values:
             scalars.observe_row(row)
+            lists.observe_row(row)
     # A writer that quotes values has no need for escapes.
     ambiguities = [] if quoting.is_settled else [quoting.get_ambiguity(), escapes.ambiguity]
-    return sorted(filter(None, [*ambiguities, *scalars.ambiguities.values()]))
+    return sorted(filter(None, [*ambiguities, *scalars.ambiguities.values(), *lists.ambiguities.values()]))
 
 
 class _QuotingCheck:
@@ -203,6 +207,29 @@ class _ScalarCheck:
                     f"column {name!r} has only numbers or booleans, and the string {value[:40]!r} does not "
                     f"match that value in other formats; if they are not strings, write it as "
                     f"{canonical_value[:40]!r}, or export the table as JSON Lines or Parquet",
+                )
+
+
+class _ObjectListCheck:
+    """A table holds a conversation only as its serialization, which is another record."""
+
+    def __init__(self, selected_names: Mapping[int, str]) -> None:
+        self.candidate_names = dict(selected_names)  # The columns that have had no other text.
+        self.ambiguities: dict[int, Ambiguity] = {}
+
+    def observe_row(self, row: TableRow) -> None:
+        for index, name in list(self.candidate_names.items()):
+            if (value := row.values[index].strip()) in _MISSING_LISTS:
+                continue
+            if not _OBJECT_LIST.match(value):
+                del self.candidate_names[index]
+                self.ambiguities.pop(index, None)
+            elif index not in self.ambiguities:
+                self.ambiguities[index] = Ambiguity(
+                    row.line,
+                    f"column {name!r} has only serialized lists of objects, such as {value[:40]!r}, which do "
+                    "not match those lists in other formats; if they are conversations or other structured "
+                    "values, export the table as JSON Lines or Parquet",
                 )
 
 

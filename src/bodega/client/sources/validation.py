@@ -2,11 +2,10 @@
 
 import codecs
 import csv
-import json
 import re
 from collections.abc import Sequence
 
-from bodega.client.sources.discovery import EXTRACTION_REMEDY, SourceFile
+from bodega.client.sources.discovery import EXTRACTION_REMEDY, SourceFile, get_extension_format
 from bodega.client.sources.options import (
     COLUMNAR_FORMATS,
     DEFAULT_TEXT_FIELD,
@@ -35,6 +34,7 @@ _PLACEHOLDERS = (
 _ARCHIVE = re.compile(rb"PK\x03\x04|.{257}ustar(\x00|  \x00)", re.DOTALL)
 _DOCUMENT = re.compile(rb"(?P<WARC>WARC/\d\.\d+\r?\n)|(?P<PDF>%PDF-\d)")
 _MARKUP = re.compile(r"\s*(?:(?P<XML><\?xml\s)|(?P<HTML><!doctype html))", re.IGNORECASE)
+_JSON_START = re.compile(r'\s*(?P<array>\[\s*)?\{\s*"[^"\r\n]*"\s*:')
 _LINE_END = re.compile("\r\n?|\n")
 
 
@@ -52,8 +52,23 @@ def check_options(files: Sequence[SourceFile], options: SourceOptions) -> None:
             f"{text_files[0].path} is read as format {text_files[0].format}, which has no fields; "
             f"{advice}, or pass --format csv, tsv or jsonl if the file is a table"
         )
+    if options.format == SourceFormat.TEXT_LINES:
+        _check_text_declaration(files)
     if not options.is_utf8 and files and all(file.format in COLUMNAR_FORMATS for file in files):
         raise InputError(f"{files[0].path} has format {files[0].format}, which is UTF-8; omit --encoding")
+
+
+def _check_text_declaration(files: Sequence[SourceFile]) -> None:
+    """Beside a .txt file, `--format text` may be meant for that file alone."""
+    paths_by_format = {get_extension_format(file.path): file.path for file in files}
+    paths_by_format.pop(None, None)
+    if (text_path := paths_by_format.pop(SourceFormat.TEXT_LINES, None)) and paths_by_format:
+        extension_format, path = paths_by_format.popitem()
+        raise InputError(
+            f"--format text applies to every file, so it would read the markup of {path} as records, "
+            f"although its extension means {extension_format}; pass {text_path} and the other text files in "
+            f"a command of their own, or, if its whole lines are records, give {path} the extension .txt"
+        )
 
 
 def check_stored_prefix(prefix: bytes, source_file: SourceFile, options: SourceOptions) -> None:
@@ -87,7 +102,7 @@ def check_content_prefix(prefix: bytes, source_file: SourceFile, options: Source
         raise InvalidFileError(1, NUL_REASON)
     if source_file.format is SourceFormat.TEXT_LINES and options.format is None:
         complete_lines = lines[:-1] if len(prefix) >= PREFIX_BYTES else lines
-        if likely_format := _find_table_format([line for line in complete_lines if line.strip()], options):
+        if likely_format := _find_table_format(text, complete_lines, options):
             raise InvalidFileError(
                 1,
                 f"the file has the extension of plain text, but starts like {likely_format}; pass "
@@ -95,19 +110,16 @@ def check_content_prefix(prefix: bytes, source_file: SourceFile, options: Source
             )
 
 
-def _find_table_format(lines: list[str], options: SourceOptions) -> SourceFormat | None:
-    if not lines:
-        return None
-    try:
-        if isinstance(json.loads(lines[0]), dict):
-            return SourceFormat.JSON_LINES
-    except (ValueError, RecursionError):
-        pass
-    if len(lines) < 2:
+def _find_table_format(text: str, complete_lines: list[str], options: SourceOptions) -> SourceFormat | None:
+    """`text` is the file's prefix, which may end within a line."""
+    if json_start := _JSON_START.match(text):
+        return SourceFormat.JSON if json_start["array"] else SourceFormat.JSON_LINES
+    lines = [line for line in complete_lines if line.strip()]
+    if not lines or not _LINE_END.search(text.strip()):
         return None
     for delimiter in "\t,;|":
         header = [name.strip().casefold() for name in next(csv.reader(lines[:1], delimiter=delimiter))]
         if options.field_paths[0].strip().casefold() in header:
             return SourceFormat.TSV if delimiter == "\t" else SourceFormat.CSV
     tab_counts = {line.strip().count("\t") for line in lines}
-    return SourceFormat.TSV if len(tab_counts) == 1 and 0 not in tab_counts else None
+    return SourceFormat.TSV if len(lines) > 1 and len(tab_counts) == 1 and 0 not in tab_counts else None

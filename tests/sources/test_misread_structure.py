@@ -1,0 +1,108 @@
+"""Files whose markup or damage would be trained are refused, and each remedy gives the right records."""
+
+import csv
+import io
+import json
+from contextlib import closing
+
+import pytest
+
+from bodega.protocol.errors import InputError
+from tests.sources.corpus_support import collect_tags, open_corpus
+from tests.sources.test_formats import read_texts
+
+CHATS = [
+    [{"role": "user", "content": f"Shelf {index}?"}, {"role": "assistant", "content": "Upstairs"}]
+    for index in range(3)
+]
+
+
+def encode_table(rows, delimiter=","):
+    csv.writer(output := io.StringIO(), delimiter=delimiter).writerows(rows)
+    return output.getvalue().encode()
+
+
+def encode_lines(values):
+    return "".join(json.dumps(value) + "\n" for value in values).encode()
+
+
+@pytest.mark.parametrize("serialize", [json.dumps, repr, lambda chat: json.dumps(chat, indent=2)])
+@pytest.mark.parametrize(("extension", "delimiter"), [("csv", ","), ("tsv", "\t")])
+def test_serialized_conversations_in_a_table_are_refused(tmp_path, serialize, extension, delimiter):
+    path, values = tmp_path / f"chats.{extension}", [serialize(chat) for chat in CHATS]
+    data = encode_table([("id", "messages"), *enumerate(values)], delimiter)
+    with pytest.raises(InputError, match=rf"'messages' has only serialized lists.*--format {extension}"):
+        read_texts(path, data, text_field="messages")
+    assert read_texts(path, data, text_field="messages", format=extension) == values
+
+
+def test_texts_and_unselected_columns_may_contain_lists(tmp_path):
+    texts = [json.dumps(CHATS[0]), "[1] is a reference"]
+    data = encode_table([("text", "metadata"), *((text, json.dumps(CHATS[1])) for text in texts)])
+    assert read_texts(tmp_path / "a.csv", data) == texts
+
+
+@pytest.mark.parametrize(
+    ("source_format", "encode"),
+    [
+        ("jsonl", lambda texts: encode_lines({"text": text} for text in texts)),
+        ("json", lambda texts: json.dumps([{"text": text} for text in texts], indent=2).encode()),
+        ("csv", lambda texts: encode_table([("id", "text"), *enumerate(texts)])),
+    ],
+)
+def test_structure_in_a_text_file_is_found_whatever_its_first_record_length(tmp_path, source_format, encode):
+    texts = ["word " * 2000 + "end", "short"]
+    with pytest.raises(InputError, match=f"pass --format {source_format} to read its text field"):
+        read_texts(tmp_path / "a.txt", encode(texts))
+    assert read_texts(tmp_path / "a.txt", encode(texts), format=source_format) == texts
+
+
+@pytest.mark.parametrize("first_line", ["word " * 2000 + "end", "{a brace} in prose", '[{"quoted"}]'])
+def test_prose_is_read_as_lines(tmp_path, first_line):
+    assert read_texts(tmp_path / "a.txt", f"{first_line}\nnext\n".encode()) == [first_line, "next"]
+
+
+def test_text_declaration_does_not_apply_to_structured_files_beside_a_text_file(tmp_path):
+    (directory := tmp_path / "corpus").mkdir()
+    (directory / "rows.jsonl").write_bytes(encode_lines([{"text": "a"}]))
+    assert read_texts(directory / "notes.txt", b"b\n", format="text") == ["b"]
+    with (
+        pytest.raises(InputError, match=r"markup of .*rows\.jsonl"),
+        closing(open_corpus([directory], tmp_path / "state", format="text")) as corpus,
+    ):
+        collect_tags(corpus)
+    assert read_texts(directory / "rows.jsonl", b"{}\n", format="text") == ["{}"]
+
+
+@pytest.mark.parametrize("speaker_key", ["role", "from"])
+def test_one_conversation_per_line_is_not_split_into_messages(tmp_path, speaker_key):
+    chats = [[{speaker_key: turn["role"], "text": turn["content"]} for turn in chat] for chat in CHATS]
+    with pytest.raises(InputError, match="several arrays of messages"):
+        read_texts(tmp_path / "a.jsonl", encode_lines(chats))
+    data = encode_lines({"messages": chat} for chat in chats)
+    assert list(map(json.loads, read_texts(tmp_path / "a.jsonl", data, text_field="messages"))) == chats
+
+
+def test_concatenated_arrays_of_letters_are_read(tmp_path):
+    arrays = [[{"from": "Ada", "text": "a"}], [], [{"from": "Bo", "text": "b"}]]
+    assert read_texts(tmp_path / "a.json", encode_lines(arrays)) == ["a", "b"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K495: the rows become one record")
+def test_rows_inside_a_wrapper_object_are_refused(tmp_path):
+    document = {"version": 2, "data": [{"text": f"row {index}"} for index in range(50)]}
+    with pytest.raises(InputError):
+        read_texts(tmp_path / "a.json", json.dumps(document).encode(), text_field="data")
+
+
+def test_zero_filled_sector_in_a_table_is_refused(tmp_path):
+    data = encode_table([("text",), *((f"record {index}",) for index in range(300))])
+    with pytest.raises(InputError, match="consecutive NUL"):
+        read_texts(tmp_path / "a.csv", data[:1024] + bytes(512) + data[1536:])
+    assert read_texts(tmp_path / "a.csv", b"text\na\0\0b\n") == ["a\0\0b"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K493: the first column loses the mark")
+def test_leading_mark_of_a_text_is_kept_in_every_column(tmp_path):
+    texts = ["a", "\ufeffb"]
+    assert read_texts(tmp_path / "a.csv", encode_table([("text",), *zip(texts, strict=True)])) == texts
