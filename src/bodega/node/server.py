@@ -21,7 +21,7 @@ from bodega.protocol.bulk_messages import BulkTicket, IssueBulkTicket
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InputError
 from bodega.protocol.health_messages import FindLeaders, GetSyncSeconds, HealthReport
-from bodega.protocol.identity import Peer
+from bodega.protocol.identity import Peer, Role
 from bodega.protocol.process_messages import (
     MIN_PARTITION_SECONDS,
     GetProcessStatus,
@@ -213,7 +213,7 @@ class ServerProcess:
         self.context.router.update_topology(request.topology)
 
     async def _get_status(self, peer: Peer, request: GetProcessStatus) -> ProcessStatus:
-        if self.registry and request.failure_seconds is not None:
+        if self.registry and request.failure_seconds is not None and peer.role == Role.NODE:
             self.registry.topology_controller.set_failure_seconds(request.failure_seconds)
         return self.get_status(request.includes_resource_usage)
 
