@@ -1,6 +1,7 @@
 """The tunables of an index and the description of its files."""
 
 import enum
+from typing import Annotated
 
 import msgspec
 
@@ -21,8 +22,8 @@ class IndexSettings(msgspec.Struct, frozen=True):
     # Tier 0 holds the runs with fewer than `tier_base_entry_count` entries, and each further tier
     # runs that are `merge_fan_in` times larger. A tier is merged when it has `merge_fan_in` runs.
     # From `large_run_entry_count` on, both numbers are 2.
-    merge_fan_in: int = 8
-    tier_base_entry_count: int = 2**20
+    merge_fan_in: Annotated[int, msgspec.Meta(ge=2)] = 8
+    tier_base_entry_count: Annotated[int, msgspec.Meta(ge=1)] = 2**20
     # A flush waits for merges while the index has more runs than this.
     max_run_count: int = 40
     # Entries that a flush, merge or scrub handles per call into a worker thread.
