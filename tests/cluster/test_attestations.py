@@ -60,6 +60,8 @@ def test_statements_verify_offline_and_follow_a_restore(tmp_path, start_cluster)
     member.refresh_credentials()
     rows = run_json_command("lookup", *credentials, "--attestation", path, "record 15", "record 25", "other")
     assert [row["state"] for row in rows] == ["contained", "absent", "unlisted"]
+    (row,) = run_json_command("lookup", *credentials, "--attestation", path, "\ufeffrecord 25")
+    assert row["state"] == "absent"  # The statement lists only the reading without the byte-order mark.
     bodega.attest_records(member.credentials_path, bodega.Texts(texts), path, state_directory=state_directory)
     restored_summary = bodega.verify_attestation(path, fingerprint, model=old_model_path).get_summary()
     assert restored_summary["contained_tag_count"] == 10

@@ -30,7 +30,7 @@ _STATE_NAMES = {
     TagState.UNCLAIMED: "unclaimed",
 }
 # A TEXT with several identities gets the first of these states that any of them has.
-_STATE_ORDER = (*_STATE_NAMES.values(), "contained", "unknown", "unlisted", "absent")
+_STATE_ORDER = (*_STATE_NAMES.values(), "contained", "unknown", "absent", "unlisted")
 _PREVIEW_LENGTH = 60
 
 
