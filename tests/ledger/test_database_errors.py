@@ -59,3 +59,19 @@ def test_damaged_header_or_schema_is_corruption(tmp_path, target):
     path.write_bytes(content)
     with pytest.raises(CorruptionError):
         asyncio.run(save_updates(tmp_path, 1))
+
+
+def test_read_only_connection_to_a_writable_file_is_not_damage(tmp_path, monkeypatch):
+    """SQLite keeps a file read-only if it was opened before the volume was remounted as writable."""
+    asyncio.run(save_updates(tmp_path, 3))
+    connect = sqlite3.connect
+
+    def connect_read_only(path, **options):
+        return connect(f"{path.as_uri()}?mode=ro", uri=True, **options)
+
+    with monkeypatch.context() as patches:
+        patches.setattr(sqlite3, "connect", connect_read_only)
+        with pytest.raises(sqlite3.OperationalError, match="readonly") as failure:
+            asyncio.run(save_updates(tmp_path, 1))
+    assert not is_damage_error(failure.value)
+    asyncio.run(save_updates(tmp_path, 1))

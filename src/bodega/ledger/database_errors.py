@@ -27,6 +27,8 @@ _TRANSFER_CODES = frozenset(
     }
 )
 _PROBE_MARGIN_BYTES = 64 * 2**20
+_WRITE_VERSION_OFFSET = 18  # In the header of an SQLite file.
+_MAX_WRITE_VERSION = 2  # WAL mode. SQLite treats a file with a higher one as read-only.
 _SCHEMA_QUERY = "SELECT type, name, tbl_name, sql FROM sqlite_master"
 
 
@@ -54,7 +56,7 @@ def translate_errors(path: Path, schema: str) -> Iterator[None]:
         if (
             primary_code in _DAMAGE_CODES
             or (code == sqlite3.SQLITE_ERROR and _is_schema_damaged(path, schema))
-            or (code == sqlite3.SQLITE_READONLY and os.access(path, os.W_OK))  # A damaged header.
+            or (code == sqlite3.SQLITE_READONLY and _is_write_version_damaged(path))
         ):
             raise CorruptionError(f"{path}: {error}") from error
         raise
@@ -64,6 +66,16 @@ def _check_free_space(path: Path) -> None:
     """Raise OSError unless more can be allocated than a failed write needed, including a full copy."""
     with tempfile.TemporaryFile(dir=path.parent) as probe:
         os.posix_fallocate(probe.fileno(), 0, path.stat().st_size + _PROBE_MARGIN_BYTES)
+
+
+def _is_write_version_damaged(path: Path) -> bool:
+    """A file that was opened on a read-only mount gives the same result code, even after a remount.
+
+    Closing the file drops this process's SQLite locks on it. Either result makes the replica reopen it.
+    """
+    with path.open("rb") as file:
+        file.seek(_WRITE_VERSION_OFFSET)
+        return int.from_bytes(file.read(1)) > _MAX_WRITE_VERSION
 
 
 def _is_schema_damaged(path: Path, schema: str) -> bool:
