@@ -89,6 +89,9 @@ class ListStateMachine:
         write_checked_file(self.disk, directory / "data" / "list", value, 1)
         return value[0]
 
+    async def verify_snapshot(self, directory):
+        read_checked_file(directory / "data" / "list", tuple[int, list[bytes]], 1)
+
     async def run_maintenance(self):
         await asyncio.Event().wait()
 

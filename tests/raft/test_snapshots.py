@@ -20,7 +20,7 @@ from bodega.raft.settings import RaftSettings
 from bodega.raft.storage import ReplicaDirectory
 from bodega.runtime.disk import Disk
 from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler
-from tests.raft.host_cluster import GROUP, HostCluster
+from tests.raft.host_cluster import GROUP, HostCluster, ListStateMachine
 from tests.raft.test_host import run_async
 from tests.waiting import wait_until
 
@@ -207,3 +207,24 @@ async def test_state_machine_that_is_ahead_of_its_log_is_repaired(tmp_path):
         await wait_until(lambda: "outside the log" in (cluster.get_status("b").last_damage or ""))
         cluster.isolated = set()
         await cluster.check_convergence()
+
+
+@run_async
+async def test_damaged_snapshot_does_not_replace_the_state_of_its_receiver(tmp_path, monkeypatch, caplog):
+    export_snapshot, damaged_directories = ListStateMachine.export_snapshot, []
+
+    async def damage_first_export(state_machine, directory):
+        index = await export_snapshot(state_machine, directory)
+        if directory != state_machine.directory and not damaged_directories:
+            damaged_directories.append(directory)
+            path = directory / "data" / "list"
+            path.write_bytes(path.read_bytes()[::-1])
+        return index
+
+    monkeypatch.setattr(ListStateMachine, "export_snapshot", damage_first_export)
+    async with HostCluster(tmp_path, checkpoint_bytes=3000, follower_retention_ticks=1) as cluster:
+        await leave_replica_behind(cluster)
+        cluster.start_host("c", is_reboot=False)
+        await cluster.check_convergence()
+        assert cluster.get_status("c").damage_count == 0
+        assert "rejecting the damaged snapshot" in caplog.text

@@ -223,6 +223,16 @@ class LedgerDatabase:
         if result != ("ok",):
             raise UnreadableDataError(f"{self._path} is damaged: {result}")
 
+    async def verify_unhashed_rows(self) -> None:
+        """Verify the checksums of the rows that `compute_digest` does not read."""
+
+        def verify_rows(connection: sqlite3.Connection) -> None:
+            for table_name in ("live_state", "segment_manifest", "rejections"):
+                for (value,) in connection.execute(f"SELECT value FROM {table_name}"):
+                    self._decode_value(value, msgspec.Raw)
+
+        await self._run_in_thread(verify_rows)
+
     async def compute_digest(self, live: LiveState) -> bytes:
         """Hash `live` as it is at the call, and the history up to it. Verifies every unsealed row."""
         manifest = self.segments.manifest

@@ -36,7 +36,7 @@ from bodega.protocol import ledger_messages as messages
 from bodega.protocol.backup_messages import ChangeBackupRecord, ReadLedgerCut
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.curves import GetCurves, ReportEvaluation
-from bodega.protocol.errors import NotLeaderError, RetryableError
+from bodega.protocol.errors import CorruptionError, NotLeaderError, RetryableError
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.member_messages import ListMemberNames, RecordMemberNames
@@ -105,6 +105,12 @@ def create_ledger_state(config: NodeConfig, database: LedgerDatabase, live: Live
     element_count = sum(math.prod(spec.shape) for spec in config.model_schema.values())
     live = live or LiveState([Feed() for _ in range(config.manifest.shard_count)])
     return LedgerState(config.manifest, element_count, live, database)
+
+
+async def _verify_database(database: LedgerDatabase, live: LiveState) -> None:
+    await database.check_structure()
+    await database.verify_unhashed_rows()
+    await database.compute_digest(live)
 
 
 class LedgerService:
@@ -179,10 +185,18 @@ class LedgerService:
 
     async def export_snapshot(self, directory: Path) -> int:
         applied_index = await self.save_checkpoint()
-        await self._verify_database()  # Damage that no read has found yet would spread to the receiver.
+        await _verify_database(self._database, self._state.live)  # Otherwise only the receiver finds damage.
         await self._database.copy_to(directory)
         self._is_scrub_due.set()  # If the receiver finds a damaged segment, this replica must find it too.
         return applied_index
+
+    async def verify_snapshot(self, directory: Path) -> None:
+        database = LedgerDatabase(directory, self._context.runtime.disk, self._settings)
+        with contextlib.closing(database):
+            live = await database.load_live_state()  # Also reads every segment of a snapshot.
+            if live is None:
+                raise CorruptionError(f"the snapshot in {directory} has no live state")
+            await _verify_database(database, live)
 
     async def run_maintenance(self) -> None:
         await self._database.seal_rows()  # The file of an earlier release is too large to scrub.
@@ -196,15 +210,11 @@ class LedgerService:
     async def _scrub_files(self) -> None:
         while True:
             self._is_scrub_due.clear()
-            await self._verify_database()
+            await _verify_database(self._database, self._state.live)
             await self._database.segments.verify_files(_SCRUB_BYTES_PER_SECOND)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(self._settings.scrub_interval_seconds):
                     await self._is_scrub_due.wait()
-
-    async def _verify_database(self) -> None:
-        await self._database.check_structure()
-        await self._database.compute_digest(self._state.live)
 
     def prepare_leader(self) -> contextlib.AbstractAsyncContextManager[None]:
         return contextlib.nullcontext()
@@ -291,5 +301,6 @@ class LedgerService:
 
     async def compute_state_digest(self) -> tuple[int, bytes]:
         result = self.applied_index, await self._database.compute_digest(self._state.live)
+        await self._database.verify_unhashed_rows()
         await self._database.segments.verify_files()  # The digest of their rows is a stored one.
         return result

@@ -59,6 +59,12 @@ class StateMachine(Protocol):
         subdirectories, and do not change afterwards.
         """
 
+    async def verify_snapshot(self, directory: Path) -> None:
+        """Raise CorruptionError if the received snapshot in `directory` is damaged.
+
+        That error only ends the transfer. Files that `export_snapshot` verifies need no second check.
+        """
+
     async def run_maintenance(self) -> None:
         """Do background work, such as merges and scrubbing, until cancelled."""
 

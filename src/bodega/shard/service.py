@@ -182,6 +182,9 @@ class ShardService:
     async def export_snapshot(self, directory: Path) -> int:
         return await self._storage.export_snapshot(directory)
 
+    async def verify_snapshot(self, directory: Path) -> None:
+        """The sender has verified every file in `export_snapshot`, and each chunk has a checksum."""
+
     async def run_maintenance(self) -> None:
         with unwrap_exception_group():
             async with asyncio.TaskGroup() as tasks:

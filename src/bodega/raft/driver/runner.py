@@ -264,7 +264,8 @@ class StateMachineRunner:
         logger.info("group %s: receiving a snapshot from %s", group, receiver.peer)
         try:
             self._received_base = await receiver.run()
-            if is_installable := self._core.is_snapshot_needed(self._received_base):
+            is_intact = await self._verify_snapshot(receiver.peer)
+            if is_installable := is_intact and self._core.is_snapshot_needed(self._received_base):
                 self._end_run(_SnapshotReadyError())
         except TimeoutError as error:
             logger.warning("group %s: abandoning the snapshot from %s: %s", group, receiver.peer, error)
@@ -272,6 +273,19 @@ class StateMachineRunner:
             if not is_installable:
                 await run_blocking(delete_directory, self._context.directory.incoming_path)
             self._receiver = self._core.snapshot_source = None
+
+    async def _verify_snapshot(self, peer: str) -> bool:
+        """Return whether incoming/ is intact. Damage there is no evidence against this replica's own data."""
+        context = self._context
+        try:
+            await self.state_machine.verify_snapshot(context.directory.incoming_path)
+        except Exception as error:
+            if not is_damage_error(error):
+                raise
+            logger.error("group %s: rejecting the damaged snapshot from %s: %s", context.group, peer, error)
+            await asyncio.sleep(context.settings.retry_seconds)
+            return False
+        return True
 
 
 class _SnapshotReadyError(Exception):
