@@ -73,8 +73,12 @@ def main(credentials_path, records_path, directory, options_text, parallelism):
             with pytest.raises(bodega.InputError, match=r"frozen tensors differ.*lm_head"):
                 train_sequences(client, shard_model(other_base), args)
             shard_model(model)
-        _, sequences = train_sequences(client, model, args)
-    assert isinstance(model, FSDPModule) == (parallelism != "ddp")
+        options = {}
+        if parallelism == "unequal_inputs":
+            args.seed += args.process_index
+            options["formatting_func"] = lambda row: row["text"] + "#" * 20 * args.process_index
+        _, sequences = train_sequences(client, model, args, **options)
+    assert isinstance(model, FSDPModule) == (parallelism in ("fully_shard", "accelerate"))
     Path(directory, f"rank-{args.process_index}.json").write_text(json.dumps(sequences))
     torch.distributed.destroy_process_group()
 

@@ -155,6 +155,7 @@ def test_weights_equal_those_of_trl(cluster, tmp_path):
         ),
         ("fully_shard", 3, {}),  # The adapter has rank 2, so some shards are empty.
         ("accelerate", 2, {"fsdp": True}),
+        ("unequal_inputs", 2, {}),  # The seed and the result of formatting_func depend on the rank.
     ],
 )
 def test_several_ranks_train_each_packed_sequence_once(cluster, tmp_path, parallelism, rank_count, options):

@@ -100,6 +100,8 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
             else:
                 items = _cut_example(example, args) if packing else [example]
             item_lists[index] += filter(_has_label, items)
+        # `formatting_func` and the tokenizer may be random, and all ranks need equal items.
+        item_lists = self._task_dataset.ranks.call_on_first(lambda: item_lists)
         self._task_dataset.replace_items(item_lists, args.max_length if packing else None)
         self._given_dataset = dataset
         return dataset

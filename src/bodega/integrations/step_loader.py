@@ -109,7 +109,10 @@ class StepLoader:
         drop_last: bool = False,
         max_steps: int | None = None,
     ) -> Plan:
-        """Plan the items of `order`, by default all. Steps beyond `max_steps` only finish split records."""
+        """Plan the items of `order`, by default all. Steps beyond `max_steps` only finish split records.
+
+        Every rank gets the plan of rank 0, because the ranks' orders and batch sizes may differ.
+        """
         dataset = self._dataset
         (indexes,) = self._validate_batches([range(len(dataset)) if order is None else order])
         if shuffle:
@@ -120,6 +123,7 @@ class StepLoader:
         plan = plan_steps(
             dataset.record_ids, indexes, self._layout, lengths=dataset.item_lengths, drop_last=drop_last
         )
+        plan = self._ranks.call_on_first(lambda: plan) if self._ranks.count > 1 else plan
         return plan if max_steps is None else self.truncate_plan(plan, max_steps)
 
     def truncate_plan(self, plan: Plan, max_steps: int) -> Plan:
@@ -198,7 +202,7 @@ class StepLoader:
         own_indexes = [index for batch in batches for index in batch.indexes]
         own_counts = [batch.token_count for batch in batches]
         results = self._ranks.gather_values(([], []) if applied is False else (own_indexes, own_counts))
-        indexes = [index for rank_indexes, _ in results for index in rank_indexes]
+        indexes = list(itertools.chain.from_iterable(rank_indexes for rank_indexes, _ in results))
         token_count = sum_token_counts([count for _, counts in results for count in counts])
         if isinstance(applied, torch.Tensor):
             self._dataset.set_states(indexes, State.INCOMPLETE)
@@ -265,7 +269,7 @@ class StepLoader:
         rank_batches = [result for result in results if result is not None]
         if len(rank_batches) < len(results):
             return None
-        all_batches = [batch for result in rank_batches for batch in result]
+        all_batches = list(itertools.chain.from_iterable(rank_batches))
         declined_indexes = [index for batch in all_batches for index in batch.declined_indexes]
         self._dataset.set_states(declined_indexes, State.DECLINED)
         step = _set_step_fractions([batch for batch in own_batches if batch.indexes], all_batches)
