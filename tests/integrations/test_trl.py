@@ -72,8 +72,6 @@ def list_reference_sequences(args, rows, **options):
         ("text", {"shuffle_dataset": True}, 9),
         ("text", {"packing": True, "packing_strategy": "bfd_split", "max_length": 12, "max_steps": 1}, 9),
         ("pair", {"completion_only_loss": False, "pad_to_multiple_of": 16}, 9),
-        ("pair", {"max_length": 42}, 7),
-        ("pair", {"max_length": 42, "packing": True}, 7),
         ("pair", {"padding_free": True, "max_length": None}, 9),
         ("tokens", {"completion_only_loss": True}, 9),
         ("tokens", {"dataset_kwargs": {"skip_prepare_dataset": True}}, 9),
@@ -91,6 +89,23 @@ def test_sequences_and_labels_equal_those_of_trl(cluster, tmp_path, kind, option
         results, sequences = train_sequences(client, create_lora_model(), args)
     assert sorted(pair for pair in sequences if max(pair[1]) >= 0) == list_reference_sequences(args, rows)
     assert sum(result.record_count for result in results if result.accepted) == done_count
+
+
+@pytest.mark.parametrize(
+    "options", [{}, {"packing": True}, {"max_length": 42}, {"max_length": 42, "packing": True}], ids=str
+)
+def test_each_label_of_an_example_above_max_length_is_trained_once(cluster, tmp_path, options):
+    def list_predicted_labels(sequences):
+        return sorted(label for _, labels in sequences for label in labels[1:] if label >= 0)
+
+    rows, args = create_rows("pair", tmp_path), create_config(tmp_path, **options)
+    rows[0]["completion"] += " and so on" * 110
+    with open_client(cluster, rows, tmp_path) as client:
+        results, sequences = train_sequences(client, create_lora_model(), args)
+    whole_sequences = list_reference_sequences(create_config(tmp_path, max_length=None), rows)
+    assert list_predicted_labels(sequences) == list_predicted_labels(whole_sequences)
+    assert max(len(ids) for ids, _ in sequences) == args.max_length
+    assert sum(result.record_count for result in results if result.accepted) == RECORD_COUNT
 
 
 def test_text_field_is_trained_unless_the_row_has_other_content(cluster, tmp_path):

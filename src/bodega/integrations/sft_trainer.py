@@ -86,8 +86,8 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
         if args.shuffle_dataset and args.train_sampling_strategy == "sequential":
             args.train_sampling_strategy = "random"
         example_args = copy.copy(args)
-        if packing or self._has_recipe:
-            example_args.max_length = None
+        example_args.max_length = None  # TRL would truncate, and a done record is never trained again.
+        uses_trl_split = packing and args.packing_strategy == "bfd_split" and not self._has_recipe
         item_lists: list[list[Any]] = [[] for _ in range(len(dataset))]
         dataset = dataset.add_column(_INDEX_COLUMN, list(range(len(dataset))))
         dataset = super()._prepare_dataset(
@@ -95,7 +95,7 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
         )
         for example in dataset:
             index = example.pop(_INDEX_COLUMN)
-            if self._has_recipe and args.max_length and len(example["input_ids"]) > args.max_length:
+            if not uses_trl_split and args.max_length and len(example["input_ids"]) > args.max_length:
                 items = split_into_windows(example["input_ids"], example["labels"], args.max_length)
             else:
                 items = _cut_example(example, args) if packing else [example]
@@ -137,11 +137,11 @@ def _has_label(item: Mapping[str, Any]) -> bool:
 
 
 def _cut_example(example: Mapping[str, Any], args: Any) -> list[dict[str, Any]]:
-    """As in TRL, the strategy 'bfd' keeps the first `max_length` tokens, and 'bfd_split' keeps all."""
+    """Return pieces of `max_length` tokens without an overlap, as TRL's strategy 'bfd_split' does."""
     starts = range(0, len(example["input_ids"]), args.max_length)
     return [
         {name: example[name][start : start + args.max_length] for name in ("input_ids", "labels")}
-        for start in (starts if args.packing_strategy == "bfd_split" else starts[:1])
+        for start in starts
     ]
 
 
