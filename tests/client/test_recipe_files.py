@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from bodega import InputError
-from bodega.client.recipe import create_source_options, find_pinned_recipe
+from bodega.client.recipe import check_training_fields, create_source_options, find_pinned_recipe
 from bodega.client.sources.source import iter_texts
 from bodega.protocol.model_metadata import RECIPE_KEY, encode_compressed
 from tests.cluster.commands import run_command
@@ -55,3 +55,13 @@ def test_a_text_file_is_read_whatever_the_recipe_selects(tmp_path):
         read_texts(["prompt", "completion"])
     with pytest.raises(InputError, match="omit --text-field"):
         read_texts("content", ("body",))
+
+
+def test_training_fields_may_be_renamed_but_not_swapped_or_dropped():
+    pinned = {"recipe": RECIPE | {"text_field": ["ask", "reply"]}, "model_config": "", "tokenizer_hashes": {}}
+    manifest = SimpleNamespace(model_metadata={RECIPE_KEY: encode_compressed(pinned)})
+    for text_field in (None, ["ask", "reply"], ["question", "answer"], ["ask", "answer"], "text"):
+        check_training_fields(text_field, manifest)
+    for text_field in (["reply", "ask"], ["Reply", "question"], "reply", ["ask", "reply", "id"]):
+        with pytest.raises(InputError, match=r"another (order|number)"):
+            check_training_fields(text_field, manifest)

@@ -181,7 +181,9 @@ def test_tokens_and_labels_equal_those_of_trl(row, is_assistant_only):
         (1, ["prompt", "clean"]),
     ],
 )
-def test_documented_programs_train_the_selected_fields_whole(program_index, text_field):
+def test_documented_programs_train_the_selected_fields_whole(program_index, text_field, monkeypatch):
+    if len(text_field or ()) == 2:  # The cluster's recipe has one field, so a client would refuse the pair.
+        monkeypatch.setattr("bodega.client.async_client.check_training_fields", lambda *_: None)
     text = f"{program_index} {text_field}" + " word" * 250
     messages = [QUESTION, {"role": "assistant", "content": text}]
     write_rows([row := {"messages": messages, "clean": text, "text": "Unselected", "prompt": "Where?"}])
@@ -264,6 +266,37 @@ def test_divergence_under_a_schedule_names_the_schedule(cluster, monkeypatch):
 def test_most_sequences_and_their_mean_must_rise(rises, label_count, is_refused):
     sample, losses = [{"labels": [-100] * 9 + [1] * label_count}] * len(rises), np.full(len(rises), 5.0)
     assert has_loss_risen(sample, losses, losses + rises) is is_refused
+
+
+def test_training_refuses_another_form_than_the_recipe_has():
+    write_rows([{"prompt": [QUESTION], "completion": [ANSWER]}])
+    result = train_rows("--text-field", "prompt", "--text-field", "completion", expected_exit_code=2)
+    assert "another number of fields" in result["error"]
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        ["exclude", "chats.jsonl"],
+        ["overlap", "chats.jsonl"],
+        ["attest", "chats.jsonl", "--output", "statement.json"],
+        ["lookup", '{"title": "Atlas"}'],
+    ],
+)
+def test_a_query_with_other_fields_needs_a_confirmation(cluster, arguments):
+    run_command("member", "add", cluster.path, arguments[0], "--output", "query.toml", "--may-exclude")
+    write_rows([{"messages": [QUESTION, ANSWER], "title": "Atlas"}])
+    arguments = [*arguments, "--credentials", "query.toml", "--text-field", "title"]
+    assert "--allow-other-fields" in run_command(*arguments, expected_exit_code=2).stderr
+    run_command(*arguments, "--allow-other-fields")
+
+
+def test_the_python_queries_refuse_other_fields():
+    write_rows([{"title": "Atlas"}])
+    with pytest.raises(bodega.InputError, match="allow_other_fields"):
+        bodega.exclude_records("member.toml", ["chats.jsonl"], text_field="title")
+    with pytest.raises(bodega.InputError, match="allow_other_fields"):
+        bodega.attest_records("member.toml", ["chats.jsonl"], "statement.json", text_field="title")
 
 
 def test_a_malformed_record_is_refused_or_declined():

@@ -7,7 +7,7 @@ from typing import Any
 
 import click
 
-from bodega.cli.member_options import add_source_options, credentials_option
+from bodega.cli.member_options import add_source_options, credentials_option, other_fields_option
 from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import PATH, json_option, print_json
 from bodega.cli.tagging import open_tagged_corpus
@@ -30,6 +30,7 @@ _SUMMARY_FORMAT = (
 @click.command(name="attest")
 @credentials_option
 @add_source_options
+@other_fields_option
 @click.option("--output", required=True, type=PATH, metavar="FILE", help="The statement. It has only tags.")
 @click.option("--mapping", type=PATH, metavar="FILE", help="Also write each record's line, tag and state.")
 @click.option("--version", type=click.IntRange(min=0), help="The model version.  [default: the newest]")

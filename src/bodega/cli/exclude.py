@@ -8,7 +8,7 @@ from typing import Any
 import click
 import numpy as np
 
-from bodega.cli.member_options import add_source_options, credentials_option
+from bodega.cli.member_options import add_source_options, credentials_option, other_fields_option
 from bodega.cli.options import json_option, print_progress
 from bodega.cli.record_listing import iter_listed_records, print_json_report, print_text_report
 from bodega.cli.tagging import open_tagged_corpus
@@ -25,6 +25,7 @@ _SUMMARY_FORMAT = (
 @click.command(name="exclude")
 @credentials_option
 @functools.partial(add_source_options, requires_data=False)
+@other_fields_option
 @click.option(
     "--list",
     "listed_states",

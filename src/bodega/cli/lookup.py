@@ -9,12 +9,13 @@ from pathlib import Path
 
 import click
 
-from bodega.cli.member_options import credentials_option
+from bodega.cli.member_options import credentials_option, other_fields_option
 from bodega.cli.options import PATH, json_option
 from bodega.client.attestation_file import Attestation, verify_attestation
 from bodega.client.connection.outage_monitor import log_outages
 from bodega.client.opening import load_credentials, open_tagger
 from bodega.client.queries import look_up_tags
+from bodega.client.recipe import check_query_fields
 from bodega.client.sources.identity import InvalidRecordError, encode_row
 from bodega.client.sources.payloads import decode_json
 from bodega.protocol.config import Credentials
@@ -51,6 +52,7 @@ _PREVIEW_LENGTH = 60
     help="Each TEXT is a whole row as a JSON object, and this field identifies it, as in `bodega train`. "
     "Repeat it for several fields.",
 )
+@other_fields_option
 @click.option(
     "--attestation",
     "attestation_path",
@@ -64,6 +66,7 @@ def look_up_records(
     texts: tuple[str, ...],
     is_structured: bool,
     field_paths: tuple[str, ...],
+    allow_other_fields: bool,
     attestation_path: Path | None,
     as_json: bool,
 ) -> None:
@@ -75,6 +78,7 @@ def look_up_records(
     if texts.count("-") > 1:
         raise click.UsageError("`-` may be given only once")
     member = load_credentials(credentials)
+    check_query_fields(field_paths or None, member.manifest, allow_other_fields)
     try:
         records = [sys.stdin.buffer.read().decode() if text == "-" else text for text in texts]
         normalization = member.manifest.tags.normalization

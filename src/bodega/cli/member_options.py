@@ -25,6 +25,12 @@ state_directory_option = click.option(
     help="Where tags are cached.  [default: under $XDG_CACHE_HOME or ~/.cache]",
 )
 
+other_fields_option = click.option(
+    "--allow-other-fields",
+    is_flag=True,
+    help="Confirm a --text-field that differs from that of the run's recipe.",
+)
+
 
 def add_format_options(command: CommandT) -> CommandT:
     """Add the fields of SourceOptions."""

@@ -7,7 +7,7 @@ from typing import Any
 import click
 import numpy as np
 
-from bodega.cli.member_options import add_source_options, credentials_option
+from bodega.cli.member_options import add_source_options, credentials_option, other_fields_option
 from bodega.cli.options import json_option
 from bodega.cli.record_listing import iter_listed_records, print_json_report, print_text_report
 from bodega.cli.tagging import open_tagged_corpus
@@ -27,6 +27,7 @@ _SORTED_RECORD_COUNT = 2**20  # These are registered together, which hides their
 @click.command(name="overlap")
 @credentials_option
 @add_source_options
+@other_fields_option
 @click.option(
     "--list",
     "listed_states",

@@ -23,7 +23,10 @@ def tag_records(credentials: Path, as_json: bool, **source_options: Any) -> None
     """
 
     async def fill_cache() -> dict[str, Any]:
-        async with open_tagged_corpus(credentials, **source_options) as (member, windows):
+        async with open_tagged_corpus(credentials, allow_other_fields=True, **source_options) as (
+            member,
+            windows,
+        ):
             return {
                 "record_count": sum([len(tags) async for tags in windows]),
                 "distinct_record_count": await asyncio.to_thread(member.corpus.count_distinct_records),

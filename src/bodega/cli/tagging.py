@@ -9,7 +9,7 @@ from typing import Any
 
 from bodega.client.connection.outage_monitor import log_outages
 from bodega.client.opening import MemberCorpus, get_credentials_path, load_credentials, open_member_corpus
-from bodega.client.recipe import create_source_options
+from bodega.client.recipe import check_query_fields, create_source_options
 from bodega.client.tag_cache.cached_corpus import CachedCorpus
 from bodega.protocol.config import Credentials
 from bodega.protocol.tags import TagArray
@@ -26,11 +26,13 @@ async def open_tagged_corpus(
     state_directory: Path | None,
     tagging_worker_count: int | None,
     text_field: Sequence[str] | None,
+    allow_other_fields: bool,
     **format_options: Any,
 ) -> AsyncIterator[tuple[MemberCorpus, AsyncIterator[TagArray]]]:
     """Take the values of `add_source_options`, and yield the corpus and the windows of its tags."""
     logging.basicConfig(level=logging.INFO, format="%(message)s")
     path, credentials = get_credentials_path(credentials), load_credentials(credentials)
+    check_query_fields(text_field, credentials.manifest, allow_other_fields)
     options = create_source_options(text_field, credentials.manifest, **format_options)
     async with (
         open_member_corpus(

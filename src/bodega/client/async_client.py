@@ -18,7 +18,7 @@ from bodega.client.models.model_export import ExportedModel, export_model
 from bodega.client.opening import PathArgument, get_credentials_path, load_credentials, open_member_corpus
 from bodega.client.pipeline.engine import Engine
 from bodega.client.pipeline.record_queue import decode_entries
-from bodega.client.recipe import create_source_options
+from bodega.client.recipe import check_training_fields, create_source_options
 from bodega.client.settings import ClientSettings
 from bodega.client.sources.source import Source
 from bodega.client.state_directory import compute_slot_id, get_default_state_directory
@@ -92,6 +92,7 @@ class AsyncClient:
         credentials_path = get_credentials_path(credentials)
         self._state_root = None if state_directory is None else Path(state_directory).absolute()
         self._cached_corpus: CachedCorpus | None = None
+        check_training_fields(text_field, self.credentials.manifest)
         options = create_source_options(
             text_field, self.credentials.manifest, encoding=encoding, format=format, skip_invalid=skip_invalid
         )

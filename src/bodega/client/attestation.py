@@ -14,7 +14,7 @@ from bodega.client.attestation_file import Attestation, AttestationFile, TagBatc
 from bodega.client.connection.outage_monitor import log_outages
 from bodega.client.opening import MemberCorpus, PathArgument, load_credentials, open_member_corpus
 from bodega.client.queries import ask_shards, run_query
-from bodega.client.recipe import create_source_options
+from bodega.client.recipe import check_query_fields, create_source_options
 from bodega.client.sources.source import Source
 from bodega.protocol.attestations import (
     AttestTags,
@@ -56,12 +56,14 @@ async def attest_records_async(
     permit: str = "",
     state_directory: PathArgument | None = None,
     text_field: str | Sequence[str] | None = None,
+    allow_other_fields: bool = False,
     encoding: str = "utf-8",
     format: str | None = None,
     tagging_worker_count: int | None = None,
 ) -> Attestation:
     """Write the statement to `output`, as `bodega attest` does. The source's options are `AsyncClient`'s."""
     credentials = load_credentials(credentials)
+    check_query_fields(text_field, credentials.manifest, allow_other_fields)
     options = create_source_options(text_field, credentials.manifest, encoding=encoding, format=format)
     async with (
         open_member_corpus(credentials, source, options, state_directory, tagging_worker_count) as member,

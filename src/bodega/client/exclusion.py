@@ -14,7 +14,7 @@ from bodega.client.connection.outage_monitor import log_outages
 from bodega.client.connection.saved_topology import add_saved_addresses
 from bodega.client.opening import PathArgument, load_credentials, open_member_corpus, open_tagger
 from bodega.client.queries import ask_shards, run_query
-from bodega.client.recipe import create_source_options
+from bodega.client.recipe import check_query_fields, create_source_options
 from bodega.client.sources.source import Source
 from bodega.client.state_directory import get_default_state_directory
 from bodega.protocol.config import Credentials
@@ -60,6 +60,7 @@ async def exclude_records_async(
     *,
     state_directory: PathArgument | None = None,
     text_field: str | Sequence[str] | None = None,
+    allow_other_fields: bool = False,
     encoding: str = "utf-8",
     format: str | None = None,
     tagging_worker_count: int | None = None,
@@ -71,6 +72,7 @@ async def exclude_records_async(
     """
     credentials = load_credentials(credentials)
     manifest = credentials.manifest
+    check_query_fields(text_field, manifest, allow_other_fields)
     options = create_source_options(text_field, manifest, encoding=encoding, format=format)
     async with (
         open_member_corpus(credentials, source, options, state_directory, tagging_worker_count) as member,

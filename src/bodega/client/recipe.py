@@ -101,6 +101,51 @@ class _RecipeSourceOptions(SourceOptions, frozen=True):
     is_field_from_recipe = True
 
 
+def check_training_fields(text_field: str | Sequence[str] | None, manifest: RunManifest) -> None:
+    """Refuse fields whose records would match no other member's. Other names for the same form pass."""
+    if text_field is None or (pinned := find_pinned_recipe(manifest.model_metadata)) is None:
+        return
+    paths, expected_paths = SourceOptions(text_field).field_paths, pinned.recipe.field_paths
+    if paths == (DEFAULT_TEXT_FIELD,):  # Plain text files have only this field.
+        return
+    if len(paths) != len(expected_paths):
+        problem, advice = "another number of fields than", "convert the records to the recipe's form"
+    elif len(paths) == 2 and set(enumerate(_fold_paths(paths))) & set(
+        enumerate(_fold_paths(expected_paths)[::-1])
+    ):
+        problem, advice = "another order than", "name the prompt first and the completion second"
+    else:
+        return
+    raise InputError(
+        f"text_field={list(paths)} has {problem} the recipe's {list(expected_paths)}, so records that are "
+        f"done or excluded would be trained; {advice}"
+    )
+
+
+def check_query_fields(
+    text_field: str | Sequence[str] | None, manifest: RunManifest, allow_other_fields: bool
+) -> None:
+    """An exclusion or a query with other fields than the trained ones succeeds, but matches no record."""
+    if (
+        text_field is None
+        or allow_other_fields
+        or not (pinned := find_pinned_recipe(manifest.model_metadata))
+    ):
+        return
+    paths, expected_paths = SourceOptions(text_field).field_paths, pinned.recipe.field_paths
+    if _fold_paths(paths) != _fold_paths(expected_paths):
+        raise InputError(
+            f"text_field={list(paths)} differs from the recipe's {list(expected_paths)}, so it may match no "
+            "trained record; use the recipe's fields, or pass --allow-other-fields (allow_other_fields=True) "
+            "if these hold the values that members train"
+        )
+
+
+def _fold_paths(paths: Sequence[str]) -> list[str]:
+    """A field is found whatever its case and padding."""
+    return [path.strip().casefold() for path in paths]
+
+
 def create_source_options(
     text_field: str | Sequence[str] | None, manifest: RunManifest, **options: Any
 ) -> SourceOptions:
