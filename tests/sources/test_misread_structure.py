@@ -5,6 +5,8 @@ import io
 import json
 from contextlib import closing
 
+import pyarrow
+import pyarrow.parquet
 import pytest
 
 from bodega.protocol.errors import InputError
@@ -106,3 +108,22 @@ def test_zero_filled_sector_in_a_table_is_refused(tmp_path):
 def test_leading_mark_of_a_text_is_kept_in_every_column(tmp_path):
     texts = ["a", "\ufeffb"]
     assert read_texts(tmp_path / "a.csv", encode_table([("text",), *zip(texts, strict=True)])) == texts
+
+
+@pytest.mark.parametrize("encoding", ["cp1252", "latin-1"])
+def test_utf8_file_is_refused_under_a_legacy_encoding(tmp_path, encoding):
+    texts = [*(f"record {index}" for index in range(1000)), "Crème brûlée"]
+    content = "\n".join(texts)
+    with pytest.raises(InputError, match="valid UTF-8"):
+        read_texts(tmp_path / "a.txt", content.encode(), encoding=encoding)
+    assert read_texts(tmp_path / "a.txt", content.encode()) == texts
+    assert read_texts(tmp_path / "a.txt", content.encode(encoding), encoding=encoding) == texts
+    assert read_texts(tmp_path / "a.txt", b"ascii\n", encoding=encoding) == ["ascii"]
+
+
+def test_variant_column_is_refused_only_if_it_is_selected(tmp_path):
+    table = pyarrow.table({"text": ["a"], "payload": [{"metadata": b"\x01\x00\x00", "value": b"\x05a"}]})
+    pyarrow.parquet.write_table(table, output := io.BytesIO())
+    with pytest.raises(InputError, match="VARIANT"):
+        read_texts(tmp_path / "a.parquet", output.getvalue(), text_field="payload")
+    assert read_texts(tmp_path / "a.parquet", output.getvalue()) == ["a"]

@@ -154,6 +154,10 @@ class _ColumnarReader:
         for path in self._paths:
             name, rest = find_field(schema.names, path)
             self._selected_indexes.add(index := schema.names.index(name))
+            if rest is None and _has_variant_type(schema.types[index]):
+                raise InvalidRecordError(
+                    f"column {name!r} has the type VARIANT, whose encoding cannot be read; cast it to JSON"
+                )
             self._names[index] = path if rest is None else name
         self._names = rename_repeated_columns(self._names)
         self._json_types = {
@@ -267,6 +271,17 @@ def _get_binary_type(data_type: Any) -> Any:
 
 def _is_temporal(data_type: Any) -> bool:
     return bool(pyarrow.types.is_temporal(data_type) and not pyarrow.types.is_interval(data_type))
+
+
+def _has_variant_type(data_type: Any) -> bool:
+    """pyarrow presents a VARIANT as the struct that stores it."""
+    data_type = getattr(data_type, "storage_type", data_type)
+    types = {field.name: field.type for field in map(data_type.field, range(data_type.num_fields))}
+    other_names = types.keys() - {"metadata"}
+    is_binary = types.get("metadata") in (pyarrow.binary(), pyarrow.large_binary(), pyarrow.binary_view())
+    return (is_binary and set() < other_names <= {"value", "typed_value"}) or any(
+        map(_has_variant_type, types.values())
+    )
 
 
 def _has_temporal_type(data_type: Any) -> bool:

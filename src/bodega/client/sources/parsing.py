@@ -19,7 +19,12 @@ from bodega.client.sources.options import COLUMNAR_FORMATS, JSON_FORMATS, Source
 from bodega.client.sources.payloads import PayloadBlock
 from bodega.client.sources.plain_text import read_text_file, read_text_lines
 from bodega.client.sources.streams import InvalidFileError
-from bodega.client.sources.validation import PREFIX_BYTES, check_content_prefix, check_stored_prefix
+from bodega.client.sources.validation import (
+    PREFIX_BYTES,
+    check_content_prefix,
+    check_declared_encoding,
+    check_stored_prefix,
+)
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import IDENTITY_VERSION
 
@@ -123,6 +128,8 @@ def _parse_file(
     if source_file.compression:
         content.verify_checksums()
         check_content_prefix(content.open_stream(is_lookahead=True).read(PREFIX_BYTES), source_file, options)
+    if not options.is_utf8:
+        check_declared_encoding(content.open_stream(is_lookahead=True), options)
     if source_file.format in JSON_FORMATS:
         return read_json(content, options)
     if source_file.format is SourceFormat.TEXT_LINES:

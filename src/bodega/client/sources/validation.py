@@ -4,6 +4,7 @@ import codecs
 import csv
 import re
 from collections.abc import Sequence
+from typing import BinaryIO
 
 from bodega.client.sources.discovery import EXTRACTION_REMEDY, SourceFile, get_extension_format
 from bodega.client.sources.options import (
@@ -14,6 +15,7 @@ from bodega.client.sources.options import (
     SourceFormat,
     SourceOptions,
 )
+from bodega.client.sources.payloads import BLOCK_BYTES
 from bodega.client.sources.streams import NUL_REASON, InvalidFileError
 from bodega.protocol.errors import InputError
 
@@ -108,6 +110,22 @@ def check_content_prefix(prefix: bytes, source_file: SourceFile, options: Source
                 f"the file has the extension of plain text, but starts like {likely_format}; pass "
                 f"--format {likely_format} to read its text field, or --format text to read whole lines",
             )
+
+
+def check_declared_encoding(stream: BinaryIO, options: SourceOptions) -> None:
+    """`encoding` applies to every file, and most legacy encodings decode UTF-8 without an error."""
+    decoder, is_ascii = codecs.getincrementaldecoder("utf-8")(), True
+    try:
+        while data := stream.read(BLOCK_BYTES):
+            is_ascii &= decoder.decode(data).isascii()
+    except UnicodeDecodeError:
+        return
+    if not is_ascii:
+        raise InvalidFileError(
+            1,
+            f"the file is valid UTF-8, but encoding={options.encoding!r} applies to every file; pass it in a "
+            "command without --encoding, or convert the files of that encoding to UTF-8",
+        )
 
 
 def _find_table_format(text: str, complete_lines: list[str], options: SourceOptions) -> SourceFormat | None:
