@@ -11,11 +11,33 @@ from bodega.protocol.errors import InputError
 
 _LOCK_ATTEMPT_COUNT = 50  # `read_running_pid` holds the lock for a moment too.
 _RETRY_SECONDS = 0.01
+_NAMESPACE_SUFFIX = ".namespace"  # A pid has a meaning only in its pid namespace, and until a reboot.
 
 
 def lock_pid_file(path: Path) -> None:
     """Write this process's pid to `path` and hold the lock until the process exits."""
-    os.pwrite(_acquire_lock(path), f"{os.getpid():<10}\n".encode(), 0)
+    descriptor = _acquire_lock(path)
+    path.with_suffix(_NAMESPACE_SUFFIX).write_text(f"{os.getpid()} {_identify_pid_namespace()}")
+    os.pwrite(descriptor, f"{os.getpid():<10}\n".encode(), 0)
+
+
+def _identify_pid_namespace() -> str:
+    boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    return f"{boot_id}/{os.stat('/proc/self/ns/pid').st_ino}"
+
+
+def read_local_pid(path: Path) -> int | None:
+    """Like `read_running_pid`, but raise InputError for a pid that names another process here."""
+    if (pid := read_running_pid(path)) is None:
+        return None
+    with contextlib.suppress(FileNotFoundError):  # Release 0.5.0 and earlier do not write the file.
+        recorded_pid, _, namespace = path.with_suffix(_NAMESPACE_SUFFIX).read_text().partition(" ")
+        if recorded_pid == str(pid) and namespace != _identify_pid_namespace():
+            raise InputError(
+                f"{path.stem} of {path.parent.parent} runs in another container or on another host, so it "
+                "cannot be signalled from here; run the command there"
+            )
+    return pid
 
 
 @contextlib.contextmanager

@@ -17,7 +17,7 @@ import msgspec
 import psutil
 
 from bodega.node import layout
-from bodega.node.pid_file import lock_pid_file, read_running_pid
+from bodega.node.pid_file import lock_pid_file, read_local_pid, read_running_pid
 from bodega.node.process_config import read_process_config
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import BodegaError, InputError
@@ -70,6 +70,10 @@ class LocalProcess:
     def read_pid(self) -> int | None:
         return read_running_pid(layout.get_pid_path(self.node_directory, self.name))
 
+    def read_local_pid(self) -> int | None:
+        """Use this pid for a signal. Raises InputError if the process is in another pid namespace."""
+        return read_local_pid(layout.get_pid_path(self.node_directory, self.name))
+
     def spawn(
         self,
         environment: Mapping[str, str] | None = None,
@@ -98,7 +102,7 @@ class LocalProcess:
         return pid
 
     def send_signal(self, signal_number: int) -> None:
-        if (pid := self.read_pid()) is not None:
+        if (pid := self.read_local_pid()) is not None:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal_number)
 
@@ -134,19 +138,24 @@ def update_node_config(node_directory: Path, update_config: Callable[[NodeConfig
     for config_path in layout.list_config_paths(node_directory):
         write_config_file(config_path, update_config(read_config_file(config_path, NodeConfig)))
     for process in list_started_processes(node_directory):
-        process.send_signal(signal.SIGHUP)
+        try:
+            process.send_signal(signal.SIGHUP)
+        except InputError as error:
+            logger.warning("%s, or send it SIGHUP; until then it uses its earlier configuration", error)
 
 
 def stop_nodes(node_directories: Collection[Path]) -> None:
     """End the supervisors first, so that nothing is restarted."""
-    pids = {LocalProcess(directory, _SUPERVISOR_NAME).read_pid() for directory in node_directories}
+    pids = {LocalProcess(directory, _SUPERVISOR_NAME).read_local_pid() for directory in node_directories}
     terminate_pids(pids, _SUPERVISOR_STOP_TIMEOUT_SECONDS)
     terminate_node_processes(node_directories)
 
 
 def terminate_node_processes(node_directories: Iterable[Path]) -> None:
     terminate_pids(
-        process.read_pid() for directory in node_directories for process in list_started_processes(directory)
+        process.read_local_pid()
+        for directory in node_directories
+        for process in list_started_processes(directory)
     )
 
 
@@ -240,7 +249,9 @@ class Supervisor:
                 self._check_children()
                 await asyncio.sleep(POLL_SECONDS)
         finally:
-            terminate_pids(pid for child in self._children for pid in (child.pid, child.process.read_pid()))
+            terminate_pids(
+                pid for child in self._children for pid in (child.pid, child.process.read_local_pid())
+            )
 
     def _reload_processes(self) -> None:
         for child in self._children:

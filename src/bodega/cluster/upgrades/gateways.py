@@ -37,7 +37,7 @@ def configure_gateways(cluster: ClusterDirectory) -> list[Path]:
     """Write the files that the stored topology lacks. A file marks its node as upgraded, so it comes last."""
     nodes = _list_unconfigured_nodes(cluster)
     stores = [p for p in cluster.list_local_processes() if p.role == ProcessRole.STORE and p.node in nodes]
-    terminate_pids(cluster.get_local_process(store).read_pid() for store in stores)
+    terminate_pids(cluster.get_local_process(store).read_local_pid() for store in stores)
     with cluster.lock_files():
         config = cluster.read_config()
         for node in nodes:
