@@ -420,3 +420,13 @@ def test_the_next_run_lists_and_revokes_what_a_named_operator_added(start_new_cl
         assert "has been revoked" in read_refusal("operator", "refresh", rotated_path)
     finally:
         stop_cluster(next_run)
+
+
+def test_status_names_an_expired_file_instead_of_lost_machines(cluster, add_holder):
+    file = OperatorFile(add_holder("operator", cluster.path, "absent"))
+    peer = Peer(Role.OPERATOR, "absent")
+    tls = issue_identity(cluster.read_config().authority, peer, datetime.timedelta(seconds=-1))
+    file.write_config(replace(file.read_config(), operator_tls=tls))
+    result = run_command("status", file.path, expected_exit_code=2)
+    assert "certificate expired on" in result.stderr
+    assert "node replace" not in result.stdout + result.stderr

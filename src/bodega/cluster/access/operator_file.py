@@ -92,6 +92,12 @@ class OperatorFile(ClusterDirectory):
     @contextlib.asynccontextmanager
     async def connect_as_operator(self) -> AsyncIterator[Router]:
         """Also load the roster and renew the certificate. Raises AccessDeniedError for a revoked operator."""
+        try:
+            certificates.check_identity(self.read_config().operator_tls)
+        except AccessDeniedError as error:  # Otherwise every server would appear to be down.
+            raise AccessDeniedError(
+                f"{self.path}: {error}. (Replace the file with `bodega operator revoke` and `operator add`.)"
+            ) from error
         async with super().connect_as_operator() as router:
             if time.monotonic() - self._sync_time > _SYNC_INTERVAL_SECONDS:
                 try:
