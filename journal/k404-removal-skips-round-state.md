@@ -10,7 +10,7 @@ Consecutive versions share the round state, the anchor and its steps. A silent s
 so a run in training nearly always published meanwhile.
 
 **Fix.** The count keeps each blob that the newer version still lists. Removal, healing, `node add` and `audit` share it.
-`check-stop` and `status` use the stores' own metrics, and are unchanged.
+While no responding store has such a blob, `node remove` says so. `check-stop` and `status` use the stores' own metrics, and are unchanged.
 
 **Failed attempts.** None. **Cost.** No further request in the count.
 

@@ -2,8 +2,12 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest import mock
 
-from bodega.node.blob_copies import count_blob_copies
+import pytest
+
+from bodega.cluster.operations import nodes
+from bodega.node.blob_copies import BlobCopies, VersionCopies, count_blob_copies
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, Topology
 from tests.transport.loopback import describe_process
@@ -31,3 +35,22 @@ def test_round_state_is_counted_although_a_version_is_published_during_the_count
     monkeypatch.setattr("bodega.node.blob_copies.find_blobs", find_no_blobs)
     copies = asyncio.run(count_blob_copies(SimpleNamespace(call_leader=call_leader), topology))
     assert [(blob.key, blob.has_quorum) for blob in copies] == [(round_state.location.key, False)]
+
+
+@pytest.mark.parametrize(("copy_count", "is_on_retiring_store"), [(0, False), (1, False), (0, True)])
+def test_removal_names_a_round_state_that_no_responding_store_has(
+    monkeypatch, copy_count, is_on_retiring_store
+):
+    key = messages.RoundState(0, 3, messages.StoredSlice(b"s" * 33, 100, STORES)).location.key
+    for name, result in {
+        "count_version_copies": [VersionCopies(messages.ModelVersion(4, b"m" * 33, 4), 2, False)],
+        "count_blob_copies": [BlobCopies(key, copy_count, 3, False, is_on_retiring_store)],
+        "find_lost_updates": SimpleNamespace(updates=[]),
+    }.items():
+        monkeypatch.setattr(nodes, name, mock.AsyncMock(return_value=result))
+
+    async def list_blockers():
+        return [blocker async for blocker in nodes.iter_removal_blockers(mock.Mock())]
+
+    expected = [] if copy_count or is_on_retiring_store else [True]
+    assert ["round state" in blocker for blocker in asyncio.run(list_blockers())] == expected

@@ -25,6 +25,7 @@ from bodega.node.blob_copies import count_blob_copies, count_version_copies
 from bodega.node.status_poll import StatusPoll
 from bodega.node.supervisor import list_started_processes, terminate_node_processes
 from bodega.node.topology_restore import is_topology_lost
+from bodega.protocol.blobs import parse_blob_name
 from bodega.protocol.errors import (
     ConflictError,
     InputError,
@@ -114,6 +115,15 @@ async def iter_removal_blockers(router: Router) -> AsyncIterator[str]:
         yield (
             f"Waiting for model versions that no responding store has: {', '.join(numbers)}. "
             "Start their stores. If their disks are lost, give each version up with `bodega model forget`."
+        )
+    if all(copies.copy_count for copies in versions[-1:]) and any(
+        parse_blob_name(*copies.key).session_id is None
+        and not (copies.copy_count or copies.is_on_retiring_store)
+        for copies in await count_blob_copies(router, router.topology)
+    ):
+        yield (
+            "Waiting for the round state, or other data of the newest model version, that no responding "
+            "store has. Start its stores, and keep their data directories."
         )
     if updates := (await find_lost_updates(router)).updates:
         yield (
