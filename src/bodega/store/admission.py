@@ -37,6 +37,8 @@ class Admission:
         limits: SpaceLimits,
     ) -> None:
         self.slice_refusal_times: dict[BlobKey, tuple[float, float]] = {}  # The first and the last.
+        # Why replicas were refused since SpaceRecovery last looked: a member's quota, or None for disk space.
+        self.replica_refusals: set[int | None] = set()
         self._name = context.process_name
         self._router = context.router
         self._storage = storage
@@ -78,8 +80,10 @@ class Admission:
             last - first >= _SLICE_TIMEOUT_SECONDS for first, last in self.slice_refusal_times.values()
         )
 
-    def get_min_free_bytes(self, info: BlobInfo) -> int:
-        return self._limits.model_bytes if info.session_id is None else self._limits.update_bytes
+    def get_min_free_bytes(self, info: BlobInfo, is_replica: bool) -> int:
+        if info.session_id is None:
+            return self._limits.model_bytes
+        return self._limits.repair_bytes if is_replica else self._limits.update_bytes
 
     async def check_owner(self, peer: Peer, session_id: int) -> None:
         owners = self._collector.session_owners
@@ -91,22 +95,34 @@ class Admission:
         if owners[session_id] != peer.member_number:
             raise AccessDeniedError(f"session {session_id} does not belong to member {peer.name!r}")
 
-    def admit_blob(self, info: BlobInfo) -> None:
-        """Raise unless the store can start on this blob now, or sign again for one that it has."""
+    def admit_blob(self, info: BlobInfo, is_replica: bool) -> None:
+        """Raise unless the store can start on this blob now, or sign again for one that it has.
+
+        `is_replica` means that another store has the first copy. Only an update with a quorum is aggregated
+        and deleted, so a replica may use space and quota for one update that first copies may not use.
+        """
         if self._name not in self._router.topology.active_stores:
             raise RequestRefusedError(f"{self._name} takes no new blobs")
         self._check_ledger_contact()
         if info.key not in self._storage.index.blobs:
             try:
                 if info.session_id is not None:
-                    self._check_quotas(info)
-                self._storage.check_space(info, self.get_min_free_bytes(info))
+                    self._check_quotas(info, is_replica)
+                self._check_space(info, is_replica)
             except RequestRefusedError:
                 if info.session_id is None:
                     self._record_slice_refusal(info.key)
                 else:
                     self._collector.has_refused_update = True
                 raise
+
+    def _check_space(self, info: BlobInfo, is_replica: bool) -> None:
+        try:
+            self._storage.check_space(info, self.get_min_free_bytes(info, is_replica))
+        except RequestRefusedError:
+            if is_replica and info.session_id is not None:
+                self.replica_refusals.add(None)
+            raise
 
     def _record_slice_refusal(self, key: BlobKey) -> None:
         now = asyncio.get_running_loop().time()
@@ -124,12 +140,14 @@ class Admission:
                 f"{self._name} does not reach the ledger's leader", retry_after_seconds=_CONTACT_RETRY_SECONDS
             )
 
-    def _check_quotas(self, info: BlobInfo) -> None:
+    def _check_quotas(self, info: BlobInfo, is_replica: bool) -> None:
         member_quota_bytes = self._quota_bytes
         if info.byte_count > member_quota_bytes:
             raise QuotaExceededError(f"an update of {info.byte_count} bytes exceeds {member_quota_bytes=}")
         stored_byte_count = self._storage.index.member_byte_counts[info.member_number]
-        if stored_byte_count + info.byte_count > member_quota_bytes:
+        if stored_byte_count + (0 if is_replica else info.byte_count) > member_quota_bytes:
+            if is_replica:
+                self.replica_refusals.add(info.member_number)
             raise RequestRefusedError(
                 f"the member has {stored_byte_count} bytes on {self._name}, and {info.byte_count} more would "
                 f"exceed its quota of {member_quota_bytes}; aggregation of its updates or the end of its "

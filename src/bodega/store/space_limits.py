@@ -32,7 +32,7 @@ class SpaceLimits:
 
     @property
     def repair_bytes(self) -> int:
-        """For any other lost copy, and for the next chunk of a blob that was admitted."""
+        """For any other lost copy, for the replica of a new update, and for an admitted blob's chunks."""
         return self._min_free_bytes // 2 + self._copy_count * self._version_byte_count
 
     @property

@@ -88,7 +88,7 @@ class UploadReceiver:
         async def replicate_chunk(member_number: int, chunk: UploadChunk) -> UploadProgress | str:
             try:
                 info = self._describe_blob(member_number, chunk)
-                if (next_offset := await self._start_write(info, chunk)) < info.byte_count:
+                if (next_offset := await self._start_write(info, chunk, is_replica=True)) < info.byte_count:
                     return UploadProgress(next_offset)
                 return UploadProgress(next_offset, [self._sign_blob(info, incarnation)])
             except BodegaError as error:
@@ -104,7 +104,7 @@ class UploadReceiver:
         incarnation = self._collector.incarnation  # Read first: the copy may be lost before this returns.
         if info.session_id is not None:
             await self._admission.check_owner(peer, info.session_id)
-        write = self._start_write(info, chunk)
+        write = self._start_write(info, chunk, is_replica=False)
         if not self._storage.has_started(info):
             return UploadProgress(await write)
         with self._replicator.follow_blob(info, chunk) as replication:
@@ -123,7 +123,7 @@ class UploadReceiver:
             chunk.blob_name, chunk.digest, chunk.byte_count, session_id, member_number, update_number
         )
 
-    def _start_write(self, info: BlobInfo, chunk: UploadChunk) -> Awaitable[int]:
+    def _start_write(self, info: BlobInfo, chunk: UploadChunk, is_replica: bool) -> Awaitable[int]:
         """A single-chunk blob that is sent again is written again, which replaces a corrupt copy."""
         storage = self._storage
 
@@ -137,10 +137,10 @@ class UploadReceiver:
                 storage.refuse_oversized_update(info, chunk.data)
             return get_next_offset()
         if (info.key, info.byte_count) not in storage.partial_uploads:
-            self._admission.admit_blob(info)
+            self._admission.admit_blob(info, is_replica)
         if not chunk.data:
             return get_next_offset()
-        min_free_bytes = self._admission.get_min_free_bytes(info)
+        min_free_bytes = self._admission.get_min_free_bytes(info, is_replica)
         # Before cluster version 5, a store of release 0.4.0 could wait for a replica that its peers refuse,
         # and an aggregator of that release could not fold rotated blocks.
         is_upgraded_mean = (
