@@ -17,9 +17,14 @@ LOWEST_TESTS ?= tests/cli tests/cluster/test_dashboard.py tests/cluster/test_enr
 	tests/aggregation/test_tensors.py tests/tagging/test_suites.py
 LATEST_TESTS ?= tests/integrations/test_adapter_matrix.py tests/integrations/test_documentation.py \
 	tests/integrations/test_huggingface.py tests/integrations/test_lightning.py tests/integrations/test_trl.py tests/sources
+NEWEST_PYTHON ?= python3.14
+# Newer versions of Python change which file system errors are raised, and how child processes start.
+NEWEST_TESTS ?= tests/runtime tests/raft/test_log.py tests/raft/test_reopening.py tests/raft/test_snapshots.py \
+	tests/raft/test_storage.py tests/ledger/test_database_errors.py tests/ledger/test_segments.py \
+	tests/store/test_blob_files.py tests/store/test_read_errors.py tests/client/test_stopping.py
 
-.PHONY: benchmark demo mutation test test-extras test-independent test-latest test-lowest test-upgrade lint environment \
-	extra-environments
+.PHONY: benchmark demo mutation test test-extras test-independent test-latest test-lowest test-newest test-upgrade lint \
+	environment extra-environments
 
 demo: $(INSTALLED)
 	$(BIN)/bodega demo
@@ -62,6 +67,12 @@ test-lowest: $(INSTALLED)
 		-c .venv-lowest/constraints.txt .venv-lowest/*.whl $$(grep -E '^(pytest|hypothesis|rbcl|zstandard)' requirements-dev.txt)
 	cd .venv-lowest && bin/bodega demo
 	.venv-lowest/bin/pytest -n auto --maxprocesses $(MAX_TEST_WORKERS) --dist worksteal $(LOWEST_TESTS)
+
+# The storage and signal tests on the newest supported Python.
+test-newest:
+	$(NEWEST_PYTHON) -m venv --clear .venv-newest
+	.venv-newest/bin/pip install --quiet --disable-pip-version-check --only-binary :all: -r requirements-dev.txt .
+	.venv-newest/bin/pytest -n auto --maxprocesses 4 --dist worksteal $(NEWEST_TESTS)
 
 # The README's install, with the versions that pip resolves today. With CUDA's libraries that takes 6 GB.
 test-latest:

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from bodega.protocol.errors import CorruptionError
+from bodega.runtime.paths import is_directory
 from bodega.runtime.read_errors import UnreadableDataError
 
 _DAMAGE_CODES = frozenset({sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB})  # Primary result codes.
@@ -45,7 +46,7 @@ def translate_errors(path: Path, schema: str) -> Iterator[None]:
     except sqlite3.DatabaseError as error:
         code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR)
         primary_code = code & 0xFF
-        if code in _ERRNOS and path.parent.is_dir():
+        if code in _ERRNOS and is_directory(path.parent):
             raise OSError(_ERRNOS[code], str(error), str(path)) from error
         if primary_code == sqlite3.SQLITE_IOERR:
             _check_free_space(path)

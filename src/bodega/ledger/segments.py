@@ -25,6 +25,7 @@ from bodega.ledger.key_runs import MERGE_FAN_IN, KeyRun
 from bodega.protocol.errors import CorruptionError
 from bodega.protocol.ledger_messages import ModelVersion
 from bodega.runtime.disk import Disk, link_or_copy_file
+from bodega.runtime.paths import match_paths, path_exists
 from bodega.runtime.tasks import run_blocking
 
 _FILE_PATTERN = "*history-*"  # Temporary files too.
@@ -87,14 +88,14 @@ class Segments:
     async def open_files(self) -> None:
         """Check that the manifest's files exist, delete leftovers, and verify a received snapshot."""
         await run_blocking(self.delete_leftovers)
-        if (marker_path := self._directory / _UNVERIFIED_FILE_NAME).exists():
+        if path_exists(marker_path := self._directory / _UNVERIFIED_FILE_NAME):
             await self.verify_files()
             marker_path.unlink()
 
     def delete_leftovers(self) -> None:
         """Blocks. The manifest must be saved, and no file may be being written."""
         names, expected_names = (
-            {path.name for path in self._directory.glob(_FILE_PATTERN)},
+            {path.name for path in match_paths(self._directory, _FILE_PATTERN)},
             self.manifest.list_files(),
         )
         if missing_names := expected_names.keys() - names:
