@@ -23,8 +23,11 @@ from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from bodega.protocol.run_parameters import check_aggregation
 from bodega.protocol.slices import ModelLayout
 from bodega.protocol.tensors import (
+    Header,
+    TensorBuffer,
     Tensors,
     decode_tensors,
+    parse_header,
     view_file,
     view_tensors,
 )
@@ -40,6 +43,11 @@ class _CachedSlice(NamedTuple):
     byte_count: int
     model: Tensors
     state: StoredState
+
+
+def _parse_state_header(data: TensorBuffer) -> Header:
+    """A state has several entries per tensor, so its header may exceed the limit for models and updates."""
+    return parse_header(data, len(data), max_header_bytes=len(data))
 
 
 class SliceWorker:
@@ -154,14 +162,16 @@ class SliceWorker:
         if (location := base.state_locations[index if is_sliced else 0]) is None:
             state = {}
         elif is_sliced:  # The momentum lasts a round, and a view of it would keep the whole blob in memory.
-            state = await asyncio.to_thread(decode_tensors, await read_blob(location))
+            data = await read_blob(location)
+            state = await asyncio.to_thread(lambda: decode_tensors(data, _parse_state_header(data)))
         else:
             entries = (await self._reader.read_header(location)).entries
             ranges = [part for part in self.layout.slices[index] if part.name in entries]
             state = await self._reader.read_ranges(location, ranges)
-        return model, StoredState(
-            state, view_tensors(await read_blob(round_location)) if round_location else {}
-        )
+        if round_location is None:
+            return model, StoredState(state, {})
+        round_data = await read_blob(round_location)
+        return model, StoredState(state, view_tensors(round_data, _parse_state_header(round_data)))
 
     async def _add_updates(
         self,

@@ -228,17 +228,19 @@ def _view_tensor(data: TensorBuffer, data_start: int, name: str, entry: HeaderEn
         raise InputError(f"tensor {name[:200]!r} has invalid shape {entry.shape}: {error}") from error
 
 
-def read_header_length(prefix: TensorBuffer, byte_count: int) -> int:
+def read_header_length(
+    prefix: TensorBuffer, byte_count: int, max_header_bytes: int = MAX_HEADER_BYTES
+) -> int:
     """Return the offset of the tensor bytes in a file of `byte_count` bytes that starts with `prefix`."""
     data_start = _LENGTH_BYTES + int.from_bytes(prefix[:_LENGTH_BYTES], "little")
-    if data_start > min(byte_count, MAX_HEADER_BYTES):
+    if data_start > min(byte_count, max_header_bytes):
         raise InputError(f"not safetensors data: a header of {data_start} bytes in {byte_count} bytes")
     return data_start
 
 
-def parse_header(prefix: TensorBuffer, byte_count: int) -> Header:
+def parse_header(prefix: TensorBuffer, byte_count: int, max_header_bytes: int = MAX_HEADER_BYTES) -> Header:
     """`prefix` contains at least the header of a file of `byte_count` bytes."""
-    data_start = read_header_length(prefix, byte_count)
+    data_start = read_header_length(prefix, byte_count, max_header_bytes)
     try:
         raw_entries = _decode_header(prefix[_LENGTH_BYTES:data_start])
         metadata = _decode_metadata(raw_entries.pop(_METADATA_KEY, b"null"))
