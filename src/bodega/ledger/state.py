@@ -313,7 +313,10 @@ class LedgerState:
     def _open_session(self, opening: Opening) -> Lease | BodegaError:
         live = self.live
         if session_id := self.find_session(opening):
-            return self._create_lease(session_id)
+            lease = self._create_lease(session_id)
+            # A repeated opening keeps the deadline, so it must not report a lease that was raised since.
+            lease.lease_seconds = self.get_opening_settings(session_id).lease_seconds
+            return lease
         if opening.opening_id in live.closed_opening_ids.get(opening.member_number, ()):
             return SessionExpiredError(f"the session of opening_id={opening.opening_id} has been closed")
         session_id = live.position + 1
