@@ -12,7 +12,7 @@ from msgspec.structs import asdict, replace
 from bodega.protocol.errors import BodegaError, CorruptionError
 from bodega.protocol.ledger_messages import WatchControlState
 from bodega.protocol.relay_messages import RelayLedgerRequest
-from bodega.protocol.topology import LEDGER_GROUP, ControlState, Topology
+from bodega.protocol.topology import LEDGER_GROUP, ControlState, ProcessRole, Topology
 from bodega.protocol.versions import CLUSTER_VERSION_4, LATEST_CLUSTER_VERSION
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.waiting import ChangeSignal
@@ -25,6 +25,7 @@ logger = logging.getLogger(__name__)
 CONTROL_FORMAT_VERSION = 1
 _POLL_SECONDS = 3.0
 _RETRY_SECONDS = 1.0
+_MAX_RELAY_COUNT = 4  # Per poll.
 
 
 class SavedControlState(ControlState, frozen=True):
@@ -117,13 +118,22 @@ class ControlFollower:
         router = self._router
         return list(filter(router.health.has_failed, router.topology.get_group_hosts(LEDGER_GROUP)))
 
+    def _list_relays(self) -> list[str]:
+        """Other registries relay only for a process that reaches none of the ledger's voters."""
+        router = self._router
+        voters = router.topology.replicas[LEDGER_GROUP]
+        if not all(map(router.health.has_failed, voters)):
+            return list(voters)
+        names = router.topology.get_process_names(ProcessRole.REGISTRY)
+        return router.health.rank_peers([name for name in names if name not in voters])[:_MAX_RELAY_COUNT]
+
     async def _poll_followers(self) -> None:
         """A follower relays the request if its leader is among the failed replicas."""
         router = self._router
         while True:
             await router.health.changed.wait_until(self._list_failed_replicas)
             await asyncio.sleep(_POLL_SECONDS)
-            for name in router.topology.replicas[LEDGER_GROUP]:
+            for name in self._list_relays():
                 if (failed_replicas := self._list_failed_replicas()) and name not in failed_replicas:
                     request = RelayLedgerRequest(
                         WatchControlState(self._known_digest, has_full_digest=True), failed_replicas

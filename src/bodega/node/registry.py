@@ -30,7 +30,7 @@ from bodega.protocol.errors import (
 from bodega.protocol.gateway_messages import WatchGroups
 from bodega.protocol.identity import Peer
 from bodega.protocol.latency import LatencyHistogram
-from bodega.protocol.ledger_messages import AcceptUpdate, ReadEvents
+from bodega.protocol.ledger_messages import AcceptUpdate, ReadEvents, WatchControlState
 from bodega.protocol.process_messages import (
     DeliverRaftPayload,
     ForceRecovery,
@@ -258,10 +258,14 @@ class RegistryService:
     async def _relay_request(self, peer: Peer, request: RelayLedgerRequest) -> bytes:
         if peer.role not in request.request.roles:
             raise AccessDeniedError(f"a {peer.role} may not send {type(request.request).__name__}")
+        router = self._context.router
+        is_ledger_host = self._context.process_name in router.topology.get_group_hosts(LEDGER_GROUP)
+        if not is_ledger_host and isinstance(request.request, WatchControlState):
+            return msgspec.msgpack.encode(await router.call_leader(request.request, _RELAY_TIMEOUT_SECONDS))
         leader = self.host.get_leader(LEDGER_GROUP)
         if leader is None or leader not in request.failed_replicas:
             raise NotLeaderError("the ledger's leader is not one of failed_replicas", leader=leader)
-        return msgspec.msgpack.encode(await self._context.router.call_process(leader, request.request))
+        return msgspec.msgpack.encode(await router.call_process(leader, request.request))
 
     async def _claim_tags(self, peer: Peer, request: ClaimTags) -> Any:
         await self._feed.wait_for_batch(get_call_times().needed_time)

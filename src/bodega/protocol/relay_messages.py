@@ -20,7 +20,10 @@ RelayableRequest: TypeAlias = (
 
 
 class RelayLedgerRequest(Request[bytes]):
-    """Return the leader's response in MessagePack. Refused unless the leader is one of `failed_replicas`."""
+    """Return the leader's response in MessagePack. Refused unless the leader is one of `failed_replicas`.
+
+    A registry without a replica of the ledger relays only WatchControlState, to whichever replica leads.
+    """
 
     roles = frozenset(SERVER_ROLES)  # The follower also checks the roles of `request`.
     request: RelayableRequest
