@@ -23,7 +23,10 @@ def list_stop_blockers(topology: Topology, poll: StatusPoll, nodes: Collection[s
         and not _has_majority(poll, group, remaining)
     ]:
         blockers.append(f"no majority of caught-up replicas would remain for {', '.join(groups)}")
-    if stopping.intersection(topology.active_stores):
+    # A retiring store may have the only copy of a blob until the active stores have caught up.
+    if stopping.intersection(topology.active_stores) or any(
+        name in poll.statuses for name in stopping.intersection(topology.retiring_stores)
+    ):
         stores = {
             name
             for name in remaining.intersection(topology.active_stores)
