@@ -38,6 +38,7 @@ def test_unfinished_uploads_are_limited_per_member_and_in_total(tmp_path):
             await start_upload(member_number, "a")
         with pytest.raises(RequestRefusedError, match="too many unfinished uploads"):
             await start_upload(5, "a")
+        assert cluster.get_metric("store-0", "partial_upload_count") == 4  # None of the refused uploads.
         assert await send_chunks(cluster, "update.1.a", data)
         await start_upload(5, "a")
 
@@ -54,3 +55,15 @@ def test_validators_keep_few_bytes_per_tensor():
         validator.check_bytes(header)
     assert sys.getallocatedblocks() - block_count < 10 * len(schema)  # One object per tensor would be 20.
     assert validators[0].retained_byte_count <= 40 * len(schema)
+
+
+def test_backlog_limit_counts_the_stored_size_of_updates(tmp_path):
+    async def scenario(cluster):
+        cluster.services["store-0"]._admission._update_byte_count = 100  # As with a compact encoding.
+        for update_id in ("a", "b", "c"):  # Each has over 1,024 bytes.
+            await cluster.submit_update(update_id)
+            await cluster.wait_for_collection()
+        with pytest.raises(RequestRefusedError, match="3 updates behind"):
+            await send_chunks(cluster, "update.1.d", cluster.create_update()[1])
+
+    run_scenario(tmp_path, scenario, store_count=1, max_pending_bytes=3000)

@@ -45,6 +45,8 @@ class Admission:
         self._collector = collector
         self._settings = settings
         self._update_byte_count = update_byte_count
+        self._pending_update_bytes = update_byte_count
+        self._pending_size_pass_count = 0  # Of the collector, when that size was computed.
         self._limits = limits
         self._get_limit = context.get_limit
 
@@ -64,7 +66,16 @@ class Admission:
             or max(_MIN_BACKLOG_BYTES, _BACKLOG_UPDATE_COUNT * self._update_byte_count)
         )
         max_count = self._get_limit("max_pending_update_count") or self._settings.max_pending_update_count
-        return min(max_count, -(-backlog_bytes // self._update_byte_count))
+        return min(max_count, -(-backlog_bytes // self._estimate_pending_update_bytes()))
+
+    def _estimate_pending_update_bytes(self) -> int:
+        """Return the mean size of the pending updates here, if exact tensors make it exceed the schema's."""
+        collector, blobs = self._collector, self._storage.index.blobs
+        if self._pending_size_pass_count != collector.pass_count:
+            sizes = [blob.info.byte_count for key in collector.pending_updates if (blob := blobs.get(key))]
+            self._pending_update_bytes = max(self._update_byte_count, sum(sizes) // max(1, len(sizes)))
+            self._pending_size_pass_count = collector.pass_count
+        return self._pending_update_bytes
 
     @property
     def lacks_update_space(self) -> bool:

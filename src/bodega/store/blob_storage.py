@@ -430,7 +430,7 @@ class BlobStorage:
                     self._forget_upload(upload)
                     self.index.add_file(blob.path)
                     self.index.add_blob(blob)
-            except (InputError, OSError):
+            except (InputError, OSError, RequestRefusedError):
                 await self._discard_upload(upload)
                 raise
             except asyncio.CancelledError:
