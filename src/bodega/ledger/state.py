@@ -346,7 +346,7 @@ class LedgerState:
             return SessionExpiredError(f"session {renewal.session_id} has expired")
         if session.member_number != renewal.member_number:
             return _create_ownership_error(renewal.session_id)
-        if live.control is not None and session.member_number in live.control.revoked_members:
+        if live.control is not None and session.member_number in live.control.revoked_ids:
             return AccessDeniedError(f"member {session.member_name!r} has been revoked")
         timeout_seconds = self.get_progress_timeout_seconds(renewal.session_id)
         if renewal.progress != session.progress:
@@ -438,7 +438,7 @@ class LedgerState:
         session = live.sessions.get(command.session_id)
         if session is None:
             return InputError(f"session {command.session_id} was never opened")
-        if live.rule_version >= 4 and live.control and session.member_number in live.control.revoked_members:
+        if live.rule_version >= 4 and live.control and session.member_number in live.control.revoked_ids:
             return AccessDeniedError(f"member {session.member_name!r} has been revoked")
         merged_ranges = {}
         for shard, ranges in command.shard_ranges.items():

@@ -124,7 +124,7 @@ class UpdateRecorder:
     def _is_revoked(self, member_number: int) -> bool:
         """Below `rule_version` 4, the sessions of such a member could submit for one more lease."""
         control = self._live.control
-        return control is not None and member_number in control.revoked_members
+        return control is not None and member_number in control.revoked_ids
 
     def _add_float_samples(self, member_number: int, norms: UpdateNorms) -> None:
         if not self._is_revoked(member_number):

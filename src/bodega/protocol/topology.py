@@ -152,11 +152,15 @@ class Topology(msgspec.Struct, frozen=True, dict=True):
         return 2 if len(node_counts) > 1 else 1
 
 
-class Membership(msgspec.Struct, frozen=True):
+class Membership(msgspec.Struct, frozen=True, dict=True):
     """The servers that belong to the cluster, and the members that no longer do."""
 
     topology: Topology
     revoked_members: list[int] = []  # Revocation ids; see revocations.py.
+
+    @functools.cached_property
+    def revoked_ids(self) -> frozenset[int]:
+        return frozenset(self.revoked_members)
 
 
 class ControlState(Membership, frozen=True, kw_only=True):
