@@ -8,7 +8,8 @@ import pytest
 
 from bodega import InputError
 from bodega.client.recipe import Recipe
-from bodega.client.sources.identity import InvalidRecordError
+from bodega.client.sources.identity import InvalidRecordError, encode_row
+from bodega.protocol.manifest import Normalization
 from tests.integrations.extras import require_modules
 
 require_modules("torch", "transformers", "peft")
@@ -17,7 +18,8 @@ import transformers  # noqa: E402
 
 from bodega.integrations.recipes.checkpoint_files import TOKENIZER_PATTERNS  # noqa: E402
 from bodega.integrations.recipes.encoding import check_record_format, encode_record, select_example  # noqa: E402
-from bodega.integrations.recipes.loading import build_recipe  # noqa: E402
+from bodega.integrations.recipes.loading import LoadedRecipe, build_recipe, describe_recipe_model  # noqa: E402
+from bodega.integrations.sft_examples import build_example  # noqa: E402
 from tests.integrations.chat_model import create_chat_model, create_tokenizer  # noqa: E402
 
 RECIPE = msgspec.convert(
@@ -79,6 +81,13 @@ def test_a_template_may_trim_and_escape_text_and_drop_earlier_reasoning():
     assert render_record([QUESTION, answer, QUESTION]).count(r'<assistant>"At \"noon\""') == 1
 
 
+def test_messages_that_are_serialized_as_a_string_are_invalid():
+    for text in (msgspec.json.encode([QUESTION]).decode(), str([QUESTION])):
+        with pytest.raises(InvalidRecordError, match="messages as a string"):
+            render_record(text)
+        assert render_record(f"Send {text}") == f"Send {text}\2"
+
+
 def test_a_template_name_is_refused():
     tokenizer = create_tokenizer()
     tokenizer.chat_template = "alpaca"
@@ -102,3 +111,42 @@ def test_bytes_arrays_and_null_members_are_trained_as_they_are_tagged():
     assert render_record(b" Two  spaces\r\n") == " Two  spaces\r\n\2"
     chat = [{"role": "user", "content": "Cafe\u0301"}]
     assert select_example({"chat": chat}, ["chat"]) == {"messages": chat}
+
+
+def test_template_arguments_reach_the_template_but_not_the_tokenizer():
+    template = "{{ mode }}" + STRICT_TEMPLATE
+    for arguments in ({"mode": "brief"}, '{"mode": "brief"}'):
+        assert render_record([QUESTION], template, chat_template_kwargs=arguments).startswith("brief<user>")
+    with pytest.raises(InvalidRecordError, match="options of the tokenizer"):
+        render_record([QUESTION], template, chat_template_kwargs={"truncation": True, "max_length": 2})
+    row = {"messages": [QUESTION], "chat_template_kwargs": {"mode": "brief"}}
+    assert build_example(["messages"], True, row) == row
+
+
+@pytest.mark.parametrize(("model_type", "message"), [("bert", "later tokens"), ("bart", "does not shift")])
+def test_a_model_that_does_not_predict_the_next_token_is_refused(model_type, message):
+    transformers.set_seed(0)
+    sizes = {"hidden_size": 64, "num_hidden_layers": 1, "num_attention_heads": 2, "decoder_layers": 1}
+    config = transformers.AutoConfig.for_model(model_type, vocab_size=128, initializer_range=0.2, **sizes)
+    model = transformers.AutoModelForCausalLM.from_config(config)
+    recipe = msgspec.structs.replace(RECIPE, sequence_length=32)
+    with pytest.raises(InputError, match=message):
+        describe_recipe_model(LoadedRecipe(model, create_tokenizer(), recipe))
+
+
+def test_a_column_that_trl_trains_does_not_become_the_prompt():
+    row = {"text": "Noon", "source": "clock"}
+    with pytest.raises(InputError, match="makes 'text' the prompt"):
+        build_example(["text", "source"], False, row)
+    assert build_example(["source", "text"], False, row) == {"prompt": "clock", "completion": "Noon"}
+
+
+def test_a_tokenized_pair_keeps_the_columns_that_enable_its_mask():
+    row = {"prompt": "a", "completion": "b", "input_ids": [97, 98], "completion_mask": [0, 1]}
+    assert build_example(["input_ids"], False, row | {"id": 1}) == row
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K442: `tools` is trained but not tagged")
+def test_chats_with_other_tools_are_distinct_records():
+    rows = [{"messages": [QUESTION], "tools": [{"name": name}]} for name in ("get_time", "get_date")]
+    assert len({encode_row(row, RECIPE.field_paths, Normalization.LINES) for row in rows}) == 2

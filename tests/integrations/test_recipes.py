@@ -299,6 +299,21 @@ def test_the_python_queries_refuse_other_fields():
         bodega.attest_records("member.toml", ["chats.jsonl"], "statement.json", text_field="title")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K436: one record gets a whole AdamW step")
+def test_a_task_of_one_record_moves_weights_by_less_than_a_full_step(monkeypatch):
+    write_chats(["the last record"])
+    create_optimizer, pairs = RecipeTrainer._create_optimizer, []
+
+    def record_initial_weights(trainer, task, parameters):
+        pairs.extend((parameter, parameter.detach().clone()) for parameter in parameters)
+        return create_optimizer(trainer, task, parameters)
+
+    monkeypatch.setattr(RecipeTrainer, "_create_optimizer", record_initial_weights)
+    train_rows()
+    max_change = max((weight - initial).abs().max().item() for weight, initial in pairs)
+    assert max_change < create_recipe().optimizer.learning_rate / 2
+
+
 def test_a_malformed_record_is_refused_or_declined():
     write_rows([{"messages": [{"from": "human", "value": "Where?"}]}, {"messages": [QUESTION, ANSWER]}])
     assert "--skip-invalid" in train_rows(expected_exit_code=2)["error"]

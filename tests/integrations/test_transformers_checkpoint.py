@@ -158,6 +158,19 @@ def test_adapter_saved_by_peft_is_refused(tmp_path, name):
         load_initial_model(tmp_path / name)
 
 
+@pytest.mark.parametrize("output_name", [".", "model.safetensors"])
+def test_export_refuses_the_files_of_another_model(tmp_path, output_name):
+    create_gpt2().save_pretrained(tmp_path)
+    metadata = load_initial_model(tmp_path).metadata
+    assert choose_output_file(tmp_path / output_name, metadata).name == "model.safetensors"
+    (tmp_path / "config.json").write_text('{"model_type": "gpt2", "n_layer": 37}')
+    with pytest.raises(InputError, match="n_layer=37 instead of"):
+        choose_output_file(tmp_path / output_name, metadata)
+    (tmp_path / "config.json").rename(tmp_path / "adapter_config.json")
+    with pytest.raises(InputError, match="has an adapter_config"):
+        choose_output_file(tmp_path / output_name, metadata)
+
+
 def test_export_overwrites_no_configuration(tmp_path):
     create_gpt2().save_pretrained(tmp_path)
     metadata, config_path = load_initial_model(tmp_path).metadata, tmp_path / "config.json"

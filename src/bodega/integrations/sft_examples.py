@@ -19,7 +19,11 @@ _TRANSFORM_HINT = "pass a transform that returns the example, or transform=dict 
 def build_example(field_paths: Sequence[str], has_recipe: bool, row: Mapping[str, Any]) -> dict[str, Any]:
     """Without a recipe, `text_field` may name a mere identifier, so a row with other content is refused."""
     if "input_ids" in field_paths:
-        return _select_columns(row, ("input_ids", *_LABEL_COLUMNS))
+        # By default, TRL applies `completion_mask` only if the example has a prompt and a completion.
+        pair_columns = (
+            ("prompt", "completion") if {"prompt", "completion", "completion_mask"} <= row.keys() else ()
+        )
+        return _select_columns(row, ("input_ids", *_LABEL_COLUMNS, *pair_columns))
     if "conversations" in field_paths and not has_recipe:  # TRL converts the ShareGPT format.
         return _select_columns(row, ("conversations", *_CHAT_COLUMNS))
     content_paths = [path for path in field_paths if path not in _CHAT_COLUMNS] or field_paths
@@ -28,7 +32,12 @@ def build_example(field_paths: Sequence[str], has_recipe: bool, row: Mapping[str
     except InvalidRecordError as error:
         raise InputError(f"SFTTrainer cannot train {row!r:.200}: {error}; {_TRANSFORM_HINT}") from error
     if has_recipe:
-        return example | _select_columns(row, ("tools",))
+        return example | _select_columns(row, ("tools", "chat_template_kwargs"))
+    if len(content_paths) == 2 and (content_paths[0] in _CONTENT_COLUMNS or content_paths[1] == "prompt"):
+        raise InputError(
+            f"text_field={list(field_paths)} makes {content_paths[0]!r} the prompt, outside the loss, "
+            f"and {content_paths[1]!r} the completion; {_TRANSFORM_HINT}"
+        )
     values = zip(example, select_values(row, content_paths), strict=True)
     is_renamed = any(row.get(name) is not value and row.get(name) != value for name, value in values)
     if is_renamed and (other_columns := _select_columns(row, _CONTENT_COLUMNS)).keys() - set(field_paths):

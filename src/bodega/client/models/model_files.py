@@ -2,8 +2,9 @@
 
 import json
 import mmap
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
+from typing import Any
 
 from bodega.client.models.adapter_export import convert_to_adapter
 from bodega.client.models.classifier_check import check_classifier_adapter
@@ -29,6 +30,10 @@ ADAPTER_CONFIG_FILE_NAME = "adapter_config.json"
 # Transformers prefers it to an index, and saving a model in the other layout leaves both in the directory.
 TRANSFORMERS_FILE_NAME = "model.safetensors"
 _CONFIG_FILE_NAME = "config.json"
+# Saving a copy of a checkpoint changes these settings, but not the function that the model computes.
+LOCAL_CONFIG_KEYS = frozenset(
+    {"_name_or_path", "architectures", "dtype", "torch_dtype", "transformers_version", "use_cache"}
+)
 _CHECKPOINT_PREFIX = "_checkpoint_wrapped_module."
 _FRAMEWORK_METADATA = {"format": "pt"}  # Transformers refuses a file that has metadata without this.
 
@@ -64,12 +69,13 @@ def choose_output_file(path: Path, metadata: Mapping[str, str]) -> Path:
     Only a model may be replaced, since another file may be the only copy of a private key or of records.
     """
     if TRANSFORMERS_CONFIGS_KEY in metadata and is_directory(path):
-        _check_existing_config(path, metadata)
         path = path.resolve() / TRANSFORMERS_FILE_NAME
     else:
         path = _resolve_adapter_path(path) if ADAPTER_CONFIG_KEY in metadata else path.resolve()
     if not is_directory(path.parent) or (path_exists(path) and not is_regular_file(path)):
         raise InputError(f"--output {path} must name a regular file in an existing directory")
+    if TRANSFORMERS_CONFIGS_KEY in metadata and path.name == TRANSFORMERS_FILE_NAME:
+        _check_existing_config(path.parent, metadata)
     if path_exists(path) and path.stat().st_size:
         try:
             read_schema(map_file(path))
@@ -86,11 +92,33 @@ def _list_config_files(metadata: Mapping[str, str]) -> dict[str, str]:
 
 
 def _check_existing_config(directory: Path, metadata: Mapping[str, str]) -> None:
-    model_type = json.loads(_list_config_files(metadata)[_CONFIG_FILE_NAME])["model_type"]
-    if path_exists(directory / _CONFIG_FILE_NAME) and read_model_type(directory) != model_type:
+    """`from_pretrained` would combine the new weights with another model's configuration or adapter."""
+    if path_exists(directory / ADAPTER_CONFIG_FILE_NAME):
+        raise InputError(
+            f"--output {directory} has an {ADAPTER_CONFIG_FILE_NAME}, which Transformers would apply to this "
+            "model; choose another directory"
+        )
+    if not path_exists(config_path := directory / _CONFIG_FILE_NAME):
+        return
+    expected = json.loads(_list_config_files(metadata)[_CONFIG_FILE_NAME])
+    if read_model_type(directory) != (model_type := expected["model_type"]):
         raise InputError(
             f"--output {directory} has a {_CONFIG_FILE_NAME} without {model_type=}; it was not overwritten"
         )
+    if difference := next(_iter_config_differences(json.loads(config_path.read_bytes()), expected), None):
+        raise InputError(
+            f"--output {directory} has a {_CONFIG_FILE_NAME} with {difference}; choose another directory, or "
+            "remove that file"
+        )
+
+
+def _iter_config_differences(found: Mapping[str, Any], expected: Mapping[str, Any]) -> Iterator[str]:
+    """Versions of Transformers write different keys, so only the common ones are compared."""
+    for key in sorted((found.keys() & expected.keys()) - LOCAL_CONFIG_KEYS):
+        if isinstance(found[key], dict) and isinstance(expected[key], dict):
+            yield from (f"{key}.{text}" for text in _iter_config_differences(found[key], expected[key]))
+        elif found[key] != expected[key]:
+            yield f"{key}={found[key]!r:.80} instead of the run's {expected[key]!r:.80}"
 
 
 def _resolve_adapter_path(path: Path) -> Path:

@@ -6,6 +6,7 @@ a completion that are both texts or both lists of messages.
 
 import dataclasses
 import functools
+import inspect
 import json
 import logging
 import re
@@ -25,6 +26,10 @@ logger = logging.getLogger(__name__)
 _TokensAndMask: TypeAlias = tuple[list[int], list[bool]]  # The mask selects the tokens of the loss.
 
 _find_generation_tag = re.compile(r"\{%-?\s*generation\s*-?%\}").search
+# A list of messages in JSON or in Python's syntax.
+_match_serialized_chat = re.compile(
+    r"""\s*\[\s*\{(?=.*["']role["']\s*:)(?=.*["']content["']\s*:).*\}\s*\]\s*""", re.DOTALL
+).fullmatch
 _SAMPLE_CHAT = [{"role": "user", "content": "Question"}, {"role": "assistant", "content": "Answer"}]
 
 
@@ -37,7 +42,7 @@ def check_record_format(recipe: Recipe, tokenizer: Any) -> None:
         )
     if recipe.tokenizer.chat_template is not None or "messages" in recipe.field_paths:
         try:
-            _encode_chats(tokenizer, [_SAMPLE_CHAT], recipe.assistant_only_loss, tools=None)
+            _encode_chats(tokenizer, [_SAMPLE_CHAT], recipe.assistant_only_loss, variables={})
         except InvalidRecordError as error:
             raise InputError(
                 f"{error}; check chat_template in the recipe's [tokenizer], which must be Jinja text"
@@ -82,10 +87,15 @@ def encode_record(
     """Return the record's windows that have a label, or raise InvalidRecordError."""
     values = list(select_example(row, field_paths).values())
     if isinstance(values[0], str):
+        if all(map(_match_serialized_chat, values)):
+            raise InvalidRecordError(
+                f"{list(field_paths)} holds messages as a string, which would be trained as raw text under "
+                "another tag; store them as a list, in JSON Lines or Parquet"
+            )
         ids, mask = _encode_texts(tokenizer, values)
     else:
-        tools = convert_to_tagged_value(row.get("tools"))
-        ids, mask = _encode_chats(tokenizer, values, recipe.assistant_only_loss, tools)
+        variables = _read_template_variables(row, tokenizer)
+        ids, mask = _encode_chats(tokenizer, values, recipe.assistant_only_loss, variables)
     labels = [token if is_trained else IGNORED_LABEL for token, is_trained in zip(ids, mask, strict=True)]
     return split_into_windows(ids, labels, recipe.sequence_length)
 
@@ -126,24 +136,43 @@ def _encode_texts(tokenizer: Any, texts: list[str]) -> _TokensAndMask:
     return ids, _mask_prompt(ids, [True] * len(ids), prompt_ids)
 
 
-def _encode_chats(tokenizer: Any, chats: list[Any], is_assistant_only: bool, tools: Any) -> _TokensAndMask:
+def _read_template_variables(row: Mapping[str, Any], tokenizer: Any) -> dict[str, Any]:
+    """Return the row's `chat_template_kwargs` and `tools`. Either may be a string of JSON."""
+    values = [convert_to_tagged_value(row.get(name)) for name in ("chat_template_kwargs", "tools")]
+    try:
+        variables, tools = (
+            json.loads(value) if value and isinstance(value, str) else value for value in values
+        )
+    except ValueError as error:
+        raise InvalidRecordError(f"tools or chat_template_kwargs is not valid JSON: {error}") from error
+    if not isinstance(variables := variables or {}, dict):
+        raise InvalidRecordError("chat_template_kwargs must be an object")
+    # A record must not replace the template, or truncate its own tokens.
+    option_names = inspect.signature(tokenizer.apply_chat_template).parameters.keys() - {"tools", "documents"}
+    if names := sorted(variables.keys() & option_names):
+        raise InvalidRecordError(f"chat_template_kwargs has {names}, which are options of the tokenizer")
+    return variables | ({"tools": tools} if tools else {})
+
+
+def _encode_chats(
+    tokenizer: Any, chats: list[Any], is_assistant_only: bool, variables: Mapping[str, Any]
+) -> _TokensAndMask:
     if not chats[-1]:
         return [], []
     messages = [item for chat in chats for item in chat]
-    render_chat = functools.partial(_apply_template, tokenizer, tools=tools, tokenize=False)
+    render_chat = functools.partial(_apply_template, tokenizer, variables=variables, tokenize=False)
     check_messages_rendered(tokenizer, messages, render_chat)
-    ids, mask = _encode_chat(tokenizer, messages, is_assistant_only, tools)
+    ids, mask = _encode_chat(tokenizer, messages, is_assistant_only, variables)
     if len(chats) == 1 or not chats[0]:
         return ids, mask
-    prompt_ids, _ = _encode_chat(tokenizer, chats[0], False, tools, add_generation_prompt=True)
+    prompt_ids, _ = _encode_chat(tokenizer, chats[0], False, variables, add_generation_prompt=True)
     return ids, _mask_prompt(ids, mask, prompt_ids)
 
 
-def _apply_template(tokenizer: Any, messages: list[Any], tools: Any, **options: Any) -> Any:
+def _apply_template(tokenizer: Any, messages: list[Any], variables: Mapping[str, Any], **options: Any) -> Any:
     """Transformers renders the template in Jinja's immutable sandbox, which has no file loader."""
     try:
-        tools = json.loads(tools) if tools and isinstance(tools, str) else tools
-        return tokenizer.apply_chat_template(messages, tools=tools or None, **options)
+        return tokenizer.apply_chat_template(messages, **variables, **options)
     except Exception as error:  # A template's expressions can raise any type.
         raise InvalidRecordError(f"the chat template failed: {error}") from error
 
@@ -152,13 +181,13 @@ def _encode_chat(
     tokenizer: Any,
     messages: list[Any],
     is_assistant_only: bool,
-    tools: Any,
+    variables: Mapping[str, Any],
     add_generation_prompt: bool = False,
 ) -> _TokensAndMask:
     result = _apply_template(
         tokenizer,
         messages,
-        tools,
+        variables,
         add_generation_prompt=add_generation_prompt,
         return_assistant_tokens_mask=is_assistant_only,
         return_dict=True,

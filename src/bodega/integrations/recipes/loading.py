@@ -10,12 +10,14 @@ import torch
 import transformers
 from msgspec.structs import replace
 
+from bodega.client.models.model_files import LOCAL_CONFIG_KEYS
 from bodega.client.opening import PathArgument, load_credentials
 from bodega.client.recipe import PinnedRecipe, Recipe, find_pinned_recipe
 from bodega.integrations.fingerprint import create_fingerprint, list_frozen_tensors
 from bodega.integrations.initial_model import describe_initial_model
 from bodega.integrations.model_tensors import convert_to_array, list_tensors
 from bodega.integrations.recipes import checkpoint_files
+from bodega.integrations.recipes.causality_check import check_next_token_prediction
 from bodega.integrations.recipes.encoding import RecordEncoder, check_record_format
 from bodega.integrations.recipes.text_checks import check_vocabulary
 from bodega.integrations.tokenizer_check import check_tokenizer, hash_tokenizer
@@ -24,11 +26,6 @@ from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError
 from bodega.protocol.model_metadata import BUFFER_NAMES_KEY, RECIPE_KEY, encode_compressed
 from bodega.protocol.tensors import Tensors
-
-# Saving a copy of a checkpoint changes these settings, but not the function that the model computes.
-_LOCAL_CONFIG_KEYS = frozenset(
-    {"_name_or_path", "architectures", "dtype", "transformers_version", "use_cache"}
-)
 
 
 class LoadedRecipe(NamedTuple):
@@ -66,7 +63,7 @@ def load_pinned_recipe(metadata: Mapping[str, str], base_model: PathArgument | N
         raise InputError(
             f"{error}; the run needs the unchanged files of {section.name} at revision {section.revision}"
         ) from error
-    check_record_format(loaded.recipe, loaded.tokenizer)  # An older `init` may have pinned an unusable one.
+    _check_trainable(loaded)  # An older `init` may have pinned an unusable template or model.
     return loaded
 
 
@@ -100,7 +97,7 @@ def describe_recipe_model(loaded: LoadedRecipe) -> tuple[Tensors, dict[str, str]
         )
     if len(tokenizer) > (embedding_count := len(model.get_input_embeddings().weight)):
         raise InputError(f"the tokenizer has {len(tokenizer)} tokens, but the model only {embedding_count}")
-    check_record_format(recipe, tokenizer)
+    _check_trainable(loaded)
     config_text = Path(model.config.name_or_path, checkpoint_files.CONFIG_FILE_NAME).read_text("utf-8")
     if recipe.adapter is None:
         arrays, metadata = describe_full_model(model)
@@ -109,6 +106,12 @@ def describe_recipe_model(loaded: LoadedRecipe) -> tuple[Tensors, dict[str, str]
         arrays = {name: convert_to_array(tensor.detach().contiguous()) for name, tensor in tensors.items()}
     pinned = PinnedRecipe(recipe, config_text, hash_tokenizer(tokenizer))
     return arrays, metadata | {RECIPE_KEY: encode_compressed(pinned)}
+
+
+def _check_trainable(loaded: LoadedRecipe) -> None:
+    model, tokenizer, recipe = loaded
+    check_record_format(recipe, tokenizer)
+    check_next_token_prediction(model, len(tokenizer), recipe.model.dtype, recipe.sequence_length)
 
 
 def _download_recipe_files(recipe: Recipe) -> tuple[Recipe, Path, Path]:
@@ -183,7 +186,7 @@ def _check_config(config: Any, expected_text: str) -> None:
 
 def _flatten_config(settings: Mapping[Any, Any], prefix: str = "") -> dict[str, Any]:
     values: dict[str, Any] = {}
-    for key in settings.keys() - _LOCAL_CONFIG_KEYS:
+    for key in settings.keys() - LOCAL_CONFIG_KEYS:
         value, name = settings[key], f"{prefix}{key}"
         values |= _flatten_config(value, f"{name}.") if isinstance(value, dict) else {name: value}
     return values
