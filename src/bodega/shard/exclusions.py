@@ -93,18 +93,20 @@ class ShardExclusions:
         self._seed = seed
         self.members: dict[int, MemberTagSet] = {}  # By member number, in the same order on every replica.
         self.entry_count = 0  # A tag counts once for each member that excludes it.
-        self.registered_tag_count = 0  # The distinct tags with ReportFlag.REGISTERED.
         self._union: TagSet | None = None  # Built by the first lookup, so only on a leader.
         for saved in saved_members:
             self.load_member(saved)
+        registered_tags = TagSet(seed)
+        for member in self.members.values():
+            if len(tags := member.select_flagged_tags(ReportFlag.REGISTERED)):
+                registered_tags.add_tags(tags)
+        self.registered_tag_count = len(registered_tags.tags)  # The distinct tags with ReportFlag.REGISTERED.
 
     def load_member(self, saved: SavedExclusions) -> None:
+        """After construction, `saved` must have no tag with ReportFlag.REGISTERED: it is not counted."""
         member = self.members[saved.policy.member_number] = MemberTagSet(self._seed, saved.policy)
         self._add_tags(member, decode_tags(saved.tags))
         member.reported_flags = bytearray(saved.reported_flags)
-        self.registered_tag_count += self._count_unshared_tags(
-            member, member.select_flagged_tags(ReportFlag.REGISTERED)
-        )
 
     def copy_members(self) -> list[SavedExclusions]:
         return [
