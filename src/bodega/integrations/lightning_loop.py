@@ -86,6 +86,7 @@ def run_fit(
         trainer.fit(module, PlanLength(dataset, batch_count), val_dataloaders)
     own_epoch_loop._batches_that_stepped = epoch_loop._batches_that_stepped
     dataset.ranks.call_on_all(epoch_loop.recorder.check_shards)
+    epoch_loop.recorder.check_rollback()
     return epoch_loop.recorder.losses
 
 
@@ -119,7 +120,11 @@ class _TaskEpochLoop(_TrainingEpochLoop):
         start_attempt(self._dataset.task, find_run_model(module, submodule))
         get_account(self._dataset.task).watch_parameters()
         self.recorder = self.automatic_optimization.recorder = StepRecorder(
-            module, self._loader, trainer.scaler, "return a loss of the module's trainable parameters"
+            self._dataset.task,
+            module,
+            self._loader,
+            trainer.scaler,
+            "return a loss of the module's trainable parameters",
         )
         for callback in trainer.checkpoint_callbacks:  # It saves nothing at the step number of its last file.
             callback._last_global_step_saved = 0

@@ -7,6 +7,7 @@ from typing import Any
 import torch
 
 from bodega.integrations.collation import CollatedBatch
+from bodega.integrations.distributed import AnyTask
 from bodega.integrations.optimizer_step import (
     StepFlag,
     discard_scaler_step,
@@ -14,6 +15,7 @@ from bodega.integrations.optimizer_step import (
     read_scale,
     zero_new_gradients,
 )
+from bodega.integrations.rollback_check import RollbackCheck
 from bodega.integrations.running_statistics import RunningStatistics
 from bodega.integrations.sharding import get_compute_device, get_local_tensor, is_model_sharded, reshard_model
 from bodega.integrations.step_loader import StepLoader
@@ -25,7 +27,12 @@ class StepRecorder:
     """Serves one attempt. `missing_gradient_advice` ends the error for a batch without a backward pass."""
 
     def __init__(
-        self, model: torch.nn.Module, loader: StepLoader, scaler: Any, missing_gradient_advice: str
+        self,
+        task: AnyTask,
+        model: torch.nn.Module,
+        loader: StepLoader,
+        scaler: Any,
+        missing_gradient_advice: str,
     ) -> None:
         discard_scaler_step(scaler)
         self.losses = StepLosses()
@@ -33,6 +40,7 @@ class StepRecorder:
         self._is_sharded = is_model_sharded(model)
         self._parameters: list[torch.nn.Parameter] = []
         self._statistics = RunningStatistics(model)
+        self._rollback_check = RollbackCheck(task)
         self._loader = loader
         self._scaler = scaler
         self._missing_gradient_advice = missing_gradient_advice
@@ -90,6 +98,7 @@ class StepRecorder:
 
     def finish_step(self) -> None:
         """Call it after the optimizer's step and the GradScaler's update."""
+        self._rollback_check.record_checksums(self._parameters, is_after_step=True)
         applied: StepFlag = self._applied
         if self._scaler is not None:
             applied = is_step_applied(self._scale, read_scale(self._scaler, self._device)) & applied
@@ -112,7 +121,12 @@ class StepRecorder:
                 "to leave out an item, return None from transform"
             )
 
+    def check_rollback(self) -> None:
+        """Call it on every rank after the framework's last callback."""
+        self._rollback_check.check_history(self._parameters)
+
     def start_optimizer_step(self) -> None:
+        self._rollback_check.record_checksums(self._parameters)
         if self._scaler is not None:
             self._scale = read_scale(self._scaler, self._device)
 

@@ -71,6 +71,7 @@ class TaskAccount:
 
     def __init__(self, records: TaskRecords | None) -> None:
         self.dataset_number = 0  # Of the only dataset that may still be used.
+        self.edit_count = 0  # Of the `edit_weights` contexts that have ended.
         self.loop_finalizers = records.loop_finalizers if records else []
         self.step_losses = collections.defaultdict[int, StepLosses](
             StepLosses
@@ -87,6 +88,10 @@ class TaskAccount:
     def attempt_number(self) -> int:
         """It changes whenever all records become untrained again, or an attempt resumes."""
         return records.attempt_number if (records := self._get_records()) else self._attempt_number
+
+    @property
+    def is_being_edited(self) -> bool:
+        return any(load.is_being_edited for load in self._loads.values())
 
     @property
     def models(self) -> list[torch.nn.Module]:
@@ -247,6 +252,7 @@ class TaskAccount:
                 yield
         finally:
             load.is_being_edited = was_being_edited
+            self.edit_count += 1
 
     def check_model(self, model: torch.nn.Module) -> None:
         """Raise InputError unless `model` belongs to the current attempt."""

@@ -64,6 +64,7 @@ class TaskTrainer(Trainer):
             else []
         )
         self._recorder = StepRecorder(
+            self._task_dataset.task,
             self.model,
             self._step_loader,
             self.accelerator.scaler,
@@ -73,6 +74,7 @@ class TaskTrainer(Trainer):
             self.callback_handler = StepHandler(self.callback_handler, self._recorder)
             self.train()
             self._task_dataset.ranks.call_on_all(self._recorder.check_shards)
+            self._recorder.check_rollback()
         return self._recorder.losses
 
     def _create_train_dataset(self) -> Any:

@@ -24,6 +24,7 @@ from bodega.integrations.optimizer_step import (
     step_with_scaler,
     zero_new_gradients,
 )
+from bodega.integrations.rollback_check import RollbackCheck
 from bodega.integrations.running_statistics import RunningStatistics
 from bodega.integrations.sharding import check_sharding, get_compute_device, is_model_sharded, reshard_model
 from bodega.integrations.step_loader import Plan, StepLoader
@@ -121,6 +122,7 @@ def train_model(
                 if not dataset.trained_item_count:
                     trainer.create_optimizer(len(pass_plan))
                 trainer.train_plan(loader, pass_plan)
+        trainer.check_rollback()
         trainer.step_losses.finish_attempt(distributed_task, model, allow_rising_loss, is_shuffled=shuffle)
     return submit_weights(task, model, wait=wait)
 
@@ -177,6 +179,7 @@ class _Trainer:
         discard_scaler_step(scaler)
         self._scaler = scaler
         self._statistics = RunningStatistics(model)
+        self._rollback_check = RollbackCheck(task)
         self.step_losses = StepLosses(is_summed=options.loss_reduction == "sum")
         self._optimizer: Any = None
         self._scheduler: Any = None
@@ -201,6 +204,9 @@ class _Trainer:
                 (self._start_scheduler if self._step_number == 1 else self._scheduler.step)()
             if self._options.after_step is not None:
                 self._options.after_step(result)
+
+    def check_rollback(self) -> None:
+        self._rollback_check.check_history(self._parameters)
 
     def close(self) -> None:
         """The gradients and the optimizer's state are not needed to submit, or to retry after an error."""
@@ -237,7 +243,9 @@ class _Trainer:
                 self._scaler.unscale_(self._optimizer)
             parameters = list_optimizer_parameters(self._optimizer)
             torch.nn.utils.clip_grad_norm_(parameters, self._options.max_grad_norm)
+        self._rollback_check.record_checksums(self._parameters)
         applied = step_with_scaler(self._optimizer, self._scaler)
+        self._rollback_check.record_checksums(self._parameters, is_after_step=True)
         self._statistics.restore_snapshot(unless=applied)
         return StepResult(self._step_number, sum(losses[1:], losses[0]), applied)
 

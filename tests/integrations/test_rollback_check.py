@@ -1,0 +1,99 @@
+# ruff: noqa: E402
+"""Callbacks that write to the parameters through `.data`, which changes no version counter."""
+
+import contextlib
+
+import pytest
+
+from tests.integrations.extras import require_modules
+
+require_modules("torch", "transformers", "accelerate", "lightning")
+
+import lightning
+import torch
+import transformers
+
+import bodega
+from bodega.integrations.huggingface import train_task
+from bodega.integrations.lightning import fit_task
+from bodega.integrations.pytorch import edit_weights
+from tests.integrations.counting import RECORD_COUNT
+from tests.integrations.counting_model import CountingModel
+from tests.integrations.test_pytorch import ONCE_EACH
+from tests.integrations.test_train_model import train_counters
+
+BATCH_SIZE = 9
+STEP_COUNT = RECORD_COUNT // BATCH_SIZE
+
+
+class CountingModule(CountingModel, lightning.LightningModule):
+    def training_step(self, batch, batch_index):
+        return self(**batch)["loss"]
+
+    def configure_optimizers(self):
+        return torch.optim.SGD(self.parameters(), lr=1)
+
+
+def encode_row(row):
+    return {"input_ids": [row["id"]]}
+
+
+def run_train_model(task, model, after_step, directory):
+    return train_counters(task, model, batch_size=BATCH_SIZE, after_step=lambda _: after_step())
+
+
+def run_train_task(task, model, after_step, directory):
+    class StepCallback(transformers.TrainerCallback):
+        def on_step_end(self, *arguments, **options):
+            after_step()
+
+    options = {"optim": "sgd", "learning_rate": 1, "lr_scheduler_type": "constant", "max_grad_norm": 0}
+    options |= {"per_device_train_batch_size": BATCH_SIZE, "num_train_epochs": 1, "save_strategy": "no"}
+    args = transformers.TrainingArguments(str(directory), use_cpu=True, **options)
+    return train_task(task, model, args, encode_row, callbacks=[StepCallback()])
+
+
+def run_fit_task(task, model, after_step, directory):
+    callback = lightning.pytorch.callbacks.LambdaCallback(on_train_batch_end=lambda *_: after_step())
+    trainer = lightning.Trainer(
+        max_epochs=1, accelerator="cpu", callbacks=[callback], logger=False, enable_checkpointing=False
+    )
+    return fit_task(task, model, trainer, encode_row, batch_size=BATCH_SIZE)
+
+
+@pytest.mark.parametrize("run_connector", [run_train_model, run_train_task, run_fit_task])
+@pytest.mark.parametrize("restoring_step_count", [3, STEP_COUNT])
+def test_rollback_is_refused_and_a_temporary_swap_is_not(
+    counting_run, tmp_path, run_connector, restoring_step_count
+):
+    def restore_second_step():
+        snapshots.append(model.counts.detach().clone())
+        if len(snapshots) == restoring_step_count:
+            model.counts.data.copy_(snapshots[1])
+
+    def swap_temporarily():
+        values, model.counts.data = model.counts.data, snapshots[0]
+        model.counts.data = values
+
+    model, snapshots = CountingModule() if run_connector is run_fit_task else CountingModel(), []
+    with counting_run.create_client() as client:
+        task = next(client.iter_tasks())
+        with pytest.raises(bodega.InputError, match="with earlier values"):
+            run_connector(task, model, restore_second_step, tmp_path)
+        assert run_connector(task, model, swap_temporarily, tmp_path).record_count == RECORD_COUNT
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_edit_weights_allows_a_return_to_an_earlier_state(counting_run, tmp_path, is_declared):
+    def keep_first_step():
+        snapshots.append(model.counts.detach().clone())
+        with edit_weights(task, model) if is_declared else contextlib.nullcontext():
+            model.counts.data.copy_(snapshots[0])
+
+    model, snapshots = CountingModel(), []
+    with counting_run.create_client() as client:
+        task = next(client.iter_tasks())
+        with contextlib.nullcontext() if is_declared else pytest.raises(bodega.InputError):
+            run_train_model(task, model, keep_first_step, tmp_path)
+    assert sum(counting_run.fetch_counts()) == BATCH_SIZE * is_declared
