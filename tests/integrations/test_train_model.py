@@ -14,7 +14,14 @@ from torch.overrides import TorchFunctionMode
 from torch.utils.checkpoint import checkpoint
 
 import bodega
-from bodega.integrations.pytorch import DeclaredBatch, submit_weights, train_model
+from bodega.integrations.pytorch import (
+    DeclaredBatch,
+    TaskDataset,
+    iter_steps,
+    load_weights,
+    submit_weights,
+    train_model,
+)
 from tests.integrations.counting import RECORD_COUNT
 from tests.integrations.counting_model import CountingModel, NormalizingModel
 from tests.integrations.random_member import train_with_seed
@@ -163,7 +170,7 @@ def test_fp16_makes_progress_and_keeps_skipped_batches_out_of_the_statistics(
     assert counting_run.fetch_counts() == ONCE_EACH
 
 
-def test_loss_that_is_never_finite_trains_nothing_after_the_scale_underflows(counting_run, client):
+def test_loss_that_is_never_finite_trains_nothing_at_the_minimum_scale(counting_run, client):
     with pytest.raises(bodega.InputError, match="gradients are not finite"):
         train_counters(
             next(client.iter_tasks()),
@@ -171,8 +178,41 @@ def test_loss_that_is_never_finite_trains_nothing_after_the_scale_underflows(cou
             compute_loss=lambda model, ids: compute_loss(model, ids) * torch.nan,
             scaler=(scaler := torch.GradScaler("cpu")),
         )
-    assert scaler.get_scale() == 0
+    assert scaler.get_scale() == 1
     assert client.get_statistics().trained_record_count == 0
+
+
+def compute_loss_with_nan(model, ids):
+    return compute_loss(model, ids) * (torch.nan if 7 in ids else 1)
+
+
+@pytest.mark.parametrize("window_count", [1, 3])
+def test_record_without_a_finite_gradient_is_declined_alone(counting_run, client, caplog, window_count):
+    model, scaler, scales = CountingModel(), torch.GradScaler("cpu", init_scale=4), []
+    for task in client.iter_tasks(15):
+        train_counters(
+            task,
+            model,
+            compute_loss=compute_loss_with_nan,
+            split_row=lambda row: [row] * window_count,
+            scaler=scaler,
+            after_step=lambda _: scales.append(scaler.get_scale()),
+        )
+    assert counting_run.fetch_counts() == [window_count * (index != 7) for index in range(RECORD_COUNT)]
+    assert (min(scales), scaler.get_scale()) == (1, 4)
+    assert "record 7'" in caplog.text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K429: iter_steps does not see the loss scale")
+def test_own_loop_makes_no_record_done_whose_gradient_has_underflowed(counting_run, client):
+    load_weights(task := next(client.iter_tasks()), model := CountingModel())
+    optimizer, scaler = torch.optim.SGD(model.parameters(), lr=1), torch.GradScaler("cpu", 1, 2, 2**-30)
+    for (ids,) in iter_steps(TaskDataset(task, operator.itemgetter("id")), optimizer, batch_size=9):
+        loss = -model.counts[ids].half().float().sum()
+        scaler.scale(loss * (torch.nan if 7 in ids else 1)).backward()
+        scaler.step(optimizer)
+        scaler.update()
+    assert submit_weights(task, model).record_count == sum(counting_run.fetch_counts())
 
 
 @pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16])

@@ -60,6 +60,19 @@ def is_step_applied(scale_before: torch.Tensor, scale_after: torch.Tensor) -> to
     return (scale_after >= scale_before) & (scale_before >= torch.finfo(torch.float32).tiny)
 
 
+def get_min_scale(scaler: Any) -> float:
+    """Below a scale of 1, FP16 gradients underflow to 0. A lower `init_scale` is the member's choice."""
+    return min(float(scaler._init_scale), 1.0)
+
+
+def finish_scaler_step(scaler: Any, scale_before: torch.Tensor) -> torch.Tensor:
+    """Return whether the step before `scaler.update()` was applied, and clamp the scale to its minimum."""
+    applied = is_step_applied(scale_before, read_scale(scaler, scale_before.device))
+    if scaler.is_enabled():
+        scaler._scale.clamp_(min=get_min_scale(scaler))
+    return applied
+
+
 def step_with_scaler(optimizer: torch.optim.Optimizer, scaler: Any) -> StepFlag:
     """Run the optimizer's step, through `scaler` unless that is None or disabled."""
     if scaler is None or not scaler.is_enabled():
@@ -69,7 +82,7 @@ def step_with_scaler(optimizer: torch.optim.Optimizer, scaler: Any) -> StepFlag:
     scale_before = read_scale(scaler, device)
     scaler.step(optimizer)
     scaler.update()
-    return is_step_applied(scale_before, read_scale(scaler, device))
+    return finish_scaler_step(scaler, scale_before)
 
 
 @contextlib.contextmanager

@@ -11,6 +11,7 @@ With several ranks, all of them make the same calls. They exchange only item ind
 
 import inspect
 import itertools
+import logging
 import random
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, NamedTuple, TypeAlias
@@ -22,13 +23,15 @@ from bodega.client.task import check_positive_integer
 from bodega.integrations.batch_fields import copy_containers
 from bodega.integrations.collation import CollatedBatch, Collator, PackingCollator, collate_batch
 from bodega.integrations.item_states import State
-from bodega.integrations.optimizer_step import StepFlag
+from bodega.integrations.optimizer_step import StepFlag, get_min_scale
 from bodega.integrations.planner import PlannedStep, StepLayout, create_plan, list_split_items, plan_steps
 from bodega.integrations.sharding import is_model_sharded
 from bodega.integrations.task_account import get_account
 from bodega.integrations.task_dataset import TaskDataset
 from bodega.integrations.token_counts import TokenCounter, sum_token_counts
 from bodega.protocol.errors import InputError
+
+_logger = logging.getLogger(__name__)
 
 Plan: TypeAlias = list[PlannedStep]
 
@@ -69,6 +72,8 @@ class StepLoader:
 
     `separates_fillers` divides a step wherever a rank would otherwise have both batches and fillers.
     """
+
+    _skipped_indexes: tuple[int, ...] = ()  # Of the steps whose flag on the device was false.
 
     def __init__(
         self,
@@ -173,6 +178,67 @@ class StepLoader:
                 )
             plan = self.plan_steps(indexes) if can_continue else []
 
+    def iter_scaled_passes(self, plan: Plan, scaler: Any) -> Iterator[Plan]:
+        """Like `iter_passes`, but once `scaler` has its minimum scale, repeat each skipped record separately.
+
+        Otherwise a record whose gradient is never finite would return in every task, and keep the scale at
+        its minimum and the other records of its step untrained.
+        """
+        dataset = self._dataset
+        for pass_plan in self.iter_passes(plan):
+            self._skipped_indexes = ()
+            yield pass_plan
+            self._update_skipped_indexes()
+            if self._skipped_indexes and self._ranks.call_on_first(lambda: _has_min_scale(scaler)):
+                break
+        else:
+            return
+        attempt_count = 0
+        while self._skipped_indexes and attempt_count < MAX_PASS_ATTEMPTS and dataset.can_start_step:
+            trained_count, plan = dataset.trained_item_count, self._plan_skipped_records()
+            self._skipped_indexes = ()
+            yield plan
+            self._update_skipped_indexes()
+            attempt_count = 0 if dataset.trained_item_count > trained_count else attempt_count + 1
+        if attempt_count == MAX_PASS_ATTEMPTS:
+            self._decline_skipped_items()
+            scaler.update(float(scaler._init_scale))
+        if (indexes := dataset.list_required_indexes()) and dataset.wait_for_lease():
+            yield from self.iter_passes(self.plan_steps(indexes))
+
+    def _update_skipped_indexes(self) -> None:
+        """A pass that is interrupted repeats the skipped items of split records, and may train them."""
+        self.read_step_flags()
+        states, indexes = self._dataset.states, dict.fromkeys(self._skipped_indexes)
+        self._skipped_indexes = tuple(
+            index for index in indexes if states.get_state(index) is State.UNTRAINED
+        )
+
+    def _plan_skipped_records(self) -> Plan:
+        """Plan the skipped items so that no step has two records."""
+        records: dict[int, list[int]] = {}
+        for index in self._skipped_indexes:
+            records.setdefault(self._dataset.record_ids[index], []).append(index)
+        return [step for indexes in records.values() for step in self.plan_steps(indexes)]
+
+    def _decline_skipped_items(self) -> None:
+        """Raise InputError instead if the fault may be the model's, or a record would be done in part."""
+        dataset, indexes = self._dataset, self._skipped_indexes
+        if not dataset.trained_item_count or not set(indexes).isdisjoint(dataset.list_required_indexes()):
+            raise InputError(
+                f"no optimizer step trained any of the last {len(indexes)} items of task "
+                f"{dataset.task.update_id}: their gradients are not finite at the minimum loss scale, even "
+                f"with one record per step. The first is {dataset.describe_item(indexes[0])}"
+            )
+        for index in indexes:
+            _logger.warning(
+                "declined a record whose gradient is not finite at the minimum loss scale: %s",
+                dataset.describe_item(index),
+            )
+        record_ids = {dataset.record_ids[index] for index in indexes}
+        all_indexes = (index for index, record_id in enumerate(dataset.record_ids) if record_id in record_ids)
+        dataset.set_states(all_indexes, State.DECLINED)
+
     def iter_steps(self, plan: Plan) -> Iterator[list[CollatedBatch]]:
         """Yield this rank's batches of each step. They are equally many on all ranks.
 
@@ -226,6 +292,7 @@ class StepLoader:
                 self._dataset.set_states(step.indexes, State.TRAINED, step.token_count)
             else:
                 self._dataset.set_states(step.indexes, State.UNTRAINED)
+                self._skipped_indexes += tuple(step.indexes)
                 self._skipped_step_count += 1
 
     def _list_untrained_items(self, plan: Plan) -> list[int]:
@@ -283,6 +350,10 @@ class StepLoader:
         step = [*step, *map(CollatedBatch, fillers)]
         bounds = {0, *batch_counts} if self._separates_fillers else {0, len(step)}
         return [step[start:stop] for start, stop in itertools.pairwise(sorted(bounds))]
+
+
+def _has_min_scale(scaler: Any) -> bool:
+    return scaler is not None and scaler.is_enabled() and scaler.get_scale() <= get_min_scale(scaler)
 
 
 def _set_step_fractions(

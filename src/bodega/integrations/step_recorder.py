@@ -11,7 +11,7 @@ from bodega.integrations.distributed import AnyTask
 from bodega.integrations.optimizer_step import (
     StepFlag,
     discard_scaler_step,
-    is_step_applied,
+    finish_scaler_step,
     read_scale,
     zero_new_gradients,
 )
@@ -101,7 +101,7 @@ class StepRecorder:
         self._rollback_check.record_checksums(self._parameters, is_after_step=True)
         applied: StepFlag = self._applied
         if self._scaler is not None:
-            applied = is_step_applied(self._scale, read_scale(self._scaler, self._device)) & applied
+            applied = finish_scaler_step(self._scaler, self._scale) & applied
         self._statistics.restore_snapshot(unless=applied)
         self._loader.finish_step(self._batches, applied)
         self.losses.add_step(self._batches, self._step_loss)

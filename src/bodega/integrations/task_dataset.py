@@ -168,6 +168,11 @@ class TaskDataset(Dataset[Any]):
             [record_id for record_id, items in zip(self.record_ids, item_lists, strict=True) for _ in items],
         )
 
+    def describe_item(self, index: int) -> str:
+        """Return the start of the item's row or window, for a message."""
+        window = self._windows[index]
+        return f"{window.item if isinstance(window, _TransformedWindow) else window!r:.200}"
+
     def create_repetition_error(self) -> InputError:
         return InputError(
             f"a step of task {self.task.update_id} would train a record a second time; "

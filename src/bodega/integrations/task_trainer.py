@@ -112,7 +112,7 @@ class TaskTrainer(Trainer):
     def _run_epoch(self, **options: Any) -> None:  # type: ignore[override, unused-ignore]
         """Run the plan, and then any passes that finish split records or repeat skipped steps."""
         follow_schedule(self._task_dataset.task, self.optimizer)
-        for plan in self._step_loader.iter_passes(self._plan):
+        for plan in self._step_loader.iter_scaled_passes(self._plan, self.accelerator.scaler):
             if plan is not self._plan:
                 self._start_further_pass(plan)
             self._steps = self._step_loader.iter_steps(plan)

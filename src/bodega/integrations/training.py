@@ -118,7 +118,7 @@ def train_model(
         plan = loader.plan_steps(shuffle=shuffle, drop_last=drop_last, max_steps=max_steps)
         # The attempt is abandoned even if `training_context` suppresses the exception.
         with training_context(dataset), abandon_on_error(task, "train_model"):
-            for pass_plan in loader.iter_passes(plan):
+            for pass_plan in loader.iter_scaled_passes(plan, trainer.scaler):
                 if not dataset.trained_item_count:
                     trainer.create_optimizer(len(pass_plan))
                 trainer.train_plan(loader, pass_plan)
@@ -177,7 +177,7 @@ class _Trainer:
         if scaler is None and options.autocast_dtype == torch.float16:
             scaler = _default_scalers.setdefault(model, torch.GradScaler(self._device.type))
         discard_scaler_step(scaler)
-        self._scaler = scaler
+        self.scaler = scaler
         self._statistics = RunningStatistics(model)
         self._rollback_check = RollbackCheck(task)
         self.step_losses = StepLosses(is_summed=options.loss_reduction == "sum")
@@ -230,7 +230,7 @@ class _Trainer:
     def _run_step(self, step: list[CollatedBatch]) -> StepResult:
         check_learning_rate(self._optimizer)
         self._optimizer.zero_grad()
-        if self._scaler is not None:
+        if self.scaler is not None:
             self._statistics.save_snapshot()
         losses = [self._run_backward_pass(batch, step) for batch in step]
         if not self._has_gradient():
@@ -239,12 +239,12 @@ class _Trainer:
                 "done without being trained; compute it with the model that compute_loss gets"
             )
         if self._options.max_grad_norm is not None:
-            if self._scaler is not None:
-                self._scaler.unscale_(self._optimizer)
+            if self.scaler is not None:
+                self.scaler.unscale_(self._optimizer)
             parameters = list_optimizer_parameters(self._optimizer)
             torch.nn.utils.clip_grad_norm_(parameters, self._options.max_grad_norm)
         self._rollback_check.record_checksums(self._parameters)
-        applied = step_with_scaler(self._optimizer, self._scaler)
+        applied = step_with_scaler(self._optimizer, self.scaler)
         self._rollback_check.record_checksums(self._parameters, is_after_step=True)
         self._statistics.restore_snapshot(unless=applied)
         return StepResult(self._step_number, sum(losses[1:], losses[0]), applied)
@@ -278,5 +278,5 @@ class _Trainer:
                 )
             fraction = batch.step_fraction if self._options.loss_reduction == "mean" else not batch.is_filler
             loss = loss * (fraction * self._rank_count)  # The ranks' gradients are averaged.
-            (loss if self._scaler is None else self._scaler.scale(loss)).backward()
+            (loss if self.scaler is None else self.scaler.scale(loss)).backward()
         return loss.detach()
