@@ -370,3 +370,17 @@ def test_rollback_in_after_step_is_refused(client):
     model, checkpoints = CountingModel(), []
     with pytest.raises(bodega.InputError, match="written outside an optimizer step"):
         train_counters(next(client.iter_tasks()), model, after_step=restore_checkpoint)
+
+
+def test_second_attempt_gets_the_nested_fields_that_split_row_has_changed(counting_run, tmp_path):
+    def pop_windows(row):
+        return [row["windows"].pop() for _ in range(len(row["windows"]))]
+
+    rows = [{"text": f"{tmp_path} {index}", "windows": [{"id": index}]} for index in range(RECORD_COUNT)]
+    with bodega.Client(counting_run.credentials, rows, tmp_path / "state") as client:
+        task, model = next(client.iter_tasks()), CountingModel()
+        for _ in range(2):
+            with pytest.raises(ZeroDivisionError):
+                train_counters(task, model, split_row=pop_windows, after_step=lambda _: 1 / 0)
+        train_counters(task, model, split_row=pop_windows)
+    assert counting_run.fetch_counts() == ONCE_EACH
