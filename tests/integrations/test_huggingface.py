@@ -599,3 +599,13 @@ def test_training_step_that_loses_a_gradient_is_refused(counting_run, create_arg
             train_remaining_records(client, args, trainer_class=trainer_class)
         train_remaining_records(client, args)
     assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_schedule_free_options_that_cannot_train_a_task_are_refused(create_arguments):
+    trainer_options.validate_arguments(create_arguments(optim="schedule_free_adamw"), 1)
+    with pytest.raises(bodega.InputError, match="optim='schedule_free_radam'"):
+        trainer_options.validate_arguments(create_arguments(optim="schedule_free_radam"), 1)
+    with pytest.raises(bodega.InputError, match="eval_strategy='epoch'"):
+        trainer_options.validate_arguments(
+            create_arguments(optim="schedule_free_sgd", eval_strategy="epoch"), 1
+        )

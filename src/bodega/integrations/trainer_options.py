@@ -126,12 +126,26 @@ def validate_arguments(args: Any, rank_count: int) -> None:
             f"with split_batches it must be a multiple of the {rank_count} ranks",
         ),
     }
-    for name, (is_refused, reason) in (refusals | _list_sft_refusals(args)).items():
+    refusals |= _list_sft_refusals(args)
+    for name, (is_refused, reason) in [*refusals.items(), *_list_schedule_free_refusals(args).items()]:
         if is_refused:
             value = getattr(args, name)
             raise InputError(
                 f"train_task does not support {name}={getattr(value, 'value', value)!r}: {reason}"
             )
+
+
+def _list_schedule_free_refusals(args: Any) -> dict[str, tuple[Any, str]]:
+    return {
+        "optim": (
+            args.optim == "schedule_free_radam",
+            "the first four steps of every task would change no weight; use 'schedule_free_adamw'",
+        ),
+        "eval_strategy": (
+            args.optim.startswith("schedule_free_") and args.eval_strategy != "no",
+            "a schedule-free optim overwrites the weights for an evaluation; evaluate after train_task",
+        ),
+    }
 
 
 def _list_sft_refusals(args: Any) -> dict[str, tuple[Any, str]]:
