@@ -384,3 +384,16 @@ def test_second_attempt_gets_the_nested_fields_that_split_row_has_changed(counti
                 train_counters(task, model, split_row=pop_windows, after_step=lambda _: 1 / 0)
         train_counters(task, model, split_row=pop_windows)
     assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_gradient_of_a_classifier_is_that_of_the_mean_over_its_items(counting_run, client):
+    train_model(
+        next(client.iter_tasks()),
+        CountingModel(),
+        compute_loss=lambda model, batch: -model.counts[batch["labels"]].mean(),
+        create_optimizer=lambda parameters: RoundingOptimizer(parameters, lr=RECORD_COUNT),
+        transform=lambda row: {"input_ids": [1] * (2 + row["id"] ** 2), "labels": row["id"]},
+        batch_size=2,
+        accumulation_steps=RECORD_COUNT,
+    )
+    assert counting_run.fetch_counts() == ONCE_EACH

@@ -67,12 +67,12 @@ def _convert_to_array(value: Any) -> Any:
     return None
 
 
-def find_field(value: Any, name: str, shape: tuple[int, ...]) -> Any:
-    """Return the field `name` beside the token ids as an array, or None unless it has `shape`."""
+def find_field(value: Any, name: str, shape: tuple[int, ...] | None = None) -> Any:
+    """Return the field `name` beside the token ids as an array, or None if it lacks a given `shape`."""
     if isinstance(value, list | tuple) and value:
         return find_field(value[0], name, shape)
     array = _convert_to_array(value.get(name)) if isinstance(value, Mapping) else None
-    return array if array is not None and array.shape == shape else None
+    return array if array is not None and shape in (None, array.shape) else None
 
 
 def find_first_shape(batch: Any, is_field: bool = False) -> tuple[int, ...]:

@@ -19,15 +19,15 @@ def count_unpadded_tokens(batch: Any) -> int | None:
 
 
 def count_labels(batch: Any) -> int | None:
-    """Return how many tokens a mean loss covers, at least 1, or None unless each token has a label.
+    """Return how many labels a mean loss covers, at least 1, or None unless it has token ids and labels.
 
     Labels that equal the token ids are for a causal model, which drops the first of each row.
     """
     ids = find_tokens(batch)
-    if ids is None or ids.ndim < 2 or (labels := find_field(batch, "labels", ids.shape)) is None:
+    if ids is None or ids.ndim < 2 or (labels := find_field(batch, "labels")) is None:
         return None
     is_labelled = labels != IGNORED_LABEL
-    is_causal = np.all(labels == ids, where=is_labelled)
+    is_causal = labels.shape == ids.shape and np.all(labels == ids, where=is_labelled)
     return max(1, int(np.count_nonzero(is_labelled[..., 1:] if is_causal else is_labelled)))
 
 
