@@ -1,5 +1,6 @@
 """Members for torchrun with FSDP2 or DDP. Each scenario trains one copy of the counting cluster's records."""
 
+import contextlib
 import functools
 import itertools
 import os
@@ -50,8 +51,12 @@ def train_fsdp2(client, mesh=None):
         model(torch.tensor([0]))
 
     model = fully_shard(CountingModel(), mesh=mesh)
+    options = {
+        "training_context": lambda dataset: contextlib.nullcontext(evaluate_model(dataset)),
+        "create_optimizer": lambda _: torch.optim.SGD(model.parameters(), lr=1),
+    }
     for task in iter_uneven_tasks(client):
-        assert train_counters(task, model, max_grad_norm=1e6, after_step=evaluate_model).accepted
+        assert train_counters(task, model, max_grad_norm=1e6, after_step=evaluate_model, **options).accepted
 
 
 def train_hybrid_shards(client):

@@ -215,6 +215,7 @@ class _Trainer:
         self._optimizer = self._scheduler = None
 
     def _create_optimizer_and_scheduler(self, step_count: int) -> None:
+        reshard_model(self._model)  # `create_optimizer` may read `model.parameters()` after an evaluation.
         self._optimizer = optimizer = self._options.create_optimizer(list(self._parameters))
         if not isinstance(optimizer, torch.optim.Optimizer):
             raise InputError(f"create_optimizer returned a {type(optimizer).__name__}; {_OPTIMIZER_ADVICE}")
