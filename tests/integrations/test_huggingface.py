@@ -609,3 +609,11 @@ def test_schedule_free_options_that_cannot_train_a_task_are_refused(create_argum
         trainer_options.validate_arguments(
             create_arguments(optim="schedule_free_sgd", eval_strategy="epoch"), 1
         )
+
+
+def test_warmup_ends_within_a_task_that_is_shorter_than_max_steps(counting_run, create_arguments):
+    options = {"lr_scheduler_type": "constant_with_warmup", "warmup_steps": 0.25, "max_steps": 800}
+    args = create_arguments(per_device_train_batch_size=15, learning_rate=3, **options)
+    with counting_run.create_client() as client:
+        train_task(next(client.iter_tasks()), LabelledModel(), args, encode_row)
+    assert sorted(counting_run.fetch_counts()) == sorted([1, 2, 3] * 15)

@@ -99,10 +99,11 @@ class TaskTrainer(Trainer):
 
     def create_scheduler(self, num_training_steps: int, optimizer: Any = None) -> Any:
         """Leave out the first step of a warmup, whose learning rate is 0."""
+        planned_step_count = num_training_steps
         num_training_steps = max(num_training_steps, self.args.max_steps)
         if not (warmup_steps := self.args.get_warmup_steps(num_training_steps)):
             return super().create_scheduler(num_training_steps, optimizer)
-        self.args.warmup_steps = min(warmup_steps, num_training_steps)
+        self.args.warmup_steps = min(warmup_steps, planned_step_count)
         scheduler = super().create_scheduler(num_training_steps + 1, optimizer)
         if not has_learning_rate(scheduler.optimizer):
             with warnings.catch_warnings(action="ignore"):  # PyTorch warns that the first value is skipped.
