@@ -126,3 +126,9 @@ def test_cluster_applies_the_update_of_either_encoder(start_new_cluster, tmp_pat
             assert torch.cosine_similarity((previous - weight).flatten(), gradient.flatten(), 0) > 0.8
             previous = weight
     assert "encoding the update" not in caplog.text
+
+
+def test_difference_of_booleans_has_the_values_that_became_true():
+    base = np.array([False, False, True, True])
+    replace_with_difference(base, torch.tensor([False, True, False, True]))
+    assert base.tolist() == [False, True, False, False]

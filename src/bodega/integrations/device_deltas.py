@@ -37,11 +37,12 @@ _MAX_SAMPLE_ERROR_RATIO = 1.25  # Relative to the error of the host's encoder.
 
 
 def replace_with_difference(base: NDArray[Any], trained: torch.Tensor) -> None:
-    """Overwrite the contiguous `base` with `trained - base`."""
+    """Overwrite the contiguous `base` with `trained - base`, or with `trained > base` for booleans."""
+    compute_difference = torch.gt if trained.dtype == torch.bool else torch.sub
     base_pieces = view_as_tensor(base).view(-1).split(PIECE_ELEMENTS)
     for base_piece, piece in zip(base_pieces, trained.reshape(-1).split(PIECE_ELEMENTS), strict=True):
         difference = base_piece.to(piece.device)
-        base_piece.copy_(torch.sub(piece, difference, out=difference))
+        base_piece.copy_(compute_difference(piece, difference, out=difference))
 
 
 def is_accelerator(device: torch.device) -> bool:
