@@ -14,7 +14,8 @@ may depend on dropout. If nothing was trained, the model may be at fault, so an 
 
 **Cost.** At least 32 steps per such record. From the default scale, about 16 tasks pass at falling scales before it is declined.
 
-**Remaining.** `iter_steps` does not get the member's `GradScaler`, so that loop's scale can still underflow.
+**Remaining.** `iter_steps` does not get the member's `GradScaler`, so that loop's scale can still underflow. A record
+without a target may have a NaN loss and a gradient of 0 in a batch of its own. That step is applied, so the record is done.
 
 **Tests.** `test_record_without_a_finite_gradient_is_declined_alone`, and the expected failure
 `test_own_loop_makes_no_record_done_whose_gradient_has_underflowed`.
