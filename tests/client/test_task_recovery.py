@@ -130,3 +130,24 @@ async def test_record_that_is_recovered_twice_is_counted_once(harness):
         assert (await task.submit(harness.compute_delta(texts))).accepted
     assert client.get_statistics().recovered_record_count == 20
     await harness.check_model(texts)
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+@simulate(lease_seconds=LEASE_SECONDS, node_count=1)
+async def test_decline_in_a_lost_task_is_final_only_when_the_task_ends(harness, is_revoked):
+    async with harness.create_client(TEXTS) as client:
+        task = await anext(client.iter_tasks(40))
+        batch = await anext(task.iter_batches(10, auto_mark=False))
+        task.mark_trained(range(2, 10))
+        task.mark_declined([0, 1])
+        await lose_lease(harness, client, batch.texts[5:])
+        await asyncio.sleep(1)
+        assert not task.is_lease_valid
+        if is_revoked:
+            task.mark_untrained([0])
+        assert not (await task.submit(harness.compute_delta(batch.texts[2:]))).accepted
+        await harness.train_all(client)
+    declined_texts = batch.texts[is_revoked:2]
+    statistics = client.get_statistics()
+    assert (statistics.is_complete, statistics.declined_record_count) == (True, len(declined_texts))
+    await harness.check_model(set(TEXTS) - set(declined_texts))

@@ -262,6 +262,8 @@ class Engine:
         finally:
             self._is_trainer_waiting = False
             self._watcher.set_client_idle(False)
+        if self._source_error:
+            await self._wait_for_submissions()  # The error would cancel them.
         await self._raise_source_error()
         if not self.is_stopping and not self._is_settled():
             if self._claimer:

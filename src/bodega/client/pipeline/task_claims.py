@@ -44,6 +44,8 @@ class TaskClaims:
         self._manifest = manifest
         self._on_recovery = on_recovery
         self._owns_entries = True  # False from the start of a recovery until it has succeeded.
+        # The records that were declined at the start of that recovery. No queue has them.
+        self._declined_record_indexes: np.typing.NDArray[np.generic] = np.empty(0, np.intp)
         # The task's counts at its last recovery, and the time of the first recovery with those counts.
         self._recovered_counts: tuple[int, int] | None = None
         self._progress_time = 0.0
@@ -63,6 +65,14 @@ class TaskClaims:
             self.claimer.record_declined(len(declined))
             self.claimer.return_entries(untrained)
             (self.claimer.record_acceptance if is_accepted else self.claimer.return_entries)(trained)
+        else:  # Until now the trainer could revoke those declines.
+            trained, declined, untrained = (
+                entries.compress(np.isin(entries["record_index"], self._declined_record_indexes))
+                for entries in self.records.split_entries()
+            )
+            self.claimer.record_declined(len(declined))
+            self.claimer.return_entries(trained)
+            self.claimer.return_entries(untrained)
 
     def replace_declined_rows(self) -> bool:
         """Return whether the claims of the task's declined rows have passed to other rows with their texts.
@@ -84,7 +94,8 @@ class TaskClaims:
         if self.is_finished or not self._is_progressing():
             return
         task_indexes, entries, unhanded_entries = self.records.remove_claimed_entries()
-        declined_count = self.records.handed_count - len(entries)
+        handed_indexes = np.concatenate([group["record_index"] for group in self.records.split_entries()])
+        self._declined_record_indexes = np.setdiff1d(handed_indexes, entries["record_index"])
         self.claimer.return_entries(unhanded_entries)
         self._owns_entries = False
         try:
@@ -98,7 +109,6 @@ class TaskClaims:
                 self._on_recovery()
         finally:
             if not self._owns_entries:
-                self.claimer.record_declined(declined_count)
                 claimer.repeat_claims(entries)
 
     def _is_progressing(self) -> bool:
