@@ -49,6 +49,17 @@ def test_full_tasks_get_equal_shares_beside_a_task_of_duplicates(ledger, member_
     assert 1 / (member_count + 1) <= shares[0] <= 1 / member_count
 
 
+@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("is_joiner", [False, True])
+def test_full_tasks_get_equal_shares_after_one_short_task_in_the_same_sessions(ledger, seed, is_joiner):
+    generator = random.Random(seed)
+    run_round(
+        ledger, generator, dict.fromkeys(range(2, 9), 32) | ({} if is_joiner else {1: TASK_RECORD_COUNT})
+    )
+    shares = run_round(ledger, generator, dict.fromkeys(range(1, 9), TASK_RECORD_COUNT))
+    assert list(shares.values()) == pytest.approx([1 / 8] * 8, rel=0.05)
+
+
 def test_members_with_a_time_limit_get_their_part_of_the_records(ledger):
     generator, record_counts = random.Random(0), {1: 3000, 2: 500, 3: 300, 4: 200}
     for _ in range(6):

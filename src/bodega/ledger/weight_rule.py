@@ -82,22 +82,21 @@ class WeightRule(Format4WeightRule):
     ) -> tuple[float, float]:
         """After an early stop, the ledger limits a task's reported size to its member's largest update.
 
-        That suits a time limit. It does not suit a stop, which ends the session, so the limit of a session's
-        first task is no evidence. Nor is any other, if `update` has exceeded its own limit by far.
+        That suits a time limit, but not a single stop. So a limit is no evidence in a session's first two
+        tasks. Nor is any other, if `update` has exceeded its own limit by far.
         """
         concurrent_work, remembered_work = super()._measure_concurrency(update, base)
         weighting = self._weighting
         own_task, own_work = weighting.tasks[update.session_id], weighting.samples[update.member_number].work
         has_grown = update.record_count > self.max_task_growth * own_task.record_count
-        is_first = update.session_id not in weighting.concurrent_works
         peak = weighting.find_peak(min(base.update_number if base else 0, update.update_number - 1))
         max_work = (peak.task_count - 1) * own_work
-        if concurrent_work >= max_work or not (is_first or has_grown):
+        if concurrent_work >= max_work or not (has_grown or self._is_unproven(update.session_id)):
             return concurrent_work, remembered_work
         running_work = sum(
             min(own_work, weighting.compute_size(task) * max(1, task.reported_count / task.record_count))
             for session_id, task in weighting.tasks.items()
-            if task is not own_task and (has_grown or session_id not in weighting.concurrent_works)
+            if task is not own_task and (has_grown or self._is_unproven(session_id))
         )
         round_count = weighting.round_index + weighting.round_progress - self._count_rounds(base)
         min_work = min(running_work + self._get_work_since(base) / max(1.0, round_count), float(max_work))
@@ -105,6 +104,10 @@ class WeightRule(Format4WeightRule):
             # Otherwise `min_work` may rest on this member's long records alone.
             remembered_work = max(remembered_work, min_work)
         return max(concurrent_work, min_work), remembered_work
+
+    def _is_unproven(self, session_id: int) -> bool:
+        """Tell whether the session has had too few updates to show the size of its tasks."""
+        return len(self._weighting.concurrent_works.get(session_id, ())) < 2
 
     def _choose_outer_step(self, nominal_work: float) -> OuterStep | None:
         """Return None for the lower momentum that the aggregator derives from the update's share.
