@@ -65,6 +65,9 @@ REQUEST_TYPES: tuple[type[GroupRequest[Any]], ...] = (
     *get_args(ExclusionRequest),
 )
 
+_CHECKPOINT_SCRUB_STEP_COUNT = (
+    360  # Steps of the index's scrub per read of the checkpoint: an hour by default.
+)
 _WARM_UP_METRIC_NAMES = ("unloaded_filter_count", "pending_prefetch_bytes")
 _COUNTER_NAMES = (
     "claim_requests_total",
@@ -186,10 +189,12 @@ class ShardService:
         """The sender has verified every file in `export_snapshot`, and each chunk has a checksum."""
 
     async def run_maintenance(self) -> None:
+        step_seconds = self._context.config.get_settings("index", IndexSettings).scrub_interval_seconds
         with unwrap_exception_group():
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._storage.done.run_maintenance())
                 tasks.create_task(self._storage.registrants.run_maintenance())
+                tasks.create_task(self._storage.scrub_checkpoint(_CHECKPOINT_SCRUB_STEP_COUNT * step_seconds))
 
     @contextlib.asynccontextmanager
     async def prepare_leader(self) -> AsyncIterator[None]:

@@ -151,9 +151,14 @@ class ShardStorage:
             if manifest is not None:
                 await run_blocking(index.link_files, manifest, directory)
                 await index.verify_files(manifest)
-        await asyncio.to_thread(verify_checked_file, directory / CHECKPOINT_FILE_NAME)
-        await asyncio.to_thread(_load_expiries, directory)
+        await _verify_checkpoint(directory)
         return self._saved_index
+
+    async def scrub_checkpoint(self, interval_seconds: float) -> None:
+        """Run until cancelled. An idle shard never rewrites or reads its checkpoint otherwise."""
+        while True:
+            await asyncio.sleep(interval_seconds)
+            await _verify_checkpoint(self._directory)
 
     async def compute_state_digest(self) -> tuple[int, bytes]:
         progress = msgspec.structs.replace(self.state.progress)
@@ -168,6 +173,7 @@ class ShardStorage:
         for item in (*sessions.items(), *exclusions):  # In ledger order on every replica.
             digest.update(msgspec.msgpack.encode(item))
             await asyncio.sleep(0)
+        await _verify_checkpoint(self._directory)
         return progress.applied_index, digest.digest()
 
     async def count_done_tags(self, request: CountDoneTags) -> DoneCounts:
@@ -263,6 +269,12 @@ def _load_checkpoint(directory: Path, disk: Disk) -> Checkpoint:
         directory.mkdir(parents=True, exist_ok=True)
         write_checked_file(disk, path, Checkpoint(Progress(), {}, None, None), FORMAT_VERSION)
     return read_checked_file(path, Checkpoint, FORMAT_VERSION)
+
+
+async def _verify_checkpoint(directory: Path) -> None:
+    """Read the files that a start reads besides the runs. Raises CorruptionError."""
+    await asyncio.to_thread(verify_checked_file, directory / CHECKPOINT_FILE_NAME)
+    await asyncio.to_thread(_load_expiries, directory)
 
 
 def _load_expiries(directory: Path) -> list[Expiry]:
