@@ -75,3 +75,21 @@ def test_read_only_connection_to_a_writable_file_is_not_damage(tmp_path, monkeyp
             asyncio.run(save_updates(tmp_path, 1))
     assert not is_damage_error(failure.value)
     asyncio.run(save_updates(tmp_path, 1))
+
+
+def test_copy_needs_no_statement_that_sqlite_3_26_lacks(tmp_path, monkeypatch):
+    connect, statements = sqlite3.connect, []
+
+    def connect_with_trace(*arguments, **options):
+        connection = connect(*arguments, **options)
+        connection.set_trace_callback(statements.append)
+        return connection
+
+    asyncio.run(save_updates(tmp_path, 3))
+    (copy_directory := tmp_path / "copy").mkdir()
+    monkeypatch.setattr(sqlite3, "connect", connect_with_trace)
+    with contextlib.closing(open_database(tmp_path)) as database:
+        asyncio.run(database.copy_to(copy_directory))
+    assert not [statement for statement in statements if "VACUUM INTO" in statement]
+    with contextlib.closing(open_database(copy_directory)) as database:
+        assert asyncio.run(database.load_live_state()).update_count == 3

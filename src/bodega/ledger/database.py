@@ -210,10 +210,14 @@ class LedgerDatabase:
                 )
 
     async def copy_to(self, directory: Path) -> None:
+        def copy_pages(connection: sqlite3.Connection) -> None:
+            """`VACUUM INTO` would need SQLite 3.27."""
+            with contextlib.closing(sqlite3.connect(directory / DATABASE_FILE_NAME)) as target:
+                target.execute("PRAGMA synchronous = OFF")  # The receiver syncs its own copy.
+                connection.backup(target)
+
         async with self._write_lock:
-            await self._run_in_thread(
-                lambda connection: connection.execute("VACUUM INTO ?", (str(directory / DATABASE_FILE_NAME),))
-            )
+            await self._run_in_thread(copy_pages)
             await run_blocking(self.segments.link_files, directory)
 
     async def check_structure(self) -> None:
