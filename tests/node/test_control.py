@@ -1,8 +1,11 @@
 """A process follows revocations whatever its disk does."""
 
 import asyncio
+import errno
 import threading
 from unittest import mock
+
+import pytest
 
 from bodega.node.control import ControlFollower, load_control_state
 from bodega.protocol.topology import ControlState, Topology
@@ -37,3 +40,12 @@ def test_revocations_apply_while_a_sync_hangs_and_are_saved_afterwards(tmp_path)
             await cancel_tasks([follower])
 
     asyncio.run(revoke_members())
+
+
+def test_bad_sector_counts_as_a_damaged_file_but_a_shortage_does_not(tmp_path):
+    path = tmp_path / "process.control"
+    errors = [OSError(errno.EIO, "bad sector"), OSError(errno.EMFILE, "no descriptors")]
+    with mock.patch("bodega.node.control.read_checked_file", side_effect=errors):
+        assert load_control_state(path, TOPOLOGY).topology == TOPOLOGY
+        with pytest.raises(OSError, match="no descriptors"):
+            load_control_state(path, TOPOLOGY)

@@ -14,6 +14,7 @@ from bodega.protocol.ledger_messages import WatchControlState
 from bodega.protocol.relay_messages import RelayLedgerRequest
 from bodega.protocol.topology import LEDGER_GROUP, ControlState, ProcessRole, Topology
 from bodega.protocol.versions import CLUSTER_VERSION_4, LATEST_CLUSTER_VERSION
+from bodega.raft.errors import is_damage_error
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.router import Router
@@ -37,7 +38,9 @@ def load_control_state(path: Path, configured_topology: Topology, run_id: str = 
     """The saved state counts only if it is from `run_id`, except that revocations count in every run."""
     try:
         saved = read_checked_file(path, SavedControlState, LATEST_CLUSTER_VERSION, CONTROL_FORMAT_VERSION)
-    except (FileNotFoundError, CorruptionError):
+    except (OSError, CorruptionError) as error:
+        if not isinstance(error, FileNotFoundError) and not is_damage_error(error):
+            raise
         return SavedControlState(configured_topology, [], run_id)
     if saved.run_id != run_id:
         return SavedControlState(configured_topology, saved.revoked_members, run_id)

@@ -244,6 +244,8 @@ class ReplicaHost:
                 task.cancel()
                 await asyncio.wait([task])
             await run_blocking(delete_directory, self._directory / group)
+        except OSError as error:
+            logger.error("group %s: cannot delete the removed replica's data: %s", group, error)
         finally:
             del self._removals[group]
         self._start_supervisors()
