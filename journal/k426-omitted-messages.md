@@ -12,8 +12,10 @@ Of 117 templates in TRL's package, 114 accept a plain chat with reasoning; the o
 
 **Failed attempt.** Retrying a tool call with `content=None` had no effect, because Transformers removes null members of a message.
 
+The first version refused gpt-oss chats, whose template drops the content beside an earlier tool call as reasoning, and ignored other keys beside an empty `content`. Such content now passes if it is rendered while its turn is the last.
+
 **Cost.** Each chat is rendered twice; the time was not measured.
 
-**Not covered.** A template that drops the reasoning of the last turn passes. So does one that prints a list of parts as Python source. In a member's own `SFTTrainer`, TRL renders the records, so only the sample chat is checked.
+**Not covered.** A template that drops the reasoning of the last turn passes. So does one that prints a list of parts as Python source. `train_task` checks each chat only in a run with a recipe, with a `processing_class` and without a `transform`.
 
 **Tests.** `tests/integrations/test_recipe_text.py`: the tests with `template` in their names.

@@ -67,6 +67,7 @@ def test_text_outside_the_vocabulary_is_invalid(value):
     [
         {"role": "assistant", "content": [{"type": "text", "text": "Noon"}]},
         {"role": "assistant", "text": "Noon"},
+        {"role": "assistant", "content": "", "function_call": TOOL_CALL["function"]},
         {"role": "bot", "content": "When?"},
         {"role": "assistant", "content": "Checking", "tool_calls": [TOOL_CALL]},
     ],
@@ -86,6 +87,30 @@ def test_messages_that_are_serialized_as_a_string_are_invalid():
         with pytest.raises(InvalidRecordError, match="messages as a string"):
             render_record(text)
         assert render_record(f"Send {text}") == f"Send {text}\2"
+
+
+def test_a_template_may_drop_the_content_beside_an_earlier_tool_call():
+    template = (
+        "{% for m in messages %}{{ m.tool_calls }}"
+        "{% if loop.last or not m.tool_calls %}{{ m.content }}{% endif %}{% endfor %}"
+    )
+    call = {"role": "assistant", "content": "Thinking", "tool_calls": [TOOL_CALL]}
+    result = {"role": "tool", "name": "get_time", "content": ""}
+    assert "Thinking" not in render_record([QUESTION, call, result, QUESTION], template)
+
+
+def test_trl_gets_no_chat_that_the_template_of_a_recipe_omits():
+    tokenizer = create_tokenizer()
+    tokenizer.chat_template = STRICT_TEMPLATE
+    assert build_example(["chat"], True, {"chat": [QUESTION]}, tokenizer) == {"messages": [QUESTION]}
+    with pytest.raises(InputError, match="template omits"):
+        build_example(["chat"], True, {"chat": [QUESTION | {"role": "human"}]}, tokenizer)
+
+
+def test_trl_gets_null_arguments_unchanged_without_a_recipe():
+    row = {"messages": [{"role": "assistant", "tool_calls": [{"arguments": {"zone": None}}]}]}
+    assert build_example(["messages"], False, row) == row
+    assert build_example(["text"], False, {"text": b"Noon"}) == {"text": "Noon"}
 
 
 def test_a_template_name_is_refused():

@@ -42,7 +42,8 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
         if options.get("formatting_func") or args.dataset_text_field != "text" or skips_preparation:
             return None
         field_paths = task.call_task(lambda task: task._state.field_paths)
-        return functools.partial(build_example, field_paths, _has_recipe(task))
+        tokenizer = options.get("processing_class")
+        return functools.partial(build_example, field_paths, _has_recipe(task), tokenizer=tokenizer)
 
     @classmethod
     def prepare_dataset(cls, dataset: TaskDataset, args: Any) -> None:

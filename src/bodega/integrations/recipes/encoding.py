@@ -114,6 +114,13 @@ def select_example(row: Mapping[str, Any], field_paths: Sequence[str]) -> dict[s
     return {"text" if is_text else "messages": values[0]}
 
 
+def check_chat_example(example: Mapping[str, Any], tokenizer: Any) -> None:
+    """Raise InvalidRecordError if the template omits text of a chat that TRL is going to render."""
+    chats = [example.get(name) for name in ("messages", "prompt", "completion")]
+    if messages := [message for chat in chats if isinstance(chat, list) for message in chat]:
+        _check_chat(tokenizer, messages, _read_template_variables(example, tokenizer))
+
+
 def split_into_windows(ids: list[int], labels: list[int], length: int) -> list[dict[str, list[int]]]:
     """Return the windows that have a label. They overlap by one token, so each label is predicted once."""
     return [
@@ -160,13 +167,17 @@ def _encode_chats(
     if not chats[-1]:
         return [], []
     messages = [item for chat in chats for item in chat]
-    render_chat = functools.partial(_apply_template, tokenizer, variables=variables, tokenize=False)
-    check_messages_rendered(tokenizer, messages, render_chat)
+    _check_chat(tokenizer, messages, variables)
     ids, mask = _encode_chat(tokenizer, messages, is_assistant_only, variables)
     if len(chats) == 1 or not chats[0]:
         return ids, mask
     prompt_ids, _ = _encode_chat(tokenizer, chats[0], False, variables, add_generation_prompt=True)
     return ids, _mask_prompt(ids, mask, prompt_ids)
+
+
+def _check_chat(tokenizer: Any, messages: list[Any], variables: Mapping[str, Any]) -> None:
+    render_chat = functools.partial(_apply_template, tokenizer, variables=variables, tokenize=False)
+    check_messages_rendered(tokenizer, messages, render_chat)
 
 
 def _apply_template(tokenizer: Any, messages: list[Any], variables: Mapping[str, Any], **options: Any) -> Any:

@@ -37,32 +37,48 @@ def check_messages_rendered(
     template that trims or escapes the text, or removes the reasoning at its start.
     """
     marker_indexes = itertools.count()
-    expected_markers: dict[str, str] = {}  # The values describe what each marker is in.
+    expected_markers: dict[str, tuple[int, str]] = {}  # The index of its message, and a description.
 
-    def mark_value(value: Any, description: str) -> Any:
-        if not any(text.strip() for text in _iter_strings(value)):
+    def mark_value(value: Any, index: int, description: str) -> Any:
+        if not _has_text(value):
             return value
         marker = f"7391{next(marker_indexes):08}5827"
-        expected_markers[marker] = description
+        expected_markers[marker] = index, description
         return _append_marker(value, marker)
 
     marked_messages = []
     for index, message in enumerate(messages):
         description = f"message {index}, with role={message['role']!r:.40} and the keys {list(message)}"
         marked = dict(message)
-        keys = [key for key in ("content", "tool_calls") if key in message]
+        keys = [key for key in ("content", "tool_calls") if _has_text(message.get(key))]
         for key in keys:
             value, location = message[key], f"the {key} ({type(message[key]).__name__}) of {description}"
             is_list = isinstance(value, list)
             marked[key] = (
-                [mark_value(item, location) for item in value] if is_list else mark_value(value, location)
+                [mark_value(item, index, location) for item in value]
+                if is_list
+                else mark_value(value, index, location)
             )
-        marked_messages.append(marked if keys else mark_value(marked, f"the text of {description}"))
+        if not keys:
+            other_members = {key: value for key, value in message.items() if key not in ("content", "name")}
+            marked |= mark_value(other_members, index, f"the text of {description}")
+        marked_messages.append(marked)
         check_text_encoded(tokenizer, " ".join(_iter_strings(message.get("content"))))
     rendered_text = render_chat(marked_messages)
-    for marker, description in expected_markers.items():
-        if marker not in rendered_text:
+    for marker, (index, description) in expected_markers.items():
+        if marker in rendered_text:
+            continue
+        # Reasoning is rendered while its turn is the last. It is beside a tool call, or replaces the content.
+        message = messages[index]
+        may_be_reasoning = message["role"] == "assistant" and (
+            "tool_calls" in message or not _has_text(message.get("content"))
+        )
+        if not (may_be_reasoning and marker in render_chat(marked_messages[: index + 1])):
             raise InvalidRecordError(f"the chat template omits {description}")
+
+
+def _has_text(value: Any) -> bool:
+    return any(text.strip() for text in _iter_strings(value))
 
 
 def _is_text_encoded(tokenizer: Any, text: str) -> bool:
