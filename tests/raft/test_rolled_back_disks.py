@@ -69,3 +69,11 @@ def test_uncommitted_tail_of_one_old_disk_does_not_block_the_group():
 def test_only_a_mark_of_this_run_can_prove_a_rollback(saved_run_id, log_position, is_kept):
     mark = select_mark(HighWaterMark(7, 3, (3, 9), run_id=saved_run_id), "run", log_position)
     assert mark == (HighWaterMark(7, 3, (3, 9), run_id="run") if is_kept else HighWaterMark(run_id="run"))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K3: no mark outlives a reboot of every machine"
+)
+def test_group_whose_machines_all_rebooted_does_not_serve_its_old_images():
+    group = roll_back_disks("abc", rebooted_voters="abc")
+    assert not any(group[name].leader for name in "abc")
