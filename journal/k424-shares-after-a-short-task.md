@@ -4,12 +4,14 @@
 
 **Cause.** Two estimates carried a short task over to later ones. The rule scaled all running tasks by the fraction that other members had last trained. And the ledger limits the report of a member that stopped early to its largest update.
 
-**Fix.** Both are corrected in `weight_rule.py`, so no replayed result changes. The other tasks count as at least their reports, up to the size of the update itself. The limit is ignored for the first task of a session, since a stop ends the session and a time limit does not. It is also ignored if the update has exceeded its own limit by a quarter.
+**Fix.** Both are corrected in `weight_rule.py`, so no replayed result changes. The other tasks count as at least their reports, up to the size of the update itself. The limit is ignored in a session's first two tasks, since one short task does not show a time limit. It is also ignored if the update has exceeded its own limit by a quarter.
 
 **Attempts that failed.** Ignoring the limits only when the update had exceeded its own left shares of 0.5 and 0.99 for two equal tasks, if only the other member had stopped. Counting all work since the base version as concurrent gave a long task 0.07 instead of 0.5, so it is divided by the rounds. Remembering the new estimate for a member's first long records made its later shares too small.
+
+Ignoring the limit only in a session's first task still gave a joiner 0.95 beside seven members that had stopped once and kept their sessions; a model testing the fix found that.
 
 **What remains.** The short task itself can still get too large a share (K446).
 
 **Tests.** `tests/ledger/test_shares_after_short_tasks.py`, with 2 to 49 members.
 
-**Cost.** A fast member's first update gets too little weight beside members that will stop at a time limit. A session's first update may take one pass over the running tasks. The held-out loss of a real model was not measured again.
+**Cost.** A fast member's first updates get too little weight beside members that will stop at a time limit. Each of a session's first two updates may take one pass over the running tasks. The held-out loss of a real model was not measured again.

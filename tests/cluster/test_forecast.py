@@ -153,3 +153,10 @@ async def test_clients_reports_give_the_time_left_before_the_slowest_has_submitt
     assert len(end_times) > 20
     assert end_times == pytest.approx([harness.get_time() - start_time] * len(end_times), rel=0.1)
     assert forecast_run(tracker, time + 2, await harness.fetch_summary(), 3200).state == RunState.FINISHED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K503: fast members get the slow ones' records")
+def test_time_left_follows_a_slow_pair_with_its_own_shared_records():
+    fast, slow = MemberProgress(200, 0, 0, 20_000, True), MemberProgress(10, 0, 0, 4000, True)
+    forecast = compute_forecast([fast, fast, slow, slow], 24_000, 0)
+    assert forecast.remaining_seconds in (None, pytest.approx(4000 / 20, rel=0.2))

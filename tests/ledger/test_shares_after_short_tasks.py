@@ -65,3 +65,10 @@ def test_members_with_a_time_limit_get_their_part_of_the_records(ledger):
     for _ in range(6):
         shares = run_round(ledger, generator, record_counts)
     assert shares == pytest.approx({member: count / 4000 for member, count in record_counts.items()})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K446: it limits the other tasks' sizes")
+def test_small_first_update_gets_its_part_of_the_records(ledger):
+    ledger.start_tasks([1], 32)
+    ledger.start_tasks([2, 3, 4], TASK_RECORD_COUNT)
+    assert ledger.submit_update(1, 32).share == pytest.approx(32 / (32 + 3 * TASK_RECORD_COUNT), rel=1)

@@ -127,3 +127,20 @@ def test_variant_column_is_refused_only_if_it_is_selected(tmp_path):
     with pytest.raises(InputError, match="VARIANT"):
         read_texts(tmp_path / "a.parquet", output.getvalue(), text_field="payload")
     assert read_texts(tmp_path / "a.parquet", output.getvalue()) == ["a"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K492: only `configs` is read")
+def test_repository_with_splits_in_its_dataset_info_is_refused(tmp_path):
+    (directory := tmp_path / "repository" / "data").mkdir(parents=True)
+    front_matter = "dataset_info:\n  splits:\n  - name: train\n  - name: reserved\n"
+    (directory.parent / "README.md").write_text(f"---\n{front_matter}---\n")
+    for split in ("train", "reserved"):
+        (directory / f"{split}-00000-of-00001.jsonl").write_bytes(encode_lines([{"text": split}]))
+    with pytest.raises(InputError), closing(open_corpus([directory.parent], tmp_path / "state")) as corpus:
+        collect_tags(corpus)
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="K497: the delimiter is chosen from one line")
+def test_header_cell_may_have_a_line_break(tmp_path):
+    data = encode_table([("Call\nnumber", "text"), ("A 1", "first")], delimiter=";")
+    assert read_texts(tmp_path / "a.csv", data) == ["first"]
