@@ -6,6 +6,8 @@
 
 **Fix.** The check for ambiguous tables refuses a selected column whose values all start like a list of objects. Declaring the format reads them as strings, with their earlier tags. Parsing them instead would have changed tags in existing runs.
 
+A model testing the fix found that an index of 0.5.0 bypassed the new refusals, so the parser version was raised, which rebuilds the index but spends no key quota. It also found that the first advice, to export the table, left the values as strings.
+
 **Tests.** `tests/sources/test_misread_structure.py`, which also follows the remedies.
 
 **Cost.** One more substring test per line. A column of JSON lists that are meant as strings needs `--format`.

@@ -3,6 +3,8 @@ import fcntl
 import io
 import os
 
+import pytest
+
 from bodega.node.pid_file import read_running_pid
 
 
@@ -24,3 +26,12 @@ def test_a_pid_file_is_read_on_a_read_only_file_system(tmp_path, monkeypatch):
         fcntl.flock(owner, fcntl.LOCK_EX)
         assert read_running_pid(path) == 1234
     assert read_running_pid(path) is None
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K513: a full disk has no block for the next pid"
+)
+def test_stale_pid_file_keeps_its_block(tmp_path):
+    (path := tmp_path / "store.pid").write_text("1234      \n")
+    assert read_running_pid(path) is None
+    assert path.stat().st_size > 0

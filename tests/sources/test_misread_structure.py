@@ -144,3 +144,17 @@ def test_repository_with_splits_in_its_dataset_info_is_refused(tmp_path):
 def test_header_cell_may_have_a_line_break(tmp_path):
     data = encode_table([("Call\nnumber", "text"), ("A 1", "first")], delimiter=";")
     assert read_texts(tmp_path / "a.csv", data) == ["first"]
+
+
+def test_index_of_the_previous_parser_does_not_bypass_a_refusal(tmp_path, monkeypatch):
+    (path := tmp_path / "a.csv").write_bytes(encode_table([("text",), *((repr(chat),) for chat in CHATS)]))
+    with monkeypatch.context() as patch:
+        patch.setattr("bodega.client.sources.file_source._PARSER_VERSION", 6)
+        patch.setattr("bodega.client.sources.delimited.find_ambiguities", lambda *_: [])
+        with closing(open_corpus([path], tmp_path / "state")) as corpus:
+            assert collect_tags(corpus)
+    with (
+        pytest.raises(InputError, match="serialized lists"),
+        closing(open_corpus([path], tmp_path / "state")) as corpus,
+    ):
+        collect_tags(corpus)

@@ -229,7 +229,7 @@ class _ObjectListCheck:
                     row.line,
                     f"column {name!r} has only serialized lists of objects, such as {value[:40]!r}, which do "
                     "not match those lists in other formats; if they are conversations or other structured "
-                    "values, export the table as JSON Lines or Parquet",
+                    "values, parse each one, and write the parsed values as JSON Lines or Parquet",
                 )
 
 
