@@ -37,6 +37,7 @@ from bodega.cluster.planning.settings import validate_settings
 from bodega.node import layout
 from bodega.node.parameter_record import select_parameters, write_record
 from bodega.protocol.buffers import BufferList
+from bodega.protocol.config import remove_retired_settings
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.encodings import (
     choose_encodings,
@@ -318,7 +319,7 @@ def _inherit_options(options: ClusterOptions, previous: ClusterPlan) -> ClusterO
             "download_encoding": get_download_option(manifest, previous.enabled_features),
         }
     values = {name: value for name, value in values.items() if getattr(options, name) is None}
-    settings = previous.settings
+    settings = remove_retired_settings(previous.settings)
     for name, limit in run_settings.get_limits().items():
         settings = merge_settings(settings, {LIMIT_SECTIONS[name]: {name: limit}})
     settings = merge_settings(settings, options.settings)

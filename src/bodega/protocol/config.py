@@ -30,6 +30,7 @@ _RETIRED_SETTINGS = {
     "store": "max_late_key_count max_reads_per_member max_superseded_model_bytes min_model_retention_seconds "
     "max_buffered_bytes partial_sync_bytes repair_concurrency repair_stall_seconds",
 }
+_RETIRED_SECTIONS = ("admission",)
 
 SettingsT = TypeVar("SettingsT", bound=msgspec.Struct)
 
@@ -74,11 +75,21 @@ class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True):
         return f"{self.listen_host}:{address.rpartition(':')[2]}" if self.listen_host else address
 
     def get_settings(self, section: str, settings_type: type[SettingsT]) -> SettingsT:
-        retired_names = _RETIRED_SETTINGS.get(section, "").split()
-        overrides = {
-            name: value for name, value in self.settings.get(section, {}).items() if name not in retired_names
-        }
+        overrides = remove_retired_settings(self.settings).get(section, {})
         return convert_settings(overrides, settings_type, f"[settings.{section}] of node {self.name}")
+
+
+def remove_retired_settings(settings: dict[str, dict[str, Any]]) -> dict[str, dict[str, Any]]:
+    """Return a copy of stored `settings` without the sections and names that no longer have an effect."""
+    return {
+        section: {
+            name: value
+            for name, value in values.items()
+            if name not in _RETIRED_SETTINGS.get(section, "").split()
+        }
+        for section, values in settings.items()
+        if section not in _RETIRED_SECTIONS
+    }
 
 
 def convert_settings(

@@ -42,6 +42,7 @@ from bodega.cluster.run_options import get_state_options, list_reverted_options
 from bodega.ledger.change_log import append_change
 from bodega.ledger.live_state import LiveState
 from bodega.protocol.access_messages import Change
+from bodega.protocol.config import remove_retired_settings
 from bodega.protocol.errors import CorruptionError, InputError, TagKeyMismatchError
 from bodega.protocol.exclusions import ExclusionPolicy, MemberExclusions
 from bodega.protocol.identity import Role
@@ -330,7 +331,7 @@ def plan_restored_cluster(
         receipt_key=secrets.token_bytes(32),
         fake_trainer_seed=authority_file.fake_trainer_seed,
         shared_tag_key=tag_key if is_key_shared else b"",
-        settings=initialize.merge_settings(newest.settings, options.settings),
+        settings=initialize.merge_settings(remove_retired_settings(newest.settings), options.settings),
         requires_run_id=True,
         run_settings=state.settings,
         enabled_features=state.enabled_features,
