@@ -3,16 +3,33 @@
 import contextlib
 import shutil
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
+from typing import NamedTuple
 
 from bodega.ledger.database import DATABASE_FILE_NAME, LedgerDatabase
 from bodega.ledger.settings import LedgerSettings
 from bodega.raft.consensus.log import Log
-from bodega.raft.messages import Entry
+from bodega.raft.messages import Entry, LogPosition, Membership
 from bodega.raft.segments import SegmentStore
 from bodega.runtime.disk import Disk
 from bodega.runtime.paths import match_paths
+
+
+class LogSummary(NamedTuple):
+    position: LogPosition  # Of the last entry.
+    membership: Membership
+
+
+def has_voter_majority(intact_logs: Mapping[str, LogSummary]) -> bool:
+    """Tell whether one group's `intact_logs`, by process name, together hold every committed entry.
+
+    The newest log names the voters. The topology names a move's targets, which may still be learners.
+    """
+    if not intact_logs:
+        return False
+    membership = max(intact_logs.values(), key=lambda log: log.position).membership
+    return len(intact_logs.keys() & membership.voters) >= membership.majority_count
 
 
 def iter_entries(store: SegmentStore, log: Log) -> Iterator[tuple[int, Entry]]:

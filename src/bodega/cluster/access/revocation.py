@@ -17,7 +17,7 @@ from bodega.cluster.access.roster_exchange import (
     get_tolerated_errors,
     pull_roster,
 )
-from bodega.cluster.access.stored_ledger import StoredLedger, read_stored_ledgers
+from bodega.cluster.access.stored_ledger import StoredLedger, is_ledger_complete, read_stored_ledgers
 from bodega.cluster.directory import ClusterDirectory
 from bodega.node.control import load_control_state
 from bodega.node.layout import get_config_path, get_control_path
@@ -32,7 +32,6 @@ from bodega.protocol.errors import (
     OutcomeUnknownError,
 )
 from bodega.protocol.identity import Role
-from bodega.protocol.topology import LEDGER_GROUP
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.config_file import read_config_file
 from bodega.transport.key_bindings import read_member_number
@@ -142,12 +141,7 @@ async def collect_revocations(cluster: ClusterDirectory) -> bool:
             await pull_roster(cluster, router)
             await router.refresh_topology()  # Another copy of the directory may have changed the nodes too.
         return True
-    replicas = await _merge_stored_ledgers(cluster)
-    voters = topology.replicas[LEDGER_GROUP]
-    intact_count = sum(replica.last_entry is not None for replica in replicas)
-    return 2 * intact_count > len(voters) and all(
-        cluster.is_local(topology.processes[name]) for name in voters
-    )
+    return is_ledger_complete(cluster, await _merge_stored_ledgers(cluster))
 
 
 async def merge_stopped_ledger(cluster: ClusterDirectory) -> None:

@@ -11,7 +11,7 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.run_options import RunOptions, get_command_options, get_state_options
 from bodega.ledger import commands
 from bodega.node.layout import get_group_directory
-from bodega.node.stopped_replica import iter_entries, open_database_copy
+from bodega.node.stopped_replica import LogSummary, has_voter_majority, iter_entries, open_database_copy
 from bodega.protocol.access_messages import AccessRecords
 from bodega.protocol.errors import BodegaError, CorruptionError
 from bodega.protocol.steering import Steering
@@ -29,19 +29,33 @@ class StoredLedger(NamedTuple):
     roster: Roster
     steering: Steering
     options: RunOptions
-    last_entry: tuple[int, int] | None  # Its term and index. None if the replica is damaged or incomplete.
+    process_name: str
+    log: LogSummary | None  # None if the replica is damaged or incomplete.
 
 
 async def read_stored_ledgers(cluster: ClusterDirectory) -> list[StoredLedger]:
     """Search every process's data, because healing moves replicas without the operator's directory."""
-    paths = [
-        get_group_directory(cluster.get_node_directory(process.node), process.name, LEDGER_GROUP)
+    paths = {
+        process.name: get_group_directory(
+            cluster.get_node_directory(process.node), process.name, LEDGER_GROUP
+        )
         for process in cluster.read_topology().processes.values()
+    }
+    return [
+        await _read_replica(name, ReplicaDirectory(Disk(), path))
+        for name, path in paths.items()
+        if path_exists(path)
     ]
-    return [await _read_replica(ReplicaDirectory(Disk(), path)) for path in paths if path_exists(path)]
 
 
-async def _read_replica(directory: ReplicaDirectory) -> StoredLedger:
+def is_ledger_complete(cluster: ClusterDirectory, replicas: list[StoredLedger]) -> bool:
+    """Tell whether the ledger runs on this host, and `replicas` hold all of its committed entries."""
+    topology = cluster.read_topology()
+    is_local = all(cluster.is_local(topology.processes[name]) for name in topology.replicas[LEDGER_GROUP])
+    return is_local and has_voter_majority({item.process_name: item.log for item in replicas if item.log})
+
+
+async def _read_replica(process_name: str, directory: ReplicaDirectory) -> StoredLedger:
     """Merge the checkpoint and the log, up to the first read error.
 
     Uncommitted entries count too, because another replica may have committed them.
@@ -49,7 +63,7 @@ async def _read_replica(directory: ReplicaDirectory) -> StoredLedger:
     names: dict[int, str] = {}
     revocation_ids: list[int] = []
     options: RunOptions = {}
-    access, steering, applied_index, last_entry = AccessRecords(), Steering(), 0, None
+    access, steering, applied_index, summary = AccessRecords(), Steering(), 0, None
     try:
         with open_database_copy(directory.state_path) as database:
             if live := await database.load_live_state():
@@ -80,8 +94,8 @@ async def _read_replica(directory: ReplicaDirectory) -> StoredLedger:
                     steering = replace(steering, **asdict(command))
         if applied_index < log.base.index or not log.last_index or directory.read_damage():
             raise CorruptionError("the replica is incomplete or under repair")
-        last_entry = (log.get_term(log.last_index), log.last_index)
+        summary = LogSummary(log.position, log.membership)
     except (OSError, BodegaError, sqlite3.Error) as error:
         logger.warning("cannot read all members and operators from %s: %s", directory.path, error)
     roster = Roster(members=[], access=access).merge_members(names, revocation_ids)
-    return StoredLedger(roster, steering, options, last_entry)
+    return StoredLedger(roster, steering, options, process_name, summary)

@@ -76,9 +76,9 @@ async def collect_controls(cluster: ClusterDirectory) -> RunControls | None:
         async with cluster.connect_as_operator() as router:
             return await _fetch_controls(router)
     values = {
-        item.last_entry: RunControls(item.steering, item.options)
+        item.log.position: RunControls(item.steering, item.options)
         for item in await read_stored_ledgers(cluster)
-        if item.last_entry
+        if item.log
     }
     return values[max(values)] if values else None
 

@@ -7,7 +7,7 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.snapshot import merge_exclusions, sort_newest_first
 from bodega.node import layout
 from bodega.node.control import load_control_state
-from bodega.node.stopped_replica import iter_entries
+from bodega.node.stopped_replica import LogSummary, has_voter_majority, iter_entries
 from bodega.protocol.errors import CorruptionError
 from bodega.protocol.exclusions import ExclusionPolicy, MemberExclusions
 from bodega.protocol.ledger_messages import ExclusionPolicyChanged
@@ -24,22 +24,22 @@ logger = logging.getLogger(__name__)
 
 
 def read_stored_exclusions(cluster: ClusterDirectory) -> tuple[list[MemberExclusions], bool]:
-    """Also tell whether they are complete: a majority of each shard's replicas has every committed entry."""
+    """Also tell whether they are complete: a majority of each shard's voters has every committed entry."""
     topology, parts, is_complete = _read_newest_topology(cluster), [], True
-    for group, voters in topology.replicas.items():
+    for group in topology.replicas:
         if group == LEDGER_GROUP:
             continue
-        intact_count = 0
-        for name in voters:
+        intact_logs = {}
+        for name in topology.get_group_hosts(group):
             path = layout.get_group_directory(
                 cluster.get_node_directory(topology.processes[name].node), name, group
             )
             try:
-                parts += _read_replica(path)
-                intact_count += 1
+                replica_parts, intact_logs[name] = _read_replica(path)
+                parts += replica_parts
             except (CorruptionError, OSError) as error:
                 logger.info("cannot read the exclusions in %s: %s", path, error)
-        is_complete &= 2 * intact_count > len(voters)
+        is_complete &= has_voter_majority(intact_logs)
     return merge_exclusions(sort_newest_first(parts)), is_complete
 
 
@@ -53,7 +53,7 @@ def _read_newest_topology(cluster: ClusterDirectory) -> Topology:
     return topology
 
 
-def _read_replica(path: Path) -> list[MemberExclusions]:
+def _read_replica(path: Path) -> tuple[list[MemberExclusions], LogSummary]:
     """Uncommitted entries count too: they only add tags, or repeat what the ledger has committed."""
     replica = ReplicaDirectory(Disk(), path)
     if not path_exists(replica.log_path / METADATA_NAME) or replica.read_damage():
@@ -72,4 +72,4 @@ def _read_replica(path: Path) -> list[MemberExclusions]:
                 parts += [
                     MemberExclusions(e.policy) for e in batch.events if isinstance(e, ExclusionPolicyChanged)
                 ]
-    return parts
+    return parts, LogSummary(log.position, log.membership)
