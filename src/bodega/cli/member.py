@@ -80,7 +80,7 @@ def _permit_exclusions(
     if not cluster.is_directory:
         yield
         for name in names:
-            asyncio.run(set_member_quota(cluster, name, quota))
+            asyncio.run(set_member_quota(cluster, name, quota, is_initial=True))
         return
     plan = cluster.read_config().plan
     check_cluster_version(plan.known_cluster_version, CLUSTER_VERSION_5, "--may-exclude")

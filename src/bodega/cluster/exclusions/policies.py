@@ -27,8 +27,13 @@ class MemberExclusionReport(msgspec.Struct):
     excluded_record_count: int = 0  # Those that were reported as excluded.
 
 
-async def set_member_quota(cluster: ClusterDirectory, name: str, quota: int | None) -> int:
-    """Return the new quota. None keeps a positive one, and otherwise selects the default."""
+async def set_member_quota(
+    cluster: ClusterDirectory, name: str, quota: int | None, is_initial: bool = False
+) -> int:
+    """Return the new quota. None keeps a positive one, and otherwise selects the default.
+
+    `is_initial` is for a new member, whose quota must not end a suspension of exclusions.
+    """
     cluster.check_started()
     async with cluster.connect_as_operator() as router:
         await require_cluster_version(router, CLUSTER_VERSION_5, "excluding records", COMMAND_TIMEOUT_SECONDS)
@@ -41,7 +46,7 @@ async def set_member_quota(cluster: ClusterDirectory, name: str, quota: int | No
         if cluster.is_directory:
             cluster.merge_roster({member.number: member.name}, ())
             save_initial_quota(cluster, [name], quota)
-        await router.call_leader(SetExclusionQuota(member.number, quota), COMMAND_TIMEOUT_SECONDS)
+        await router.call_leader(SetExclusionQuota(member.number, quota, is_initial), COMMAND_TIMEOUT_SECONDS)
     return quota
 
 
