@@ -84,7 +84,8 @@ from bodega.runtime.config_file import read_config_file
 @click.option(
     "--trust-members-file",
     is_flag=True,
-    help="Confirm that members.toml of --previous-run has every revocation, if its ledger does not answer.",
+    help="Confirm that the directory of --previous-run has every revocation and permission to exclude, if "
+    "its ledger does not answer.",
 )
 @this_run_only_option
 @click.option("--lease-seconds", type=float, help=f"[default: {DEFAULT_LEASE_SECONDS:g}]")
@@ -175,7 +176,9 @@ def init_cluster(
             arguments["model_path"] = cleanup.enter_context(create_initial_model(recipe, base_model_path))
         elif base_model_path:
             raise InputError("--base-model has no effect without --recipe")
-        cluster = initialize_cluster(directory, ClusterOptions(**arguments))
+        cluster = initialize_cluster(
+            directory, ClusterOptions(**arguments, trusts_members_file=trust_members_file)
+        )
     plan = cluster.read_config().plan
     print_progress(
         f"Created {cluster.path}: {len(plan.topology.processes)} processes, {plan.manifest.shard_count} "

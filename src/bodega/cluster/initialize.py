@@ -111,6 +111,7 @@ class ClusterOptions:
     tag_manifest_path: Path | None = None  # A separate operator holds the key.
     # Keep its members, authority and tag key. Its machines and settings replace the defaults above.
     previous_run_path: Path | None = None
+    trusts_members_file: bool = False  # The previous run's ledger need not be readable.
     cluster_version: int = LATEST_CLUSTER_VERSION  # An earlier one is only for tests of upgrades.
 
 
@@ -179,7 +180,9 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
     roster = previous_run.read_roster() if previous_run else Roster(members=[])
     with ExclusionCollector() as collector:
         if previous_run is not None:
-            policies = plan_next_policies(collector.collect_from_directory(previous_run))
+            policies = plan_next_policies(
+                collector.collect_from_directory(previous_run), options.trusts_members_file
+            )
             config = msgspec.structs.replace(
                 config, plan=msgspec.structs.replace(plan, exclusion_policies=policies)
             )

@@ -1,4 +1,4 @@
-"""Reads the members, operators, revocations, steering and run options from the ledger's stopped replicas."""
+"""Reads the roster, steering, run options and exclusion policies from the ledger's stopped replicas."""
 
 import logging
 import sqlite3
@@ -14,6 +14,7 @@ from bodega.node.layout import get_group_directory
 from bodega.node.stopped_replica import LogSummary, has_voter_majority, iter_entries, open_database_copy
 from bodega.protocol.access_messages import AccessRecords
 from bodega.protocol.errors import BodegaError, CorruptionError
+from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.protocol.steering import Steering
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.raft.segments import METADATA_NAME, SegmentStore
@@ -29,6 +30,7 @@ class StoredLedger(NamedTuple):
     roster: Roster
     steering: Steering
     options: RunOptions
+    exclusion_policies: list[ExclusionPolicy]  # One per permitted member. It may lack later changes.
     process_name: str
     log: LogSummary | None  # None if the replica is damaged or incomplete.
 
@@ -63,6 +65,7 @@ async def _read_replica(process_name: str, directory: ReplicaDirectory) -> Store
     names: dict[int, str] = {}
     revocation_ids: list[int] = []
     options: RunOptions = {}
+    policies: dict[int, ExclusionPolicy] = {}
     access, steering, applied_index, summary = AccessRecords(), Steering(), 0, None
     try:
         with open_database_copy(directory.state_path) as database:
@@ -70,6 +73,7 @@ async def _read_replica(process_name: str, directory: ReplicaDirectory) -> Store
                 names, access = live.member_names, live.access_records
                 steering, applied_index = live.steering or steering, live.applied_index
                 options = get_state_options(live)
+                policies |= live.exclusions.by_member
                 revocation_ids += live.control.revoked_members if live.control else []
         if not path_exists(directory.log_path / METADATA_NAME):
             raise CorruptionError("the log is missing")
@@ -86,6 +90,8 @@ async def _read_replica(process_name: str, directory: ReplicaDirectory) -> Store
                     names |= command.names
                 case commands.AccessRecordsCommand():
                     access = access.merge_records(command.records)
+                case commands.ExclusionPoliciesCommand():
+                    policies = {policy.member_number: policy for policy in command.policies} | policies
                 case commands.RevokeCommand():
                     revocation_ids.append(command.member_number)
                 case commands.RevokeIdsCommand():
@@ -98,4 +104,4 @@ async def _read_replica(process_name: str, directory: ReplicaDirectory) -> Store
     except (OSError, BodegaError, sqlite3.Error) as error:
         logger.warning("cannot read all members and operators from %s: %s", directory.path, error)
     roster = Roster(members=[], access=access).merge_members(names, revocation_ids)
-    return StoredLedger(roster, steering, options, process_name, summary)
+    return StoredLedger(roster, steering, options, list(policies.values()), process_name, summary)

@@ -246,6 +246,17 @@ def _merge_exclusion_sources(
     run_ids = sorted(sources.keys() - newest.superseded_run_ids, key=newest.manifest.run_id.__eq__)
     parts = [member for run_id in run_ids for member in sources[run_id].members]
     is_complete = bool(run_ids) and sources[run_ids[0]].is_complete
+    if run_ids and not sources[run_ids[0]].has_all_members:
+        problem = (
+            f"the ledger of run {run_ids[0]} did not report who may exclude records, so the exclusions of a "
+            f"member that was permitted after {newest.format_time()} can be lost"
+        )
+        if not options.trusts_backup_members:
+            raise InputError(
+                f"{problem}. Repeat this command while that run serves, or with --previous-run once it is "
+                "stopped, or pass --trust-backup-members to accept that"
+            )
+        logger.warning("%s", problem)
     try:
         parts += repository.read_exclusions(newest)
         may_have_exclusions = bool(parts)
