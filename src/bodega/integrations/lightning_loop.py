@@ -206,8 +206,10 @@ class _TaskEpochLoop(_TrainingEpochLoop):
         return not self._validates_at_end() and super()._should_check_val_fx(data_fetcher)
 
     def _validates_at_end(self) -> bool:
+        if self.trainer._val_check_time_interval is not None:  # Lightning then sets no `val_check_interval`.
+            return False
         interval = self.trainer.val_check_interval
-        return isinstance(interval, float) and interval == 1 and self.trainer._val_check_time_interval is None
+        return isinstance(interval, float) and interval == 1
 
 
 class _BatchFetcher:
