@@ -113,6 +113,12 @@ def test_trl_gets_null_arguments_unchanged_without_a_recipe():
     assert build_example(["text"], False, {"text": b"Noon"}) == {"text": "Noon"}
 
 
+def test_a_blank_message_with_metadata_and_a_text_of_json_are_valid():
+    assert render_record([{"role": "user", "content": "", "source": "form"}, QUESTION])
+    recipe = msgspec.structs.replace(RECIPE, text_field="text")
+    assert encode_record({"text": str([QUESTION])}, ["text"], recipe, create_tokenizer())
+
+
 def test_a_template_name_is_refused():
     tokenizer = create_tokenizer()
     tokenizer.chat_template = "alpaca"

@@ -15,7 +15,7 @@ from typing import Any, TypeAlias
 
 from bodega.client.recipe import Recipe
 from bodega.client.sources.identity import InvalidRecordError, convert_to_tagged_value, select_values
-from bodega.client.sources.options import SourceOptions
+from bodega.client.sources.options import DEFAULT_TEXT_FIELD, SourceOptions
 from bodega.integrations.batch_fields import IGNORED_LABEL
 from bodega.integrations.recipes.text_checks import check_messages_rendered, check_text_encoded
 from bodega.integrations.task_dataset import TAGGED_FIELD_PATHS
@@ -87,7 +87,8 @@ def encode_record(
     """Return the record's windows that have a label, or raise InvalidRecordError."""
     values = list(select_example(row, field_paths).values())
     if isinstance(values[0], str):
-        if all(map(_match_serialized_chat, values)):
+        # In a recipe for plain texts, such a string may be a record of source code.
+        if recipe.field_paths != (DEFAULT_TEXT_FIELD,) and all(map(_match_serialized_chat, values)):
             raise InvalidRecordError(
                 f"{list(field_paths)} holds messages as a string, which would be trained as raw text under "
                 "another tag; store them as a list, in JSON Lines or Parquet"

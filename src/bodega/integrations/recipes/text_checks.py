@@ -8,6 +8,7 @@ from typing import Any
 from bodega.client.sources.identity import InvalidRecordError
 from bodega.protocol.errors import InputError
 
+_ALTERNATIVE_CONTENT_KEYS = ("function_call", "reasoning", "reasoning_content", "refusal", "text", "value")
 _METADATA_KEYS = frozenset({"role", "type", "id", "tool_call_id"})
 
 
@@ -60,7 +61,9 @@ def check_messages_rendered(
                 else mark_value(value, index, location)
             )
         if not keys:
-            other_members = {key: value for key, value in message.items() if key not in ("content", "name")}
+            other_members = {key: value for key, value in message.items() if key != "name"}
+            if "content" in message:  # It is blank, and the other members may be metadata.
+                other_members = {key: message[key] for key in _ALTERNATIVE_CONTENT_KEYS if key in message}
             marked |= mark_value(other_members, index, f"the text of {description}")
         marked_messages.append(marked)
         check_text_encoded(tokenizer, " ".join(_iter_strings(message.get("content"))))
