@@ -9,7 +9,9 @@ Found by a model testing the training connectors.
 **Fix.** Every run splits a long example as a recipe run does. `max_length` is no request for truncation: `SFTConfig` does not
 show whether a member has set it, and with packing it is the length of a row. A member truncates in `transform`.
 
-**Cost.** A long record takes more steps, and its later sequences lack the earlier context and have only `input_ids` and `labels`.
+**Cost.** A long record takes more steps, and its later sequences lack the earlier context.
+
+**Failed attempt.** The first windows had only `input_ids` and `labels`, which broke a collator that reads another column.
 
 **Remaining.** TRL does not prepare a dataset with images, and its collator truncates those examples (read from its source).
 

@@ -2,6 +2,7 @@
 import functools
 import itertools
 import operator
+import types
 
 import pytest
 
@@ -396,4 +397,13 @@ def test_gradient_of_a_classifier_is_that_of_the_mean_over_its_items(counting_ru
         batch_size=2,
         accumulation_steps=RECORD_COUNT,
     )
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_transform_may_change_a_row_of_a_read_only_source(counting_run, tmp_path):
+    rows = [
+        types.MappingProxyType({"text": f"{tmp_path} {index}", "id": index}) for index in range(RECORD_COUNT)
+    ]
+    with bodega.Client(counting_run.credentials, rows, tmp_path / "state") as client:
+        train_counters(next(client.iter_tasks()), CountingModel(), transform=lambda row: row.pop("id"))
     assert counting_run.fetch_counts() == ONCE_EACH

@@ -18,6 +18,7 @@ import bodega
 from bodega.integrations.huggingface import train_task
 from bodega.integrations.pytorch import load_weights, save_initial_model
 from bodega.integrations.sft_examples import build_example
+from bodega.integrations.sft_trainer import _split_example
 from tests.integrations.chat_model import create_tokenizer, list_sequences
 from tests.integrations.counting import open_counting_cluster
 from tests.integrations.sft_member import create_config, create_lora_model, train_sequences
@@ -106,6 +107,14 @@ def test_each_label_of_an_example_above_max_length_is_trained_once(cluster, tmp_
     assert list_predicted_labels(sequences) == list_predicted_labels(whole_sequences)
     assert max(len(ids) for ids, _ in sequences) == args.max_length
     assert sum(result.record_count for result in results if result.accepted) == RECORD_COUNT
+
+
+def test_windows_keep_the_other_columns_of_their_example():
+    example = {"input_ids": [5, 6, 7, 8], "labels": [-100, -100, 7, 8], "mask": [0, 0, 1, 2], "tags": ["a"]}
+    assert _split_example(example, 2) == [
+        {"input_ids": [6, 7], "labels": [-100, 7], "mask": [0, 1], "tags": ["a"]},
+        {"input_ids": [7, 8], "labels": [7, 8], "mask": [1, 2], "tags": ["a"]},
+    ]
 
 
 def test_text_field_is_trained_unless_the_row_has_other_content(cluster, tmp_path):

@@ -97,7 +97,7 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
         for example in dataset:
             index = example.pop(_INDEX_COLUMN)
             if not uses_trl_split and args.max_length and len(example["input_ids"]) > args.max_length:
-                items = split_into_windows(example["input_ids"], example["labels"], args.max_length)
+                items = _split_example(example, args.max_length)
             else:
                 items = _cut_example(example, args) if packing else [example]
             item_lists[index] += filter(_has_label, items)
@@ -135,6 +135,16 @@ def _create_column(name: str, values: list[Any]) -> Any:
 
 def _has_label(item: Mapping[str, Any]) -> bool:
     return any(label != IGNORED_LABEL for label in item["labels"])
+
+
+def _split_example(example: Mapping[str, Any], max_length: int) -> list[dict[str, Any]]:
+    """Each window has its part of the columns with one value per token, and all other columns whole."""
+    length = len(example["input_ids"])
+    names = [name for name, value in example.items() if isinstance(value, list) and len(value) == length]
+    return [
+        {**example, **{name: [example[name][index] for index in window["input_ids"]] for name in names}}
+        for window in split_into_windows(list(range(length)), example["labels"], max_length)
+    ]
 
 
 def _cut_example(example: Mapping[str, Any], args: Any) -> list[dict[str, Any]]:

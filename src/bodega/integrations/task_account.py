@@ -291,12 +291,12 @@ class TaskAccount:
         """Yield each untrained record's task index and a copy of its fields, which the caller may change."""
         for task_index, row in self._rows.items():
             if get_records(task).is_untrained(task_index):
-                yield task_index, copy_containers(row)
+                yield task_index, copy_containers(dict(row))
         for batch in task.iter_batches(_READ_BATCH_SIZE, auto_mark=False):
             self._rows.update(zip(batch.task_indexes, batch.rows, strict=True))
             self._source_checks |= {index: batch._create_source_check(index) for index in batch.task_indexes}
             for task_index in batch.task_indexes:
-                yield task_index, copy_containers(self._rows[task_index])
+                yield task_index, copy_containers(dict(self._rows[task_index]))
 
     def check_source(self, task_indexes: set[int]) -> None:
         """Raise InputError if one of these records has left the source since it was read."""
