@@ -12,7 +12,7 @@ Of 117 templates in TRL's package, 114 accept a plain chat with reasoning; the o
 
 **Failed attempt.** Retrying a tool call with `content=None` had no effect, because Transformers removes null members of a message.
 
-The first version refused gpt-oss chats, whose template drops the content beside an earlier tool call as reasoning, and ignored other keys beside an empty `content`. Such content now passes if it is rendered while its turn is the last.
+The first version refused gpt-oss chats, whose template drops the content beside an earlier tool call as reasoning, and ignored other keys beside an empty `content`. Beside a blank `content`, only keys that usually hold text must be rendered, because requiring all refused metadata. Content beside a tool call now passes if it is rendered while its turn is the last.
 
 **Cost.** Each chat is rendered twice; the time was not measured.
 

@@ -291,6 +291,13 @@ def test_a_query_with_other_fields_needs_a_confirmation(cluster, arguments):
     run_command(*arguments, "--allow-other-fields")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K428: `--text-field text` is never refused")
+def test_a_text_column_beside_the_recipe_field_does_not_train_a_record_again():
+    write_rows([{"messages": [QUESTION, {"role": "assistant", "content": "Twice"}], "text": "Where? Twice"}])
+    train_rows()
+    assert train_rows("--text-field", "text", expected_exit_code=2)["error"]
+
+
 def test_the_python_queries_refuse_other_fields():
     write_rows([{"title": "Atlas"}])
     with pytest.raises(bodega.InputError, match="allow_other_fields"):
