@@ -20,8 +20,10 @@ import torch
 import transformers
 
 import bodega
+from bodega.client.training.metrics import TaskMetrics
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import launch_cluster, stop_cluster
+from bodega.integrations.collation import PackingCollator
 from bodega.integrations.distributed import _encode_outcome
 from bodega.integrations.initial_model import describe_initial_model
 from bodega.integrations.lightning import fit_task
@@ -35,6 +37,20 @@ from tests.integrations.test_rollback_check import CountingModule, encode_row
 
 def expect_failure(reason, error_type=AssertionError):
     return pytest.mark.xfail(strict=True, raises=error_type, reason=reason)
+
+
+@expect_failure("K438: packed records attend to each other in a model that ignores position_ids")
+def test_packed_record_does_not_depend_on_the_previous_one():
+    def compute_last_logits(first_ids):
+        batch = PackingCollator(8)([{"input_ids": first_ids}, {"input_ids": [7, 8, 9]}])
+        return model(**batch, use_cache=False).logits[0, 5]
+
+    torch.manual_seed(0)
+    config = transformers.BloomConfig(
+        vocab_size=16, hidden_size=16, n_layer=1, n_head=2, initializer_range=1.0
+    )
+    model = transformers.BloomForCausalLM(config).eval()
+    torch.testing.assert_close(compute_last_logits([1, 2, 3]), compute_last_logits([4, 5, 6]))
 
 
 @expect_failure("K440: the settings of an adapter within another module are not pinned")
@@ -98,6 +114,24 @@ def test_two_loops_of_a_task_may_share_an_optimizer(counting_run):
                 model(ids)["loss"].backward()
                 optimizer.step()
         assert submit_weights(task, model).record_count == RECORD_COUNT
+
+
+@expect_failure("K445: an update of a few records has its loss by default")
+def test_update_of_one_record_has_no_loss(counting_run, monkeypatch):
+    def record_metrics(metrics, *arguments, **options):
+        reported_metrics.append(result := encode_metrics(metrics, *arguments, **options))
+        return result
+
+    reported_metrics, encode_metrics = [], TaskMetrics.encode_metrics
+    monkeypatch.setattr(TaskMetrics, "encode_metrics", record_metrics)
+    with counting_run.create_client(ids=[0]) as client:
+        task = next(client.iter_tasks())
+        weights = task.load_model()
+        for _ in task.iter_batches():
+            weights["counts"] += 1
+            task.add_loss(2.5)
+        task.submit(weights=weights)
+    assert not any(reported_metrics)
 
 
 @expect_failure("K444: a small undeclared constant buffer is downloaded with noise, and not refused")
