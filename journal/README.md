@@ -428,3 +428,61 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [A ping's reply overwrote a newer defect report](ping-overwrites-defect-report.md)
 - [K267: the checker counted a learner as a voter](k267-learner-counted-as-voter.md)
 - [K310: After a hedge, a server retried without a backoff](k310-retries-without-backoff.md)
+- [K401: a read-only mount was taken for damage](k401-read-only-mount.md)
+- [K402: a damaged snapshot replaced intact state](k402-unverified-snapshot.md)
+- [K403: a newer Python took an unreadable log for an empty one](k403-suppressed-file-errors.md)
+- [K404: `node remove` finished without the round state](k404-removal-skips-round-state.md)
+- [K405: a large acceptance stopped every registry](k405-large-acceptance.md)
+- [K406: first copies left no room for second copies](k406-first-copies-deadlock.md)
+- [K410: each renewal scanned all revocation ids](k410-revocation-scan.md)
+- [K411: many excluding members delayed the start](k411-many-excluders.md)
+- [K412: a repeated opening overstated its lease](k412-repeated-opening.md)
+- [K414: nothing read an idle shard's checkpoint](k414-unread-shard-checkpoint.md)
+- [K416: SQLite 3.26 could not export the ledger](k416-old-sqlite-export.md)
+- [K417: a shard stayed paused after `resume`](k417-shard-stays-paused.md)
+- [K418: an aggregator could not parse its own state](k418-large-state-header.md)
+- [K420: two disk errors ended the process at every start](k420-disk-errors-end-process.md)
+- [K421: refused uploads stayed in memory](k421-refused-uploads-in-memory.md)
+- [K422: pending updates exceeded `max_pending_bytes`](k422-pending-bytes.md)
+- [K423: `merge_fan_in = 1` hung the registries](k423-merge-settings.md)
+- [K424: after a short task, one member got nearly a whole round](k424-shares-after-a-short-task.md)
+- [K425: a recipe pinned an empty tokenizer](k425-empty-tokenizer.md)
+- [K426: chats were done although the template omitted their text](k426-omitted-messages.md)
+- [K427: a recipe trained other values than it tagged](k427-trained-values.md)
+- [K428: other or swapped fields trained records again](k428-other-fields.md)
+- [K429: one record with a NaN loss drove the FP16 loss scale to underflow](k429-minimum-loss-scale.md)
+- [K430: a callback restored weights through `.data`, and the discarded records were done](k430-rollback-in-connectors.md)
+- [K431: ranks that planned from different inputs trained a record twice](k431-one-plan-for-all-ranks.md)
+- [K432: a recipe accepted an encoder or BART](k432-noncausal-models.md)
+- [K433: SFTTrainer trained only the first 1,024 tokens of a done record](k433-split-long-examples.md)
+- [K434: a second attempt got the rows that `split_row` had changed](k434-copy-rows-for-split-row.md)
+- [K435: with `schedule_free_radam`, each task's first four steps trained nothing](k435-schedule-free-optimizers.md)
+- [K437: `train_model` weighted a classifier's batches by their input length](k437-labels-of-any-shape.md)
+- [K439: with FSDP2, an evaluation in `training_context` left the root's parameters untrained](k439-reshard-before-create-optimizer.md)
+- [K441: prompts entered the loss](k441-prompts-in-loss.md)
+- [K442: a recipe dropped `chat_template_kwargs`, and does not tag `tools`](k442-template-arguments.md)
+- [K443: an export kept another model's configuration](k443-stale-configuration.md)
+- [K448: with `max_steps`, the warmup outlasted every task](k448-warmup-within-task.md)
+- [K449: a boolean tensor crashed every PyTorch submission](k449-boolean-tensors.md)
+- [K450: `fit_task` crashed if `val_check_interval` was a duration](k450-timed-validation.md)
+- [K455: an unreadable ledger counted as one without exclusions](k455-unknown-policies.md)
+- [K456: a stopped cluster was read from the wrong replicas](k456-stopped-cluster-voters.md)
+- [K457: the wait for repeated exclusions ended at a count](k457-wait-ends-at-count.md)
+- [K459: a retired setting made every backup unrestorable](k459-retired-setting.md)
+- [K460: a replaced cluster accepted exclusions again](k460-replaced-cluster-accepts-exclusions.md)
+- [K465: a read-only operator could set the healing timers](k465-healing-timers.md)
+- [K480: a malformed record cancelled the upload of a trained task](k480-source-error-cancels-upload.md)
+- [K486: a revoked decline stayed in force after a lost lease](k486-revoked-decline.md)
+- [K491: conversations in a CSV file were trained as their source text](k491-conversations-in-a-table.md)
+- [K494: JSON Lines were trained as raw text](k494-json-lines-as-text.md)
+- [K495: one conversation per line was cut into messages](k495-conversation-per-line.md)
+- [K496: a table with a zero-filled range was trained](k496-zero-filled-table.md)
+- [K499: `audit` reported healthy ledger replicas as divergent](k499-digest-of-later-entries.md)
+- [K500: `check-stop` approved the stop of the stores with the only model](k500-stop-of-retiring-stores.md)
+- [K501: `status` advised replacing healthy machines](k501-expired-operator-file.md)
+- [K502: `down` killed unrelated processes](k502-pids-of-a-container.md)
+- [K507: `lookup --attestation` called an absent record unlisted](k507-absent-record-unlisted.md)
+- [K509: the advised `--encoding` garbled the UTF-8 files of a source](k509-utf8-under-a-legacy-encoding.md)
+- [K510: a VARIANT column was trained as its encoding](k510-parquet-variant.md)
+- [K514: a fast member is underweighted beside time-limited ones](k514-shares-beside-time-limits.md)
+- [K516: a second identity field took the text out of TRL's loss](k516-second-field-masks-text.md)

@@ -72,3 +72,20 @@ def test_small_first_update_gets_its_part_of_the_records(ledger):
     ledger.start_tasks([1], 32)
     ledger.start_tasks([2, 3, 4], TASK_RECORD_COUNT)
     assert ledger.submit_update(1, 32).share == pytest.approx(32 / (32 + 3 * TASK_RECORD_COUNT), rel=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K514: the first estimates are remembered")
+def test_fast_member_gets_its_share_in_its_third_task_beside_time_limits(ledger):
+    generator, record_counts = random.Random(0), {1: TASK_RECORD_COUNT} | dict.fromkeys(range(2, 9), 128)
+    for _ in range(3):
+        shares = run_round(ledger, generator, record_counts)
+    assert shares[1] == pytest.approx(TASK_RECORD_COUNT / sum(record_counts.values()), rel=0.1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K424: two stops pass for a time limit")
+def test_joiner_gets_an_equal_share_after_two_short_tasks_of_the_others(ledger):
+    generator = random.Random(0)
+    for _ in range(2):
+        run_round(ledger, generator, dict.fromkeys(range(2, 9), 32))
+    shares = run_round(ledger, generator, dict.fromkeys(range(1, 9), TASK_RECORD_COUNT))
+    assert shares[1] == pytest.approx(1 / 8, rel=0.1)

@@ -39,6 +39,11 @@ def test_random_scenario_clears_faults_that_block_its_exclusions():
     assert run_scenario(drop_all_frames, 1, ClusterShape(has_exclusions=True)).failures == []
 
 
+def test_seed_that_has_shown_an_unrecorded_claim():
+    """A seed's faults change with the code, so a P5 failure here is K336, which the next test forces."""
+    assert run_seed(5_163_473).failures == []
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="K336: the copy of a forwarded claim is not recorded"
 )

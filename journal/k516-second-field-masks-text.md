@@ -1,4 +1,4 @@
-# A second identity field took the text out of TRL's loss
+# K516: a second identity field took the text out of TRL's loss
 
 Found by a model testing clients.
 
