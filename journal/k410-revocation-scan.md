@@ -11,3 +11,6 @@ Found by a model testing the servers under stress.
 **Failed attempts.** None. **Cost.** The set's memory, and its construction after each revocation.
 
 **Tests.** `tests/ledger/test_revocation_lookup.py`.
+
+**Still open.** Adding an id still searches and copies the list, and the control state's digest is not cached. The reproduction did
+not finish its setup on a loaded machine, so the effect on leases is unmeasured.

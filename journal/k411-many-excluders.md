@@ -11,3 +11,6 @@ Found by a model testing the servers under stress.
 **Failed attempts.** None. **Cost.** That set's memory during the load.
 
 **Tests.** `tests/shard/test_exclusion_load.py`.
+
+**Still open.** Reporting a member's tags still looks them up in every other member's set. The reproduction did not finish on a
+loaded machine, so the time of a start is unmeasured.
