@@ -8,4 +8,4 @@
 
 **Tests.** `tests/node/test_foreign_pids.py`.
 
-**Cost.** Servers in a container must be stopped there. Servers of 0.5.0 write no such record, and are trusted as before.
+**Cost.** Servers in a container must be stopped there. The first start needs a disk block for the new file, so it fails on a full disk (K513); a model testing the fix found that. Servers of 0.5.0 write no such record, and are trusted as before.
