@@ -208,9 +208,10 @@ def test_record_without_a_finite_gradient_is_declined_alone(counting_run, client
 def test_own_loop_makes_no_record_done_whose_gradient_has_underflowed(counting_run, client):
     load_weights(task := next(client.iter_tasks()), model := CountingModel())
     optimizer, scaler = torch.optim.SGD(model.parameters(), lr=1), torch.GradScaler("cpu", 1, 2, 2**-30)
-    for (ids,) in iter_steps(TaskDataset(task, operator.itemgetter("id")), optimizer, batch_size=9):
+    steps = iter_steps(TaskDataset(task, operator.itemgetter("id")), optimizer, batch_size=9)
+    for step_index, (ids,) in enumerate(steps):  # The records' order is random, so the first step overflows.
         loss = -model.counts[ids].half().float().sum()
-        scaler.scale(loss * (torch.nan if 7 in ids else 1)).backward()
+        scaler.scale(loss * (1 if step_index else torch.nan)).backward()
         scaler.step(optimizer)
         scaler.update()
     assert submit_weights(task, model).record_count == sum(counting_run.fetch_counts())
