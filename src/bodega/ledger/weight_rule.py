@@ -89,9 +89,10 @@ class WeightRule(Format4WeightRule):
         weighting = self._weighting
         own_task, own_work = weighting.tasks[update.session_id], weighting.samples[update.member_number].work
         has_grown = update.record_count > self.max_task_growth * own_task.record_count
+        is_first = update.session_id not in weighting.concurrent_works  # Later updates remember its estimate.
         peak = weighting.find_peak(min(base.update_number if base else 0, update.update_number - 1))
         max_work = (peak.task_count - 1) * own_work
-        if concurrent_work >= max_work or not (has_grown or self._is_unproven(update.session_id)):
+        if concurrent_work >= max_work or not (has_grown or is_first):
             return concurrent_work, remembered_work
         running_work = sum(
             min(own_work, weighting.compute_size(task) * max(1, task.reported_count / task.record_count))
