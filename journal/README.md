@@ -486,3 +486,4 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K510: a VARIANT column was trained as its encoding](k510-parquet-variant.md)
 - [K514: a fast member is underweighted beside time-limited ones](k514-shares-beside-time-limits.md)
 - [K516: a second identity field took the text out of TRL's loss](k516-second-field-masks-text.md)
+- [K517: packet loss can delay an update by over 3 s](k517-packet-loss-tail.md)

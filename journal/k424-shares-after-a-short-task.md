@@ -10,8 +10,10 @@
 
 Ignoring the limit only in a session's first task still gave a joiner 0.95 beside seven members that had stopped once and kept their sessions; a model testing the fix found that.
 
-**What remains.** The short task itself can still get too large a share (K446).
+Raising the estimate in a session's second update too counted some work twice, which `test_truncated_and_empty_texts_are_weighted_by_their_trained_tokens` showed.
+
+**What remains.** Two stops in one session pass for a time limit, and a fast member beside real time limits is underweighted ([K514](k514-shares-beside-time-limits.md)). The short task itself can still get too large a share (K446).
 
 **Tests.** `tests/ledger/test_shares_after_short_tasks.py`, with 2 to 49 members.
 
-**Cost.** A fast member's first updates get too little weight beside members that will stop at a time limit. Each of a session's first two updates may take one pass over the running tasks. The held-out loss of a real model was not measured again.
+**Cost.** A fast member's first updates get too little weight beside members that will stop at a time limit. A session's first update may take one pass over the running tasks. The held-out loss of a real model was not measured again.

@@ -39,8 +39,8 @@ def test_random_scenario_clears_faults_that_block_its_exclusions():
     assert run_scenario(drop_all_frames, 1, ClusterShape(has_exclusions=True)).failures == []
 
 
-def test_seed_that_has_shown_an_unrecorded_claim():
-    """A seed's faults change with the code, so a P5 failure here is K336, which the next test forces."""
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K336")
+def test_the_history_explains_a_duplicated_claim_that_wins_after_a_lift():
     assert run_seed(5_163_473).failures == []
 
 

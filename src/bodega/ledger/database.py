@@ -221,21 +221,23 @@ class LedgerDatabase:
             await run_blocking(self.segments.link_files, directory)
 
     async def check_structure(self) -> None:
-        result = await self._run_in_thread(
-            lambda connection: connection.execute("PRAGMA integrity_check(1)").fetchone()
-        )
-        if result != ("ok",):
-            raise UnreadableDataError(f"{self._path} is damaged: {result}")
+        """Also does `verify_unhashed_rows`."""
+
+        def check_database(connection: sqlite3.Connection) -> None:
+            if (result := connection.execute("PRAGMA integrity_check(1)").fetchone()) != ("ok",):
+                raise UnreadableDataError(f"{self._path} is damaged: {result}")
+            self._verify_unhashed_rows(connection)
+
+        await self._run_in_thread(check_database)
 
     async def verify_unhashed_rows(self) -> None:
         """Verify the checksums of the rows that `compute_digest` does not read."""
+        await self._run_in_thread(self._verify_unhashed_rows)
 
-        def verify_rows(connection: sqlite3.Connection) -> None:
-            for table_name in ("live_state", "segment_manifest", "rejections"):
-                for (value,) in connection.execute(f"SELECT value FROM {table_name}"):
-                    self._decode_value(value, msgspec.Raw)
-
-        await self._run_in_thread(verify_rows)
+    def _verify_unhashed_rows(self, connection: sqlite3.Connection) -> None:
+        for table_name in ("live_state", "segment_manifest", "rejections"):
+            for (value,) in connection.execute(f"SELECT value FROM {table_name}"):
+                self._decode_value(value, msgspec.Raw)
 
     async def compute_digest(self, live: LiveState) -> bytes:
         """Hash `live` as it is at the call, and the history up to it. Verifies every unsealed row."""

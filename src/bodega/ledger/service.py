@@ -109,7 +109,6 @@ def create_ledger_state(config: NodeConfig, database: LedgerDatabase, live: Live
 
 async def _verify_database(database: LedgerDatabase, live: LiveState) -> None:
     await database.check_structure()
-    await database.verify_unhashed_rows()
     await database.compute_digest(live)
 
 

@@ -1,0 +1,9 @@
+# K517: packet loss can delay an update by over 3 s
+
+**Found by** `test_no_claim_or_update_waits_three_seconds[lose_packets]` at c7832632, where an update took 3.39 s with seed 0.
+
+**Cause.** Not traced. That commit added a worker-thread call to the ledger's scrub, which shifts every later random draw of the simulator. The bug is older: b56ce79d fails the same scenario with seeds 18 and 45, of seeds 0 to 90.
+
+**Open.** The added call was taken back, by verifying those rows in the scrub's existing call. That restores the earlier schedule, and does not fix the delay. The test's seed and limits are unchanged.
+
+**Tests.** Seed 18 is an expected failure in `tests/simulation/test_gray_failures.py`.
