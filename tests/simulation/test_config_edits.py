@@ -275,6 +275,23 @@ def test_a_node_among_peers_of_the_previous_release_runs_without_a_record():
     check_scenario(upgrade_one_node)
 
 
+def test_a_registry_that_an_upgraded_peer_has_admitted_restarts_without_that_peer():
+    async def restart_second_registry(cluster):
+        first, second, _ = get_replicas(cluster, LEDGER_GROUP)
+        prepare_upgrade(cluster, first)
+        assert await restart_with_cluster_file(cluster, first, lambda config: config, 5) == {}
+        remove_local_evidence([second])
+        assert await restart_servers(cluster, [second], wait_seconds=5) == {}
+        assert second.server.registry.get_ledger()
+        assert not has_record(second)
+        first.kill()
+        assert await restart_servers(cluster, [second], wait_seconds=10) == {}
+        assert second.server.registry.get_ledger()
+        assert await restart_servers(cluster, [first]) == {}
+
+    check_scenario(restart_second_registry)
+
+
 def test_a_majority_of_empty_disks_waits_for_the_peer_with_the_record():
     async def edit_while_the_peer_is_down(cluster):
         start_load(cluster, seconds=5)

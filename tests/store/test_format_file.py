@@ -4,14 +4,12 @@ import asyncio
 import errno
 from unittest import mock
 
-import pytest
-
 from bodega.runtime.disk import Disk
 from bodega.store import blob_storage
+from bodega.store.blob_format import FORMAT_FILE_NAME
 from bodega.store.settings import StoreSettings
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K512: it retries the read for ever")
 def test_store_loads_despite_an_unreadable_format_file(tmp_path, monkeypatch):
     def fail_read(*_, **__):
         assert read_file.call_count < 10, "the store keeps reading the bad sector"
@@ -21,3 +19,4 @@ def test_store_loads_despite_an_unreadable_format_file(tmp_path, monkeypatch):
     monkeypatch.setattr(blob_storage, "read_checked_file", read_file)
     monkeypatch.setattr(blob_storage, "_LOAD_RETRY_SECONDS", 0)
     asyncio.run(blob_storage.BlobStorage(tmp_path, Disk(), {}, StoreSettings()).load_files())
+    assert (tmp_path / FORMAT_FILE_NAME).is_file()

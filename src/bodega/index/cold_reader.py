@@ -4,16 +4,13 @@ import asyncio
 import contextlib
 from collections import Counter
 from collections.abc import Callable
-from typing import TypeAlias
 
 from bodega.index.buffered_reader import BufferedReader
 from bodega.index.direct_reader import DirectReader
 from bodega.index.manifest import IndexSettings
 from bodega.index.page_cache import ResidencySampler
-from bodega.index.resources import IndexResources
+from bodega.index.resources import IndexResources, RangeReader
 from bodega.runtime.tasks import WorkerThreads
-
-RangeReader: TypeAlias = BufferedReader | DirectReader
 
 
 class ColdReader:
@@ -30,7 +27,7 @@ class ColdReader:
         self._reader_type = DirectReader if settings.direct_reads else BufferedReader
         self._workers = workers
         self._counters = counters
-        self._idle_readers: list[RangeReader] = []
+        self._idle_readers = resources.idle_readers[self._reader_type]
         self._reader_slots = asyncio.Semaphore(settings.max_read_batch_count)
         self._bulk_slots = asyncio.Semaphore(max(1, settings.max_read_batch_count // 2))
 
@@ -46,8 +43,3 @@ class ColdReader:
                 reader = await self._workers.run_function(self._reader_type)
             await self._workers.run_function(function, reader)
             self._idle_readers.append(reader)  # Not after an error or a cancellation.
-
-    async def close(self) -> None:
-        if self._idle_readers:
-            readers, self._idle_readers = self._idle_readers, []
-            await self._workers.run_function(readers.clear)

@@ -34,13 +34,23 @@ class DirectReader:
     def __init__(self) -> None:
         if platform.machine() not in _SYSTEM_CALL_NUMBERS:
             raise InputError(f"direct_reads is not supported on {platform.machine()}")
-        setup, destroy, self._submit, self._get_events = _SYSTEM_CALL_NUMBERS[platform.machine()]
-        context = ctypes.c_long(0)
-        _call_kernel(setup, QUEUE_DEPTH, ctypes.addressof(context))
-        self._context = context.value
-        # Runs before the buffer is freed, and waits for the reads that are still in flight.
-        weakref.finalize(self, _call_kernel, destroy, self._context)
+        self._setup, self._destroy, self._submit, self._get_events = _SYSTEM_CALL_NUMBERS[platform.machine()]
+        self._context = 0
         self._buffer = np.empty(0, np.uint8)
+        self._acquire_context()
+
+    def _acquire_context(self) -> bool:
+        """Return False while the machine's contexts, which `fs.aio-max-nr` limits, are all in use."""
+        if not self._context:
+            context = ctypes.c_long(0)
+            try:
+                _call_kernel(self._setup, QUEUE_DEPTH, ctypes.addressof(context))
+            except BlockingIOError:
+                return False
+            self._context = context.value
+            # Runs before the buffer is freed, and waits for the reads that are still in flight.
+            weakref.finalize(self, _call_kernel, self._destroy, self._context)
+        return True
 
     def read_ranges(
         self, descriptors: IntegerArray, offsets: IntegerArray, sizes: IntegerArray
@@ -53,11 +63,29 @@ class DirectReader:
         if ends[-1] + _ALIGNMENT > len(self._buffer):  # Kernels read a few bytes beyond a range.
             self._buffer = np.frombuffer(mmap.mmap(-1, 2 * int(ends[-1]), mmap.MAP_PRIVATE), np.uint8)
         requests = np.zeros((read_count, 8), np.int64)  # struct iocb; opcode 0 is a read.
-        requests[:, 0] = skipped_bytes + sizes  # Comes back in the event.
+        requests[:, 0] = np.arange(read_count)  # Comes back in the event.
         requests[:, 2] = descriptors << 32
         requests[:, 3] = self._buffer.ctypes.data + ends - aligned_sizes
         requests[:, 4] = aligned_sizes
         requests[:, 5] = offsets - skipped_bytes
+        if self._acquire_context():
+            read_sizes = self._read_concurrently(requests)
+        else:
+            read_sizes = np.array(
+                [
+                    os.preadv(descriptor, [self._buffer[end - size : end].data], offset)
+                    for descriptor, end, size, offset in zip(
+                        descriptors, ends, aligned_sizes, requests[:, 5], strict=True
+                    )
+                ]
+            )
+        if (read_sizes < skipped_bytes + sizes).any():
+            raise CorruptionError("a run file ends inside a bucket")
+        return requests[:, 3] + skipped_bytes
+
+    def _read_concurrently(self, requests: IntegerArray) -> IntegerArray:
+        """Return the number of bytes that each request has read."""
+        read_count = len(requests)
         pointers = requests.ctypes.data + requests.strides[0] * np.arange(read_count)
         while len(pointers):
             pointers = pointers[
@@ -70,6 +98,5 @@ class DirectReader:
             ]
         if (code := -int(events[:, 2].min())) > 0:
             raise OSError(code, f"a direct read of a run file failed: {os.strerror(code)}")
-        if (events[:, 2] < events[:, 0]).any():
-            raise CorruptionError("a run file ends inside a bucket")
-        return requests[:, 3] + skipped_bytes
+        read_sizes: IntegerArray = events[events[:, 0].argsort(), 2]
+        return read_sizes

@@ -3,14 +3,18 @@
 import asyncio
 import collections
 import dataclasses
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
+from bodega.index.buffered_reader import BufferedReader
+from bodega.index.direct_reader import DirectReader
 from bodega.index.manifest import IndexKind
 from bodega.index.page_cache import GatherReader
 from bodega.index.scratch_buffer import ScratchBuffer
 from bodega.runtime.scheduler import Scheduler
 
 _MAX_IDLE_BUFFER_COUNT = 4
+
+RangeReader: TypeAlias = BufferedReader | DirectReader
 
 
 class CacheLimits(NamedTuple):
@@ -30,6 +34,10 @@ class IndexResources:
     )
     idle_flush_buffers: collections.deque[tuple[ScratchBuffer, ScratchBuffer]] = dataclasses.field(
         default_factory=lambda: collections.deque(maxlen=_MAX_IDLE_BUFFER_COUNT)
+    )
+    # By type. Each direct reader holds one of the machine's few AIO contexts, so the indexes share them.
+    idle_readers: dict[type[RangeReader], list[RangeReader]] = dataclasses.field(
+        default_factory=lambda: collections.defaultdict(list)
     )
 
     def take_flush_buffers(self) -> tuple[ScratchBuffer, ScratchBuffer]:

@@ -11,12 +11,13 @@ import numpy as np
 import numpy.typing as npt
 
 from bodega.index.buffered_reader import BufferedReader
-from bodega.index.cold_reader import ColdReader, RangeReader
+from bodega.index.cold_reader import ColdReader
 from bodega.index.direct_reader import QUEUE_DEPTH, IntegerArray
 from bodega.index.filter_line import LINE_BYTES, probe_line
 from bodega.index.kernel import WordArray, compile_kernel, load_word, prefetch_address
 from bodega.index.manifest import SHARED_VALUE
 from bodega.index.page_cache import MAX_GATHERED_EXTENT_COUNT, ExtentArray
+from bodega.index.resources import RangeReader
 from bodega.index.run_file import ResidentFilter, Run
 from bodega.index.run_format import (
     CHECKSUM_BYTES,

@@ -13,9 +13,10 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
-from bodega.index.cold_reader import ColdReader, RangeReader
+from bodega.index.cold_reader import ColdReader
 from bodega.index.direct_reader import IntegerArray
 from bodega.index.kernel import WordArray, view_read_only
+from bodega.index.resources import RangeReader
 from bodega.index.run_set import RunSet
 from bodega.index.run_store import RunStore
 from bodega.protocol.errors import NotLeaderError, RequestRefusedError

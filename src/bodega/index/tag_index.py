@@ -352,7 +352,6 @@ class TagIndex:
         self.disable_lookups()
         await self._sweeper.wait_until_idle()
         await self._store.close()
-        await self._cold_reader.close()
 
     async def _search_runs(self, tags: TagArray, is_bulk: bool, lookup: PartialLookup | None) -> WordArray:
         self._require_lookups()

@@ -130,10 +130,14 @@ class ParameterCheck:
         differences = describe_differences(
             self._parameters, request.parameters, layout.CLUSTER_CONFIG_FILE_NAME
         )
-        if not differences and not self._is_operator_confirmed:
+        if not differences:
+            await self._save_confirmation()
+        return differences
+
+    async def _save_confirmation(self) -> None:
+        if not self._is_operator_confirmed:
             self._is_operator_confirmed = True
             await self._save_parameters(CLUSTER_COPY_FILE_NAME)
-        return differences
 
     async def run_service(self, service: Service) -> None:
         """A registry waits only before it opens a state machine. A gateway forwards without parameters."""
@@ -221,6 +225,8 @@ class ParameterCheck:
             await self._record_parameters()
         elif has_checked_data:
             has_same_results = has_earlier_peer and await self._check_results()
+            if self._role == ProcessRole.REGISTRY and any(r.is_accepted and r.is_verified for r in agreeing):
+                await self._save_confirmation()  # That host may be down at the next start.
             if any(report.is_accepted for report in agreeing) or (
                 has_same_results and await self._check_original_manifest()
             ):

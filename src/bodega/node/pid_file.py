@@ -17,8 +17,14 @@ _NAMESPACE_SUFFIX = ".namespace"  # A pid has a meaning only in its pid namespac
 def lock_pid_file(path: Path) -> None:
     """Write this process's pid to `path` and hold the lock until the process exits."""
     descriptor = _acquire_lock(path)
-    path.with_suffix(_NAMESPACE_SUFFIX).write_text(f"{os.getpid()} {_identify_pid_namespace()}")
-    os.pwrite(descriptor, f"{os.getpid():<10}\n".encode(), 0)
+    with contextlib.suppress(OSError):  # A process must start on a full disk too.
+        path.with_suffix(_NAMESPACE_SUFFIX).write_text(f"{os.getpid()} {_identify_pid_namespace()}")
+    _write_pid(descriptor, os.getpid())
+
+
+def _write_pid(descriptor: int, pid: int) -> None:
+    """Overwrite in place, since a full disk has no new block. A `pid` of 0 means none."""
+    os.pwrite(descriptor, f"{pid:<10}\n".encode(), 0)
 
 
 def _identify_pid_namespace() -> str:
@@ -48,7 +54,7 @@ def prevent_start(path: Path) -> Iterator[None]:
     except InputError as error:
         raise InputError(f"{error}; stop it first") from None
     try:
-        os.ftruncate(descriptor, 0)
+        _write_pid(descriptor, 0)
         yield
     finally:
         os.close(descriptor)
@@ -78,8 +84,10 @@ def read_running_pid(path: Path) -> int | None:
                 fcntl.flock(pid_file, fcntl.LOCK_SH | fcntl.LOCK_NB)
             except BlockingIOError:
                 return int(pid_file.read() or 0) or None
-            with contextlib.suppress(OSError):  # A read-only file gets no next owner.
-                os.truncate(path, 0)  # The next owner must not be mistaken for the last one.
+            # The next owner must not be mistaken for the last one. A read-only file gets no next owner.
+            if not pid_file.read().startswith(b"0"):
+                with contextlib.suppress(OSError), path.open("r+b", buffering=0) as stale_file:
+                    _write_pid(stale_file.fileno(), 0)
     except FileNotFoundError:
         pass
     return None

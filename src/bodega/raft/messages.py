@@ -222,6 +222,7 @@ class SnapshotManifest(SnapshotMessage, tag=11):
     base: LogBase | None
     file_sizes: list[tuple[str, int]]
     export_id: int  # A repeated request can start a second export for one transfer. They must not mix.
+    has_all_voters: bool = False  # The sender leads, and every other voter answers it.
 
 
 class ChunkRequest(SnapshotMessage, tag=12):

@@ -530,7 +530,9 @@ class BlobStorage:
         format_path = self._directory.parent / blob_format.FORMAT_FILE_NAME
         try:
             read_checked_file(format_path, str, STORE_FORMAT_VERSION, oldest_version=1)
-        except (FileNotFoundError, CorruptionError):
+        except (OSError, CorruptionError) as error:
+            if isinstance(error, OSError) and error.errno not in (errno.ENOENT, *DAMAGE_ERRNOS):
+                raise
             write_checked_file(self._disk, format_path, "", STORE_FORMAT_VERSION)
         self._directory.mkdir(mode=0o700, exist_ok=True)
         for directory in self._directory.parents[:2]:

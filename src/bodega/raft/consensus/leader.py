@@ -361,6 +361,13 @@ class Leader:
             and progress.readiness > Readiness.RECOVERING
         )
 
+    def is_answering(self, member: str) -> bool:
+        """Unlike `_is_active`, this needs an acknowledgement in this term, and a recent heartbeat."""
+        progress = self.followers.get(member)
+        return progress is None or (
+            progress.counted_index > 0 and progress.silent_ticks <= self._state.max_heartbeat_gap_ticks
+        )
+
     def has_active_majority(self, membership: Membership) -> bool:
         return sum(map(self._is_active, membership.voters)) >= membership.majority_count
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Awaitable, Callable, Coroutine
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -247,13 +248,17 @@ class StateMachineRunner:
 
     async def _send_snapshot(self, peer: str) -> None:
         try:
-            await self._senders[peer].run(self._export_snapshot)
+            await self._senders[peer].run(self._export_snapshot, partial(self._has_all_voters, peer))
         except OSError as error:
             if is_damage_error(error) or isinstance(error, FileNotFoundError):
                 raise
             # The peer repeats its request. A replica that cannot export can still lead.
             logger.warning("group %s: cannot send a snapshot to %s: %s", self._context.group, peer, error)
         del self._senders[peer]
+
+    def _has_all_voters(self, receiver: str) -> bool:
+        leader, voters = self._core.leader, self._core.log.membership.voters
+        return leader is not None and all(name == receiver or leader.is_answering(name) for name in voters)
 
     async def _export_snapshot(self, directory: Path) -> LogBase:
         async with self._checkpoint_lock:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import os
 import secrets
 from collections import deque
@@ -60,12 +61,16 @@ class SnapshotSender:
     def abandon_transfer(self) -> None:
         self.handle_message(SnapshotClose(self.transfer_id))
 
-    async def run(self, export_snapshot: Callable[[Path], Awaitable[LogBase]]) -> None:
+    async def run(
+        self, export_snapshot: Callable[[Path], Awaitable[LogBase]], has_all_voters: Callable[[], bool]
+    ) -> None:
         try:
             self._directory.mkdir(parents=True)
             base = await export_snapshot(self._directory)
             file_sizes = await run_blocking(self._list_files)
-            self._manifest = SnapshotManifest(self.transfer_id, base, file_sizes, self._export_id)
+            self._manifest = SnapshotManifest(
+                self.transfer_id, base, file_sizes, self._export_id, has_all_voters()
+            )
             self._send(self._manifest)
             while isinstance(request := await self._wait_for_request(), ChunkRequest):
                 self._send(await run_blocking(self._read_chunk, request))
@@ -153,10 +158,10 @@ class SnapshotReceiver:
                 if not await self._wait_for_response():
                     self._send(SnapshotRequest(self.transfer_id))
             base, file_sizes = self._manifest.base, self._manifest.file_sizes
-            export_id = self._manifest.export_id
+            export_id, has_all_voters = self._manifest.export_id, self._manifest.has_all_voters
             paths = await run_blocking(self._create_files, [name for name, _ in file_sizes])
             sizes = [size for _, size in file_sizes]
-            await run_blocking(self._check_free_space, sum(sizes))
+            await run_blocking(self._check_free_space, sum(sizes), has_all_voters)
             await self._copy_chunks(paths, sizes, export_id)
             return base
         finally:
@@ -213,15 +218,16 @@ class SnapshotReceiver:
             del self._chunks[head.file_index, head.offset]
             window.popleft()
 
-    def _check_free_space(self, byte_count: int) -> None:
-        """If deleting the replica's own data would not be enough either, the transfer waits for space."""
+    def _check_free_space(self, byte_count: int, has_all_voters: bool) -> None:
+        """Wait for space unless a repair frees enough and can finish, which needs every voter's answer."""
         free_bytes = self._disk.get_free_bytes(self._directory)
         if 0 < free_bytes < byte_count:  # A repair begins with a write.
             own_bytes = count_directory_bytes(self._state_path)
             if byte_count <= free_bytes + own_bytes:
-                raise SnapshotSpaceError(
+                message = (
                     f"a snapshot of {byte_count} bytes does not fit beside {self._state_path}; {free_bytes=}"
                 )
+                raise SnapshotSpaceError(message) if has_all_voters else OSError(errno.ENOSPC, message)
 
     def _create_files(self, names: list[str]) -> list[Path]:
         self._directory.mkdir()
