@@ -16,6 +16,10 @@ The first version refused gpt-oss chats, whose template drops the content beside
 
 **Cost.** Each chat is rendered twice; the time was not measured.
 
-**Not covered.** A template that drops the reasoning of the last turn passes. So does one that prints a list of parts as Python source. `train_task` checks each chat only in a run with a recipe, with a `processing_class` and without a `transform`.
+**Reasoning and parts.** The last message's reasoning gets a marker of its own, and a list of parts must not appear in the result as its serialization. `train_task` checks every chat that TRL is about to render, after the `transform`, with the template that TRL uses.
 
-**Tests.** `tests/integrations/test_recipe_text.py`: the tests with `template` in their names.
+Two published templates lose text in ordinary chats, so those chats are refused. SmolLM3's never renders `tool_calls`, and would train an empty answer. DeepSeek-R1-Distill's removes every `<think>` block, the last one too.
+
+**Not covered.** `train_task` does not check the chats of a multimodal processor.
+
+**Tests.** `tests/integrations/test_recipe_text.py`: the tests with `template` in their names, and `test_a_chat_that_the_template_omits_is_refused` in `test_trl.py`.

@@ -82,6 +82,34 @@ def test_a_template_may_trim_and_escape_text_and_drop_earlier_reasoning():
     assert render_record([QUESTION, answer, QUESTION]).count(r'<assistant>"At \"noon\""') == 1
 
 
+@pytest.mark.parametrize(
+    ("members", "expression"),
+    [
+        ({"content": "<think>Look</think>Noon"}, ""),
+        ({"content": "Noon", "reasoning_content": "Look"}, "m.reasoning_content"),
+        ({"content": "Noon", "thinking": "Look", "reasoning": "Look"}, "m.thinking"),
+    ],
+)
+def test_a_template_must_keep_the_reasoning_of_the_last_message(members, expression):
+    chat = [QUESTION, {"role": "assistant", **members}]
+    with pytest.raises(InvalidRecordError, match="omits the reasoning of message 1"):
+        render_record(chat)
+    template = "{% for m in messages %}{{ " + (expression or "''") + " }}{{ m.content }}{% endfor %}"
+    assert render_record(chat, template).count("Look") == 1
+    assert "Look" not in render_record([*chat, QUESTION])
+    assert render_record([QUESTION, {"role": "assistant", "content": "<think>\n</think>Noon"}])
+
+
+@pytest.mark.parametrize("expression", ["m.content", "m.content | tojson"])
+def test_content_parts_that_the_template_prints_as_source_are_invalid(expression):
+    parts, template = [{"type": "text", "text": "Noon"}], "{% for m in messages %}{{ X }}{% endfor %}"
+    with pytest.raises(InvalidRecordError, match=r"prints the content of message 0.* as source"):
+        render_record([{"role": "assistant", "content": parts}], template.replace("X", expression))
+    assert render_record([{"role": "tool", "content": parts}], template.replace("X", expression))
+    template = template.replace("X", "m.content[0].text")
+    assert render_record([{"role": "assistant", "content": parts}], template) == "Noon"
+
+
 def test_messages_that_are_serialized_as_a_string_are_invalid():
     for text in (msgspec.json.encode([QUESTION]).decode(), str([QUESTION])):
         with pytest.raises(InvalidRecordError, match="messages as a string"):
@@ -97,14 +125,6 @@ def test_a_template_may_drop_the_content_beside_an_earlier_tool_call():
     call = {"role": "assistant", "content": "Thinking", "tool_calls": [TOOL_CALL]}
     result = {"role": "tool", "name": "get_time", "content": ""}
     assert "Thinking" not in render_record([QUESTION, call, result, QUESTION], template)
-
-
-def test_trl_gets_no_chat_that_the_template_of_a_recipe_omits():
-    tokenizer = create_tokenizer()
-    tokenizer.chat_template = STRICT_TEMPLATE
-    assert build_example(["chat"], True, {"chat": [QUESTION]}, tokenizer) == {"messages": [QUESTION]}
-    with pytest.raises(InputError, match="template omits"):
-        build_example(["chat"], True, {"chat": [QUESTION | {"role": "human"}]}, tokenizer)
 
 
 def test_trl_gets_null_arguments_unchanged_without_a_recipe():

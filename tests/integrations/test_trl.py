@@ -239,3 +239,15 @@ def test_unsupported_options_are_refused_by_name(cluster, tmp_path):
             train_task(task, model, preference_args)
         with pytest.raises(bodega.InputError, match="does not support DPOTrainer"):
             train_task(task, model, preference_args, trainer_class=trl.DPOTrainer)
+
+
+@pytest.mark.parametrize("has_transform", [False, True])
+def test_a_chat_that_the_template_omits_is_refused(cluster, tmp_path, has_transform):
+    tokenizer = create_tokenizer()
+    tokenizer.chat_template = "{% for m in messages if m.role == 'user' %}{{ m.content }}{% endfor %}"
+    options = {"processing_class": tokenizer} | ({"transform": dict} if has_transform else {})
+    rows = create_rows("chat", tmp_path)
+    with bodega.Client(cluster.credentials, rows, tmp_path / "state", text_field="messages") as client:
+        task = next(client.iter_tasks())
+        with pytest.raises(bodega.InputError, match=r"template omits the content .* of message 1"):
+            train_task(task, create_lora_model(), create_config(tmp_path), **options)

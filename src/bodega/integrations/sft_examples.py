@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 from bodega.client.sources.identity import InvalidRecordError, select_values
-from bodega.integrations.recipes.encoding import check_chat_example, select_example
+from bodega.integrations.recipes.encoding import select_example
 from bodega.protocol.errors import InputError
 
 _CONTENT_COLUMNS = ("text", "messages", "completion", "conversations", "input_ids")
@@ -17,9 +17,7 @@ _LABEL_COLUMNS = ("labels", "completion_mask", "assistant_masks", "seq_lengths")
 _TRANSFORM_HINT = "pass a transform that returns the example, or transform=dict to give TRL the whole row"
 
 
-def build_example(
-    field_paths: Sequence[str], has_recipe: bool, row: Mapping[str, Any], tokenizer: Any = None
-) -> dict[str, Any]:
+def build_example(field_paths: Sequence[str], has_recipe: bool, row: Mapping[str, Any]) -> dict[str, Any]:
     """Without a recipe, `text_field` may name a mere identifier, so a row with other content is refused."""
     if "input_ids" in field_paths:
         # By default, TRL applies `completion_mask` only if the example has a prompt and a completion.
@@ -33,10 +31,7 @@ def build_example(
     try:
         example = select_example(row, content_paths)
         if has_recipe:
-            example |= _select_columns(row, ("tools", "chat_template_kwargs"))
-            if tokenizer is not None:
-                check_chat_example(example, tokenizer)
-            return example
+            return example | _select_columns(row, ("tools", "chat_template_kwargs"))
     except InvalidRecordError as error:
         raise InputError(f"SFTTrainer cannot train {row!r:.200}: {error}; {_TRANSFORM_HINT}") from error
     if len(content_paths) == 2 and (content_paths[0] in _CONTENT_COLUMNS or content_paths[1] == "prompt"):

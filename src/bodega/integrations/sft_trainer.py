@@ -12,13 +12,15 @@ from collections.abc import Mapping
 from typing import Any
 
 import datasets
+from trl.data_utils import is_conversational_from_value, maybe_convert_to_chatml
 from trl.trainer.sft_trainer import SFTTrainer
 
 from bodega.client.recipe import find_pinned_recipe
+from bodega.client.sources.identity import InvalidRecordError
 from bodega.integrations.batch_fields import IGNORED_LABEL
 from bodega.integrations.collation import Collator, group_into_packs
 from bodega.integrations.distributed import AnyTask, DistributedTask, as_distributed_task
-from bodega.integrations.recipes.encoding import split_into_windows
+from bodega.integrations.recipes.encoding import check_chat_example, split_into_windows
 from bodega.integrations.sft_examples import build_example
 from bodega.integrations.task_dataset import TaskDataset
 from bodega.integrations.task_trainer import TaskTrainer
@@ -42,8 +44,7 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
         if options.get("formatting_func") or args.dataset_text_field != "text" or skips_preparation:
             return None
         field_paths = task.call_task(lambda task: task._state.field_paths)
-        tokenizer = options.get("processing_class")
-        return functools.partial(build_example, field_paths, _has_recipe(task), tokenizer=tokenizer)
+        return functools.partial(build_example, field_paths, _has_recipe(task))
 
     @classmethod
     def prepare_dataset(cls, dataset: TaskDataset, args: Any) -> None:
@@ -84,6 +85,8 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
             return super()._prepare_dataset(
                 dataset, processing_class, args, packing, formatting_func, dataset_name
             )
+        if not (formatting_func or "input_ids" in dataset.column_names or self._is_vlm):
+            self._check_chats(dataset, processing_class)
         if args.shuffle_dataset and args.train_sampling_strategy == "sequential":
             args.train_sampling_strategy = "random"
         example_args = copy.copy(args)
@@ -106,6 +109,18 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
         self._task_dataset.replace_items(item_lists, args.max_length if packing else None)
         self._given_dataset = dataset
         return dataset
+
+    def _check_chats(self, dataset: Any, tokenizer: Any) -> None:
+        for example in dataset:
+            try:
+                if is_conversational_from_value(example):
+                    example = maybe_convert_to_chatml(example)
+                check_chat_example(example, tokenizer, self.chat_template)
+            except InvalidRecordError as error:
+                raise InputError(
+                    f"SFTTrainer cannot train {example!r:.200}: {error}. Convert such examples in a "
+                    "transform, or leave their records out with a record_filter"
+                ) from error
 
     def _create_collator(self) -> Collator:
         collate_rows, pack_length = super()._create_collator(), self._task_dataset.pack_length

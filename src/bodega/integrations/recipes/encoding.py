@@ -115,11 +115,13 @@ def select_example(row: Mapping[str, Any], field_paths: Sequence[str]) -> dict[s
     return {"text" if is_text else "messages": values[0]}
 
 
-def check_chat_example(example: Mapping[str, Any], tokenizer: Any) -> None:
+def check_chat_example(example: Mapping[str, Any], tokenizer: Any, chat_template: str | None = None) -> None:
     """Raise InvalidRecordError if the template omits text of a chat that TRL is going to render."""
-    chats = [example.get(name) for name in ("messages", "prompt", "completion")]
-    if messages := [message for chat in chats if isinstance(chat, list) for message in chat]:
-        _check_chat(tokenizer, messages, _read_template_variables(example, tokenizer))
+    names = ("prompt", "completion") if "prompt" in example else ("messages",)
+    chats = [example[name] for name in names if _is_chat(example.get(name))]
+    if messages := [message for chat in chats for message in chat]:
+        variables = _read_template_variables(example, tokenizer)
+        _check_chat(tokenizer, messages, variables | {"chat_template": chat_template})
 
 
 def split_into_windows(ids: list[int], labels: list[int], length: int) -> list[dict[str, list[int]]]:

@@ -1,6 +1,7 @@
 """Checks that a tokenizer and a chat template keep the text that they are given."""
 
 import itertools
+import json
 import unicodedata
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -9,6 +10,8 @@ from bodega.client.sources.identity import InvalidRecordError
 from bodega.protocol.errors import InputError
 
 _ALTERNATIVE_CONTENT_KEYS = ("function_call", "reasoning", "reasoning_content", "refusal", "text", "value")
+_REASONING_KEYS = ("reasoning", "reasoning_content", "thinking")
+_REASONING_MARKER = "7391reasoning5827"
 _METADATA_KEYS = frozenset({"role", "type", "id", "tool_call_id"})
 
 
@@ -78,6 +81,44 @@ def check_messages_rendered(
         )
         if not (may_be_reasoning and marker in render_chat(marked_messages[: index + 1])):
             raise InvalidRecordError(f"the chat template omits {description}")
+    _check_parts_extracted(marked_messages, rendered_text)
+    _check_last_reasoning(messages, render_chat)
+
+
+def _check_parts_extracted(messages: list[dict[str, Any]], rendered_text: str) -> None:
+    """A template for string content serializes a list of parts. Only a tool's result may be such data."""
+    for index, message in enumerate(messages):
+        content = message.get("content")
+        if message["role"] == "tool" or not (isinstance(content, list) and _has_text(content)):
+            continue
+        if (
+            str(content) in rendered_text
+            or json.dumps(content, ensure_ascii=False, default=str) in rendered_text
+        ):
+            raise InvalidRecordError(
+                f"the chat template prints the content of message {index}, a list, as source code; join its "
+                "parts into one string"
+            )
+
+
+def _check_last_reasoning(messages: list[dict[str, Any]], render_chat: Callable[[list[Any]], str]) -> None:
+    """A message may have copies of its reasoning for several templates, so one rendered copy suffices."""
+    if (message := messages[-1])["role"] != "assistant":
+        return
+    marked = {
+        key: _append_marker(message[key], _REASONING_MARKER)
+        for key in _REASONING_KEYS
+        if _has_text(message.get(key))
+    }
+    if isinstance(content := message.get("content"), str):
+        reasoning, end_tag, answer = content.partition("</think>")
+        if end_tag and reasoning.rpartition("<think>")[2].strip():
+            marked["content"] = reasoning + _REASONING_MARKER + end_tag + answer
+    if marked and _REASONING_MARKER not in render_chat([*messages[:-1], message | marked]):
+        raise InvalidRecordError(
+            f"the chat template omits the reasoning of message {len(messages) - 1}, the last one, in "
+            f"{list(marked)}; use a template that renders it, or remove it from the record"
+        )
 
 
 def _has_text(value: Any) -> bool:
