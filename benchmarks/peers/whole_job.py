@@ -63,7 +63,7 @@ def read_role_cpu_seconds(processes):
     return role_seconds
 
 
-def run_bodega_job(directory, paths, init_arguments):
+def run_bodega_job(directory, paths, init_arguments, run_member=train_member, monitor=None):
     """Return the model, the wall seconds, the members' CPU seconds and the servers' CPU seconds by role."""
     cluster, model_path = directory / "cluster", directory / "model.safetensors"
     safetensors.numpy.save_file({"sums": np.zeros(MODEL_SHAPE, np.int64)}, model_path)
@@ -77,7 +77,8 @@ def run_bodega_job(directory, paths, init_arguments):
         status = json.loads(run_command("status", cluster, "--json"))
         processes = [(entry["role"], psutil.Process(entry["pid"])) for entry in status["processes"]]
         start_seconds = read_role_cpu_seconds(processes)
-        wall_seconds, client_seconds = run_members(train_member, members)
+        with monitor or contextlib.nullcontext():
+            wall_seconds, client_seconds = run_members(run_member, members)
         run_command("model", "export", cluster, "--output", directory / "final.safetensors")
         role_seconds = read_role_cpu_seconds(processes) - start_seconds
     model = safetensors.numpy.load_file(directory / "final.safetensors")["sums"]
