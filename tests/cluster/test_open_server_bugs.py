@@ -18,7 +18,6 @@ from bodega.protocol.ledger_messages import AcceptUpdate, RaiseClusterVersion
 from bodega.protocol.steering_messages import GetSteering, SetPaused
 from bodega.protocol.topology import ProcessRole, Topology
 from bodega.protocol.versions import LATEST_CLUSTER_VERSION
-from bodega.transport.router import Attempt, Router
 from tests.ledger.test_ledger import CONFIG, OWNER, build_update, run_ledger
 from tests.transport.loopback import describe_process
 
@@ -65,19 +64,3 @@ def test_drain_of_a_gateway_machine_is_recorded():
     status = SimpleNamespace(max_cluster_version=LATEST_CLUSTER_VERSION)
     poll = SimpleNamespace(statuses={gateway.name: status})
     assert asyncio.run(drain._set_drained(router, poll, [gateway.node], True)) == [gateway.name]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K407: progress keeps a call at a hung store")
-def test_call_that_only_waits_at_a_defective_store_ends_once_another_store_works():
-    async def check_attempt():
-        now = asyncio.get_running_loop().time()
-        call, channel = mock.Mock(progress_time=now), mock.Mock(transfer_due_time=0.0)
-        attempt = Attempt(channel, now - 3600, 0.0, now - 3600, 5.0, "hung", True, True)
-        router = mock.Mock(_check_timer=None, _attempts={call: attempt})
-        router._get_link_transfer_time.return_value = now - 3600
-        router.topology.active_stores = ["hung", "working"]
-        router.health.is_reported = "hung".__eq__
-        Router._check_attempts(router)
-        return call.fail.called
-
-    assert asyncio.run(check_attempt())

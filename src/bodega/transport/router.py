@@ -55,6 +55,8 @@ class Attempt:
     store: str | None  # The addressee, if the caller can turn to another store.
     was_store_reported: bool  # Then the caller had no better one, so the report does not end the call.
     is_large: bool
+    # With `was_store_reported`, the other stores that were suspect. The call ends once one has recovered.
+    suspect_stores: tuple[str, ...] = ()
 
 
 class Router:
@@ -377,6 +379,9 @@ class Router:
             store,
             is_reported,
             len(body) > limits.MAX_UNCREDITED_BYTES,
+            tuple(n for n in self.topology.active_stores if n != store and self.health.is_suspect(n))
+            if is_reported
+            else (),
         )
         if self._check_timer is None:
             self._check_timer = channel.loop.call_later(CHECK_INTERVAL_SECONDS, self._check_attempts)
@@ -416,7 +421,11 @@ class Router:
             is_delayed = (
                 now - link_time < attempt.timeout_seconds and now - progress_time < MAX_SILENCE_SECONDS
             )
-            if attempt.store and not attempt.was_store_reported and self.health.is_reported(attempt.store):
+            if (
+                attempt.store
+                and self.health.is_reported(attempt.store)
+                and self._has_better_store(attempt, now)
+            ):
                 call.fail(OutcomeUnknownError(f"{attempt.store} has failed or reports a defect"))
             elif now - progress_time >= attempt.timeout_seconds and not is_delayed:
                 error = OutcomeUnknownError(
@@ -432,6 +441,13 @@ class Router:
                 self._check_peer(call, attempt, now)
         if self._attempts and self._check_timer is None and not self._is_closed:
             self._check_timer = loop.call_later(CHECK_INTERVAL_SECONDS, self._check_attempts)
+
+    def _has_better_store(self, attempt: Attempt, now: float) -> bool:
+        """A store with a hung disk confirms its queued calls for ever, so they never time out."""
+        if not attempt.was_store_reported:
+            return True
+        is_waiting = now - max(attempt.due_time, attempt.channel.transfer_due_time) >= attempt.timeout_seconds
+        return is_waiting and not all(map(self.health.is_suspect, attempt.suspect_stores))
 
     def _get_link_transfer_time(self) -> float:
         """Return when a slow transfer last delayed the calls on all connections. A server's link is fast."""
