@@ -8,6 +8,7 @@ from unittest import mock
 import msgspec
 import pytest
 
+from bodega.cluster.planning.plan import OPERATOR
 from bodega.ledger import commands, state, validation
 from bodega.ledger.database import DATABASE_FILE_NAME
 from bodega.protocol import errors
@@ -176,8 +177,10 @@ def test_member_has_a_quota_of_sessions(check_ledger):
 def test_revoked_member_cannot_renew_and_is_listed_once(check_ledger):
     async def run_scenario(ledger):
         for _ in range(2):
-            await ledger.call(messages.RevokeMember(1))
+            await ledger.call(messages.RevokeMember(1), OPERATOR)
         assert ledger.service._state.live.control.revoked_members == [1]
+        queued_renewal = commands.TickCommand(0, [commands.Renewal(1, 1, 1)], {})
+        assert isinstance(apply_command(ledger, queued_renewal)[0], errors.AccessDeniedError)
         with pytest.raises(errors.AccessDeniedError, match="revoked"):
             await ledger.call(messages.RenewSession(1, 1))
 

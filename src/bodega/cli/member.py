@@ -26,6 +26,7 @@ from bodega.cluster.health.history_check import check_ledger_history
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import ConflictError, InputError
 from bodega.protocol.exclusions import DEFAULT_EXCLUSION_QUOTA, MAX_EXCLUSION_QUOTA
+from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.protocol.versions import CLUSTER_VERSION_5, check_cluster_version
 from bodega.runtime.config_file import read_config_file
 from bodega.transport.member_issuer import TOKEN_VALIDITY, check_token_support
@@ -40,21 +41,24 @@ def manage_members() -> None:
 
 
 @contextlib.contextmanager
-def _exchange_roster_if_serving(cluster: ClusterDirectory) -> Iterator[None]:
-    """Learn the ledger's members before the block, and give it the new ones afterwards."""
-
-    def try_exchange() -> bool:
-        try:
-            asyncio.run(exchange_roster(cluster, _ADMISSION_TIMEOUT_SECONDS))
-        except get_tolerated_errors(cluster):
-            return False
-        return True
-
-    if not (is_serving := try_exchange()):
+def _exchange_roster_if_serving(cluster: ClusterDirectory, output_path: Path) -> Iterator[None]:
+    """Learn the ledger's members before the block writes `output_path`, and then give it the new ones."""
+    operators.check_output_path(output_path)
+    timeout_seconds = _ADMISSION_TIMEOUT_SECONDS if cluster.is_directory else COMMAND_TIMEOUT_SECONDS
+    try:
+        asyncio.run(exchange_roster(cluster, timeout_seconds))
+        is_serving = True
+    except get_tolerated_errors(cluster):
         asyncio.run(revocation.merge_stopped_ledger(cluster))
+        is_serving = False
     yield
     if is_serving:
-        try_exchange()
+        try:
+            asyncio.run(exchange_roster(cluster, timeout_seconds))
+        except LEDGER_UNAVAILABLE_ERRORS as error:
+            print_progress(
+                f"{output_path} is valid, but `bodega member list` may lack it until it is used: {error}"
+            )
 
 
 _may_exclude_option = click.option(
@@ -90,8 +94,8 @@ def _permit_exclusions(
         asyncio.run(deliver_initial_quotas(cluster, LEDGER_TIMEOUT_SECONDS))
     except LEDGER_UNAVAILABLE_ERRORS:
         print_progress(
-            "The ledger does not answer. --may-exclude takes effect with the next `bodega up`, or with "
-            "`bodega exclusions allow` once the cluster serves."
+            "The ledger does not answer. --may-exclude takes effect with the next `bodega up` of a cluster "
+            "on this host. For any other, run `bodega exclusions allow` once the cluster serves."
         )
 
 
@@ -106,8 +110,8 @@ def add_member(
 ) -> None:
     """Write the credentials file of a new member. The cluster need not be running."""
     with (
+        _exchange_roster_if_serving(cluster, output_path),
         _permit_exclusions(cluster, [name], may_exclude, exclusion_quota),
-        _exchange_roster_if_serving(cluster),
     ):
         cluster.add_member(name, output_path)
     print_progress(f"Wrote {output_path}. It holds a private key: send it to the member securely.")
@@ -139,8 +143,8 @@ def invite_members(
     if not all_names:
         raise InputError("give at least one NAME, or a --names-file with one")
     with (
+        _exchange_roster_if_serving(cluster, output_path),
         _permit_exclusions(cluster, all_names, may_exclude, exclusion_quota),
-        _exchange_roster_if_serving(cluster),
     ):
         invitations.invite_members(cluster, all_names, output_path)
     print_progress(
@@ -155,7 +159,7 @@ def invite_members(
 @output_option
 def renew_member(cluster: ClusterDirectory, name: str, output_path: Path) -> None:
     """Write credentials with a new certificate and the current addresses. The old ones stay valid."""
-    with _exchange_roster_if_serving(cluster):
+    with _exchange_roster_if_serving(cluster, output_path):
         cluster.renew_member(name, output_path)
     print_progress(f"Wrote {output_path}.")
 
@@ -181,7 +185,7 @@ def reissue_member(
     asyncio.run(operators.revoke_member_keys(cluster, name))
     check_current_run(cluster, this_run_only)
     asyncio.run(check_ledger_history(cluster))
-    with _exchange_roster_if_serving(cluster):
+    with _exchange_roster_if_serving(cluster, output_path):
         if as_token:
             with cluster.lock_files():
                 invitations.write_tokens(cluster, [cluster.get_member(name)], output_path)

@@ -10,6 +10,7 @@ nodes/<node>/              One machine's share; see bodega.node.layout.
 
 import contextlib
 import fcntl
+import logging
 import os
 import time
 from collections.abc import AsyncIterator, Callable, Collection, Iterator, Mapping
@@ -31,6 +32,7 @@ from bodega.protocol.run_settings import (
     RunSettings,
 )
 from bodega.protocol.topology import ProcessInfo, Topology
+from bodega.protocol.versions import CLUSTER_VERSION_4
 from bodega.runtime.config_file import create_config_file, read_config_file, write_config_file
 from bodega.runtime.paths import is_directory, match_paths, path_exists
 from bodega.transport.certificates import (
@@ -42,6 +44,8 @@ from bodega.transport.certificates import (
 from bodega.transport.router import Router
 from bodega.transport.tls import TlsNetwork, bind_to_run, create_network_runtime, split_address
 
+logger = logging.getLogger(__name__)
+
 
 class ClusterConfig(msgspec.Struct, frozen=True):
     format_version: int
@@ -49,6 +53,19 @@ class ClusterConfig(msgspec.Struct, frozen=True):
     authority: CertificateAuthority
     operator_tls: TlsIdentity
     machines: dict[str, Machine]  # Every machine that was ever described, by name.
+
+
+def _merge_plan(config: ClusterConfig, learned_plan: ClusterPlan) -> ClusterConfig:
+    """Take the topology and cluster version of `learned_plan`, if they are newer and of the same run."""
+    if learned_plan.manifest.run_id != (plan := config.plan).manifest.run_id:
+        return config
+    plan = msgspec.structs.replace(
+        plan,
+        topology=max(plan.topology, learned_plan.topology, key=lambda topology: topology.version),
+        pinned_cluster_version=max(plan.pinned_cluster_version, learned_plan.pinned_cluster_version),
+    )
+    format_version = max(config.format_version, plan.config_format_version)
+    return msgspec.structs.replace(config, format_version=format_version, plan=plan)
 
 
 class ClusterDirectory:
@@ -60,8 +77,13 @@ class ClusterDirectory:
         self.path = Path(path).resolve()
         self.config_path = self.path / layout.CLUSTER_CONFIG_FILE_NAME
         self._members_path = self.path / "members.toml"
+        self._unsaved_plan: ClusterPlan | None = None
 
     def read_config(self) -> ClusterConfig:
+        config = self._read_stored_config()
+        return _merge_plan(config, self._unsaved_plan) if self._unsaved_plan else config
+
+    def _read_stored_config(self) -> ClusterConfig:
         self._check_initialized()
         config = read_config_file(self.config_path, ClusterConfig)
         if record := read_record(self.path):
@@ -81,11 +103,37 @@ class ClusterDirectory:
 
     def save_topology(self, topology: Topology) -> None:
         """Remember `topology` if it is newer than the stored one."""
+        self._save_plan(msgspec.structs.replace(self.read_config().plan, topology=topology))
+
+    def cache_topology(self, topology: Topology, run_id: str) -> None:
+        """`run_id` is the run that reported `topology`. The file may belong to another one by now."""
+        if (plan := self.read_config().plan).manifest.run_id == run_id:
+            self._cache_plan(msgspec.structs.replace(plan, topology=topology))
+
+    def save_cluster_version(self, version: int) -> None:
+        """An earlier release then refuses cluster.toml, and the files of each added or replaced node."""
+        self._save_plan(msgspec.structs.replace(self.read_config().plan, pinned_cluster_version=version))
+
+    def cache_cluster_version(self, version: int) -> None:
+        """`version` is the ledger's, which another copy of the directory may have finalized."""
+        if version > max((plan := self.read_config().plan).known_cluster_version, CLUSTER_VERSION_4):
+            self._cache_plan(msgspec.structs.replace(plan, pinned_cluster_version=version))
+
+    def _save_plan(self, learned_plan: ClusterPlan) -> None:
         with self.lock_files():
-            config = self.read_config()
-            if topology.version > config.plan.topology.version:
-                plan = msgspec.structs.replace(config.plan, topology=topology)
-                self.write_config(msgspec.structs.replace(config, plan=plan))
+            config = self._read_stored_config()
+            if (merged_config := _merge_plan(config, learned_plan)) != config:
+                self.write_config(merged_config)
+
+    def _cache_plan(self, learned_plan: ClusterPlan) -> None:
+        """The ledger has the same data, so a file that cannot be written fails no command."""
+        try:
+            self._save_plan(learned_plan)
+        except InputError as error:
+            logger.warning("%s; it lacks the cluster's newest addresses or version", error)
+        config = self.read_config()
+        if (merged_config := _merge_plan(config, learned_plan)) != config:
+            self._unsaved_plan = merged_config.plan
 
     def save_run_settings(self, settings: RunSettings) -> None:
         with self.lock_files():
@@ -186,7 +234,7 @@ class ClusterDirectory:
             await router.close()
             is_newer = router.topology.version > credentials.topology.version
             if is_newer and not self.is_audit_running() and not self.is_idle(router.topology):
-                self.save_topology(router.topology)
+                self.cache_topology(router.topology, credentials.manifest.run_id)
 
     @contextlib.contextmanager
     def lock_files(self) -> Iterator[None]:

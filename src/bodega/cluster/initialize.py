@@ -20,10 +20,12 @@ from bodega.cluster.access.roster import Roster
 from bodega.cluster.access.tag_keys import TagKeyFile, find_tag_key, generate_key_file, read_tag_manifest
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
 from bodega.cluster.exclusions.inheritance import ExclusionCollector, plan_next_policies
+from bodega.cluster.node_settings import read_node_settings, write_node_settings
 from bodega.cluster.planning import machines as machine_model
+from bodega.cluster.planning.initial_commands import plan_initial_commands
 from bodega.cluster.planning.initial_model import load_initial_model
 from bodega.cluster.planning.machines import Machine
-from bodega.cluster.planning.next_run import plan_next_topology
+from bodega.cluster.planning.next_run import inherit_ledger_limits, plan_next_topology
 from bodega.cluster.planning.plan import (
     OPERATOR,
     ClusterPlan,
@@ -64,7 +66,7 @@ from bodega.protocol.manifest import (
 from bodega.protocol.model_metadata import mark_buffers
 from bodega.protocol.run_parameters import compute_run_parameters
 from bodega.protocol.run_settings import (
-    LIMIT_SECTIONS,
+    check_member_quota,
     get_initial_settings,
 )
 from bodega.protocol.topology import ProcessRole, Topology
@@ -122,6 +124,7 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
     validate_options(options)
     previous_run = ClusterDirectory(options.previous_run_path) if options.previous_run_path else None
     previous = previous_run.read_config() if previous_run else None
+    given_settings = options.settings
     if previous is not None:
         options = _inherit_options(options, previous.plan)
     tags, tag_key = _choose_tag_key(options, previous_run)
@@ -172,9 +175,19 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         requires_run_id=True,
     )
     config = create_cluster_config(plan, machines, tag_key, previous.authority if previous else None)
+    store_machine = next(machine for machine in machines if ProcessRole.STORE in machine.roles)
+    store_config = plan_node_config(plan, store_machine, config.operator_tls, tag_key)
+    check_member_quota(store_config, plan.settings.get("store", {}).get("member_quota_bytes", 0))
+    if previous is not None:
+        run_settings = inherit_ledger_limits(store_config, previous.plan, given_settings)
+        plan = msgspec.structs.replace(plan, run_settings=run_settings)
+        config = msgspec.structs.replace(config, plan=plan)
 
-    def write_key_usage() -> None:
+    def inherit_node_state() -> None:
         if previous_run is not None:
+            for machine in machines:
+                settings = read_node_settings(previous_run, machine)
+                write_node_settings(cluster.get_node_directory(machine.name), settings, given_settings)
             inherit_usage(previous_run, cluster, plan)
 
     roster = previous_run.read_roster() if previous_run else Roster(members=[])
@@ -186,7 +199,7 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
             config = msgspec.structs.replace(
                 config, plan=msgspec.structs.replace(plan, exclusion_policies=policies)
             )
-        write_cluster(cluster, config, tag_key, model_data, roster, write_key_usage)
+        write_cluster(cluster, config, tag_key, model_data, roster, inherit_node_state)
     return cluster
 
 
@@ -254,7 +267,11 @@ def merge_settings(
 
 
 def write_node_directory(
-    cluster: ClusterDirectory, config: ClusterConfig, machine: Machine, tag_key: bytes
+    cluster: ClusterDirectory,
+    config: ClusterConfig,
+    machine: Machine,
+    tag_key: bytes,
+    initial_commands: tuple[bytes, ...] = (),
 ) -> None:
     """Create a node's directory without data. Its replicas will join their groups as learners."""
     directory = cluster.get_node_directory(machine.name)
@@ -265,7 +282,13 @@ def write_node_directory(
         model_data = map_file(cluster.path / INITIAL_MODEL_FILE_NAME)
         write_model_file(directory / INITIAL_MODEL_FILE_NAME, BufferList([model_data]))
     tls = issue_node_identity(config, machine.name)
-    write_config_file(layout.get_config_path(directory), plan_node_config(config.plan, machine, tls, tag_key))
+    node_config = plan_node_config(config.plan, machine, tls, tag_key)
+    if ProcessRole.REGISTRY in machine.roles:
+        machines = tuple(map(msgspec.to_builtins, config.machines.values()))
+        node_config = msgspec.structs.replace(
+            node_config, initial_commands=initial_commands, machines=machines
+        )
+    write_config_file(layout.get_config_path(directory), node_config)
     if has_gateway(config.plan.topology, machine.name):
         write_gateway_config(cluster, config, machine)
     Disk().sync_directory(directory.parent)
@@ -322,10 +345,7 @@ def _inherit_options(options: ClusterOptions, previous: ClusterPlan) -> ClusterO
             "download_encoding": get_download_option(manifest, previous.enabled_features),
         }
     values = {name: value for name, value in values.items() if getattr(options, name) is None}
-    settings = remove_retired_settings(previous.settings)
-    for name, limit in run_settings.get_limits().items():
-        settings = merge_settings(settings, {LIMIT_SECTIONS[name]: {name: limit}})
-    settings = merge_settings(settings, options.settings)
+    settings = merge_settings(remove_retired_settings(previous.settings), options.settings)
     return dataclasses.replace(options, settings=settings, **values)
 
 
@@ -392,8 +412,9 @@ def write_cluster(
         cluster.path.chmod(0o700)
         if model_data is not None:
             write_model_file(cluster.path / INITIAL_MODEL_FILE_NAME, model_data)
+        initial_commands = plan_initial_commands(config.plan, roster)
         for machine in config.machines.values():
-            write_node_directory(cluster, config, machine, tag_key)
+            write_node_directory(cluster, config, machine, tag_key, initial_commands)
         _write_parameter_records(cluster, config.plan)
         _bootstrap_replicas(cluster, config.plan.topology, config.plan.manifest.run_id)
         cluster.write_roster(roster)

@@ -11,11 +11,12 @@ import msgspec
 
 from bodega.ledger import commands
 from bodega.ledger.change_log import attribute_change
+from bodega.ledger.revocation_gate import authorize_requester, check_revocation
 from bodega.ledger.state import LedgerState
 from bodega.protocol import access_messages as messages
 from bodega.protocol import revocations
 from bodega.protocol.access_messages import AccessRecords, OperatorRecord
-from bodega.protocol.enrollment_messages import EARLIER_RUN_MESSAGE, CertifyMember
+from bodega.protocol.enrollment_messages import EARLIER_RUN_MESSAGE, CertifyMember, EnrollMember
 from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError
 from bodega.protocol.identity import DIRECTORY_OPERATOR_NAME, SERVER_ROLES, KeyBinding, LedgerKeys, Peer, Role
 from bodega.protocol.limits import MAX_MEMBER_NAME_LENGTH
@@ -45,7 +46,7 @@ class AccessControl:
         await self._leadership.confirm_leadership()  # Every committed revocation has then been applied.
         if not isinstance(request, CertifyMember):
             check_cluster_version(self._live.cluster_version, CLUSTER_VERSION_5, type(request).__name__)
-        self._check_revocation(peer)
+        check_revocation(peer, self._live)
         return await HANDLERS[type(request)](self, peer, request)
 
     # Operators
@@ -118,6 +119,7 @@ class AccessControl:
             ledger_keys.seal_secret(
                 self._keys.sealing_key, config.receipt_key, ledger_keys.RECEIPT_KEY_PURPOSE
             ),
+            config.machines,
         )
 
     # Certificates
@@ -133,15 +135,17 @@ class AccessControl:
             or subject != revocations.find_current_key(subject, self._revocation_ids)
         ):
             raise InputError(f"{subject=} is not a member with its recorded name and current key version")
-        self._check_revocation(subject)
+        check_revocation(subject, self._live)
         result = self._certify_key(peer, request.certificate, subject, request.binding)
         await self._commit_command(commands.MemberNamesCommand({number: subject.name}))
         return result
 
     async def enroll_member(self, peer: Peer, request: CertifyMember) -> str:
-        applicant, enrollment = request.applicant, request.enrollment
-        self._network.check_certificate(enrollment.certificate, applicant)
-        self._check_revocation(applicant)
+        self._network.check_certificate(request.enrollment.certificate, request.applicant)
+        with authorize_requester(request.applicant, self._live):
+            return await self._enroll_applicant(request.applicant, request.enrollment)
+
+    async def _enroll_applicant(self, applicant: Peer, enrollment: EnrollMember) -> str:
         if (binding := enrollment.binding) is not None:
             token_bindings = key_bindings.read_proof(enrollment.certificate).bindings
             # Another run does not know whether the token has been used.
@@ -153,6 +157,12 @@ class AccessControl:
             certificate = self._certify_key(applicant, enrollment.certificate, member, binding)
         elif not any(enrollment.secret):
             raise InputError("a named operator's token needs a later release than 0.4.0; it was not used")
+        elif any(
+            (token.member_number, token.key_version) == (applicant.member_number, applicant.key_version)
+            and token.run_id not in ("", self._config.manifest.run_id)
+            for token in self._live.access_records.tokens
+        ):
+            raise AccessDeniedError(EARLIER_RUN_MESSAGE)
         else:
             certificate = certify_member(
                 applicant, self._config.receipt_key, enrollment.secret, enrollment.public_key
@@ -230,10 +240,6 @@ class AccessControl:
             "ask the operator for `bodega member reissue`"
         )
 
-    def _check_revocation(self, peer: Peer) -> None:
-        if message := revocations.describe_revocation(peer, self._revocation_ids):
-            raise AccessDeniedError(message)
-
     def _certify_key(self, signer: Peer, certificate: str, subject: Peer, binding: KeyBinding | None) -> str:
         """`certificate` is that of `signer`. The second check verifies `binding`, as every server will."""
         self._network.check_certificate(certificate, signer)
@@ -248,10 +254,12 @@ class AccessControl:
             await self._add_revocation_ids(revocations.list_predecessor_ids(holder))
         while (key := revocations.find_current_key(holder, self._revocation_ids)).key_version < stop_version:
             await self._commit_command(commands.RevokeCommand(revocations.compute_key_id(key)))
+        await self._leadership.confirm_leadership()  # See revocation_gate.py.
 
     async def _add_revocation_ids(self, revocation_ids: Iterable[int]) -> None:
         if new_ids := sorted(set(revocation_ids).difference(self._revocation_ids)):
             await self._commit_command(commands.RevokeIdsCommand(new_ids))
+        await self._leadership.confirm_leadership()  # See revocation_gate.py.
 
     async def _commit_command(self, command: commands.Command) -> None:
         result = await self._leadership.propose_command(commands.encode_command(command))

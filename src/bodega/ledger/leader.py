@@ -17,6 +17,7 @@ from bodega.ledger.exclusions import ExclusionServer
 from bodega.ledger.feed import LOST_HISTORY_MESSAGE, FeedServer
 from bodega.ledger.report_batch import ReportBatch
 from bodega.ledger.required_features import RequiredFeatures
+from bodega.ledger.revocation_gate import authorize_requester
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
 from bodega.ledger.steering import create_directive, create_steering_report
@@ -45,7 +46,6 @@ from bodega.protocol.identity import Peer, Role
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.member_messages import MAX_NAMES_PER_MESSAGE, ListMemberNames, RecordMemberNames
-from bodega.protocol.revocations import describe_revocation
 from bodega.protocol.run_settings import (
     ChangeRunSettings,
     check_member_quota,
@@ -275,7 +275,16 @@ class LedgerLeader:
         return await self._accept_update(peer.member_number, request)
 
     async def accept_member_update(self, peer: Peer, request: messages.AcceptMemberUpdate) -> Any:
-        return await self._accept_update(request.member_number, request.acceptance)
+        session = self._live.sessions.get(request.acceptance.session_id)
+        name = session.member_name if session else ""
+        member = Peer(Role.MEMBER, name, request.member_number, request.key_version or 0)
+        try:
+            with authorize_requester(member, self._live):
+                return await self._accept_update(request.member_number, request.acceptance)
+        except AccessDeniedError as error:
+            if request.key_version is None:  # The store then returns its receipts, and the member submits.
+                raise ConflictError(f"key_version of member {request.member_number} is unknown") from error
+            raise
 
     async def _accept_update(self, member_number: int, request: messages.AcceptUpdate) -> Any:
         await self._report_batch.release_reports()
@@ -511,6 +520,7 @@ class LedgerLeader:
 
     async def revoke_member(self, peer: Peer, request: messages.RevokeMember) -> None:
         await self._commit_command(commands.RevokeCommand(request.member_number))
+        await self._leadership.confirm_leadership()  # See revocation_gate.py.
 
     async def get_summary(self, peer: Peer, request: messages.GetLedgerSummary) -> messages.LedgerSummary:
         await self._leadership.confirm_leadership()
@@ -547,9 +557,6 @@ class LedgerLeader:
     def _check_admission(self, peer: Peer, certificate: str) -> None:
         """A gateway states who a request is from, but its word does not make anyone a member."""
         self._network.check_certificate(certificate, peer)
-        control = self._live.control
-        if control is not None and (message := describe_revocation(peer, control.revoked_members)):
-            raise AccessDeniedError(message)
 
     def _read_models(self, versions: list[int], first_version: int) -> list[messages.ModelVersion]:
         return [

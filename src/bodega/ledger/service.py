@@ -28,6 +28,7 @@ from bodega.ledger.exclusions import EXCLUSION_REQUEST_TYPES
 from bodega.ledger.leader import LedgerLeader
 from bodega.ledger.leader_comparison import LeaderComparison
 from bodega.ledger.live_state import Feed, LiveState
+from bodega.ledger.revocation_gate import RevocationGate, authorize_requester
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
 from bodega.ledger.steering import get_steering_metrics
@@ -234,6 +235,8 @@ class LedgerService:
                 if self._state.live.deferred_updates:  # It adds them to the history, which handlers read.
                     await applied_timeline
                 if self._state.live.control is None:
+                    for encoded_command in self._context.config.initial_commands:
+                        await leadership.propose_command(encoded_command)
                     if policies := self._context.config.exclusion_policies:
                         leadership.propose_command(encode_command(ExclusionPoliciesCommand(policies, True)))
                     await leadership.propose_command(
@@ -242,6 +245,7 @@ class LedgerService:
                 break
             except RetryableError:
                 await asyncio.sleep(self._settings.tick_seconds)
+        leadership = RevocationGate(leadership, self._state.live)
         leadership = LoggingLeadership(leadership, self._state.live, self._context.runtime.get_unix_time)
         self._access = access.AccessControl(self._context, self._state, leadership)
         self._leader = LedgerLeader(
@@ -260,7 +264,7 @@ class LedgerService:
         self._database.close()
 
     async def handle_request(self, peer: Peer, request: GroupRequest[Any]) -> Any:
-        with attribute_request(peer, request, self._state.live):
+        with authorize_requester(peer, self._state.live), attribute_request(peer, request, self._state.live):
             if self._leader and self._access and type(request) in access.HANDLERS:
                 return await self._access.handle_request(peer, request)
             return await self._call_handler(peer, request)

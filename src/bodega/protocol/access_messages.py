@@ -14,6 +14,7 @@ from bodega.protocol.run_settings import RunSettings
 OPERATOR_NAME_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}\Z"
 OperatorName: TypeAlias = Annotated[str, msgspec.Meta(pattern=OPERATOR_NAME_PATTERN)]
 MAX_REVOCATION_IDS_PER_MESSAGE = 256
+_RECORDS_PER_BATCH = 4096
 RevocationIds: TypeAlias = Annotated[list[Count], msgspec.Meta(max_length=MAX_REVOCATION_IDS_PER_MESSAGE)]
 
 
@@ -54,6 +55,12 @@ class AccessRecords(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def find_operator(self, name: str) -> OperatorRecord | None:
         return next((record for record in self.operators if record.name == name), None)
+
+    def batch_records(self) -> list["AccessRecords"]:
+        """Split the records into parts that each fit a ledger command."""
+        starts = range(0, max(len(self.operators), len(self.tokens)), _RECORDS_PER_BATCH)
+        parts = (slice(start, start + _RECORDS_PER_BATCH) for start in starts)
+        return [AccessRecords(self.operators[part], self.tokens[part]) for part in parts]
 
     def merge_records(self, other: "AccessRecords") -> "AccessRecords":
         operators = {record.name: record for record in self.operators}
@@ -167,6 +174,8 @@ class ClusterDescription(msgspec.Struct):
     enabled_features: tuple[str, ...]
     requires_run_id: bool
     sealed_receipt_key: bytes  # Only a holder of the authority's key can open it.
+    # The entries of the machines file when the leader's node was created. Release 0.5.0 recorded none.
+    machines: tuple[dict[str, Any], ...] = ()
 
 
 class DescribeCluster(LedgerRequest[ClusterDescription]):

@@ -67,6 +67,8 @@ class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True):
     is_gateway: bool = False  # Then this is gateway.toml: a gateway's certificate, and no other secret.
     requires_run_id: bool = False  # False for a run from a release whose files did not name their run.
     exclusion_policies: tuple[ExclusionPolicy, ...] = ()  # The ledger's first leader proposes them.
+    initial_commands: tuple[bytes, ...] = ()  # Likewise: the inherited members, operators and limits.
+    machines: tuple[dict[str, Any], ...] = ()  # Only on nodes with a registry; see ClusterDescription.
 
     def __repr__(self) -> str:
         return f"NodeConfig(name={self.name!r})"

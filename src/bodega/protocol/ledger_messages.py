@@ -189,6 +189,7 @@ class AcceptMemberUpdate(LedgerRequest[Verdict]):
     roles = NODES
     member_number: Count
     acceptance: AcceptUpdate
+    key_version: Count | None = None  # Of the uploader. None from a store of release 0.5.0 or earlier.
 
 
 class AcceptedUpdate(msgspec.Struct, array_like=True, gc=False):

@@ -74,7 +74,7 @@ class UploadReceiver:
             raise
         if progress.receipts and (acceptance := chunk.acceptance) is not None:
             acceptance.blob_receipts = progress.receipts
-            request = AcceptMemberUpdate(peer.member_number, acceptance)
+            request = AcceptMemberUpdate(peer.member_number, acceptance, peer.key_version)
             # The member may reach a leader that this store does not.
             with contextlib.suppress(RetryableError, ConflictError):
                 check_call_expiry()

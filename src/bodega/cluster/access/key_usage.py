@@ -17,6 +17,7 @@ from bodega.protocol.topology import ProcessRole, Topology
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.runtime.disk import Disk
 from bodega.runtime.paths import path_exists
+from bodega.tagging.key_service import KeyServiceSettings
 from bodega.tagging.quota import (
     IMPORT_MARKER_FILE_NAME,
     QUOTA_FILE_NAME,
@@ -26,7 +27,7 @@ from bodega.tagging.quota import (
     write_usage,
 )
 
-_LIMIT_SETTINGS = ("max_evaluations_per_member", "max_total_evaluations")
+_LIMIT_SETTINGS = ("max_evaluations_per_member", "max_total_evaluations", "ledger_may_raise_quota")
 
 
 def read_node_usage(node_directories: list[Path]) -> dict[int, MemberUsage]:
@@ -87,11 +88,12 @@ def _finish_import(
     source_limits = {read_key_node_config(path).name: read_limits(path) for path in source_directories}
     for directory in target_directories:
         config = read_key_node_config(directory)
-        limits = {  # That of the source with the same name, or else the lowest.
-            name: source_limits.get(config.name, {}).get(name, min(values))
-            for name in limit_names
-            if (values := [source[name] for source in source_limits.values() if name in source])
-        }
+        own_limits, limits = read_limits(directory), {}
+        for name in limit_names:  # That of the source with the same name, or else the lowest.
+            values = [source[name] for source in source_limits.values() if name in source]
+            value = source_limits.get(config.name, {}).get(name, min(values, default=None))
+            if value not in (None, own_limits.get(name)):
+                limits[name] = value
         if limits:
             settings = config.settings | {"key_service": config.settings.get("key_service", {}) | limits}
             write_config_file(
@@ -101,8 +103,9 @@ def _finish_import(
 
 
 def read_limits(node_directory: Path) -> dict[str, int]:
-    settings = read_key_node_config(node_directory).settings.get("key_service", {})
-    return {name: settings[name] for name in _LIMIT_SETTINGS if name in settings}
+    """Include the defaults. Omit `max_total_evaluations` if there is no such limit."""
+    settings = read_key_node_config(node_directory).get_settings("key_service", KeyServiceSettings)
+    return {name: value for name in _LIMIT_SETTINGS if (value := getattr(settings, name)) is not None}
 
 
 def inherit_replaced_usage(old_directory: Path | None, node_directory: Path) -> None:

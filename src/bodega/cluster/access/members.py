@@ -55,7 +55,7 @@ async def fetch_member_reports(cluster: ClusterDirectory) -> list[MemberReport]:
     try:
         cluster.check_started()
         async with cluster.connect_as_operator() as router:
-            revocation_ids, names, access = await fetch_ledger_roster(router)
+            revocation_ids, names, access, _ = await fetch_ledger_roster(router)
             summary = await router.call_leader(GetLedgerSummary(), LEDGER_TIMEOUT_SECONDS)
     except get_tolerated_errors(cluster):
         return build_member_reports(cluster.read_roster(), None)

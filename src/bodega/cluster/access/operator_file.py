@@ -58,7 +58,7 @@ class OperatorFile(ClusterDirectory):
         self._roster = Roster(members=[])
         self._sync_time = -math.inf
 
-    def read_config(self) -> ClusterConfig:
+    def _read_stored_config(self) -> ClusterConfig:
         try:
             file = read_config_file(self.path, OperatorCredentials)
         except InputError as error:
@@ -148,7 +148,8 @@ class OperatorFile(ClusterDirectory):
             return
         if tls is not None:
             router.runtime.network.load_certificate(tls.certificate)
-            self.write_config(replace(config, operator_tls=tls))
+            if (current := self.read_config()).operator_tls == config.operator_tls:  # No `refresh` since.
+                self.write_config(replace(current, operator_tls=tls))
 
 
 def build_identity(own_tls: TlsIdentity, certificate: str, key: ec.EllipticCurvePrivateKey) -> TlsIdentity:

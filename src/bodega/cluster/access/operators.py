@@ -16,6 +16,7 @@ from bodega.cluster.access.roster_exchange import exchange_roster, pull_roster
 from bodega.cluster.backup.authority import read_authority_file
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import check_empty
+from bodega.cluster.planning.machines import Machine
 from bodega.cluster.planning.plan import OPERATOR, ClusterPlan
 from bodega.cluster.upgrades.releases import require_cluster_version
 from bodega.protocol import access_messages as messages
@@ -25,11 +26,12 @@ from bodega.protocol.identity import Peer, Role
 from bodega.protocol.manifest import TagScheme
 from bodega.protocol.revocations import find_current_key, is_key_revoked, list_past_key_ids
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
+from bodega.protocol.topology import Topology
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.config_file import create_config_file, read_config_file, write_config_file
 from bodega.transport import certificates, key_bindings, ledger_keys
 from bodega.transport.router import Router
-from bodega.transport.tls import create_runtime
+from bodega.transport.tls import create_runtime, split_address
 
 
 class OperatorReport(msgspec.Struct):
@@ -49,7 +51,7 @@ async def prepare_access_change(cluster: ClusterDirectory, purpose: str) -> None
 def check_output_path(path: Path) -> None:
     """Call it before a change in the ledger whose result goes to `path`."""
     if os.path.lexists(path):
-        raise InputError(f"{path} already exists; nothing was changed")
+        raise InputError(f"{path} already exists and was not overwritten; nothing was changed")
     if not os.access(path.parent, os.W_OK):
         raise InputError(f"{path.parent} is not a writable directory; nothing was changed")
 
@@ -135,7 +137,8 @@ async def refresh_operator(path: Path, address: str | None) -> str:
     finally:
         await router.close()
     plan = _update_plan(replace(file.plan, manifest=run.manifest, topology=run.topology), description)
-    write_config_file(path, replace(file, tls=tls, plan=plan))
+    machines = _select_machines(file, run.manifest.run_id, run.topology, description)
+    write_config_file(path, replace(file, tls=tls, plan=plan, machines=machines))
     async with OperatorFile(path).connect_as_operator():  # It renews the certificate if that is due.
         return run.manifest.run_id
 
@@ -174,6 +177,17 @@ async def recover_directory(
     tls = certificates.issue_identity(authority, OPERATOR)
     cluster.write_config(replace(config, plan=plan, authority=authority, operator_tls=tls))
     return cluster
+
+
+def _select_machines(
+    file: OperatorCredentials, run_id: str, topology: Topology, description: messages.ClusterDescription
+) -> dict[str, Machine]:
+    """Omit a machine that `topology` contradicts, so that a restore asks for --machines."""
+    machines = msgspec.convert(description.machines, list[Machine])
+    if not machines or run_id == file.plan.manifest.run_id:
+        machines += file.machines.values()
+    locations = {(p.node, split_address(p.address)[0], p.role) for p in topology.processes.values()}
+    return {m.name: m for m in machines if all((m.name, m.host, role) in locations for role in m.roles)}
 
 
 def _update_plan(plan: ClusterPlan, description: messages.ClusterDescription) -> ClusterPlan:

@@ -5,7 +5,7 @@ Members and revocations are only ever added, so any two copies, and the ledger, 
 
 import secrets
 import unicodedata
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 
 import msgspec
 
@@ -14,6 +14,7 @@ from bodega.protocol.config import CONFIG_FORMAT_VERSION
 from bodega.protocol.errors import InputError, QuotaExceededError
 from bodega.protocol.identity import Peer, Role, get_registrant_value
 from bodega.protocol.limits import MAX_MEMBER_COUNT, MAX_MEMBER_NAME_LENGTH
+from bodega.protocol.member_messages import MAX_NAMES_PER_MESSAGE
 from bodega.protocol.revocations import (
     MAX_GENERATION_COUNT,
     MIN_NAME_ID,
@@ -54,6 +55,14 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True):
 
     def list_revocation_ids(self) -> list[int]:
         return [*self.revoked_name_ids, *(member.number for member in self.members if member.revoked)]
+
+    def batch_member_names(self, skipped_numbers: Container[int] = ()) -> list[dict[int, str]]:
+        """Return the known names by member number, in parts that each fit a message."""
+        names = [
+            (m.number, m.name) for m in self.members if not (m.number in skipped_numbers or m.is_unnamed)
+        ]
+        starts = range(0, len(names), MAX_NAMES_PER_MESSAGE)
+        return [dict(names[start : start + MAX_NAMES_PER_MESSAGE]) for start in starts]
 
     def find_current_key(self, member: Member, role: Role) -> Peer:
         return find_current_key(Peer(role, member.name, member.number), self.revoked_name_ids)

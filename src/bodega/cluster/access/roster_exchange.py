@@ -3,6 +3,7 @@
 import bisect
 from typing import NamedTuple
 
+from bodega.cluster.access.roster import Roster
 from bodega.cluster.directory import ClusterDirectory
 from bodega.protocol.access_messages import (
     MAX_REVOCATION_IDS_PER_MESSAGE,
@@ -13,7 +14,7 @@ from bodega.protocol.access_messages import (
 )
 from bodega.protocol.errors import AccessDeniedError, BodegaError, RetryableError
 from bodega.protocol.ledger_messages import GetLedgerSummary, RevokeMember, WatchControlState
-from bodega.protocol.member_messages import MAX_NAMES_PER_MESSAGE, ListMemberNames, RecordMemberNames
+from bodega.protocol.member_messages import ListMemberNames, RecordMemberNames
 from bodega.protocol.revocations import MIN_NAME_ID
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.transport.router import Router
@@ -26,6 +27,7 @@ class LedgerRoster(NamedTuple):
     revocation_ids: list[int]
     names: dict[int, str] | None  # By member number. None if the cluster version keeps none.
     access: AccessRecords = AccessRecords()
+    cluster_version: int = 0  # 0 below cluster version 5.
 
 
 def get_tolerated_errors(cluster: ClusterDirectory) -> tuple[type[BodegaError], ...]:
@@ -37,13 +39,23 @@ async def fetch_ledger_roster(
     router: Router, timeout_seconds: float = LEDGER_TIMEOUT_SECONDS
 ) -> LedgerRoster:
     control = await router.call_leader(WatchControlState(-1), timeout_seconds)
+    if control is not None:
+        router.update_topology(control.topology)
     if control is None or control.cluster_version < CLUSTER_VERSION_5:
         return LedgerRoster(control.revoked_members if control else [], None)
     names: dict[int, str] = {}
     while page := await router.call_leader(ListMemberNames(max(names, default=0)), timeout_seconds):
         names |= page
     access = await router.call_leader(GetAccessRecords(), timeout_seconds)
-    return LedgerRoster(control.revoked_members, names, access)
+    return LedgerRoster(control.revoked_members, names, access, control.cluster_version)
+
+
+async def fetch_merged_roster(
+    cluster: ClusterDirectory, router: Router, timeout_seconds: float = LEDGER_TIMEOUT_SECONDS
+) -> Roster:
+    """Merge the ledger's names and revocations with members.toml in memory. Nothing is written."""
+    ledger_roster = await fetch_ledger_roster(router, timeout_seconds)
+    return cluster.read_roster().merge_members(ledger_roster.names or {}, ledger_roster.revocation_ids)
 
 
 async def pull_roster(
@@ -52,6 +64,7 @@ async def pull_roster(
     """Add to members.toml what only the ledger has."""
     ledger_roster = await fetch_ledger_roster(router, timeout_seconds)
     summary = await router.call_leader(GetLedgerSummary(), timeout_seconds)
+    cluster.cache_cluster_version(ledger_roster.cluster_version)
     cluster.merge_roster(
         summary.get_member_names() | (ledger_roster.names or {}), ledger_roster.revocation_ids
     )
@@ -77,12 +90,8 @@ async def exchange_roster(cluster: ClusterDirectory, timeout_seconds: float = LE
             batch = new_ids[start : start + MAX_REVOCATION_IDS_PER_MESSAGE]
             await router.call_leader(MergeRevocationIds(batch), timeout_seconds)
         if (known_names := ledger_roster.names) is not None:
-            names = [
-                (m.number, m.name) for m in roster.members if m.number not in known_names and not m.is_unnamed
-            ]
-            for start in range(0, len(names), MAX_NAMES_PER_MESSAGE):
-                request = RecordMemberNames(dict(names[start : start + MAX_NAMES_PER_MESSAGE]))
-                await router.call_leader(request, timeout_seconds)
+            for names in roster.batch_member_names(known_names):
+                await router.call_leader(RecordMemberNames(names), timeout_seconds)
             known = {
                 *ledger_roster.access.tokens,
                 *(record.peer for record in ledger_roster.access.operators),
@@ -91,5 +100,5 @@ async def exchange_roster(cluster: ClusterDirectory, timeout_seconds: float = LE
                 tuple(record for record in roster.access.operators if record.peer not in known),
                 tuple(token for token in roster.access.tokens if token not in known),
             )
-            if records != AccessRecords():
-                await router.call_leader(MergeAccessRecords(records), timeout_seconds)
+            for record_batch in records.batch_records():
+                await router.call_leader(MergeAccessRecords(record_batch), timeout_seconds)

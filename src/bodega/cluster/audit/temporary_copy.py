@@ -13,13 +13,10 @@ import shutil
 from collections import Counter
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
 from bodega.node import layout
 from bodega.node.topology_changes import DATA_ROLES
 from bodega.protocol.errors import InputError
-from bodega.protocol.topology import Topology
 from bodega.runtime.disk import Disk
 from bodega.runtime.paths import is_directory, match_paths, path_exists
 
@@ -35,15 +32,14 @@ class AuditCopy(ClusterDirectory):
         self._config = cluster.read_config()
         self.copy_id = secrets.token_hex(8)  # A reused path would have an earlier audit's high-water marks.
 
-    def read_config(self) -> ClusterConfig:
+    def _read_stored_config(self) -> ClusterConfig:
         return self._config
+
+    def write_config(self, config: ClusterConfig) -> None:
+        self._config = config
 
     def is_audit_running(self) -> bool:
         return False  # The caller is that audit.
-
-    def save_topology(self, topology: Topology) -> None:
-        if topology.version > self._config.plan.topology.version:
-            self._config = replace(self._config, plan=replace(self._config.plan, topology=topology))
 
     async def copy_state(self) -> list[str]:
         """Return a finding for each unreadable path. Raise InputError if a disk lacks the space."""

@@ -17,10 +17,11 @@ from bodega.cluster.health.status import poll_cluster
 from bodega.cluster.planning.machines import LOOPBACK_HOST, is_loopback_host
 from bodega.node.http import serve_application
 from bodega.node.metrics import create_metrics_response
-from bodega.protocol.errors import BodegaError, InputError
+from bodega.protocol.errors import BodegaError
 from bodega.protocol.process_messages import GetProcessStatus
 from bodega.protocol.topology import Topology
 from bodega.transport.certificates import read_expiry_time
+from bodega.transport.tls import bind_to_run
 
 DEFAULT_EXPORTER_PORT = 9199  # Below the ports of the dashboard and those that `bodega init` picks.
 _TOPOLOGY_POLL_SECONDS = 5.0
@@ -73,13 +74,13 @@ async def serve_exporter(cluster: ClusterDirectory, port: int, announce_url: Cal
                 previous_version = router.topology.version
                 await poll_cluster(router)
                 if router.topology.version > previous_version:
-                    with contextlib.suppress(InputError):  # The directory may be read-only.
-                        cluster.save_topology(router.topology)
-                previous_identity, credentials = credentials.tls, cluster.read_operator_credentials()
-                router.update_topology(credentials.topology)
-                if credentials.tls != previous_identity or poll_count % _POLLS_PER_CONNECTION == 0:
+                    cluster.cache_topology(router.topology, credentials.manifest.run_id)
+                previous_identity = bind_to_run(credentials)
+                credentials = cluster.read_operator_credentials()
+                if bind_to_run(credentials) != previous_identity or poll_count % _POLLS_PER_CONNECTION == 0:
                     async with connection.pop_all():
                         router = await connection.enter_async_context(cluster.connect_as_operator())
+                router.update_topology(credentials.topology)
                 await asyncio.sleep(_TOPOLOGY_POLL_SECONDS)
 
 

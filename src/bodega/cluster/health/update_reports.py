@@ -4,6 +4,7 @@ from collections.abc import AsyncIterator
 
 import msgspec
 
+from bodega.cluster.access.roster_exchange import fetch_merged_roster
 from bodega.cluster.directory import ClusterDirectory
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import ListUpdates
@@ -26,10 +27,11 @@ class UpdateReport(msgspec.Struct):
 async def iter_update_reports(
     cluster: ClusterDirectory, after_update_number: int, member_name: str | None
 ) -> AsyncIterator[UpdateReport]:
-    names = {member.number: member.name for member in cluster.list_members()}
-    if member_name is not None and member_name not in names.values():
-        raise InputError(f"the cluster has no member named {member_name!r}")
     async with cluster.connect_as_operator() as router:
+        roster = await fetch_merged_roster(cluster, router, QUERY_TIMEOUT_SECONDS)
+        names = {member.number: member.name for member in roster.members}
+        if member_name is not None and member_name not in names.values():
+            raise InputError(f"the cluster has no member named {member_name!r}")
         while True:
             request = ListUpdates(after_update_number, LIST_PAGE_UPDATES)
             updates = await router.call_leader(request, QUERY_TIMEOUT_SECONDS)

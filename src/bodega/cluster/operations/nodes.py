@@ -15,6 +15,7 @@ from bodega.cluster.access.tag_keys import find_tag_key
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.status import poll_cluster
 from bodega.cluster.initialize import write_node_directory
+from bodega.cluster.node_settings import read_node_settings, write_node_settings
 from bodega.cluster.operations.lost_updates import find_lost_updates
 from bodega.cluster.operations.recovery import reconcile_topology
 from bodega.cluster.planning import machines as machine_model
@@ -230,8 +231,10 @@ def _write_empty_node(cluster: ClusterDirectory, machine: Machine) -> Path | Non
         with contextlib.suppress(NotFoundError):  # Then its operator installs it.
             tag_key = find_tag_key(cluster).tag_key
     with cluster.lock_files():
+        settings = read_node_settings(cluster, machine)
         old_directory = _archive_node_directory(cluster, machine.name)
         write_node_directory(cluster, cluster.read_config(), machine, tag_key)
+        write_node_settings(cluster.get_node_directory(machine.name), settings, {})
     if cluster.read_roster().list_revocation_ids():
         write_revocations_to_nodes(cluster, [cluster.get_node_directory(machine.name)])
     return old_directory
@@ -247,7 +250,9 @@ def _archive_node_directory(cluster: ClusterDirectory, node: str) -> Path | None
     return directory.rename(tempfile.mkdtemp(prefix=f"{node}.", dir=archive))
 
 
-async def _fetch_topology(router: Router, timeout_seconds: float | None = None) -> Topology:
+async def _fetch_topology(
+    cluster: ClusterDirectory, router: Router, timeout_seconds: float | None = None
+) -> Topology:
     known_topology = router.topology
     control = await router.call_leader(WatchControlState(-1), timeout_seconds)
     if control is not None:
@@ -256,6 +261,7 @@ async def _fetch_topology(router: Router, timeout_seconds: float | None = None) 
                 f"the ledger lacks topology version {known_topology.version}; see `bodega status`"
             )
         router.update_topology(control.topology)
+        cluster.cache_cluster_version(control.cluster_version)
     return router.topology
 
 
@@ -264,10 +270,10 @@ async def change_topology(cluster: ClusterDirectory, change: Callable[[Topology]
     async with cluster.connect_as_operator() as router:
         for _ in range(_MAX_CONFLICT_COUNT):
             try:
-                topology = await _fetch_topology(router, _LEDGER_TIMEOUT_SECONDS)
+                topology = await _fetch_topology(cluster, router, _LEDGER_TIMEOUT_SECONDS)
             except ConflictError:
                 await reconcile_topology(router)
-                topology = await _fetch_topology(router, _LEDGER_TIMEOUT_SECONDS)
+                topology = await _fetch_topology(cluster, router, _LEDGER_TIMEOUT_SECONDS)
             updated = replace(change(topology), version=topology.version + 1)
             with contextlib.suppress(ConflictError):
                 await router.call_leader(SetTopology(updated), _LEDGER_TIMEOUT_SECONDS)
@@ -283,7 +289,7 @@ async def _wait_for_move(
         try:
             async with asyncio.timeout(timeout_seconds):
                 while True:
-                    await _fetch_topology(router)
+                    await _fetch_topology(cluster, router)
                     with contextlib.suppress(RetryableError):
                         if await is_finished(router):
                             return

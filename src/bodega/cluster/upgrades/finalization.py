@@ -8,8 +8,6 @@ import asyncio
 import contextlib
 import logging
 
-from msgspec.structs import replace
-
 from bodega.client.models.model_files import map_file
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.planning.initial_model import compute_model_norms
@@ -27,7 +25,6 @@ from bodega.protocol.process_messages import PinClusterVersion
 from bodega.protocol.tensors import view_tensors
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.protocol.versions import CLUSTER_VERSION_5, LATEST_CLUSTER_VERSION
-from bodega.runtime.config_file import write_config_file
 from bodega.runtime.tasks import run_blocking
 from bodega.transport.router import Router
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME
@@ -52,6 +49,7 @@ async def finalize_upgrade(
     buffer_names = select_optional_buffers(cluster.read_config().plan, buffer_patterns, not is_finalized)
     model_norms = await run_blocking(_compute_initial_norms, cluster)
     if is_finalized:
+        cluster.cache_cluster_version(control.cluster_version)
         if buffer_names is not None or model_norms:
             request = RaiseClusterVersion(LATEST_CLUSTER_VERSION, [], buffer_names, model_norms)
             await router.call_leader(request, COMMAND_TIMEOUT_SECONDS)
@@ -67,7 +65,7 @@ async def finalize_upgrade(
     if not without_initial_model:
         require_reference_copy(cluster)
     await check_initial_version(cluster, router, must_be_published=True)
-    _pin_directory(cluster)
+    cluster.save_cluster_version(LATEST_CLUSTER_VERSION)
     results = await asyncio.gather(*(_pin_version(router, name) for name in topology.processes))
     if failures := list(filter(None, results)):
         raise ConflictError(
@@ -96,15 +94,6 @@ def _compute_initial_norms(cluster: ClusterDirectory) -> ModelNorms | None:
         path,
     )
     return None
-
-
-def _pin_directory(cluster: ClusterDirectory) -> None:
-    """An earlier release then refuses cluster.toml, and the files of each node that is added or replaced."""
-    with cluster.lock_files():
-        config = cluster.read_config()
-        plan = replace(config.plan, pinned_cluster_version=LATEST_CLUSTER_VERSION)
-        config = replace(config, format_version=plan.config_format_version, plan=plan)
-        write_config_file(cluster.config_path, config)
 
 
 async def _pin_version(router: Router, process_name: str) -> str | None:

@@ -1,0 +1,144 @@
+"""The next run keeps the ledger's limits and members, and each node's own settings."""
+
+import asyncio
+import contextlib
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from safetensors.numpy import save_file
+
+from bodega.cluster.access.key_usage import import_usage, read_limits
+from bodega.cluster.operations.nodes import replace_node
+from bodega.cluster.planning.plan import OPERATOR
+from bodega.node import layout
+from bodega.protocol.access_messages import (
+    AccessRecords,
+    GetAccessRecords,
+    MergeAccessRecords,
+    OperatorRecord,
+    TokenRecord,
+)
+from bodega.protocol.config import NodeConfig
+from bodega.protocol.enrollment_messages import CertifyMember, EnrollMember
+from bodega.protocol.errors import AccessDeniedError, InputError
+from bodega.protocol.identity import Peer, Role
+from bodega.protocol.member_messages import ListMemberNames
+from bodega.protocol.run_settings import ChangeRunSettings, check_member_quota, get_initial_settings
+from bodega.runtime.config_file import read_config_file, write_config_file
+from bodega.transport.certificates import encode_public_key, generate_key
+from tests.ledger.test_cluster_version import FINALIZATION
+from tests.ledger.test_ledger import NODE, run_ledger
+
+
+def save_ledger_limits(cluster, **limits):
+    cluster.save_run_settings(replace(get_initial_settings(cluster.read_config().plan.manifest), **limits))
+
+
+def read_node_configs(cluster):
+    paths = map(layout.get_config_path, cluster.list_node_directories())
+    return {path: read_config_file(path, NodeConfig) for path in paths}
+
+
+def edit_settings(node_directory, settings):
+    for path in layout.list_config_paths(node_directory):
+        write_config_file(path, replace(read_config_file(path, NodeConfig), settings=settings))
+
+
+def call_new_ledger(cluster, tmp_path, request):
+    """Start a ledger with only the node.toml of `cluster`, as `bodega serve` does."""
+
+    async def send_request():
+        async with run_ledger(tmp_path, config=config) as ledger:
+            return await ledger.call(request, OPERATOR)
+
+    config = read_config_file(layout.get_config_path(cluster.get_node_directory("server-1")), NodeConfig)
+    return asyncio.run(send_request())
+
+
+def test_next_run_keeps_the_quota_of_the_key_nodes(create_cluster):
+    previous_run = create_cluster(node_count=1, settings={"key_service": {"max_evaluations_per_member": 70}})
+    save_ledger_limits(previous_run, max_evaluations_per_member=9000)
+    configs = read_node_configs(create_cluster(previous_run_path=previous_run.path)).values()
+    quotas = {c.settings["key_service"]["max_evaluations_per_member"] for c in configs if c.tag_key}
+    assert quotas == {70}
+
+
+def test_member_quota_of_the_next_run_holds_updates_of_a_larger_model(create_cluster, tmp_path):
+    save_file({"weight": np.ones(200_000, np.float32)}, model_path := tmp_path / "model.safetensors")
+    previous_run = create_cluster(node_count=1, tag_scheme="shared-key")
+    save_ledger_limits(previous_run, member_quota_bytes=300_000)
+    next_run = create_cluster(previous_run_path=previous_run.path, model_path=model_path)
+    for config in read_node_configs(next_run).values():
+        check_member_quota(config, config.settings.get("store", {}).get("member_quota_bytes", 0))
+    assert call_new_ledger(next_run, tmp_path, ChangeRunSettings({})).member_quota_bytes == 0
+    with pytest.raises(InputError, match="must hold two updates"):
+        create_cluster(model_path=model_path, settings={"store": {"member_quota_bytes": 300_000}})
+
+
+def test_ledger_limits_last_for_two_runs_unless_they_are_given_again(create_cluster, tmp_path):
+    first_run = create_cluster(node_count=1, tag_scheme="shared-key")
+    save_ledger_limits(first_run, max_sessions_per_member=7, max_pending_update_count=90)
+    second_run = create_cluster(previous_run_path=first_run.path)
+    settings = {"store": {"max_pending_update_count": 40}}
+    third_run = create_cluster(previous_run_path=second_run.path, settings=settings)
+    limits = call_new_ledger(third_run, tmp_path, ChangeRunSettings({})).get_limits()
+    assert (limits, third_run.read_config().plan.settings) == ({"max_sessions_per_member": 7}, settings)
+
+
+def test_import_restores_the_default_limits_of_the_old_key_node(create_cluster):
+    old_node = create_cluster(node_count=1).get_node_directory("key-1")
+    limits = {"max_evaluations_per_member": 10**12, "ledger_may_raise_quota": True}
+    new_node = create_cluster(node_count=1, settings={"key_service": limits}).get_node_directory("key-1")
+    import_usage([old_node], [new_node])
+    assert read_limits(new_node) == {
+        "max_evaluations_per_member": 120_000_000,
+        "ledger_may_raise_quota": False,
+    }
+
+
+def test_next_run_keeps_the_edited_settings_of_each_node(create_cluster):
+    previous_run = create_cluster(node_count=2, settings={"store": {"max_pending_bytes": 10**9}})
+    edit_settings(previous_run.get_node_directory("key-2"), {"key_service": {"library": "libsodium"}})
+    edit_settings(previous_run.get_node_directory("server-1"), {"ledger": {"tick_seconds": 0.3}})
+    next_run = create_cluster(previous_run_path=previous_run.path, settings={"ledger": {"tick_seconds": 0.2}})
+    settings = {c.name: c.settings for c in read_node_configs(next_run).values()}
+    assert settings["key-2"] == {"key_service": {"library": "libsodium"}, "ledger": {"tick_seconds": 0.2}}
+    assert settings["server-1"] == {"ledger": {"tick_seconds": 0.2}}
+    assert settings["server-2"] == {"store": {"max_pending_bytes": 10**9}, "ledger": {"tick_seconds": 0.2}}
+
+
+def test_replacement_of_a_lost_node_gets_the_settings_on_which_its_peers_agree(create_cluster):
+    cluster = create_cluster(node_count=3, tag_scheme="shared-key")
+    for number in (1, 2):
+        settings = {"store": {"member_quota_bytes": 10**8, "max_pending_update_count": 100 * number}}
+        edit_settings(cluster.get_node_directory(f"server-{number}"), settings)
+    (path := layout.get_config_path(cluster.get_node_directory("server-3"))).unlink()
+    asyncio.run(replace_node(cluster, "server-3"))
+    assert read_config_file(path, NodeConfig).settings == {"store": {"member_quota_bytes": 10**8}}
+
+
+def test_ledger_of_the_next_run_lists_members_and_operators_without_bodega_up(create_cluster, tmp_path):
+    previous_run = create_cluster(node_count=1, tag_scheme="shared-key")
+    previous_run.add_member("archive", tmp_path / "archive.toml")
+    records = AccessRecords((OperatorRecord("admin", False, 0),))
+    previous_run.update_roster(lambda roster: roster.merge_access(records))
+    next_run = create_cluster(previous_run_path=previous_run.path)
+    expected_names = {previous_run.get_member("archive").number: "archive"}
+    assert call_new_ledger(next_run, tmp_path, ListMemberNames()) == expected_names
+    assert call_new_ledger(next_run, tmp_path, GetAccessRecords()) == records
+
+
+def test_token_of_the_previous_run_is_not_recorded_as_used(tmp_path):
+    async def try_enrollment():
+        async with run_ledger(tmp_path) as ledger:
+            await ledger.call(FINALIZATION)
+            token = TokenRecord(applicant.member_number, applicant.key_version, False, 2**40, "previous run")
+            await ledger.call(MergeAccessRecords(AccessRecords(tokens=(token,))), OPERATOR)
+            enrollment = EnrollMember(b"s" * 32, encode_public_key(generate_key()), "")
+            with contextlib.suppress(AccessDeniedError):
+                await ledger.call(CertifyMember(applicant, enrollment), NODE)
+            return await ledger.call(GetAccessRecords(), OPERATOR)
+
+    applicant = Peer(Role.APPLICANT, "archive", 9)
+    assert [token.is_used for token in asyncio.run(try_enrollment()).tokens] == [False]
