@@ -1,6 +1,7 @@
 """Adds, lists, revokes and refreshes named operators, and reads the change log."""
 
 import os
+import tempfile
 from pathlib import Path
 
 import msgspec
@@ -52,8 +53,12 @@ def check_output_path(path: Path) -> None:
     """Call it before a change in the ledger whose result goes to `path`."""
     if os.path.lexists(path):
         raise InputError(f"{path} already exists and was not overwritten; nothing was changed")
-    if not os.access(path.parent, os.W_OK):
-        raise InputError(f"{path.parent} is not a writable directory; nothing was changed")
+    try:
+        tempfile.TemporaryFile(dir=path.parent).close()
+    except OSError as error:
+        raise InputError(
+            f"{path.parent} is not a writable directory ({error.strerror}); nothing was changed"
+        ) from error
 
 
 async def add_operator(cluster: ClusterDirectory, name: str, is_read_only: bool, output_path: Path) -> None:
