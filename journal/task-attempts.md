@@ -64,6 +64,8 @@ A copy into all parameters, and a stale gradient, are refused again: see [the st
 
 ## A sample of the parameters
 
+This section describes release 0.5.0. [Checksums of whole parameters](k300-rollback-in-own-loops.md) have since replaced most of the sample.
+
 Five programs in the tests of 0.4.0 still lost records, because version counters show neither a write through `.data` nor which arrays are submitted. A correct one, which evaluates the initial weights on its own model, was refused.
 
 | Option | Result |

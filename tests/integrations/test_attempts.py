@@ -159,6 +159,58 @@ def test_copy_is_submitted_only_through_the_loaded_model(task, model, check_subm
     check_submission(model, 10)
 
 
+@pytest.mark.parametrize(
+    "train_phase",
+    [
+        pytest.param(lambda task, model: train_dataset(task, model, step_count=2), id="iter_steps"),
+        pytest.param(
+            train_ten_records,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="K300: the copy may be a local critic"
+            ),
+        ),
+    ],
+)
+@pytest.mark.parametrize("is_copy_first", [False, True])
+def test_model_that_lacks_the_steps_of_its_copy_is_refused(task, model, train_phase, is_copy_first):
+    for is_copy in (is_copy_first, not is_copy_first):
+        train_phase(task, copy.deepcopy(model) if is_copy else model)
+    with pytest.raises(bodega.InputError, match="another model object"):
+        submit_weights(task, model)
+
+
+@pytest.mark.parametrize("is_copy_first", [False, True])
+def test_steps_of_a_copy_may_be_written_to_the_model(task, model, check_submission, is_copy_first):
+    for is_copy in (is_copy_first, not is_copy_first):
+        train_dataset(task, trained_model := copy.deepcopy(model) if is_copy else model, step_count=2)
+        model.counts.data.copy_(trained_model.counts)
+    check_submission(model, 20)
+
+
+@pytest.mark.parametrize("is_submitted", [False, True])
+def test_checkpoint_of_an_earlier_task_is_refused_in_a_write_through_data(counting_run, is_submitted):
+    with counting_run.create_client() as client:
+        load_weights(task := next(client.iter_tasks()), model := CountingModel())
+        train_dataset(task, model, step_count=1)
+        checkpoint = model.counts.detach().clone()
+        train_dataset(task, model, step_count=1)
+        if is_submitted:
+            submit_weights(task, model)
+        load_weights(task := next(client.iter_tasks()), model)
+        model.counts.data.copy_(checkpoint)
+        train_dataset(task, model)
+        with pytest.raises(bodega.InputError, match="checkpoint of another task"):
+            submit_weights(task, model)
+
+
+def test_each_attempt_may_repeat_an_edit_of_the_loaded_weights(task, model):
+    for _ in range(2):
+        load_weights(task, model)
+        model.counts.data += 0.125
+        train_dataset(task, model)
+    assert submit_weights(task, model).record_count == RECORD_COUNT
+
+
 def test_steps_on_a_gradient_of_zero_count(task, model):
     optimizer = torch.optim.SGD(model.parameters(), lr=1)
     for _ in task.iter_batches():

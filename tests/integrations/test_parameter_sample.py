@@ -93,12 +93,57 @@ def test_rollback_through_data_is_found(has_missing_steps, step_count, undone_co
     assert has_missing_steps(restore_checkpoint)
 
 
+@pytest.mark.parametrize("undone_count", [1, 3])
+def test_rollback_is_found_in_a_loop_that_also_edits(has_missing_steps, undone_count):
+    def decay_or_restore(values, history):
+        values.copy_(history[-undone_count] if len(history) == 6 else values * 0.999)
+
+    assert has_missing_steps(decay_or_restore)
+
+
+def test_branches_may_be_averaged_through_data(has_missing_steps):
+    def average_branches(values, history):
+        if len(history) % 4 == 2:
+            values.copy_(history[-2])
+        elif len(history) % 4 == 0:
+            values.add_(history[-3]).div_(2)
+
+    assert not has_missing_steps(average_branches)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize("kept_count", [2, 3])
+def test_checkpoint_is_found_if_each_step_changes_one_value(dtype, is_restored, kept_count):
+    parameter = nn.Parameter(torch.ones(100_003, 3, dtype=dtype))
+    optimizer, checkpoints = torch.optim.SGD([parameter], lr=0.25), [parameter.detach().clone()]
+    with contextlib.closing(StepCounter()) as counter:
+        counter.start()
+        for row_index in (7, 50_000, 100_002):
+            optimizer.zero_grad()
+            parameter[row_index, 1].backward()
+            optimizer.step()
+            checkpoints.append(parameter.detach().clone())
+        if is_restored:
+            parameter.data.copy_(checkpoints[kept_count])
+        base, weights = (checkpoints[index].float().numpy() for index in (0, kept_count))
+        tensors = [] if is_restored else [SubmittedTensor(weights - base, base)]
+        assert counter.find_missing_steps(tensors, False).undone_steps == set(range(kept_count, 3))
+
+
 def test_averaged_weights_are_accepted(has_missing_steps):
     assert not has_missing_steps(compute_delta=lambda history: sum(history) / len(history) - history[0])
 
 
 @pytest.mark.parametrize(
-    "scale", [1, pytest.param(0.5, marks=pytest.mark.xfail(strict=True, reason="K300: it equals no state"))]
+    "scale",
+    [
+        1,
+        pytest.param(
+            0.5,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K300: it equals no state"),
+        ),
+    ],
 )
 @pytest.mark.parametrize("step_count", [1, 6, 9, 11])
 def test_delta_of_an_earlier_checkpoint_is_found(has_missing_steps, step_count, scale):

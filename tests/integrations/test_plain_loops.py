@@ -348,7 +348,12 @@ def select_checkpoint_without_loading_it(task, learner):
 @pytest.mark.parametrize(
     ("compute_delta", "message", "missing_indexes"),
     [
-        (reset_weights_after_explicit_marks, "reset to their initial values after 8 records", range(8)),
+        (reset_weights_after_explicit_marks, "initial weights.* after which 8 records", range(8)),
+        (
+            functools.partial(reset_weights_after_explicit_marks, restored_step=1),
+            "checkpoint.* after which 4 records",
+            range(4, 8),
+        ),
         (select_checkpoint_without_loading_it, "checkpoint .* steps on 33 records", range(12, RECORD_COUNT)),
     ],
 )
@@ -363,14 +368,6 @@ def test_delta_that_lacks_steps_is_refused_until_its_records_are_marked(
         task.mark_trained(range(RECORD_COUNT))
         task.mark_untrained(missing_indexes)
         assert task.submit(**arguments).record_count == sum(counting_run.fetch_counts())
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K300: an explicit mark is trusted")
-def test_rollback_of_an_explicitly_marked_step_is_refused(counting_run):
-    with counting_run.create_client() as client:
-        delta = reset_weights_after_explicit_marks(task := next(client.iter_tasks()), Learner(), 1)
-        with pytest.raises(bodega.InputError):
-            task.submit({"counts": delta.detach().numpy()})
 
 
 def train_over_dataset(task, learner, after_step=lambda: None):
@@ -524,6 +521,19 @@ def apply_sum_in_outer_step(task, learner):
     return learner.model.counts
 
 
+def apply_outer_step_in_each_round(task, learner):
+    counts, initial_counts = learner.model.counts, torch.zeros(RECORD_COUNT)
+    for step, batch in enumerate(task.iter_batches(4, auto_mark=False)):
+        if step in (2, 4):
+            counts.grad = initial_counts - counts.detach()
+            counts.data.copy_(initial_counts)
+            learner.apply_gradient()
+            initial_counts = counts.detach().clone()
+        learner.train_rows(batch.rows)
+        batch.mark_trained()
+    return counts
+
+
 def mark_only_the_selected_checkpoint(task, learner):
     checkpoints = []
     for batch in task.iter_batches(4, auto_mark=False):
@@ -547,6 +557,7 @@ def train_on_another_thread(task, learner):
         sum_deltas_of_batches,
         reset_before_each_batch,
         apply_sum_in_outer_step,
+        apply_outer_step_in_each_round,
         mark_only_the_selected_checkpoint,
         train_on_another_thread,
         evaluate_baseline_in_each_batch,

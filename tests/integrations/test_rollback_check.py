@@ -84,6 +84,25 @@ def test_rollback_is_refused_and_a_temporary_swap_is_not(
     assert counting_run.fetch_counts() == ONCE_EACH
 
 
+def test_checkpoint_of_an_abandoned_attempt_is_refused(counting_run):
+    def save_checkpoint_and_fail(_):
+        checkpoints.append(model.counts.detach().clone())
+        raise torch.OutOfMemoryError
+
+    @contextlib.contextmanager
+    def restore_checkpoint(_):
+        model.counts.data.copy_(checkpoints[0])
+        yield
+
+    model, checkpoints = CountingModel(), []
+    with counting_run.create_client() as client:
+        task = next(client.iter_tasks())
+        with pytest.raises(torch.OutOfMemoryError):
+            train_counters(task, model, after_step=save_checkpoint_and_fail)
+        with pytest.raises(bodega.InputError, match="checkpoint of another task"):
+            train_counters(task, model, training_context=restore_checkpoint)
+
+
 @pytest.mark.parametrize("is_declared", [False, True])
 def test_edit_weights_allows_a_return_to_an_earlier_state(counting_run, tmp_path, is_declared):
     def keep_first_step():

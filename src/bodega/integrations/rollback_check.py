@@ -4,21 +4,15 @@ Version counters do not show a write through `.data`, so checksums of all traina
 """
 
 from collections.abc import Iterable
-from typing import NamedTuple
 
 import torch
 
+from bodega.client.training.batch import FOREIGN_CHECKPOINT_REASON
+from bodega.client.training.checksums import ChecksumLog, Observation, compute_checksums
 from bodega.integrations.distributed import AnyTask, as_distributed_task
 from bodega.integrations.sharding import get_local_tensor
-from bodega.integrations.task_account import get_account
+from bodega.integrations.task_account import get_account, list_checked_parameters
 from bodega.protocol.errors import InputError
-
-_INTEGER_DTYPES = {1: torch.int8, 2: torch.int16, 4: torch.int32, 8: torch.int64}  # By element size.
-
-
-class _Observation(NamedTuple):
-    checksums: torch.Tensor  # By parameter. They stay on the device until `check_history`.
-    is_change_allowed: bool  # An optimizer step or `edit_weights` has run since the previous observation.
 
 
 class RollbackCheck:
@@ -28,19 +22,31 @@ class RollbackCheck:
         self._account = get_account(task)
         self._ranks = as_distributed_task(task).ranks
         self._edit_count = self._account.edit_count
-        self._observations: list[_Observation] = []
+        self._parameters: list[torch.Tensor] = []
+        self._log: ChecksumLog | None = None
 
-    def record_checksums(self, parameters: Iterable[torch.Tensor], is_after_step: bool = False) -> None:
+    def record_checksums(
+        self, parameters: Iterable[torch.Tensor], is_after_step: bool = False
+    ) -> ChecksumLog:
         was_edited = self._account.is_being_edited or self._edit_count != self._account.edit_count
         self._edit_count = self._account.edit_count
-        self._observations.append(_Observation(_compute_checksums(parameters), is_after_step or was_edited))
+        if (log := self._log) is None:  # A callback may freeze parameters later.
+            self._parameters = list_checked_parameters(parameters)
+            self._log = log = self._account.create_checksum_log(self._parameters)
+        step_number = len(log.observations) if is_after_step else None
+        log.observations.append(
+            Observation(compute_checksums(map(get_local_tensor, self._parameters)), step_number, was_edited)
+        )
+        return log
 
     def check_history(self, parameters: Iterable[torch.Tensor]) -> None:
         """Raise InputError on every rank if a write has returned the weights to an earlier, other state."""
-        self.record_checksums(parameters)
-        own_states = [hash(tuple(item.checksums.tolist())) for item in self._observations]
-        own_flags = [item.is_change_allowed for item in self._observations]
-        rank_states, rank_flags = zip(*self._ranks.gather_values((own_states, own_flags)), strict=True)
+        log = self.record_checksums(parameters)
+        own_states = log.read_states()
+        own_flags = [item.step_number is not None or item.is_write_allowed for item in log.observations]
+        is_foreign = log.has_foreign_checkpoint(own_states, may_replace_loaded_weights=False)
+        results = self._ranks.gather_values((list(map(hash, own_states)), own_flags, is_foreign))
+        rank_states, rank_flags, foreign_flags = zip(*results, strict=True)
         states = list(zip(*rank_states, strict=True))
         earlier_states = set[tuple[int, ...]]()
         for index, (state, *flags) in enumerate(zip(states, *rank_flags, strict=True)):
@@ -51,17 +57,5 @@ class RollbackCheck:
                     "trained; remove the restore, and call task.stop() to end a task early"
                 )
             earlier_states.add(state)
-
-
-def _compute_checksums(parameters: Iterable[torch.Tensor]) -> torch.Tensor:
-    """Sum the bit patterns of each dense trainable parameter, or of this rank's shard of it."""
-    tensors = (get_local_tensor(parameter.detach()) for parameter in parameters if parameter.requires_grad)
-    sums = [
-        tensor.view(_INTEGER_DTYPES[tensor.element_size()]).sum()
-        for tensor in tensors
-        if type(tensor) is torch.Tensor
-        and tensor.layout == torch.strided
-        and tensor.element_size() in _INTEGER_DTYPES
-        and not tensor.is_meta
-    ]
-    return torch.stack([value.to(sums[0].device) for value in sums]) if sums else torch.zeros(0)
+        if any(foreign_flags):
+            raise InputError(FOREIGN_CHECKPOINT_REASON)

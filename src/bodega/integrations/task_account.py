@@ -16,10 +16,11 @@ import torch
 
 from bodega.client.task import Task
 from bodega.client.training.batch import TaskRecords
+from bodega.client.training.checksums import ChecksumLog, LoadedChecksums, compute_checksums, has_checksum
 from bodega.integrations.batch_fields import copy_containers
 from bodega.integrations.distributed import AnyTask, as_distributed_task
 from bodega.integrations.model_tensors import hash_tensors, list_trainable_parameters, unwrap_model
-from bodega.integrations.sharding import is_model_sharded
+from bodega.integrations.sharding import get_local_tensor, is_model_sharded
 from bodega.integrations.step_losses import StepLosses
 from bodega.protocol.errors import InputError
 
@@ -186,6 +187,14 @@ class TaskAccount:
         load.is_unchanged = load.has_trained_weights(model)
         if load.is_unchanged and not self.loop_finalizers:
             load.trained_state = None
+        if (records := self._get_records()) and not records.is_sealed:
+            parameters = list_checked_parameters(model.parameters())
+            checksums = compute_checksums(map(get_local_tensor, parameters))
+            records.steps.loaded_checksums.record_checksums(parameters, checksums)
+
+    def create_checksum_log(self, parameters: list[torch.Tensor]) -> ChecksumLog:
+        records = self._get_records()
+        return ChecksumLog(parameters, records.steps.loaded_checksums if records else LoadedChecksums())
 
     def resume_if_restored(self) -> None:
         """Call this before the items' states are read for further steps. Each rank decides by its replica."""
@@ -354,6 +363,11 @@ def _hash_parameters(model: torch.nn.Module, names: list[str]) -> tuple[list[str
 
 def _list_trainable_ids(model: torch.nn.Module) -> set[int]:
     return set(map(id, list_trainable_parameters(model)))
+
+
+def list_checked_parameters(parameters: Iterable[torch.Tensor]) -> list[torch.Tensor]:
+    """Return the trainable parameters that have a checksum, or whose shard on this rank has one."""
+    return [item for item in parameters if item.requires_grad and has_checksum(get_local_tensor(item))]
 
 
 def get_records(task: Task) -> TaskRecords:

@@ -71,12 +71,23 @@ again:
     batch.mark_trained()    # The delta contains the batch.
     batch.mark_untrained()  # It does not; a later task gets the records."""
 
-_RESET_MESSAGE = """\
-update {update_id} was not sent: the parameters were reset to their initial values after {record_count} \
-records were marked as trained, and training went on. Say whether the delta contains those records, and \
-submit again:
+_MARKED_CHECKPOINT_MESSAGE = """\
+update {update_id} was not sent: a checkpoint, or the initial weights, were restored or submitted, and lack \
+the optimizer steps after which {record_count} records were marked as trained. Say whether the delta \
+contains those records, and submit again:
     task.mark_trained(task_indexes)    # It does.
-    task.mark_untrained(task_indexes)  # It does not; task.restart_attempt() at the reset does the same."""
+    task.mark_untrained(task_indexes)  # It does not; task.restart_attempt() at a reset does the same."""
+
+FOREIGN_CHECKPOINT_REASON = (
+    "the weights of load_weights were overwritten with a checkpoint of another task or attempt, which would "
+    "undo or repeat records. If the write keeps exactly this task's steps, make it inside "
+    "`with edit_weights(task, model):`"
+)
+
+_COPY_REASON = (
+    "iter_steps has trained another model object than the submitted one, which lacks those steps. Train the "
+    "model of load_weights, or load the trained weights into it inside `with edit_weights(task, model):`"
+)
 
 _WATCHED_MODEL_REASON = (
     "all trained parameters were written outside an optimizer step, as when a checkpoint is restored. If "
@@ -232,7 +243,8 @@ class TaskRecords:
         self._batch_bounds = [0]  # The task indexes between batches.
         self._finished_batches: list[tuple[range, range]] = []  # The task indexes and step numbers of each.
         self._indexes_before_reload: set[int] = set()  # Marked before a load after which training went on.
-        self._explicit_marks: list[tuple[Sequence[int], int]] = []  # Task indexes, and the step count then.
+        self._explicit_marks: list[tuple[Sequence[int], range]] = []  # Task indexes, and `_marked_steps`.
+        self._marked_steps = range(0)  # The steps between the last two marks that a step separates.
         self._suspended_marks: dict[int, int] = {}  # By task index, those that `suspend_attempt` has removed.
         # Set by `suspend_attempt`. Its argument says whether an optimizer step follows.
         self._resume_if_restored: Callable[[bool], None] | None = None
@@ -366,6 +378,11 @@ class TaskRecords:
         missing = self.steps.find_missing_steps(tensors, is_unchanged)
         if self.steps.is_watched_model_overwritten() or missing.is_watched_step_undone:
             self.abandon_attempt(_WATCHED_MODEL_REASON)
+        if missing.has_foreign_checkpoint:
+            self.abandon_attempt(FOREIGN_CHECKPOINT_REASON)
+        if missing.is_watched_step_on_copy:
+            self.abandon_attempt(_COPY_REASON)
+        self._clear_marked_steps()  # A mark that answers a refusal is trusted.
         self.check_not_abandoned()
         unfinished = (batch.task_indexes for batch in self._unfinished_batches if batch.was_read)
         check_count(self._count_marks(Mark.UNFINISHED, unfinished), _UNFINISHED_MESSAGE)
@@ -386,16 +403,30 @@ class TaskRecords:
                 indexes for indexes, steps in batches if missing.undone_steps and not has_kept_step(steps)
             )
             check_count(self._count_marks(Mark.FINISHED, undone), _CHECKPOINT_MESSAGE)
-            if reset_count := self.steps.count_reset_steps(missing.reset_steps):
-                check_count(self._count_marks_before_reset(reset_count), _RESET_MESSAGE)
+            check_count(self._count_undone_marks(missing.verified_steps), _MARKED_CHECKPOINT_MESSAGE)
 
-    def _count_marks_before_reset(self, reset_step_count: int) -> int:
-        """A last step that no mark follows, as an outer optimizer's, may apply the earlier steps again."""
-        step_counts = {index: step_count for indexes, step_count in self._explicit_marks for index in indexes}
-        if self.steps.has_applied_step(range(max(step_counts.values(), default=0), self.steps.step_count)):
+    def _count_undone_marks(self, undone_steps: set[int]) -> int:
+        """Count the explicitly marked records all of whose steps are undone.
+
+        An additional later step, as an outer optimizer's, may apply the undone steps again.
+        """
+        marks = self._explicit_marks
+        if not (undone_steps and marks):
             return 0
-        indexes = (index for index, step_count in step_counts.items() if step_count <= reset_step_count)
-        return sum(self._marks[index] == Mark.TRAINED for index in indexes)
+        if self.steps.has_applied_step(range(marks[-1][1].stop, self.steps.step_count), undone_steps):
+            return 0
+        is_undone: dict[int, bool] = {}  # By task index, for its last mark.
+        max_later_count = 0
+        for indexes, steps in reversed(marks):
+            step_count = self.steps.count_applied_steps(steps)
+            has_kept_step = self.steps.has_applied_step(steps, undone_steps)
+            for index in indexes:
+                is_undone.setdefault(index, not has_kept_step and step_count >= max(max_later_count, 1))
+            max_later_count = max(max_later_count, step_count * has_kept_step)
+        return sum(flag and self._marks[index] == Mark.TRAINED for index, flag in is_undone.items())
+
+    def _clear_marked_steps(self) -> None:
+        self._marked_steps = range(self.steps.step_count, self.steps.step_count)
 
     def check_not_abandoned(self) -> None:
         if self.abandon_reason is not None:
@@ -419,6 +450,7 @@ class TaskRecords:
         self._finished_batches, self._explicit_marks = [], []
         self._suspended_marks, self._resume_if_restored = {}, None
         self.steps.reset()
+        self._clear_marked_steps()
         self.metrics = TaskMetrics()
         self.ignore_reloads()
         self.token_count, self.abandon_reason, self.initial_mark_count = None, None, self.mark_count
@@ -525,7 +557,11 @@ class TaskRecords:
         if self._indexes_before_reload:
             self._indexes_before_reload.difference_update(indexes)
         if mark == Mark.TRAINED and self.steps.parameter_ids:
-            self._explicit_marks.append((indexes, self.steps.step_count))
+            if self._marked_steps.stop < self.steps.step_count:
+                self._marked_steps = range(self._marked_steps.stop, self.steps.step_count)
+            self._explicit_marks.append((indexes, self._marked_steps))
+        elif indexes and mark != Mark.DECLINED:
+            self._clear_marked_steps()
         for index in indexes if self._suspended_marks else ():
             self._suspended_marks.pop(index, None)
 

@@ -1,73 +1,81 @@
-"""Finds, on a sample, the steps that a rollback or a submitted checkpoint lacks (journal/task-attempts.md).
+"""Finds the steps that a rollback or a submitted checkpoint lacks (journal/k300-rollback-in-own-loops.md).
 
 Version counters show neither a write through `.data` nor which arrays are submitted. Only values that equal
-an earlier state bit for bit count as a checkpoint; any other edit is the trainer's statement. The checksums
-stay on their device until the submission. This module never imports PyTorch.
+an earlier state bit for bit count as a checkpoint; any other edit is the trainer's statement. Checksums of
+whole parameters identify a state. A delta is rounded and may have no known base, so it is also compared with
+a sample of each state's change. This module never imports PyTorch.
 """
 
 import sys
 import weakref
-from collections.abc import Sequence
-from typing import Any, NamedTuple, TypeAlias
+from collections.abc import Sequence, Set
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-_PARAMETER_COUNT = 4
-_MAX_VALUE_COUNT = 4096  # Of all sampled parameters.
-_MIN_VALUE_COUNT = 32  # Fewer values may equal an earlier state by chance, as after clamping or rounding.
+from bodega.client.training.checksums import (
+    ChecksumLog,
+    LoadedChecksums,
+    Observation,
+    State,
+    compute_checksums,
+    has_checksum,
+)
 
-_State: TypeAlias = tuple[int, ...]  # By parameter, the checksum of its change since the first step.
+_SAMPLED_PARAMETER_COUNT = 4
+_MAX_VALUE_COUNT = 2**16  # Of all sampled parameters.
+_MIN_VALUE_COUNT = 32  # Fewer values may equal an earlier state by chance, as after clamping or rounding.
 
 
 class SubmittedTensor(NamedTuple):
     values: NDArray[Any]
-    base: NDArray[Any] | None  # None if `values` is a delta.
+    base: NDArray[Any] | None  # The task's initial weights, if the trainer has loaded them.
+    is_delta: bool = True
 
 
 class SampleReport(NamedTuple):
     undone_steps: set[int]  # The numbers of the steps that the delta lacks.
-    reset_steps: set[int]  # Those of them after which training went on from the initial values.
-    is_submitted: bool  # The delta is known to be the change of the sampled parameters.
-
-
-class _Observation(NamedTuple):
-    step_number: int | None  # Of the step that has just ended. None if only a write may have happened.
-    is_write_allowed: bool
-    row: Any  # On the device: the number of values that differ from the last observation, and the `_State`.
+    is_submitted: bool  # The delta is known to be the change of the parameters.
+    # All of the parameters' steps, if nothing else has changed them since `load_weights`.
+    exclusive_steps: set[int] | None
+    has_foreign_checkpoint: bool
 
 
 class _History:
     """Which steps each observed state contains."""
 
-    def __init__(self, initial_state: _State) -> None:
-        self.state = self._initial_state = initial_state
+    def __init__(self, initial_state: State) -> None:
+        self.state = self.initial_state = initial_state
         self.node_indexes = {initial_state: 0}
         self.steps: list[int] = []
-        self.reset_count = 0  # Of `steps`, those before the last return to the initial state.
+        self.has_reset = self.has_edit = False
         self._nodes = [(0, slice(0))]  # A parent's index, and the part of `steps` that the node adds.
 
-    def add_step(self, state: _State, step_number: int) -> None:
+    def add_step(self, state: State, step_number: int) -> None:
         self.steps.append(step_number)
         self._add_node(state, self.node_indexes[self.state], len(self.steps) - 1)
 
-    def add_edit(self, state: _State) -> None:
-        """An edit may apply undone steps again, so it counts as containing all steps."""
-        self._add_node(state, 0, 0)
+    def add_edit(self, state: State, may_restore_steps: bool) -> None:
+        """An edit that may apply undone steps again counts as containing all steps."""
+        self.has_edit = True
+        if may_restore_steps:
+            self._add_node(state, 0, 0)
+        else:
+            self._add_node(state, self.node_indexes[self.state], len(self.steps))
 
-    def add_rollback(self, state: _State) -> None:
+    def add_rollback(self, state: State) -> None:
         self.state = state
-        if state == self._initial_state:
-            self.reset_count = len(self.steps)
+        self.has_reset |= state == self.initial_state and bool(self.steps)
 
-    def find_missing_steps(self, state: _State) -> set[int]:
+    def find_missing_steps(self, state: State) -> set[int]:
         missing_steps, index = set(self.steps), self.node_indexes[state]
         while index:
             index, selection = self._nodes[index]
             missing_steps.difference_update(self.steps[selection])
         return missing_steps
 
-    def _add_node(self, state: _State, parent_index: int, first_step_index: int) -> None:
+    def _add_node(self, state: State, parent_index: int, first_step_index: int) -> None:
         self.state, self.node_indexes[state] = state, len(self._nodes)
         self._nodes.append((parent_index, slice(first_step_index, len(self.steps))))
 
@@ -75,20 +83,23 @@ class _History:
 class ParameterSample:
     """Create it directly before an optimizer's first step. `parameters` come from `select_parameters`."""
 
-    def __init__(self, parameters: Sequence[Any], optimizer_value_count: int) -> None:
-        torch = sys.modules["torch"]
+    def __init__(
+        self, parameters: Sequence[Any], loaded_checksums: LoadedChecksums, is_write_allowed: bool
+    ) -> None:
         self._references = list(map(weakref.ref, parameters))
+        self._parameter_ids = list(map(id, parameters))
         self._shapes = [tuple(parameter.shape) for parameter in parameters]
-        # They are odd, so that the sample of a matrix is rarely a single column.
-        self._strides = [-(-len(parameters) * item.numel() // _MAX_VALUE_COUNT) | 1 for item in parameters]
-        self._sizes = list(map(len, parts := self._select_values(parameters)))
-        self._initial_values = torch.cat(parts)
-        self._change = torch.zeros_like(self._initial_values)
-        self._is_complete = sum(self._sizes) == optimizer_value_count >= _MIN_VALUE_COUNT
-        self._min_value_count = 1 if self._is_complete else _MIN_VALUE_COUNT
-        multipliers = np.random.default_rng(0).integers(2**62, size=sum(self._sizes)) | 1
-        self._multipliers = torch.from_numpy(multipliers).to(self._change.device, non_blocking=True)
-        self._observations: list[_Observation] = []
+        self._dtypes = [parameter.dtype for parameter in parameters]
+        self._log = ChecksumLog(parameters, loaded_checksums)
+        indexes = _select_sampled_indexes(parameters)
+        # By parameter index. They are odd, so that the sample of a matrix is rarely a single column.
+        self._strides = {
+            index: -(-len(indexes) * parameters[index].numel() // _MAX_VALUE_COUNT) | 1 for index in indexes
+        }
+        self._initial_values = [values.clone() for values in self._select_values(parameters)]
+        self._changes: list[Any] = []  # Of the sampled values, at the last observation.
+        self._change_checksums: list[Any] = []  # By observation.
+        self.start_step(is_write_allowed)
 
     def list_parameter_ids(self) -> set[int]:
         return {id(parameter) for reference in self._references if (parameter := reference()) is not None}
@@ -99,100 +110,146 @@ class ParameterSample:
     def finish_step(self, step_number: int) -> None:
         self._observe_values(step_number, is_write_allowed=False)
 
-    def read_report(self, tensors: Sequence[SubmittedTensor], is_unchanged: bool) -> SampleReport:
+    def read_report(
+        self, tensors: Sequence[SubmittedTensor], submitted_ids: Set[int], is_unchanged: bool
+    ) -> SampleReport:
         """This synchronizes with the device. `is_unchanged` says that the submitted delta is 0."""
-        history = self._read_history()
-        state = self._find_submitted_state(history, tensors)
-        is_other_delta = bool(tensors) and state is None and history.reset_count
-        if is_other_delta or (not is_unchanged and not any(state or history.state)):
-            return SampleReport(set(), set(), False)  # The trainer has saved the change before a reset.
-        undone_steps = history.find_missing_steps(state or history.state)
-        reset_steps = undone_steps.intersection(history.steps[: history.reset_count])
-        return SampleReport(undone_steps, reset_steps, state is not None)
+        whole_states, shapes = self._log.read_states(), {tensor.values.shape for tensor in tensors}
+        # An optimizer may also have local parameters, which a rollback need not restore.
+        indexes = [index for index, key in enumerate(self._parameter_ids) if key in submitted_ids]
+        indexes = indexes or [index for index, shape in enumerate(self._shapes) if shape in shapes]
+        indexes = indexes or list(range(len(self._shapes)))
+        states = [tuple(state[index] for index in indexes) for state in whole_states]
+        history = self._create_history(states, indexes)
+        changed_state = self._find_state_by_change(states, tensors)
+        state = self._find_state_by_values(history, indexes, tensors) or changed_state
+        is_own_base = changed_state is not None and tensors[0].is_delta
+        has_foreign_checkpoint = self._log.has_foreign_checkpoint(whole_states, is_own_base)
+        is_other_delta = bool(tensors) and state is None and history.has_reset
+        if is_other_delta or (not is_unchanged and (state or history.state) == history.initial_state):
+            # The trainer has saved the change before a reset.
+            return SampleReport(set(), False, None, has_foreign_checkpoint)
+        is_exclusive = not history.has_edit and self._log.starts_from_loaded_weights(whole_states)
+        return SampleReport(
+            history.find_missing_steps(state or history.state),
+            state is not None,
+            set(history.steps) if is_exclusive else None,
+            has_foreign_checkpoint,
+        )
 
-    def _read_history(self) -> _History:
-        rows = [observation.row for observation in self._observations]
-        rows = sys.modules["torch"].stack(rows).tolist() if rows else []
-        history = _History((0,) * len(self._sizes))
-        states, rollback_indexes = {history.state}, set[int]()
-        for index, (changed_count, *checksums) in enumerate(rows):
-            step_number, is_write_allowed, _ = self._observations[index]
-            if changed_count and step_number is None and not is_write_allowed:
-                if changed_count >= self._min_value_count and tuple(checksums) in states:
+    def _create_history(self, states: list[State], indexes: list[int]) -> _History:
+        earlier_states, rollback_indexes, edit_count = {states[0]}, set[int](), 0
+        for index, (_, step_number, is_write_allowed) in enumerate(self._log.observations[1:], 1):
+            if states[index] != states[index - 1] and step_number is None and not is_write_allowed:
+                if states[index] in earlier_states:
                     rollback_indexes.add(index)
-                elif not self._is_complete:  # A loop's rounding or masking may restore only sampled values.
-                    rollback_indexes.clear()
-                    break
-            states.add(tuple(checksums))
-        for index, (changed_count, *checksums) in enumerate(rows):
-            if (step_number := self._observations[index].step_number) is not None:
-                history.add_step(tuple(checksums), step_number)
-            elif changed_count:
-                (history.add_rollback if index in rollback_indexes else history.add_edit)(tuple(checksums))
+                else:
+                    edit_count += 1
+            earlier_states.add(states[index])
+        if edit_count and sum(np.prod(self._shapes[index]) for index in indexes) < _MIN_VALUE_COUNT:
+            rollback_indexes.clear()
+        # A loop that merges branches has a rollback for each merge. One that clamps or decays has more edits.
+        may_merge = edit_count <= len(rollback_indexes)
+        history = _History(states[0])
+        for index, (_, step_number, is_write_allowed) in enumerate(self._log.observations):
+            if step_number is not None:
+                history.add_step(states[index], step_number)
+            elif index in rollback_indexes:
+                history.add_rollback(states[index])
+            elif states[index] != history.state:
+                history.add_edit(states[index], may_merge or is_write_allowed)
         return history
 
-    def _find_submitted_state(self, history: _History, tensors: Sequence[SubmittedTensor]) -> _State | None:
-        """An optimizer has no names, so a parameter is compared with every tensor of its shape, if any."""
-        torch, final_changes = sys.modules["torch"], self._change.cpu().split(self._sizes)
-        deltas: dict[int, dict[int, Any]] = {}  # By parameter index and checksum.
-        for index, multipliers in enumerate(self._multipliers.cpu().split(self._sizes)):
+    def _find_state_by_values(
+        self, history: _History, indexes: list[int], tensors: Sequence[SubmittedTensor]
+    ) -> State | None:
+        """An optimizer has no names, so a parameter is compared with every tensor of its shape."""
+        layouts = [(self._shapes[index], self._dtypes[index]) for index in indexes]
+        checksums = {
+            (shape, dtype): {
+                int(compute_checksums([_compute_weights(tensor).to(dtype)]))
+                for tensor in tensors
+                if tensor.values.shape == shape and tensor.base is not None
+            }
+            for shape, dtype in set(layouts)
+        }
+        for state in (history.state, *reversed(history.node_indexes)):
+            if all(checksum in checksums[layout] for checksum, layout in zip(state, layouts, strict=True)):
+                return state
+        return None
+
+    def _find_state_by_change(self, states: list[State], tensors: Sequence[SubmittedTensor]) -> State | None:
+        torch = sys.modules["torch"]
+        deltas: dict[int, dict[int, Any]] = {}  # By position in the sample, and by checksum.
+        for position, (index, stride) in enumerate(self._strides.items()):
             for tensor in tensors:
                 if tensor.values.shape == self._shapes[index]:
-                    delta = torch.from_numpy(_select_delta(tensor, self._strides[index]))
-                    delta = delta.to(self._change.dtype)
-                    deltas.setdefault(index, {})[int((_view_bits(delta) * multipliers).sum())] = delta
-        for state in (history.state, *reversed(history.node_indexes)) if deltas else ():
-            if all(state[index] in deltas[index] for index in deltas):
-                pairs = [(deltas[index][state[index]], final_changes[index]) for index in deltas]
+                    delta = _normalize_change(
+                        torch.from_numpy(_select_delta(tensor, stride)).to(self._dtypes[index])
+                    )
+                    deltas.setdefault(position, {})[int(compute_checksums([delta]))] = delta
+        is_complete = list(self._strides.values()) == [1] * len(self._shapes)
+        is_complete &= sum(map(len, self._changes)) >= _MIN_VALUE_COUNT
+        for index in reversed(range(len(states) if deltas else 0)):
+            checksums = self._change_checksums[index].tolist()
+            if all(checksums[position] in deltas[position] for position in deltas):
+                pairs = [(deltas[key][checksums[key]], self._changes[key].cpu()) for key in deltas]
                 missing_count = sum(int((delta != change).sum()) for delta, change in pairs)
                 nonzero_count = sum(int(delta.count_nonzero()) for delta, _ in pairs)
-                if not missing_count or min(missing_count, nonzero_count) >= self._min_value_count:
-                    return state
+                if not missing_count:
+                    return states[-1]
+                if min(missing_count, nonzero_count) >= (1 if is_complete else _MIN_VALUE_COUNT):
+                    return states[index]
         return None
 
     def _observe_values(self, step_number: int | None, is_write_allowed: bool) -> None:
         """Once a parameter is freed, moved to the meta device or resized, nothing more is observed."""
-        torch = sys.modules["torch"]
         parameters: list[Any] = [reference() for reference in self._references]
         if [None if item is None or item.is_meta else item.shape for item in parameters] != self._shapes:
             return
-        values = torch.cat([part.to(self._initial_values) for part in self._select_values(parameters)])
-        change = values.sub_(self._initial_values).nan_to_num_()
-        products = (_view_bits(change) * self._multipliers).split(self._sizes)
-        row = torch.stack([part.sum() for part in (change != self._change, *products)])
-        self._observations.append(_Observation(step_number, is_write_allowed, row))
-        self._change = change
+        pairs = zip(self._select_values(parameters), self._initial_values, strict=True)
+        changes = [_normalize_change(values.to(initial) - initial) for values, initial in pairs]
+        observation = Observation(compute_checksums(parameters), step_number, is_write_allowed)
+        # The slice replaces an entry that KeyboardInterrupt has left without its observation.
+        index, self._changes = len(self._log.observations), changes
+        self._change_checksums[index:] = [compute_checksums(changes)]
+        self._log.observations.append(observation)
 
     def _select_values(self, parameters: Sequence[Any]) -> list[Any]:
-        pairs = zip(parameters, self._strides, strict=True)
-        return [parameter.detach().reshape(-1)[::stride] for parameter, stride in pairs]
+        return [parameters[index].detach().reshape(-1)[::stride] for index, stride in self._strides.items()]
 
 
 def select_parameters(parameters: Sequence[Any]) -> list[Any]:
-    """Select dense parameters from the smallest to the largest, and prefer those that have a gradient."""
-    torch = sys.modules["torch"]
-    candidates = [
-        tensor
-        for tensor in parameters
-        if type(tensor) in (torch.Tensor, torch.nn.Parameter)
-        and tensor.layout == torch.strided
-        and tensor.is_floating_point()
-        and tensor.element_size() > 1
-        and tensor.is_contiguous()
+    return [
+        item for item in parameters if has_checksum(item) and item.is_floating_point() and item.itemsize > 1
     ]
-    candidates = [tensor for tensor in candidates if tensor.device == candidates[0].device]
-    if len(candidates) <= _PARAMETER_COUNT:
-        return candidates
-    candidates = sorted([item for item in candidates if item.grad is not None] or candidates, key=torch.numel)
-    indexes = np.linspace(0, len(candidates) - 1, _PARAMETER_COUNT).round().astype(int)
-    return [candidates[index] for index in np.unique(indexes)]
+
+
+def _select_sampled_indexes(parameters: Sequence[Any]) -> list[int]:
+    """Select parameters from the smallest to the largest, and prefer those that have a gradient."""
+    indexes = list(range(len(parameters)))
+    if len(indexes) <= _SAMPLED_PARAMETER_COUNT:
+        return indexes
+    indexes = [index for index in indexes if parameters[index].grad is not None] or indexes
+    indexes.sort(key=lambda index: parameters[index].numel())
+    positions = np.linspace(0, len(indexes) - 1, _SAMPLED_PARAMETER_COUNT).round().astype(int)
+    return [indexes[position] for position in np.unique(positions)]
+
+
+def _compute_weights(tensor: SubmittedTensor) -> Any:
+    values = tensor.values.astype(np.promote_types(tensor.values.dtype, np.float32))
+    if tensor.is_delta:
+        values += tensor.base
+    return sys.modules["torch"].from_numpy(values)
 
 
 def _select_delta(tensor: SubmittedTensor, stride: int) -> NDArray[np.float64]:
     values = tensor.values.flat[::stride].astype(np.float64)
-    return values if tensor.base is None else values - tensor.base.flat[::stride].astype(np.float64)
+    if tensor.is_delta or tensor.base is None:
+        return values
+    return values - tensor.base.flat[::stride].astype(np.float64)
 
 
-def _view_bits(values: Any) -> Any:
+def _normalize_change(change: Any) -> Any:
     """Adding 0 replaces -0 by 0."""
-    return (values.float() + 0.0).view(sys.modules["torch"].int32)
+    return change.nan_to_num() + 0.0

@@ -15,6 +15,7 @@ import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from typing import Any, NamedTuple
 
+from bodega.client.training.checksums import LoadedChecksums
 from bodega.client.training.parameter_sample import ParameterSample, SubmittedTensor, select_parameters
 from bodega.protocol.errors import InputError
 
@@ -29,8 +30,10 @@ class MissingSteps(NamedTuple):
     """What the samples of the parameters show of a delta. See `SampleReport`."""
 
     undone_steps: set[int]
-    reset_steps: set[int]
+    verified_steps: set[int]  # Those of them whose parameters' change is known to be the delta.
     is_watched_step_undone: bool
+    is_watched_step_on_copy: bool
+    has_foreign_checkpoint: bool
 
 
 class StepCounter:
@@ -46,6 +49,9 @@ class StepCounter:
         self.watched_ids: set[int] = set()  # Of the parameters whose steps a connector marks.
         self.watched_steps: set[int] = set()  # The numbers of the steps that `iter_steps` marks.
         self.submitted_ids: set[int] = set()  # Of the parameters whose change is known to be the delta.
+        self.loaded_checksums = LoadedChecksums()
+        self.has_allowed_writes = False  # In this attempt.
+        self._unloaded_steps: set[int] = set()  # Watched steps of parameters that `load_weights` has not set.
         self._is_watched_model_overwritten = False
         self._is_write_allowed = False
         self._optimizers: weakref.WeakSet[Any] = weakref.WeakSet()
@@ -55,7 +61,6 @@ class StepCounter:
         self._parameter_lists: dict[int, list[Any]] = {}  # By the id of their optimizer.
         self._versions: dict[int, int] = {}  # By a parameter's id, its version counter after its last step.
         self._samples: list[ParameterSample] = []
-        self._first_step_number = 0  # Of this attempt.
         self._reader_parameter_ids: set[int] = set()  # Stepped by a thread that reads the task's batches.
         self._other_thread_steps: dict[int, int] = {}  # By step number, the id of a stepped parameter.
 
@@ -81,7 +86,8 @@ class StepCounter:
         self._parameter_lists, self._versions = {}, {}
         self.watched_steps, self.submitted_ids = set(), set()
         self._samples, self.samples_parameters, self.before_next_step = [], True, None
-        self._first_step_number, self.rate_checks = self.step_count, []
+        self.loaded_checksums, self.has_allowed_writes = LoadedChecksums(), False
+        self.rate_checks, self._unloaded_steps = [], set()
         self._reader_parameter_ids, self._other_thread_steps = set(), {}
 
     def save_attempt(self) -> Callable[[], None]:
@@ -100,7 +106,7 @@ class StepCounter:
         """State that the writes to the parameters in this context undo no step."""
         for sample in self._samples:
             sample.start_step(self._is_write_allowed)
-        was_allowed, self._is_write_allowed = self._is_write_allowed, True
+        was_allowed, self._is_write_allowed, self.has_allowed_writes = self._is_write_allowed, True, True
         try:
             yield
         finally:
@@ -136,25 +142,33 @@ class StepCounter:
             for number in steps
         )
 
-    def count_reset_steps(self, reset_steps: Set[int]) -> int:
-        """Return the number of the attempt's first applied step that is not in `reset_steps`, or else 0."""
-        numbers = range(self._first_step_number, self.step_count)
-        kept_numbers = (step for step in numbers if self.has_applied_step(range(step, step + 1), reset_steps))
-        kept_number = next(kept_numbers, 0) if reset_steps else 0
-        return kept_number if self.has_applied_step(range(numbers.start, kept_number)) else 0
+    def count_applied_steps(self, steps: Iterable[int]) -> int:
+        return sum(self.has_applied_step([number]) for number in steps)
 
     def find_missing_steps(self, tensors: Sequence[SubmittedTensor], is_unchanged: bool) -> MissingSteps:
         """Read the samples from the device. `is_unchanged` says that the submitted delta is 0."""
-        undone_steps, reset_steps = set[int](), set[int]()
+        undone_steps, verified_steps, has_foreign_checkpoint = set[int](), set[int](), False
+        # The loaded parameters into which the trainer may have merged the steps of a copy.
+        merged_ids = self.loaded_checksums.list_parameter_ids()
+        model_ids = set(self.submitted_ids)
         for sample in self._samples:
             sample.start_step(self._is_write_allowed)
-            report = sample.read_report(tensors, is_unchanged)
+            report, ids = sample.read_report(tensors, model_ids, is_unchanged), sample.list_parameter_ids()
             undone_steps |= report.undone_steps
-            reset_steps |= report.reset_steps
+            has_foreign_checkpoint |= report.has_foreign_checkpoint
             if report.is_submitted:
-                self.submitted_ids |= sample.list_parameter_ids()
-        undone_watched_steps = undone_steps & self.watched_steps
-        return MissingSteps(undone_steps, reset_steps, self.has_applied_step(undone_watched_steps))
+                self.submitted_ids |= ids
+            if not is_unchanged and (report.is_submitted or not ids.isdisjoint(model_ids)):
+                verified_steps |= report.undone_steps
+                if report.exclusive_steps is not None and report.exclusive_steps <= self.watched_steps:
+                    merged_ids -= ids
+        return MissingSteps(
+            undone_steps,
+            verified_steps,
+            self.has_applied_step(undone_steps & self.watched_steps),
+            not merged_ids and self.has_applied_step(self._unloaded_steps),
+            has_foreign_checkpoint,
+        )
 
     def count_overwritten_steps(self) -> int:
         """Return how many steps precede the last write, outside a step, to all parameters of an optimizer."""
@@ -182,8 +196,7 @@ class StepCounter:
             sample.start_step(self._is_write_allowed)
         needs_sample = self.samples_parameters and not samples and len(self._samples) < _MAX_SAMPLE_COUNT
         if needs_sample and is_own_step and (parameters := select_parameters(_list_parameters(optimizer))):
-            value_count = sum(parameter.numel() for parameter in _list_parameters(optimizer))
-            self._samples.append(ParameterSample(parameters, value_count))
+            self._samples.append(ParameterSample(parameters, self.loaded_checksums, self.has_allowed_writes))
 
     def finish_step(self, optimizer: Any, is_counted: bool, is_reader_thread: bool) -> None:
         if optimizer not in self._optimizers:
@@ -196,6 +209,10 @@ class StepCounter:
             return
         for sample in self._list_samples(optimizer):
             sample.finish_step(self.step_count)
+        if self.step_count in self.watched_steps:
+            loaded_ids = self.loaded_checksums.list_parameter_ids()
+            if loaded_ids and loaded_ids.isdisjoint(map(id, parameters)):
+                self._unloaded_steps.add(self.step_count)
         if is_counted and is_reader_thread:
             self._reader_parameter_ids.update(map(id, parameters))
         elif is_counted and parameters:

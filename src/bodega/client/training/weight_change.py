@@ -152,9 +152,12 @@ def _check_covered_records(
 
 
 def _list_submitted_tensors(state: TaskState, weights: Delta | None, delta: Delta) -> list[SubmittedTensor]:
-    bases = state.model.tensors if state.model else {}
+    def get_base(name: str, values: np.ndarray) -> np.ndarray | None:
+        base = state.model.tensors.get(name) if state.model else None
+        return None if base is None or base.shape != values.shape else base  # Validation names a wrong shape.
+
     return [
-        SubmittedTensor(values, None if weights is None else bases[name])
+        SubmittedTensor(values, get_base(name, values), is_delta=weights is None)
         for name, values in (weights or delta).items()
         if values.dtype.name in ("float16", "bfloat16", "float32", "float64")
     ]

@@ -1,0 +1,35 @@
+# K300: a member's own loop discarded steps, and their records were done
+
+Found by a model testing the connectors with the loops of release 0.4.0.
+
+**Symptom.** Of 140 tasks with a rollback or a submitted checkpoint, 26 were accepted. 0.4.0's own tests showed more: a checkpoint after
+explicit marks, a phase of `iter_steps` on a copy of the model, and a checkpoint of an earlier task that was written through `.data`.
+
+**Cause.** The client compared 4,096 sampled values, which a sparse or BF16 step rarely changes. To avoid equality by chance, it ignored
+rollbacks in any loop with another edit. It knew only the states of the current attempt.
+
+**Fix.** `client/training/checksums.py` identifies a state by a checksum of each whole parameter, in own loops and in the connectors.
+Each block of a tensor has its own multiplier, because changes of one unit in the last place cancel in a plain sum.
+
+| Program | Rule |
+|---|---|
+| It restores or submits a checkpoint | The checksums equal an earlier state's. A delta is added to its base. That sum may be rounded, so the delta is also compared with a sample of 65,536 values. |
+| It also edits the weights | An edit may merge undone steps, unless the loop has more edits than rollbacks, as when it clamps after each step. |
+| It marks records explicitly | They are refused if the delta is known to lack all steps since the previous mark, and no additional step, such as an outer optimizer's, follows. |
+| It writes a checkpoint of another attempt | The process keeps the hashes of 16,384 loaded or stepped states. |
+| `iter_steps` trains a copy and the loaded model | It is refused if only the latter's own steps have changed it. |
+
+**Cost.** Two checksums per step and one per load; see [K430](k430-rollback-in-connectors.md). A loop whose rounding or mask
+through `.data` reverts a whole step is now refused, like any other rollback.
+
+**Remaining.** In each row, a correct program makes the same calls with the same values.
+
+| Wrong | Correct |
+|---|---|
+| A checkpoint is scaled, rounded or edited, or restores only some parameters | The final weights are clipped, projected or averaged. |
+| Marked batches step only a copy, which is discarded | They step a local critic that started as a copy. 0.4.0 refused both ([K240](k240-refused-copy.md)). |
+
+One case is decidable only with a second copy of the parameters on the device: `submit` gets a checkpoint's delta, fewer than 32 sampled values
+differ from the final ones, and adding the delta to its base does not give the checkpoint exactly. The sample alone cannot tell it from a sparsified delta.
+
+**Tests.** `test_parameter_sample.py`, `test_plain_loops.py`, `test_attempts.py` and `test_rollback_check.py` in `tests/integrations`.
