@@ -8,8 +8,10 @@ export PYTEST_XDIST_AUTO_NUM_WORKERS ?= $(shell nproc)
 
 EXTRAS_BIN := .venv-extras/bin
 EXTRAS_INSTALLED := .venv-extras/.installed
-PREVIOUS_COMMIT := e250239  # Release 0.4.0.
-PREVIOUS_INSTALLED := .venv-previous/.installed
+# The releases from which a rolling upgrade works: 0.4.0 and 0.5.0.
+PREVIOUS_INSTALLED := .venv-previous/.installed .venv-0.5.0/.installed
+.venv-previous/.installed: PREVIOUS_COMMIT := e250239
+.venv-0.5.0/.installed: PREVIOUS_COMMIT := b56ce79d
 NODE_INSTALLED := examples/node-client/node_modules/.package-lock.json
 # The tests that use the libraries most. The others would double the time of .ci/run.
 LOWEST_TESTS ?= tests/cli tests/cluster/test_dashboard.py tests/cluster/test_enrollment.py \
@@ -48,9 +50,10 @@ test-independent: $(INSTALLED)
 	$(BIN)/python benchmarks/independent_check/check_mutations.py build/independent-check/mean/run
 	rm -rf build/independent-check
 
-# A rolling upgrade from the previous release, which is built from this repository's history.
+# Rolling upgrades from the two previous releases, which are built from this repository's history.
 test-upgrade: $(INSTALLED) $(PREVIOUS_INSTALLED)
-	BODEGA_PREVIOUS_PYTHON=$(CURDIR)/.venv-previous/bin/python $(BIN)/pytest -n 2 tests/upgrade
+	BODEGA_PREVIOUS_PYTHON=$(CURDIR)/.venv-previous/bin/python BODEGA_0_5_0_PYTHON=$(CURDIR)/.venv-0.5.0/bin/python \
+		$(BIN)/pytest -n 3 --dist worksteal tests/upgrade
 
 # PyTorch, Hugging Face, Flower and the Node.js client. Flower pins other versions of our dependencies.
 test-extras: $(EXTRAS_INSTALLED) $(NODE_INSTALLED)
@@ -109,11 +112,11 @@ $(EXTRAS_BIN)/pip:
 	$(PYTHON) -m venv .venv-extras
 
 $(PREVIOUS_INSTALLED):
-	rm -rf .venv-previous
-	$(PYTHON) -m venv .venv-previous
-	git archive --prefix source/ $(PREVIOUS_COMMIT) | tar -x -C .venv-previous
-	.venv-previous/bin/pip install --quiet --disable-pip-version-check --only-binary :all: \
-		-r .venv-previous/source/requirements-dev.txt .venv-previous/source
+	rm -rf $(@D)
+	$(PYTHON) -m venv $(@D)
+	git archive --prefix source/ $(PREVIOUS_COMMIT) | tar -x -C $(@D)
+	$(@D)/bin/pip install --quiet --disable-pip-version-check --only-binary :all: \
+		-r $(@D)/source/requirements-dev.txt $(@D)/source
 	touch $@
 
 $(NODE_INSTALLED): examples/node-client/package-lock.json

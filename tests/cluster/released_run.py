@@ -1,17 +1,18 @@
 """A run that an earlier version starts and is killed in, and that this version continues.
 
-    OLD_PYTHON released_run.py write DIRECTORY sum|mean|clipped|pending [NETWORK]
+    OLD_PYTHON released_run.py write DIRECTORY sum|mean|clipped|pending|backup [NETWORK]
     python released_run.py continue DIRECTORY
 
 The machines are NETWORK.1 to NETWORK.5, or on one host without it. With addresses that are not loopback,
 each runs `bodega serve` in its network namespace (benchmarks/independent_check/run_upgrade.sh).
 
 `clipped` is a `mean` run of release 0.2.0 with a clipped update and a deferred one. `pending` is `mean`
-without the open task, which release 0.4.0 does not start while two updates await aggregation.
+without the open task, which release 0.4.0 does not start while two updates await aggregation. `backup` is
+`sum` with a backup after the second member, in which "holder" has excluded EXCLUDED_IDS.
 
 released_runs/RELEASE-SCENARIO.tar.xz is such a directory from release 0.1.0 (commit 4c48f5f), 0.2.0
-(12c6ecb), 0.3.0 (9b86628) or 0.4.0 (e250239), without its logs, with a NETWORK in 127.0.0.0/8. Its
-certificates last a century, and its keys protect nothing.
+(12c6ecb), 0.3.0 (9b86628), 0.4.0 (e250239) or 0.5.0 (b56ce79d), without its logs, with a NETWORK in
+127.0.0.0/8. Its certificates last a century, and its keys protect nothing.
 """
 
 import contextlib
@@ -40,6 +41,7 @@ RECORD_IDS = {
     "fourth": range(200, 303),
     "holder": range(250, 400),
 }
+EXCLUDED_IDS = range(400, 410)
 UNAGGREGATED_IDS = [range(203, 228), range(228, 303)]
 # F16 has a spacing of 1 here, so the result is right only with the stored master weights.
 INITIAL_MODEL = {
@@ -175,10 +177,20 @@ def initialize_run(directory, aggregation, network):
             path.rename(directory / "machines" / path.name)
 
 
+def write_backup(directory):
+    cluster_path, path = directory / "cluster", directory / "excluded.jsonl"
+    path.write_text("".join(f'{{"text": "{i}"}}\n' for i in EXCLUDED_IDS))
+    run_command("exclusions", "allow", cluster_path, "holder")
+    run_command("exclude", path, "--credentials", directory / "holder.toml")
+    run_command("key", "export", cluster_path, "--output", directory / "key.toml")
+    run_command("key", "export-authority", cluster_path, "--output", directory / "authority.toml")
+    run_command("backup", cluster_path, "--output", directory / "backup")
+
+
 def write_run(directory, scenario, network=None):
     directory.mkdir()
     (directory / "aggregation").write_text(scenario)
-    initialize_run(directory, "sum" if scenario == "sum" else "mean", network)
+    initialize_run(directory, "sum" if scenario in ("sum", "backup") else "mean", network)
     supervisors = start_machines(directory)
     if not supervisors:
         run_command("up", directory / "cluster", "--detach")
@@ -189,6 +201,8 @@ def write_run(directory, scenario, network=None):
         else:
             train_member(directory, name)
         export_model(directory)  # Waits for the update.
+    if scenario == "backup":
+        write_backup(directory)
     for supervisor in supervisors.values():
         supervisor.kill()  # It would restart the aggregator.
     pids = {process["name"]: process["pid"] for process in read_status(directory)["processes"]}

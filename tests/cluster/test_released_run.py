@@ -4,11 +4,21 @@ import tarfile
 import tomllib
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from bodega.protocol.errors import FormatVersionError
 from bodega.runtime.checked_file import read_checked_file
-from tests.cluster.released_run import continue_run, finish_run, read_status, run_command
+from tests.cluster.released_run import (
+    EXCLUDED_IDS,
+    compute_expected_model,
+    continue_run,
+    export_model,
+    finish_run,
+    read_status,
+    run_command,
+    train_member,
+)
 
 ARCHIVE_DIRECTORY = Path(__file__).with_name("released_runs")
 
@@ -51,3 +61,33 @@ def test_a_killed_run_of_release_0_4_0_needs_no_migration_and_continues_after_fi
     for path in control_paths:
         with pytest.raises(FormatVersionError):
             read_checked_file(path, dict, 1)
+
+
+@pytest.mark.parametrize(("name", "shares"), [("0.5.0-backup", (1, 1)), ("0.5.0-pending", (1, 0.75))])
+def test_a_killed_run_of_release_0_5_0_continues_exactly(tmp_path, name, shares):
+    """`shares` are those with which release 0.5.0 itself aggregates the pending updates."""
+    with extract_run(name, tmp_path), contextlib.ExitStack() as cleanup:
+        cleanup.callback(run_command, "down", tmp_path / "cluster")
+        run_command("up", tmp_path / "cluster", "--detach")
+        finish_run(tmp_path, shares)
+        assert not run_command("audit", tmp_path / "cluster")
+
+
+def test_a_backup_of_release_0_5_0_restores_its_model_done_tags_and_exclusions(tmp_path):
+    run_directory, restored_path = tmp_path / "run", tmp_path / "restored"
+    with extract_run("0.5.0-backup", run_directory), contextlib.ExitStack() as cleanup:
+        assert not run_command("backups", "verify", run_directory / "backup")
+        options = ["--tag-key", run_directory / "key.toml", "--authority", run_directory / "authority.toml"]
+        options += ["--previous-run", run_directory / "cluster"]
+        restored_path.mkdir()
+        assert not run_command("restore", run_directory / "backup", restored_path / "cluster", *options)
+        cleanup.callback(run_command, "down", restored_path / "cluster")
+        run_command("up", restored_path / "cluster", "--detach")
+        run_command("member", "add", restored_path / "cluster", "new", "--output", restored_path / "new.toml")
+        lines = (f'{{"text": "{record_id}"}}\n' for record_id in range(EXCLUDED_IDS.stop))
+        (restored_path / "new.jsonl").write_text("".join(lines))
+        statistics = train_member(restored_path, "new")
+        assert (statistics.skipped_record_count, statistics.excluded_record_count) == (203, len(EXCLUDED_IDS))
+        np.testing.assert_equal(
+            export_model(restored_path), compute_expected_model((1, 1), EXCLUDED_IDS.start)
+        )

@@ -1,4 +1,4 @@
-"""Servers and members of release 0.4.0 beside those of this release. `make test-upgrade` runs it."""
+"""Servers and members of releases 0.4.0 and 0.5.0 beside this release. `make test-upgrade` runs it."""
 
 import json
 import os
@@ -23,6 +23,7 @@ from tests.upgrade.import_path.counting_trainer import SLOW_MARKER_NAME
 from tests.upgrade.mixed_cluster import CURRENT_PYTHON, MixedCluster
 
 PREVIOUS_PYTHON = os.environ.get("BODEGA_PREVIOUS_PYTHON")
+RELEASE_PYTHONS = {"0.4.0": PREVIOUS_PYTHON, "0.5.0": os.environ.get("BODEGA_0_5_0_PYTHON")}
 VALUE_COUNT = 300_000  # Over 1 MiB, so that a blob has several chunks, and a `mean` run quantizes.
 # At 100 records a second, no member finishes before the test's timeout.
 RECORD_IDS = {"old-1": range(70_000), "old-2": range(50_000, 120_000), "new": range(0, 160_000, 2)}
@@ -36,18 +37,22 @@ pytestmark = pytest.mark.skipif(not PREVIOUS_PYTHON, reason="`make test-upgrade`
 
 
 @pytest.fixture
-def mixed(tmp_path, monkeypatch, aggregation):
+def mixed(tmp_path, monkeypatch, release, aggregation):
+    previous_python = RELEASE_PYTHONS[release]
+    assert previous_python, f"`make test-upgrade` installs {release=}"
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).with_name("import_path")))
     Path(SLOW_MARKER_NAME).touch()
     model = {"counts": np.zeros(VALUE_COUNT, np.int32 if aggregation == "sum" else np.float32)}
     safetensors.numpy.save_file(model, "model.safetensors")
     options = ["--model", "model.safetensors", "--aggregation", aggregation, "--registry-processes", 1]
-    with MixedCluster(tmp_path, PREVIOUS_PYTHON, *options) as mixed:
+    if (release, aggregation) == ("0.5.0", "mean"):  # A rotated block can decode a trained value to 0.
+        options += ["--upload-encoding", "int8"]
+    with MixedCluster(tmp_path, previous_python, *options) as mixed:
         for node in mixed.nodes:
             with (mixed.cluster.get_node_directory(node) / "node.toml").open("a") as file:
                 file.write(CHECKPOINT_SETTINGS)
-            mixed.start_node(node, PREVIOUS_PYTHON)
+            mixed.start_node(node, previous_python)
         for name, record_ids in RECORD_IDS.items():
             mixed.add_member(name, map(str, record_ids))
         mixed.wait_until_healthy()
@@ -61,7 +66,7 @@ def start_member(mixed, name, python, records_per_update=100):
 
 def start_members(mixed):
     members = {
-        name: start_member(mixed, name, CURRENT_PYTHON if name == "new" else PREVIOUS_PYTHON)
+        name: start_member(mixed, name, CURRENT_PYTHON if name == "new" else mixed.previous_python)
         for name in RECORD_IDS
     }
     wait_for_updates(mixed)
@@ -134,7 +139,7 @@ def finish_training(mixed, members, python):
     return model["counts"]
 
 
-@pytest.mark.parametrize("aggregation", ["sum"])
+@pytest.mark.parametrize(("release", "aggregation"), [("0.4.0", "sum")])
 def test_counts_are_exact_after_kills_during_the_upgrade_and_its_finalization(mixed):
     members = start_members(mixed)
     status = mixed.replace_release("server-1", CURRENT_PYTHON)
@@ -196,10 +201,29 @@ def test_counts_are_exact_after_kills_during_the_upgrade_and_its_finalization(mi
     np.testing.assert_array_equal(counts, np.bincount(ALL_RECORD_IDS, minlength=VALUE_COUNT))
 
 
+@pytest.mark.parametrize(("release", "aggregation"), [("0.5.0", "sum")])
+def test_counts_are_exact_after_kills_during_an_upgrade_that_needs_no_finalization(mixed):
+    members = start_members(mixed)
+    mixed.replace_release("server-1", CURRENT_PYTHON)
+    restart_killed_node(mixed, "server-1", mixed.previous_python)
+    restart_killed_node(mixed, "server-2", CURRENT_PYTHON)
+    for command in (["pause"], ["resume"], ["settings", "--lease-seconds", 40]):
+        run_command(command[0], mixed.path, *command[1:])
+    restart_killed_node(mixed, "server-1", CURRENT_PYTHON)
+    for node in ("server-3", "key-1", "key-2", "aggregator"):
+        mixed.replace_release(node, CURRENT_PYTHON)
+    for command in ("pause", "resume"):
+        mixed.run_previous_command(command, mixed.path)
+    wait_for_updates(mixed)
+    counts = finish_training(mixed, members, CURRENT_PYTHON)
+    np.testing.assert_array_equal(counts, np.bincount(ALL_RECORD_IDS, minlength=VALUE_COUNT))
+
+
+@pytest.mark.parametrize("release", RELEASE_PYTHONS)
 @pytest.mark.parametrize("aggregation", ["mean"])
 def test_both_releases_compute_the_same_state_and_every_node_can_go_back(mixed):
     members = start_members(mixed)
-    for python in (CURRENT_PYTHON, PREVIOUS_PYTHON):
+    for python in (CURRENT_PYTHON, mixed.previous_python):
         for node in ("aggregator", "server-1", "server-2", "server-3", "key-1"):
             mixed.replace_release(node, python)
             if node == "server-2":
@@ -207,10 +231,11 @@ def test_both_releases_compute_the_same_state_and_every_node_can_go_back(mixed):
                 run_command("audit", mixed.path)  # It compares the digests of the replicas.
         wait_for_updates(mixed)
     mixed.run_previous_command("status", mixed.path)
-    counts = finish_training(mixed, members, PREVIOUS_PYTHON)
+    counts = finish_training(mixed, members, mixed.previous_python)
     np.testing.assert_array_equal(np.flatnonzero(counts), ALL_RECORD_IDS)
 
 
+@pytest.mark.parametrize("release", RELEASE_PYTHONS)
 @pytest.mark.parametrize("aggregation", ["sum"])
 def test_each_release_installs_a_snapshot_of_the_other(mixed):
     def restart_node(node, python, keeps_data=True):
@@ -223,10 +248,13 @@ def test_each_release_installs_a_snapshot_of_the_other(mixed):
     for node in ("server-1", "server-2", "server-3"):
         with (mixed.cluster.get_node_directory(node) / "node.toml").open("a") as file:
             file.write("\n[settings.raft]\nsegment_bytes = 8192\nmin_retained_log_bytes = 0\n")
-        restart_node(node, PREVIOUS_PYTHON)
+        restart_node(node, mixed.previous_python)
     start_members(mixed)
     log_path = get_log_path(mixed.cluster.get_node_directory("server-3"), "server-3-registry-1")
-    for sender, receiver in ((PREVIOUS_PYTHON, CURRENT_PYTHON), (CURRENT_PYTHON, PREVIOUS_PYTHON)):
+    for sender, receiver in (
+        (mixed.previous_python, CURRENT_PYTHON),
+        (CURRENT_PYTHON, mixed.previous_python),
+    ):
         for node in ("server-1", "server-2"):
             restart_node(node, sender)
         wait_for_updates(mixed)
