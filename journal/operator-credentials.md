@@ -69,6 +69,8 @@ A key of epoch 0 needs one more lookup per scope (name and number, see below), a
 A known key is revoked whatever the clock shows. A lost one is covered unless the clock is behind the time of an earlier revocation. We first read the operator's clock, and guessed that an outage and a restore outlast any skew.
 That was wrong: a clock that was 30 minutes behind missed the lost keys, and one command with a clock one day ahead made the name's epochs counters for a day. Commands now ask the ledger for the time (K333).
 The caller still computes the ids, so a repeated request revokes no later key. Without a ledger only the local clock exists, and refusing a revocation would be worse, so K274 stays open for that case.
+A deferred `member revoke` is extended to the ledger's time when it is delivered, unless the directory has added the name again meanwhile (`test_deferred_revocation_covers_a_lost_key_by_the_time_of_the_ledger`).
+A rule without a clock would need each key to name its run, and would still miss a restored disk, which keeps the run.
 
 Ranges of a name also refused new members with that name (K335):
 

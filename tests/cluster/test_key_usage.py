@@ -16,6 +16,7 @@ from bodega.cluster.operations.nodes import replace_node
 from bodega.cluster.planning.ports import reserve_port_range
 from bodega.node import layout
 from bodega.protocol.errors import InputError
+from bodega.protocol.identity import Peer, Role
 from bodega.runtime.config_file import write_config_file
 from bodega.runtime.disk import Disk
 from bodega.tagging.key_service import KeyService
@@ -109,6 +110,25 @@ def test_replaced_key_node_keeps_its_usage_or_refuses_to_start(create_cluster):
     asyncio.run(replace_node(cluster, "key-1"))
     with pytest.raises(InputError, match="bodega key import-usage"):
         create_key_service(node)
+
+
+@pytest.mark.parametrize("remedy", ["import", "reset"])
+def test_key_node_that_has_lost_its_counts_refuses_to_start(create_cluster, remedy):
+    cluster = create_cluster(node_count=1)
+    node, other_node = map(cluster.get_node_directory, ["key-1", "key-2"])
+    write_node_usage(other_node, {7: MemberUsage("archive", 40)})
+    create_key_service(node)  # A start alone leaves no counts to lose.
+    asyncio.run(create_key_service(node)._charge_member(Peer(Role.MEMBER, "archive", 7), 50))
+    shutil.rmtree(node / "data")
+    with pytest.raises(InputError, match="has lost its quota counts"):
+        create_key_service(node)
+    with pytest.raises(InputError, match="has lost its quota counts"):
+        create_cluster(previous_run_path=cluster.path)
+    if remedy == "import":
+        run_command("key", "import-usage", other_node, node)
+    else:
+        (node / "key-1-service-1.has-usage").unlink()
+    assert create_key_service(node).get_metrics()["quota_used_evaluations"] == 40 * (remedy == "import")
 
 
 def test_import_as_root_keeps_the_nodes_owner(create_cluster):

@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import time
 import types
 
 import pytest
 from msgspec.structs import replace
 
+from bodega.cluster.access.invitations import invite_members
 from bodega.cluster.access.operator_file import OperatorCredentials, OperatorFile
 from bodega.cluster.access.operators import refresh_operator
 from bodega.cluster.access.roster_exchange import exchange_roster
@@ -20,11 +22,19 @@ from bodega.protocol.access_messages import (
     ClusterDescription,
     DescribeCluster,
     GetAccessRecords,
+    IssueCertificate,
     TokenRecord,
 )
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InputError, RequestRefusedError
-from bodega.protocol.ledger_messages import SetTopology
+from bodega.protocol.identity import Peer, Role
+from bodega.protocol.ledger_messages import SetTopology, WatchControlState
+from bodega.protocol.revocations import (
+    NUMBERS_PER_GENERATION,
+    describe_revocation,
+    find_current_key,
+    list_past_key_ids,
+)
 from bodega.protocol.run_settings import get_initial_settings
 from bodega.protocol.versions import LATEST_CLUSTER_VERSION
 from bodega.raft.settings import MAX_COMMAND_BYTES
@@ -83,9 +93,11 @@ def test_invitation_with_an_existing_output_file_adds_no_member(create_cluster, 
     async def skip_exchange(*_):
         pass
 
-    async def issue_identities(_, subjects):  # The ledger records each subject of an IssueCertificate.
+    async def issue_identities(
+        _, subjects, results
+    ):  # The ledger records each subject of an IssueCertificate.
         added_names.extend(subject.name for subject in subjects)
-        return [cluster.issue_member_identity(subject) for subject in subjects]
+        results.extend(map(cluster.issue_member_identity, subjects))
 
     added_names, cluster = [], create_cluster(node_count=1, tag_scheme="shared-key")
     operator_file = write_operator_file(cluster, tmp_path / "operator.toml")
@@ -96,6 +108,34 @@ def test_invitation_with_an_existing_output_file_adds_no_member(create_cluster, 
         "member", "invite", operator_file.path, "archive", "--output", output_path, expected_exit_code=2
     )
     assert added_names == []
+
+
+def test_interrupted_invitation_keeps_the_tokens_of_the_added_members(create_cluster, monkeypatch, tmp_path):
+    async def call_leader(_, request, *__):
+        if not isinstance(request, IssueCertificate) or request.subject.name == "museum":
+            raise RequestRefusedError("the ledger has no leader")
+        return cluster.issue_member_identity(request.subject).certificate
+
+    cluster = create_cluster(node_count=1, tag_scheme="shared-key")
+    operator_file = write_operator_file(cluster, tmp_path / "operator.toml")
+    monkeypatch.setattr(Router, "call_leader", call_leader)
+    with pytest.raises(RequestRefusedError):
+        invite_members(operator_file, ["archive", "library", "museum"], path := tmp_path / "tokens.csv")
+    assert [line.split(",")[0] for line in path.read_text().splitlines()] == ["name", "archive", "library"]
+
+
+def test_deferred_revocation_covers_a_lost_key_by_the_time_of_the_ledger(create_cluster, connect_ledger):
+    async def resend_revocation():
+        async with connect_ledger(cluster.read_topology()) as ledger:
+            await exchange_roster(cluster)
+            return (await ledger.call(WatchControlState(-1), OPERATOR)).revoked_members
+
+    cluster = create_cluster(node_count=1, tag_scheme="shared-key")
+    first_key = Peer(Role.MEMBER, "library", 3 * NUMBERS_PER_GENERATION + 1)
+    lost_key = find_current_key(first_key, list_past_key_ids(first_key, time.time() - 60))
+    roster = cluster.read_roster().add_members(["library"]).start_revocation("library")
+    cluster.write_roster(roster.revoke_past_keys(Role.MEMBER, "library", time.time() - 1800))
+    assert describe_revocation(lost_key, asyncio.run(resend_revocation()))
 
 
 def test_finalization_updates_a_directory_with_a_stale_cluster_version(create_cluster, tmp_path):

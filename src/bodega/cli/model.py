@@ -11,6 +11,7 @@ from bodega.cli.options import json_option, output_option, print_json, print_pro
 from bodega.client.blocking_client import download_model
 from bodega.client.models.model_export import ExportedModel, export_model
 from bodega.cluster.access.members import escape_name
+from bodega.cluster.access.roster_exchange import fetch_merged_roster
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.history_check import check_ledger_history
 from bodega.cluster.health.update_reports import iter_update_reports
@@ -219,7 +220,8 @@ async def _skip_lost_updates(cluster: ClusterDirectory, accept_data_loss: bool) 
         if not updates:
             print_progress("Every accepted update is aggregated, skipped or on a store.")
             return
-        names = {member.number: member.name for member in cluster.list_members()}
+        roster = await fetch_merged_roster(cluster, router, QUERY_TIMEOUT_SECONDS)
+        names = {member.number: member.name for member in roster.members}
         for update in updates:
             print_progress(
                 f"Update {update.update_number} of member {names.get(update.member_number)!r}, with "

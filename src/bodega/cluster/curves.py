@@ -2,6 +2,7 @@
 
 import msgspec
 
+from bodega.cluster.access.roster import Roster
 from bodega.cluster.directory import ClusterDirectory
 from bodega.ledger.held_out_curve import HeldOutPoint, compute_held_out_curve
 from bodega.protocol.curves import CurveHistory, CurvePoint
@@ -41,8 +42,8 @@ class RunCurves(msgspec.Struct, frozen=True):
     invalid_metric_count: int
 
 
-def build_run_curves(cluster: ClusterDirectory, history: CurveHistory) -> RunCurves:
-    names = {member.number: member.name for member in cluster.read_roster().members}
+def build_run_curves(cluster: ClusterDirectory, roster: Roster, history: CurveHistory) -> RunCurves:
+    names = {member.number: member.name for member in roster.members}
     members = []
     for number in sorted({*history.member_losses, *history.evaluations}):
         evaluation = history.evaluations[number][-1] if number in history.evaluations else None

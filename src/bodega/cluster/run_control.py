@@ -3,10 +3,11 @@
 import asyncio
 import concurrent.futures
 import os
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
 
 from bodega.cluster.access.operator_file import open_cluster
+from bodega.cluster.access.roster_exchange import fetch_merged_roster
 from bodega.cluster.curves import RunCurves, build_run_curves
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.upgrades.releases import require_cluster_version
@@ -18,6 +19,7 @@ from bodega.protocol.steering import Schedule
 from bodega.protocol.steering_messages import GetSteering, SetPaused, SetSchedule, SteeringReport
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.protocol.versions import CLUSTER_VERSION_5
+from bodega.transport.router import Router
 
 
 class RunControl:
@@ -27,7 +29,12 @@ class RunControl:
         self._cluster = cluster if isinstance(cluster, ClusterDirectory) else open_cluster(Path(cluster))
 
     def fetch_curves(self) -> RunCurves:
-        return build_run_curves(self._cluster, self._call_ledger(GetCurves(), "reading the curves"))
+        async def request_curves(router: Router) -> RunCurves:
+            history = await router.call_leader(GetCurves(), COMMAND_TIMEOUT_SECONDS)
+            roster = await fetch_merged_roster(self._cluster, router, COMMAND_TIMEOUT_SECONDS)
+            return build_run_curves(self._cluster, roster, history)
+
+        return self._run_with_router(request_curves, "reading the curves")
 
     def fetch_steering(self) -> SteeringReport:
         return self._call_ledger(GetSteering(), "reading the schedule")
@@ -57,10 +64,15 @@ class RunControl:
         return self._call_ledger(SetPaused(False), "a pause")
 
     def _call_ledger(self, request: LedgerRequest[ResponseT], operation: str) -> ResponseT:
+        return self._run_with_router(
+            lambda router: router.call_leader(request, COMMAND_TIMEOUT_SECONDS), operation
+        )
+
+    def _run_with_router(self, call: Callable[[Router], Awaitable[ResponseT]], operation: str) -> ResponseT:
         async def send_request() -> ResponseT:
             async with self._cluster.connect_as_operator() as router:
                 await require_cluster_version(router, CLUSTER_VERSION_5, operation, COMMAND_TIMEOUT_SECONDS)
-                return await router.call_leader(request, COMMAND_TIMEOUT_SECONDS)
+                return await call(router)
 
         self._cluster.check_started()
         with concurrent.futures.ThreadPoolExecutor(1) as executor:  # A notebook's thread has an event loop.

@@ -22,7 +22,14 @@ from bodega.runtime.tasks import unwrap_exception_group
 from bodega.tagging import libsodium
 from bodega.tagging.keys import check_tag_key
 from bodega.tagging.oprf import load_suite
-from bodega.tagging.quota import IMPORT_MARKER_FILE_NAME, QUOTA_FILE_NAME, EvaluationQuota, list_key_processes
+from bodega.tagging.quota import (
+    IMPORT_MARKER_FILE_NAME,
+    QUOTA_FILE_NAME,
+    EvaluationQuota,
+    check_usage_file,
+    get_usage_marker_path,
+    list_key_processes,
+)
 from bodega.transport.server import Handlers
 from bodega.transport.service import ServiceContext
 
@@ -69,7 +76,12 @@ class KeyService:
                 f"`bodega key import-usage OLD_NODE_DIR {context.node_directory}`, or delete {marker_path} "
                 "to count from zero, and set the limits in its node.toml again"
             )
+        quota_path = context.data_directory / QUOTA_FILE_NAME
+        check_usage_file(context.node_directory, context.process_name, quota_path)
         self._context = context
+        self._has_usage_marker = False
+        if path_exists(quota_path):  # From an import, or from a release without the marker.
+            self._write_usage_marker()
         self._settings = context.config.get_settings("key_service", KeyServiceSettings)
         suite = load_suite(tag_manifest.scheme)
         self._evaluators: dict[bool, Callable[[bytes, bytes], bytes]] = (  # By `has_coordinates`.
@@ -82,7 +94,7 @@ class KeyService:
         total_limit = self._settings.max_total_evaluations
         self._quota = EvaluationQuota(
             context.runtime.disk,
-            context.data_directory / QUOTA_FILE_NAME,
+            quota_path,
             self._compute_member_limit()[0],
             None if total_limit is None else total_limit // process_count,
         )
@@ -171,3 +183,15 @@ class KeyService:
             message = f"{self._context.process_name} cannot write its quota file: {error}"
             logger.error("%s", message)
             raise RequestRefusedError(message, retry_after_seconds=_DISK_RETRY_SECONDS) from error
+        self._write_usage_marker()
+
+    def _write_usage_marker(self) -> None:
+        if not self._has_usage_marker:
+            self._has_usage_marker = True
+            path = get_usage_marker_path(self._context.node_directory, self._context.process_name)
+            try:
+                self._context.runtime.disk.replace_file(path, b"")
+            except OSError as error:
+                logger.warning(
+                    "cannot write %s, so a loss of the quota counts is not detected: %s", path, error
+                )

@@ -7,12 +7,13 @@ from pathlib import Path
 from typing import NamedTuple
 
 from bodega.protocol.config import NodeConfig
-from bodega.protocol.errors import CorruptionError, QuotaExceededError
+from bodega.protocol.errors import CorruptionError, InputError, QuotaExceededError
 from bodega.protocol.identity import Peer
 from bodega.protocol.limits import MAX_BLINDED_ELEMENTS
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.checked_file import decode_checked_value, write_checked_file
 from bodega.runtime.disk import Disk
+from bodega.runtime.paths import path_exists
 from bodega.runtime.tasks import run_blocking
 
 logger = logging.getLogger(__name__)
@@ -36,6 +37,21 @@ def list_key_processes(config: NodeConfig) -> list[str]:
     """Return those that share the node's quota, from a file that the registry's operator cannot change."""
     names = config.topology.get_process_names(ProcessRole.KEY_SERVICE)
     return [name for name in names if config.topology.processes[name].node == config.name]
+
+
+def get_usage_marker_path(node_directory: Path, process_name: str) -> Path:
+    """The file exists once the process has counts. It is outside `data/`, so that it shows their loss."""
+    return node_directory / f"{process_name}.has-usage"
+
+
+def check_usage_file(node_directory: Path, process_name: str, path: Path) -> None:
+    marker_path = get_usage_marker_path(node_directory, process_name)
+    if path_exists(marker_path) and not path_exists(path):
+        raise InputError(
+            f"{process_name} has lost its quota counts in {path}. Mount or restore that file, or run "
+            f"`bodega key import-usage OTHER_NODE_DIR {node_directory}` with another key node, or delete "
+            f"{marker_path} to count from zero"
+        )
 
 
 def read_usage(path: Path) -> dict[int, MemberUsage]:

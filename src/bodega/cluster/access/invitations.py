@@ -3,6 +3,7 @@
 import asyncio
 import csv
 import io
+import logging
 import secrets
 import time
 from pathlib import Path
@@ -19,6 +20,8 @@ from bodega.runtime.config_file import create_private_file
 from bodega.transport.certificates import issue_identity
 from bodega.transport.member_issuer import TOKEN_VALIDITY, certify_issuer
 
+logger = logging.getLogger(__name__)
+
 _SECRET_BYTES = 32
 _MAX_PROCESS_COUNT = 4  # Per role. Enough to find a running one, and the token stays short.
 
@@ -31,16 +34,35 @@ def invite_members(cluster: ClusterDirectory, names: list[str], output_path: Pat
 
 def write_tokens(cluster: ClusterDirectory, members: list[Member], output_path: Path) -> None:
     """The caller holds `cluster.lock_files`."""
-    config, roster, text = cluster.read_config(), cluster.read_roster(), io.StringIO()
+    config, roster = cluster.read_config(), cluster.read_roster()
     applicants = [roster.find_current_key(member, Role.APPLICANT) for member in members]
-    if isinstance(cluster, OperatorFile):
-        identities = asyncio.run(cluster.request_identities(applicants))
+    if not isinstance(cluster, OperatorFile):
+        _save_tokens(cluster, applicants, [_issue_token(config, peer) for peer in applicants], output_path)
+        return
+    identities: list[TlsIdentity] = []
+    try:
+        asyncio.run(cluster.request_identities(applicants, identities))
+    finally:
         tokens = [
             _build_token(config.plan, applicant, tls, bytes(_SECRET_BYTES), "")
-            for applicant, tls in zip(applicants, identities, strict=True)
+            for applicant, tls in zip(applicants, identities, strict=False)
         ]
-    else:
-        tokens = [_issue_token(config, applicant) for applicant in applicants]
+        if tokens:
+            _save_tokens(cluster, applicants[: len(tokens)], tokens, output_path)
+        if 0 < len(tokens) < len(applicants):
+            logger.warning(
+                "%s has the tokens of the first %d members. Invite the others again; if %r already exists, "
+                "use `bodega member reissue --token` for it",
+                output_path,
+                len(tokens),
+                applicants[len(tokens)].name,
+            )
+
+
+def _save_tokens(
+    cluster: ClusterDirectory, applicants: list[Peer], tokens: list[EnrollmentToken], output_path: Path
+) -> None:
+    config, roster, text = cluster.read_config(), cluster.read_roster(), io.StringIO()
     csv.writer(text).writerows([("name", "token"), *((token.name, encode_token(token)) for token in tokens)])
     create_private_file(output_path, text.getvalue().encode())
     expiry_time, run_id = int(time.time() + TOKEN_VALIDITY.total_seconds()), config.plan.manifest.run_id

@@ -22,6 +22,7 @@ from bodega.tagging.quota import (
     IMPORT_MARKER_FILE_NAME,
     QUOTA_FILE_NAME,
     MemberUsage,
+    check_usage_file,
     list_key_processes,
     read_usage,
     write_usage,
@@ -33,6 +34,9 @@ _LIMIT_SETTINGS = ("max_evaluations_per_member", "max_total_evaluations", "ledge
 def read_node_usage(node_directories: list[Path]) -> dict[int, MemberUsage]:
     """Return each member's evaluations in all processes of these key nodes, by member number."""
     total: dict[int, MemberUsage] = {}
+    for directory in node_directories:
+        for path in _list_quota_paths([directory]):
+            check_usage_file(directory, path.parent.name, path)
     for path in _list_quota_paths(node_directories):
         for number, (name, count) in read_usage(path).items():
             previous = total.get(number, MemberUsage("", 0))

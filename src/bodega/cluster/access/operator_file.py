@@ -118,10 +118,12 @@ class OperatorFile(ClusterDirectory):
                 await cancel_tasks([renewal])
 
     def issue_member_identity(self, member: Peer) -> TlsIdentity:
-        return asyncio.run(self.request_identities([member]))[0]
+        asyncio.run(self.request_identities([member], results := list[TlsIdentity]()))
+        return results[0]
 
-    async def request_identities(self, subjects: list[Peer]) -> list[TlsIdentity]:
-        config, results = self.read_config(), []
+    async def request_identities(self, subjects: list[Peer], results: list[TlsIdentity]) -> None:
+        """Append to `results`. The ledger records each subject, so a failure must keep the earlier ones."""
+        config = self.read_config()
         own_tls = config.operator_tls
         async with self.connect_as_operator() as router:
             for subject in subjects:
@@ -130,7 +132,6 @@ class OperatorFile(ClusterDirectory):
                 request = IssueCertificate(subject, own_tls.certificate, binding)
                 certificate = await router.call_leader(request, COMMAND_TIMEOUT_SECONDS)
                 results.append(build_identity(own_tls, certificate, key))
-        return results
 
     async def _renew_periodically(self, router: Router) -> None:
         """The dashboard keeps one router for as long as it runs."""

@@ -142,6 +142,14 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True):
             roster if members[0].is_unnamed else msgspec.structs.replace(roster, pending_revocations=pending)
         )
 
+    def extend_pending_revocations(self, unix_time: float) -> "Roster":
+        """Revoke each pending name's keys until the ledger's `unix_time`, unless it was added again."""
+        roster = self
+        for name, revocation in self.pending_revocations.items():
+            if not (revocation.later_numbers or revocation.marker_id in self.revoked_name_ids):
+                roster = roster.revoke_past_keys(Role.MEMBER, name, unix_time)
+        return roster
+
     def finish_revocations(self, *, uses_name_ids: bool) -> "Roster":
         """Revoke the pending names in full. The ledger's members and revocations must have been merged."""
         ids = []

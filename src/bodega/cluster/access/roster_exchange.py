@@ -9,6 +9,7 @@ from bodega.protocol.access_messages import (
     MAX_REVOCATION_IDS_PER_MESSAGE,
     AccessRecords,
     GetAccessRecords,
+    GetLedgerTime,
     MergeAccessRecords,
     MergeRevocationIds,
 )
@@ -79,6 +80,9 @@ async def exchange_roster(cluster: ClusterDirectory, timeout_seconds: float = LE
         ledger_roster = await pull_roster(cluster, router, timeout_seconds)
         # Release 0.4.0 ignores name ids, and would give a revoked generation to a member that it adds again.
         uses_name_ids = ledger_roster.names is not None
+        if uses_name_ids and cluster.read_roster().pending_revocations:
+            unix_time = await router.call_leader(GetLedgerTime(), timeout_seconds)
+            cluster.update_roster(lambda roster: roster.extend_pending_revocations(unix_time))
         cluster.update_roster(lambda roster: roster.finish_revocations(uses_name_ids=uses_name_ids))
         roster = cluster.read_roster()
         new_ids = sorted(set(roster.list_revocation_ids()) - set(ledger_roster.revocation_ids))

@@ -92,7 +92,7 @@ async def _fetch_curves(cluster: ClusterDirectory, observation: Observation) -> 
         async with cluster.connect_as_operator() as router:
             with contextlib.suppress(RetryableError):
                 history = await router.call_process(leader.process_name, GetCurves(), _CURVES_TIMEOUT_SECONDS)
-                return build_run_curves(cluster, history)
+                return build_run_curves(cluster, cluster.read_roster(), history)
     return None
 
 

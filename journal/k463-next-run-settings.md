@@ -1,0 +1,17 @@
+# K463, K466 and K474: what the next run starts with
+
+**Found by** models testing access, upgrades and the runbooks. A ledger limit that a key node had ignored became that node's quota in the next run. On several machines, named operators saw no inherited member. Settings that were edited in `node.toml` reverted.
+
+**Causes.** `init` merged the ledger's limits into `[settings.*]`, and only `bodega up` sent the roster. New nodes got the settings of `cluster.toml`.
+
+**Fix.** The registries' `node.toml` has `initial_commands`: encoded ledger commands with the names, operators, tokens and limits. The first leader proposes them before the topology, so no request sees a ledger without them. They are existing commands of cluster version 5.
+
+A member quota below two updates of the new model is dropped with a warning, and refused in a machines file. `key import-usage` copies the effective limits, including defaults and `ledger_may_raise_quota`.
+
+A new node gets the settings of the node with its name, or else those on which the nodes with its roles agree (`cluster/node_settings.py`).
+
+**What remains.** `init` and `node add` cannot read a `node.toml` on another machine, so there the same edit belongs in `cluster.toml` (K474). A next run that 0.5.0 created keeps the inherited limits as node settings.
+
+**Tests.** `tests/cluster/test_next_run_settings.py`.
+
+**Cost.** A registry's `node.toml` grows with the inherited roster. The first leader commits one entry per 512 members.
