@@ -26,3 +26,20 @@ The library's own loops [refuse a diverged task](diverged-tasks.md). What is lef
 I first chose half of the model's norm. [Real training](honest-norms.md) refuted that: an LSTM's first long task moved it by 1.7 times its norm.
 
 **Tests.** `test_initial_model_limits_the_first_update_and_outweighs_trials` and the next two, and `test_huge_integer_change_is_refused_before_three_members_have_submitted`.
+
+## A language model that collapses
+
+A model testing the weights ruined distilgpt2 with a rate of 0.005. The check of the step losses needed a threefold rise, but such a model relearns the tokens' frequencies and settles at a loss of about 7.
+
+The check now also refuses a spike beyond a uniform prediction, if a plateau above the first loss follows. Both must stand out from the plateau's noise.
+
+| Refused | Earlier rule | A rise by 2 nats (rejected) | Spike and plateau |
+|---|---|---|---|
+| 12 ruined distilgpt2 tasks: prefixes of 12 and 16 steps of six runs, at rates from 0.003 to 0.01 | 0 | 8 | 9 |
+| 6 prefixes of 6 steps | 1 | 3 | 0 |
+| 12 prefixes at 0.0001 and 0.001 | 0 | 0 | 0 |
+| 10,800 honest tasks, resampled from distilgpt2's losses on six kinds of text, with batches of 1 to 8 | 0 | 267 | 0 |
+| 3,600 with those losses doubled | 7 | 312 | 1 |
+| 3,600 with exponentially distributed losses | 0 | 18 | 1 |
+
+The resampled tasks do not learn, which is the worst case. The rule was designed on the runs of one of the two data sets. It misses tasks of fewer than 8 steps, and a collapse without such a spike. A lower early limit on the servers was not tried. `tests/integrations/test_divergence.py` has the cases.

@@ -18,6 +18,7 @@ def is_refused(losses, sizes, is_token_loss=True):
     [
         pytest.param([1.0, 9.3, 14.9, 43.8, 15.7, 44.4], 64, id="distilgpt2 with AdamW at 0.03"),
         pytest.param([4.59, 323, 1030, 235], 32, id="distilgpt2 with SGD at 0.3"),
+        pytest.param([5.5, 21.3, 9.7, 8.4, 7.7, 7.1, 7.5, 7.1, 6.8, 7.0], 92, id="distilgpt2 at 0.005"),
         pytest.param([4.59, 323], 32, id="two steps"),
         pytest.param([4.59, 323, 1030], 32, id="three steps"),
         pytest.param([4.0] * 70 + [30.0] * 30, 512, id="late divergence"),
@@ -40,6 +41,9 @@ def test_diverged_task_is_refused(losses, sizes):
         pytest.param([4, 400], [32, 1], id="two steps, outlier in a last batch of one item"),
         pytest.param([40, 2000], [10, 500], id="two steps, sum over more tokens"),
         pytest.param([4, 400, 4], 512, id="three steps, spike that ends"),
+        pytest.param([0.7, 7.5, 6.9, 7.1, 7.5, 7.1, 6.8, 7.0], 92, id="plateau after an easy first batch"),
+        pytest.param([2, 16, 5, 9, 4, 11, 6, 8], 92, id="spike among noisy losses"),
+        pytest.param([5, 21, 9, 7, 5.6, 5.5, 5.4, 5.3], 92, id="spike and recovery"),
         pytest.param([0.0] * 8, 8, id="zero"),
         pytest.param([0.05, 5, 6, 5, 7, 6], 512, id="memorized first batch"),
         pytest.param([4, 40, 90, 30, 9, 5, 4, 4], 512, id="spike that ends"),

@@ -22,6 +22,10 @@ _MIN_ITEM_REFERENCE_LOSS = 1.0  # A uniform prediction over two classes has a cr
 _SMALL_SAMPLE_LOG_RATIO = 18.0
 _MIN_STANDARD_DEVIATIONS = 3.0  # Of the log loss between batches, if the reference is a single step.
 _MAX_UNIFORM_LOSS = 13.0  # The cross-entropy of a uniform prediction over 440,000 tokens.
+_MIN_PLATEAU_STEP_COUNT = 4
+_MIN_PLATEAU_RISE = 1.0  # In nats.
+_MIN_PLATEAU_DEVIATIONS = 2.0  # This and the next are standard deviations of the plateau's losses.
+_MIN_SPIKE_DEVIATIONS = 6.0
 
 
 class Divergence(NamedTuple):
@@ -50,6 +54,8 @@ def find_divergence(
     """
     is_finite = np.isfinite(losses)
     losses, sizes, term_counts = losses[is_finite], sizes[is_finite], term_counts[is_finite]
+    if is_token_loss and (divergence := _find_collapse(losses, sizes, previous_loss)):
+        return divergence
     divergence = _find_rise(losses, sizes, term_counts, previous_loss, is_token_loss)
     if divergence is None and is_token_loss:  # The last steps of a regression may have one outlier's windows.
         divergence = _find_late_rise(losses, sizes, term_counts, previous_loss)
@@ -57,6 +63,29 @@ def find_divergence(
         return divergence
     exceeds_uniform = 0 <= divergence.initial_loss <= _MAX_UNIFORM_LOSS < divergence.final_loss
     return divergence if is_token_loss and exceeds_uniform else None
+
+
+def _find_collapse(
+    losses: NDArray[np.float64], sizes: NDArray[np.float64], previous_loss: float
+) -> Divergence | None:
+    """Find a spike beyond a uniform prediction, and then a plateau above the first loss.
+
+    A ruined language model relearns the tokens' frequencies in a few steps, so its loss settles at about 7.
+    """
+    if (step_count := len(losses) // 2) < _MIN_PLATEAU_STEP_COUNT or losses.min() < 0:
+        return None
+    spike_index, plateau = int(losses[:-step_count].argmax()), losses[-step_count:]
+    final_loss, deviation = float(np.median(plateau)), plateau.std(ddof=1)
+    reference_loss = max(losses[0], _MIN_REFERENCE_LOSS, previous_loss)
+    # The spike of a sum over tokens may be that of a large batch.
+    spike_loss = losses[spike_index] * min(1.0, np.median(sizes[-step_count:]) / sizes[spike_index])
+    has_collapsed = (
+        spike_loss > max(_MAX_UNIFORM_LOSS, final_loss + _MIN_SPIKE_DEVIATIONS * deviation)
+        and losses[spike_index:].min() > reference_loss
+        and reference_loss + max(_MIN_PLATEAU_RISE, _MIN_PLATEAU_DEVIATIONS * deviation) < final_loss
+        and final_loss < _MAX_UNIFORM_LOSS
+    )
+    return Divergence(float(losses[0]), final_loss, step_count) if has_collapsed else None
 
 
 def _find_rise(
