@@ -4,16 +4,28 @@
 
 **Cause.** Two estimates carried a short task over to later ones. The rule scaled all running tasks by the fraction that other members had last trained. And the ledger limits the report of a member that stopped early to its largest update.
 
-**Fix.** Both are corrected in `weight_rule.py`, so no replayed result changes. The other tasks count as at least their reports, up to the size of the update itself. The limit is ignored in a session's first two tasks, since one short task does not show a time limit. It is also ignored if the update has exceeded its own limit by a quarter.
+**Fix.** Both are corrected in `weight_rule.py`, so no replayed result changes. The other tasks count as at least their reports, up to the size of the update itself, unless their limit is *confirmed*: their session has had two updates, and the task has not outgrown them.
 
-**Attempts that failed.** Ignoring the limits only when the update had exceeded its own left shares of 0.5 and 0.99 for two equal tasks, if only the other member had stopped. Counting all work since the base version as concurrent gave a long task 0.07 instead of 0.5, so it is divided by the rounds. Remembering the new estimate for a member's first long records made its later shares too small.
+No history tells two stops from a recurring limit; only the third task does. So a client repeats its report with `has_grown` once a task has trained twice its largest update. The leader logs that as a count above the largest valid one, which replicas of 0.5.0 store like any other. No cluster version is needed, and a server of 0.5.0 ignores the field.
 
-Ignoring the limit only in a session's first task still gave a joiner 0.95 beside seven members that had stopped once and kept their sessions; a model testing the fix found that.
+**Attempts that failed.** Ignoring the limits only when the update had exceeded its own left shares of 0.5 and 0.99 for two equal tasks, if only the other member had stopped. Ignoring them only in a session's first task gave a joiner 0.95 beside seven members that had stopped once; a model testing the fix found that. Remembering the raised estimate caused [K514](k514-shares-beside-time-limits.md).
 
-Raising the estimate in a session's second update too counted some work twice, which `test_truncated_and_empty_texts_are_weighted_by_their_trained_tokens` showed.
+Adding all running tasks to the work since the base version counted restarted members twice. Adding them only if one had an unconfirmed limit left errors of up to 49%. The sum now has exactly as many tasks as the peak.
 
-**What remains.** Two stops in one session pass for a time limit, and a fast member beside real time limits is underweighted ([K514](k514-shares-beside-time-limits.md)). The short task itself can still get too large a share (K446).
+A client that states why its task ended was considered, and not built. `task.stop()` and a shortage of records may each happen once or in every task, and storing the statement needs a cluster version.
 
-**Tests.** `tests/ledger/test_shares_after_short_tasks.py`, with 2 to 49 members.
+**What remains.** A client of 0.5.0 reports no growth, so its first full task after two short ones counts as short. Growth is noticed within a second, and not below a factor of 2.
 
-**Cost.** A fast member's first updates get too little weight beside members that will stop at a time limit. A session's first update may take one pass over the running tasks. The held-out loss of a real model was not measured again.
+**Tests.** `tests/ledger/test_shares_after_short_tasks.py` has the property, for 2 to 64 members: after any short tasks and restarts, equal tasks get equal shares within 1%. `tests/client/test_mean_runs.py` has the client's report.
+
+**Held-out loss.** Four members trained distilgpt2's last block in synchronous rounds of 16 records, with the real rule and aggregator. With stops, three of them first ended two tasks after 2 records. Each cell has three seeds.
+
+| | This rule | 0.5.0 |
+|---|---|---|
+| No stops, 2 rounds | 4.809, 4.895, 4.889 | The same |
+| Stops, 2 rounds | 4.734, 4.832, 4.822 | 4.710, 4.808, 4.794 |
+| Stops, 4 rounds, another kind of text per member | 4.100, 4.352, 4.281 | 4.092, 4.322, 4.265 |
+
+So with stops the loss is 0.01 to 0.03 *higher*. The shares of 0.5.0 were 0.73, 0.44, 0.16 and 0.38, whose sum of 1.7 is a larger step for a model that is far from converged. Longer runs were not measured.
+
+**Cost.** An update that is larger than the mean of the others takes one pass over the running tasks. A task that outgrows its predecessors adds one log entry.

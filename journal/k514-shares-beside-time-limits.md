@@ -4,6 +4,10 @@
 
 **Cause.** The rule distrusts reduced task sizes in a session's first two tasks, and a session remembers its concurrency for three more.
 
-**Open.** The fix stays, since K424 gave one member nearly a whole round after an ordinary stop. Not remembering the raised estimate is untried. The ledger cannot tell a stop from a time limit; a client that reported which it was could settle both bugs.
+**Fix.** The raised estimate is no longer remembered. And what a session remembers counts for at most the other members' largest updates, or the tasks that run now. Shares therefore follow a recurring limit from the third task.
 
-**Tests.** An expected failure in `tests/ledger/test_shares_after_short_tasks.py`.
+**Attempt that failed.** With only the largest updates as the bound, a session forgot a member that was still in its first task.
+
+**What remains.** In the first two tasks, a limit cannot be told from a single stop. With `max_seconds`, the second task already reports its predicted size. Above 31 members the bound comes from a sample, and shares were up to 18% too small until the sixth task.
+
+**Tests.** `test_shares_follow_recurring_time_limits_from_the_third_task` in `tests/ledger/test_shares_after_short_tasks.py`.

@@ -13,6 +13,7 @@ from bodega.ledger.outlier_rule import OutlierRule
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
 from bodega.ledger.update_decider import UpdateDecider
+from bodega.ledger.weight_rule import choose_logged_count
 from bodega.protocol.ledger_messages import ModelVersion
 from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.outliers import ModelNorms
@@ -57,6 +58,11 @@ class Ledger:
         for member in members:
             self.update_ids[member] = str(number := self.live.applied_index)
             self.apply_command(commands.TaskCommand(member, member, str(number), record_count, number))
+
+    def report_growth(self, member, record_count):
+        record_count = choose_logged_count(self.live.weighting, member, record_count, has_grown=True)
+        update_id, task_number = self.update_ids[member], self.live.applied_index
+        self.apply_command(commands.TaskCommand(member, member, update_id, record_count, task_number))
 
     def create_acceptance(
         self, member, record_count=100, norm=1.0, base_version=0, session_id=None, **fields

@@ -1,10 +1,12 @@
 """Equal concurrent tasks get equal shares, whatever earlier tasks trained."""
 
+import contextlib
 import random
 
 import pytest
 
 from bodega.ledger import commands
+from tests.ledger.mean_ledger import Ledger
 
 TASK_RECORD_COUNT = 4096
 
@@ -67,14 +69,18 @@ def test_members_with_a_time_limit_get_their_part_of_the_records(ledger):
     assert shares == pytest.approx({member: count / 4000 for member, count in record_counts.items()})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K446: it limits the other tasks' sizes")
 def test_small_first_update_gets_its_part_of_the_records(ledger):
     ledger.start_tasks([1], 32)
     ledger.start_tasks([2, 3, 4], TASK_RECORD_COUNT)
     assert ledger.submit_update(1, 32).share == pytest.approx(32 / (32 + 3 * TASK_RECORD_COUNT), rel=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K514: the first estimates are remembered")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K446: all tasks might stop as early")
+def test_stopped_first_update_gets_its_part_of_the_records(ledger):
+    ledger.start_tasks([1, 2, 3, 4], TASK_RECORD_COUNT)
+    assert ledger.submit_update(1, 32).share == pytest.approx(32 / (32 + 3 * TASK_RECORD_COUNT), rel=1)
+
+
 def test_fast_member_gets_its_share_in_its_third_task_beside_time_limits(ledger):
     generator, record_counts = random.Random(0), {1: TASK_RECORD_COUNT} | dict.fromkeys(range(2, 9), 128)
     for _ in range(3):
@@ -82,10 +88,74 @@ def test_fast_member_gets_its_share_in_its_third_task_beside_time_limits(ledger)
     assert shares[1] == pytest.approx(TASK_RECORD_COUNT / sum(record_counts.values()), rel=0.1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K424: two stops pass for a time limit")
-def test_joiner_gets_an_equal_share_after_two_short_tasks_of_the_others(ledger):
-    generator = random.Random(0)
+def test_lone_member_does_not_remember_the_task_of_its_expired_session(ledger):
+    ledger.advance_time(0, [commands.Opening(1, "")])
+    ledger.apply_command(commands.TaskCommand(session_id := ledger.live.position, 1, "killed", 100, 1))
+    assert run_round(ledger, random.Random(0), {1: TASK_RECORD_COUNT})[1] < 1
+    ledger.apply_command(commands.CloseCommand(session_id, 1))
+    assert run_round(ledger, random.Random(0), {1: TASK_RECORD_COUNT}) == {1: 1}
+
+
+class RandomRun:
+    """Synchronous rounds of 2 to 64 members, whose clients report as TaskState does."""
+
+    def __init__(self, ledger, seed):
+        self.ledger, self.generator = ledger, random.Random(seed)
+        self.members = list(range(1, self.generator.choice([2, 3, 5, 8, 20, 40, 64]) + 1))
+        self.tokens_per_record = self.generator.choice([0, 100])
+        self.max_counts = {}  # By member: the records of its client's largest update.
+        ledger.open_sessions(len(self.members))
+
+    def choose_members(self):
+        count = self.generator.choice([1, len(self.members) // 2, len(self.members) - 1, len(self.members)])
+        return self.generator.sample(self.members, count)
+
+    def restart_clients(self, members):
+        for member in members:
+            self.ledger.live.weighting.end_session(member)
+            self.max_counts.pop(member, None)
+
+    def run_round(self, record_counts):
+        """Return each update's share over its part of the round's records."""
+        ledger, ratios = self.ledger, []
+        ledger.start_tasks(record_counts, TASK_RECORD_COUNT)
+        for member, count in record_counts.items():
+            if count > 2 * self.max_counts.get(member, count):
+                ledger.report_growth(member, TASK_RECORD_COUNT)
+        for member, count in self.generator.sample(list(record_counts.items()), len(record_counts)):
+            self.max_counts[member] = max(self.max_counts.get(member, 0), count)
+            work, version = count * self.tokens_per_record, ledger.live.model.version
+            share = ledger.submit_update(member, count, base_version=version, work=work).share
+            ratios.append(share * sum(record_counts.values()) / count)
+        ledger.publish_model()
+        return ratios
+
+
+@pytest.fixture(params=range(80))
+def random_run(tmp_path, request):
+    with contextlib.closing(Ledger(tmp_path)) as ledger:
+        yield RandomRun(ledger, request.param)
+
+
+def test_equal_tasks_get_equal_shares_after_any_short_tasks(random_run):
+    """Stops, duplicates and declines all give the ledger an update with fewer records than were reported."""
+    generator = random_run.generator
+    for _ in range(generator.randint(1, 4)):
+        counts = generator.choice([[32], [1, 32, 500], [500, 2000], [32, TASK_RECORD_COUNT]])
+        random_run.run_round({member: generator.choice(counts) for member in random_run.choose_members()})
+        if generator.random() < 0.3:
+            random_run.restart_clients(random_run.choose_members())
     for _ in range(2):
-        run_round(ledger, generator, dict.fromkeys(range(2, 9), 32))
-    shares = run_round(ledger, generator, dict.fromkeys(range(1, 9), TASK_RECORD_COUNT))
-    assert shares[1] == pytest.approx(1 / 8, rel=0.1)
+        ratios = random_run.run_round(dict.fromkeys(random_run.members, TASK_RECORD_COUNT))
+        assert ratios == pytest.approx([1] * len(ratios), rel=0.01)
+
+
+def test_shares_follow_recurring_time_limits_from_the_third_task(random_run):
+    counts = dict.fromkeys(random_run.members, TASK_RECORD_COUNT)
+    counts |= {
+        member: random_run.generator.choice([128, 500, 2000]) for member in random_run.choose_members()
+    }
+    max_error = 0.01 if len(counts) <= 31 else 0.25  # The ledger keeps the sizes of 31 members' updates.
+    for index in range(5):
+        ratios = random_run.run_round(counts)
+        assert index < 2 or ratios == pytest.approx([1] * len(ratios), rel=max_error)

@@ -79,8 +79,8 @@ def test_tasks_that_stop_early_count_with_what_they_train(ledger):
 
 def test_one_oversized_report_does_not_silence_the_others(ledger):
     ledger.start_tasks([1], 500_000)
-    ledger.start_tasks([2])
-    assert ledger.submit_update(2).share == 0.2
+    shares = [run_rounds(ledger, {2: (100, 0)}, round_count=1)[2] for _ in range(3)]
+    assert shares == pytest.approx([100 / (100 + 4096), 0.2, 0.2])
 
 
 def test_stale_update_of_an_unreported_task_counts_the_records_since_its_base(ledger):

@@ -32,7 +32,7 @@ from bodega.client.training.task_state import TaskState
 from bodega.client.training.time_limit import check_max_seconds
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError, check_argument_type
-from bodega.protocol.limits import MAX_UPDATE_RECORDS
+from bodega.protocol.limits import DEFAULT_MAX_RECORDS, MAX_UPDATE_RECORDS
 from bodega.protocol.topology import Topology
 from bodega.runtime.environment import Runtime
 from bodega.runtime.executors import run_in_thread
@@ -40,8 +40,6 @@ from bodega.runtime.loop_thread import LoopThread
 from bodega.transport.certificates import check_identity
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import bind_to_run, create_runtime
-
-DEFAULT_MAX_RECORDS = 4096
 
 # Well above the 16 steps that a gradient scaler skips to get from its initial scale to 1.
 _MAX_UNPRODUCTIVE_TASK_COUNT = 100

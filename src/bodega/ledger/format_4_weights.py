@@ -97,7 +97,10 @@ class Format4WeightRule:
                 sample.work for number, sample in weighting.samples.items() if number != update.member_number
             )
             remembered_work = min(estimate, float(submitted_work))
-        return max((*weighting.concurrent_works.get(update.session_id, ()), estimate)), remembered_work
+        return max(self._get_remembered_work(update), estimate), remembered_work
+
+    def _get_remembered_work(self, update: AcceptedUpdate) -> float:
+        return max(self._weighting.concurrent_works.get(update.session_id, ()), default=0.0)
 
     def _compute_share(
         self,

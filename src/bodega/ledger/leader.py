@@ -24,6 +24,7 @@ from bodega.ledger.steering import create_directive, create_steering_report
 from bodega.ledger.submissions import Submissions
 from bodega.ledger.version_gate import VersionGate
 from bodega.ledger.version_schedule import VersionSchedule
+from bodega.ledger.weight_rule import choose_logged_count
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.backlog_reports import SessionBacklog
 from bodega.protocol.backup_messages import ChangeBackupRecord
@@ -43,7 +44,6 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.identity import Peer, Role
-from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.member_messages import MAX_NAMES_PER_MESSAGE, ListMemberNames, RecordMemberNames
 from bodega.protocol.run_settings import (
@@ -255,8 +255,10 @@ class LedgerLeader:
     # Updates and model versions
 
     async def report_task(self, peer: Peer, request: messages.ReportTask) -> None:
-        record_count = min(request.record_count, MAX_UPDATE_RECORDS)
         await self._report_batch.hold_report(len(self._live.weighting.tasks))
+        record_count = choose_logged_count(
+            self._live.weighting, peer.member_number, request.record_count, request.has_grown
+        )
         await self._commit_command(
             commands.TaskCommand(
                 request.session_id,

@@ -3,6 +3,7 @@
 The log has its decisions, so it may change in any release (journal/logged-decisions.md).
 """
 
+import itertools
 import math
 
 import msgspec
@@ -10,9 +11,19 @@ import msgspec
 from bodega.ledger.format_4_weights import Format4WeightRule
 from bodega.ledger.outliers import MIN_OTHER_MEMBER_COUNT
 from bodega.ledger.stated_work import scale_other_statements
-from bodega.ledger.weighting import WorkStatements
+from bodega.ledger.weighting import MemberSizes, Peak, Task, Weighting, WorkStatements
 from bodega.protocol.ledger_messages import AcceptedUpdate
+from bodega.protocol.limits import DEFAULT_MAX_RECORDS, MAX_UPDATE_RECORDS
 from bodega.protocol.weights import CountedWork, OuterStep, WeightDecision
+
+_OUTGROWN_RECORD_COUNT = MAX_UPDATE_RECORDS + 1  # As a task's `reported_count`, it cancels the task's limit.
+
+
+def choose_logged_count(weighting: Weighting, member_number: int, record_count: int, has_grown: bool) -> int:
+    """Return the `record_count` of the log entry for a ReportTask."""
+    record_count, sizes = min(record_count, MAX_UPDATE_RECORDS), weighting.member_sizes.get(member_number)
+    is_limited = sizes and sizes.has_stopped_early and record_count > sizes.max_record_count
+    return _OUTGROWN_RECORD_COUNT if has_grown and is_limited else record_count
 
 
 class WeightRule(Format4WeightRule):
@@ -20,6 +31,7 @@ class WeightRule(Format4WeightRule):
     min_task_limit = 6
     min_task_limit_among_few = 16  # If fewer than MIN_OTHER_MEMBER_COUNT other members have stated tokens.
     max_task_growth = 1.25  # Over a member's largest update. Tasks with a time limit vary by less.
+    max_assumed_tokens = 256  # Per record, for a task that is far larger than every update so far.
     # An update is rebased if it reaches all three (journal/k42-one-long-task.md).
     min_rebased_round_count = 1.99  # Rounds since its base version. Their shares may round to less than 2.
     min_rebased_share = 0.1  # Its part of the work since its base version.
@@ -80,35 +92,82 @@ class WeightRule(Format4WeightRule):
     def _measure_concurrency(
         self, update: AcceptedUpdate, base: AcceptedUpdate | None
     ) -> tuple[float, float]:
-        """After an early stop, the ledger limits a task's reported size to its member's largest update.
-
-        That suits a time limit, but not a single stop. So a limit is no evidence in a session's first two
-        tasks. Nor is any other, if `update` has exceeded its own limit by far.
-        """
+        """Raise an estimate that rests on short tasks. The session remembers only the original one."""
         concurrent_work, remembered_work = super()._measure_concurrency(update, base)
+        peak = self._weighting.find_peak(min(base.update_number if base else 0, update.update_number - 1))
+        max_work = float((peak.task_count - 1) * self._weighting.samples[update.member_number].work)
+        if concurrent_work < max_work:
+            min_work = self._estimate_unlimited_work(update, base, peak.task_count - 1)
+            concurrent_work = max(concurrent_work, min(min_work, max_work))
+        return max(concurrent_work, self._estimate_first_concurrency(update, peak)), remembered_work
+
+    def _estimate_unlimited_work(
+        self, update: AcceptedUpdate, base: AcceptedUpdate | None, task_count: int
+    ) -> float:
+        """Return the work of `task_count` other tasks: the updates since `base`, then the oldest that run.
+
+        After a short task, the ledger limits a task's reported size to its member's largest update. Unless
+        that limit is confirmed, the task counts as its report, up to the size of `update`.
+        """
         weighting = self._weighting
         own_task, own_work = weighting.tasks[update.session_id], weighting.samples[update.member_number].work
         has_grown = update.record_count > self.max_task_growth * own_task.record_count
-        is_first = update.session_id not in weighting.concurrent_works  # Later updates remember its estimate.
-        peak = weighting.find_peak(min(base.update_number if base else 0, update.update_number - 1))
-        max_work = (peak.task_count - 1) * own_work
-        if concurrent_work >= max_work or not (has_grown or is_first):
-            return concurrent_work, remembered_work
-        running_work = sum(
-            min(own_work, weighting.compute_size(task) * max(1, task.reported_count / task.record_count))
+        reported_works = {
+            session_id: weighting.compute_size(task) * task.reported_count / task.record_count
             for session_id, task in weighting.tasks.items()
-            if task is not own_task and (has_grown or self._is_unproven(session_id))
-        )
-        round_count = weighting.round_index + weighting.round_progress - self._count_rounds(base)
-        min_work = min(running_work + self._get_work_since(base) / max(1.0, round_count), float(max_work))
-        if own_task.work or update.member_number not in weighting.work_per_record:
-            # Otherwise `min_work` may rest on this member's long records alone.
-            remembered_work = max(remembered_work, min_work)
-        return max(concurrent_work, min_work), remembered_work
+            if task.reported_count
+            and task is not own_task
+            and (has_grown or not self._is_limit_confirmed(session_id, task))
+        }
 
-    def _is_unproven(self, session_id: int) -> bool:
-        """Tell whether the session has had too few updates to show the size of its tasks."""
-        return len(self._weighting.concurrent_works.get(session_id, ())) < 2
+        def sum_running_work(max_count: int) -> float:
+            tasks = (item for item in weighting.tasks.items() if item[1] is not own_task)
+            return sum(
+                min(own_work, reported_works.get(session_id) or weighting.compute_size(task))
+                for session_id, task in itertools.islice(tasks, max(0, max_count))
+            )
+
+        update_count = _count_updates_since(update, base)
+        finished_work = self._get_work_since(base) * min(1.0, task_count / max(1, update_count))
+        return max(
+            finished_work + sum_running_work(task_count - update_count),
+            sum_running_work(task_count) if reported_works else 0.0,
+        )
+
+    def _is_limit_confirmed(self, session_id: int, task: Task) -> bool:
+        """Tell whether the session has had two updates, and `task` has not outgrown them."""
+        update_count = len(self._weighting.concurrent_works.get(session_id, ()))
+        return update_count >= 2 and task.reported_count != _OUTGROWN_RECORD_COUNT
+
+    def _estimate_first_concurrency(self, update: AcceptedUpdate, peak: Peak) -> float:
+        """Small tasks end first. So while all tasks have reached their reports, the largest is no limit."""
+        weighting = self._weighting
+        if update.session_id in weighting.concurrent_works or any(
+            sample.work < sample.reported_work for sample in weighting.samples.values()
+        ):
+            return 0.0
+        own_size = weighting.compute_size(weighting.tasks[update.session_id])
+        work_per_record = min(weighting.get_mean_work_per_record(), self.max_assumed_tokens)
+        max_work = (peak.task_count - 1) * DEFAULT_MAX_RECORDS * work_per_record
+        return min(weighting.compute_size(peak) - own_size, float(max_work))
+
+    def _get_remembered_work(self, update: AcceptedUpdate) -> float:
+        """Earlier estimates may include tasks that ended early or never.
+
+        So they count for at most the other members' largest updates, or else the tasks that run now.
+        """
+        weighting = self._weighting
+        works = [
+            weighting.member_sizes.get(number, MemberSizes()).max_record_count
+            * weighting.work_per_record.get(number, weighting.get_mean_work_per_record())
+            for number in weighting.samples
+            if number != update.member_number
+        ]
+        other_count = max(len(weighting.member_sizes), len(weighting.concurrent_works)) - 1
+        own_size = weighting.compute_size(weighting.tasks[update.session_id])
+        running_work = weighting.compute_size(weighting.create_peak(0)) - own_size
+        max_work = max(other_count * sum(works) / max(1, len(works)), running_work)
+        return min(super()._get_remembered_work(update), max_work)
 
     def _choose_outer_step(self, nominal_work: float) -> OuterStep | None:
         """Return None for the lower momentum that the aggregator derives from the update's share.

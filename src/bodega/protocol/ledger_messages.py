@@ -132,6 +132,7 @@ class ReportTask(LedgerRequest[None]):
     task_number: Annotated[int, msgspec.Meta(ge=1, lt=2**53)]
     # Unless it is 0, the tasks of the member's earlier sessions with this value end: their client has died.
     slot_id: Count = 0
+    has_grown: bool = False  # The task has trained over twice the records of the client's largest update.
 
 
 class ShardClaims(msgspec.Struct):

@@ -116,6 +116,7 @@ class Engine:
         self._shutdown: asyncio.Task[None] | None = None
         self._submissions: list[asyncio.Task[Any]] = []
         self.task_numbers = itertools.count(1)
+        self.max_submitted_count = 0  # The records of the largest update.
         self._service_calls: list[asyncio.Task[Any]] = []
         self._source_error: Exception | None = None
         self._quota_error: QuotaExceededError | None = None  # Raised once the tagged records are done.
@@ -212,13 +213,17 @@ class Engine:
         while self._submissions and not (self.is_stopping and self.is_blocked_by_outage):
             await self.wait_until(lambda: not self._submissions, _SAVE_POLL_SECONDS)
 
-    def report_task(self, session: Session, update_id: str, task_number: int, record_count: int) -> None:
+    def report_task(
+        self, session: Session, update_id: str, task_number: int, record_count: int, has_grown: bool = False
+    ) -> None:
         """Tell the ledger of a `mean` run how much this session is training; 0 ends the task."""
 
         async def send_report() -> None:
             with contextlib.suppress(BodegaError):  # The session's other calls get the same refusal.
                 await self._router.call_leader(
-                    ReportTask(session.session_id, update_id, record_count, task_number, self._slot_id)
+                    ReportTask(
+                        session.session_id, update_id, record_count, task_number, self._slot_id, has_grown
+                    )
                 )
 
         if self.manifest.aggregation == Aggregation.MEAN and not session.has_ended:
