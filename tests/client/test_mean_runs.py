@@ -6,6 +6,7 @@ import contextlib
 import pytest
 
 from bodega.client.models.model_export import export_model
+from bodega.client.session import Session
 from bodega.client.training.work import round_work
 from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.ledger_messages import ListUpdates
@@ -111,3 +112,56 @@ async def test_truncated_and_empty_texts_are_weighted_by_their_trained_tokens(ha
     updates = await harness.cluster.router.call_leader(ListUpdates(3))
     assert [update.work for update in updates] == [640, 640, 1]
     assert [update.weight.nominal_share * 1281 for update in updates] == pytest.approx([640, 640, 1])
+
+
+async def train_records(task, record_count, record_seconds=0.0):
+    """Load the model and train `record_count` records. Return the delta to submit."""
+    delta = await task.load_model()
+    async for _ in task.iter_batches(1):
+        await asyncio.sleep(record_seconds)
+        if task.record_count + 1 == record_count:
+            task.stop()
+    return delta
+
+
+@simulate(aggregation=Aggregation.MEAN, node_count=1)
+async def test_task_starts_from_a_pending_large_update_that_follows_a_small_one(harness, monkeypatch):
+    submit_update = Session.submit
+
+    async def submit_slowly(*arguments):
+        await asyncio.sleep(5)
+        return await submit_update(*arguments)
+
+    monkeypatch.setattr(Session, "submit", submit_slowly)
+    async with (
+        harness.create_client(create_texts(20, "other")) as other_client,
+        harness.create_client(create_texts(400)) as client,
+    ):
+        await anext(other_tasks := other_client.iter_tasks(20))
+        tasks = client.iter_tasks(100)
+        for record_count in (100, 1):
+            task = await anext(tasks)
+            await task.submit(await train_records(task, record_count, 0.01))
+        task = await anext(tasks)
+        submission = asyncio.create_task(task.submit(await train_records(task, 100)))
+        await asyncio.sleep(0)
+        next_task = await anext(tasks)
+        await next_task.load_model()
+        assert next_task._state.model.last_update_number == (await submission).update_number == 3
+        await other_tasks.aclose()
+
+
+@simulate(aggregation=Aggregation.MEAN, node_count=1)
+async def test_task_that_outgrows_two_short_ones_counts_for_a_joining_member(harness):
+    async with harness.create_client(create_texts(200, "stopping")) as stopping_client:
+        tasks = stopping_client.iter_tasks(50)
+        for _ in range(2):
+            task = await anext(tasks)
+            await task.submit(await train_records(task, 2, 0.5))
+        training = asyncio.create_task(train_records(await anext(tasks), 50, 1.0))
+        async with harness.create_client(create_texts(50)) as client:
+            task = await anext(client.iter_tasks(50))
+            await task.submit(await train_records(task, 50, 0.5))
+        await training
+    [update] = await harness.cluster.router.call_leader(ListUpdates(2))
+    assert update.weight.share == 0.5

@@ -141,3 +141,22 @@ async def test_corpus_of_one_long_task_gets_the_federated_average(
         await tasks.aclose()
     model = await fetch_model(harness.cluster.router, None, result.update_number)
     assert model.create_arrays()[FAKE_TENSOR_NAME][:2] == pytest.approx(expected_values, abs=0.05)
+
+
+@pytest.mark.parametrize(
+    "column_count",
+    [
+        pytest.param(10, id="exact tensor"),
+        pytest.param(256, id="whole blocks"),
+        pytest.param(
+            100, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K447: part of a block")
+        ),
+    ],
+)
+def test_rows_that_the_long_task_left_unchanged_are_averaged(column_count):
+    delta = np.zeros((5, column_count), np.float32)
+    delta[:2] = 1
+    base, newest = create_model(weight=0 * delta), create_model(weight=0 * delta + 3)
+    base.has_anchor = True
+    rebased = view_tensors(bytes(rebase_update(view_update({"weight": delta}, b""), base, newest, MANIFEST)))
+    assert (rebased["weight"] == delta - 3).all()

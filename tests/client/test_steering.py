@@ -15,9 +15,9 @@ from bodega.protocol.steering_messages import SetPaused, SetSchedule
 from tests.client.simulated import create_texts, simulate
 
 
-async def submit_losses(harness, losses, prefix="record", **settings):
+async def submit_losses(harness, losses, prefix="record", record_count=100, **settings):
     """Return the ledger's history after one accepted update with these (loss, weight) pairs."""
-    async with harness.create_client(create_texts(10, prefix), **settings) as client:
+    async with harness.create_client(2 * create_texts(record_count, prefix), **settings) as client:
         task = await anext(client.iter_tasks())
         task.add_loss(1000.0)
         task.restart_attempt()
@@ -36,10 +36,15 @@ async def test_update_reports_the_rounded_mean_of_its_last_attempt_unless_that_i
 
 
 @simulate()
+async def test_update_of_fewer_than_100_distinct_records_reports_no_loss(harness):
+    assert not (await submit_losses(harness, [(5.0, 1)], record_count=99)).member_losses
+
+
+@simulate()
 async def test_invalid_loss_costs_no_update(harness, monkeypatch):
     for index, loss in enumerate([math.nan, math.inf, 1e300, "text", None, 10**400]):
         await submit_losses(harness, [(loss, 1)], str(index))
-    monkeypatch.setattr(TaskMetrics, "encode_metrics", lambda _: {"loss": [b"bytes"], 7: {}})
+    monkeypatch.setattr(TaskMetrics, "encode_metrics", lambda *_: {"loss": [b"bytes"], 7: {}})
     history = await submit_losses(harness, [])
     assert (history.member_losses, history.invalid_metric_count) == ({}, 4)
 

@@ -31,7 +31,7 @@ def run_json_command(*arguments, **options):
 
 
 def submit_loss(client, loss):
-    task = next(client.iter_tasks(1))
+    task = next(client.iter_tasks(100))
     weights = task.load_model()
     for batch in task.iter_batches():
         batch.add_loss(loss)
@@ -48,20 +48,24 @@ def cluster(tmp_path_factory):
     with contextlib.ExitStack() as resources:
         resources.callback(stop_cluster, original)
         run_command("up", original.path, "--detach")
-        run_command("schedule", original.path, "0:1e-3", "1k:2e-3", "2.5M:1e-5", "--cosine-decay")
+        run_command("schedule", original.path, "0:1e-3", "100k:2e-3", "2.5M:1e-5", "--cosine-decay")
         clients = []
         for name in LOSSES:
             credentials = original.add_member(name, directory / f"{name}.toml")
-            clients.append(
-                resources.enter_context(bodega.Client(credentials, [{"text": name}], directory / name))
-            )
+            rows = [{"text": f"{name} {index}"} for index in range(100)]
+            clients.append(resources.enter_context(bodega.Client(credentials, rows, directory / name)))
         assert list(map(submit_loss, clients, LOSSES.values())) == pytest.approx([1e-3] * 4, rel=0.01)
         for name, loss in LOSSES.items():
             path = directory / "held-out.csv.gz"
-            path.write_bytes(gzip.compress(f"text,loss\nfirst,{loss}\nsecond,{loss + 1}\n".encode()))
+            lines = [f"text {index},{loss + index % 2}\n" for index in range(100)]
+            path.write_bytes(gzip.compress("".join(["text,loss\n", *lines]).encode()))
             options = ["--credentials", directory / f"{name}.toml", "--scorer", f"{__name__}:score_rows"]
             result = run_json_command("evaluate", path, *options, expected_exit_code=math.isnan(loss))
-            assert (result["token_count"], result["is_reported"]) == (2, not math.isnan(loss))
+            assert (result["token_count"], result["is_reported"]) == (100, not math.isnan(loss))
+        path.write_bytes(
+            gzip.compress("".join(["text,loss\n", *(f"{i % 99},{i}\n" for i in range(200))]).encode())
+        )
+        assert not run_json_command("evaluate", path, *options)["is_reported"]  # It has 99 distinct texts.
         run_command("backup", original.path, "--output", directory / "backups")
         assert "The run is paused" in run_command("pause", original.path).stdout
         run_command("backup", original.path, "--output", directory / "backups")
@@ -86,7 +90,7 @@ def test_json_csv_and_prometheus_have_the_medians(cluster):
     assert "held-out 1,000,000,000: wrong" in run_command("curves", cluster.path).stdout
     [leader] = [process for process in get_status(cluster).processes if "ledger" in process.leader_of]
     _, text = fetch_url(f"http://{leader.http_address}/metrics")
-    expected = {"training_loss": 3.0, "held_out_loss": 3.5, "accepted_work_total": 4.0, "is_paused": 1.0}
+    expected = {"training_loss": 3.0, "held_out_loss": 3.5, "accepted_work_total": 400.0, "is_paused": 1.0}
     for name, value in expected.items():
         assert f'bodega_group_{name}{{group="ledger"}} {value}\n' in text
 
@@ -131,7 +135,7 @@ def test_page_plots_the_curves_on_a_narrow_screen(cluster, tmp_path):
 def test_invalid_schedule_changes_nothing(cluster, arguments, message):
     assert message in run_command("schedule", cluster.path, *arguments, expected_exit_code=2).output
     points = run_json_command("schedule", cluster.path)["schedule"]["points"]
-    assert points == [[0, 1e-3], [1000, 2e-3], [2_500_000, 1e-5]]
+    assert points == [[0, 1e-3], [100_000, 2e-3], [2_500_000, 1e-5]]
 
 
 def test_status_shows_the_pause_until_the_run_is_resumed(cluster):
@@ -162,4 +166,4 @@ def test_earlier_restore_point_gets_the_newest_pause(cluster, tmp_path):
 
 
 def test_operator_log_has_the_points_of_a_schedule(cluster):
-    assert "0:0.001 1000:0.002 2500000:1e-05" in run_command("operator", "log", cluster.path).stdout
+    assert "0:0.001 100000:0.002 2500000:1e-05" in run_command("operator", "log", cluster.path).stdout

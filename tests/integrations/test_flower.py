@@ -96,7 +96,8 @@ def run_rounds(counting_run, grid, round_count):
     return strategy, strategy.start(grid, create_arrays([0] * RECORD_COUNT), num_rounds=round_count)
 
 
-def test_mod_passes_the_learning_rate_and_reports_the_loss(counting_run, counting_cluster):
+def test_mod_passes_the_learning_rate_and_reports_the_loss(counting_run, counting_cluster, monkeypatch):
+    monkeypatch.setattr("bodega.client.training.metrics.MIN_LOSS_RECORD_COUNT", 1)
     control, messages = bodega.RunControl(counting_cluster.cluster), []
     app = create_app(counting_run)
     control.set_schedule([(0, 0.25)])

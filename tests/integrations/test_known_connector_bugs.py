@@ -20,7 +20,6 @@ import torch
 import transformers
 
 import bodega
-from bodega.client.training.metrics import TaskMetrics
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import launch_cluster, stop_cluster
 from bodega.integrations.collation import PackingCollator
@@ -114,24 +113,6 @@ def test_two_loops_of_a_task_may_share_an_optimizer(counting_run):
                 model(ids)["loss"].backward()
                 optimizer.step()
         assert submit_weights(task, model).record_count == RECORD_COUNT
-
-
-@expect_failure("K445: an update of a few records has its loss by default")
-def test_update_of_one_record_has_no_loss(counting_run, monkeypatch):
-    def record_metrics(metrics, *arguments, **options):
-        reported_metrics.append(result := encode_metrics(metrics, *arguments, **options))
-        return result
-
-    reported_metrics, encode_metrics = [], TaskMetrics.encode_metrics
-    monkeypatch.setattr(TaskMetrics, "encode_metrics", record_metrics)
-    with counting_run.create_client(ids=[0]) as client:
-        task = next(client.iter_tasks())
-        weights = task.load_model()
-        for _ in task.iter_batches():
-            weights["counts"] += 1
-            task.add_loss(2.5)
-        task.submit(weights=weights)
-    assert not any(reported_metrics)
 
 
 @expect_failure("K444: a small undeclared constant buffer is downloaded with noise, and not refused")

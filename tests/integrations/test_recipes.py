@@ -104,7 +104,9 @@ def copy_path(snapshot_path, tmp_path):
     return shutil.copytree(snapshot_path, tmp_path / "copy")
 
 
-def test_the_command_trl_and_lightning_train_one_adapter(cluster, copy_path, capsys):
+def test_the_command_trl_and_lightning_train_one_adapter(cluster, copy_path, capsys, monkeypatch):
+    for module_name in ("client.training.metrics", "cli.evaluate"):
+        monkeypatch.setattr(f"bodega.{module_name}.MIN_LOSS_RECORD_COUNT", 1)
     initial_count = get_status(cluster).done_tag_count
     write_chats([*range(60), *range(10)])
     summary = train_rows("--records-per-update", 30, "--base-model", copy_path)
@@ -212,7 +214,7 @@ def test_wrapped_split_row_uses_the_tagged_field_and_a_direct_call_must_name_it(
     assert loaded.split_row(row, text_field="clean") == expected
 
 
-@pytest.mark.parametrize(("record_count", "learning_rate"), [(1, 30.0), (40, 0.03)])
+@pytest.mark.parametrize(("record_count", "learning_rate"), [(1, 32 * 30.0), (40, 0.03)])
 def test_diverged_recipe_task_is_refused_with_advice_for_recipes(monkeypatch, record_count, learning_rate):
     write_chats(f"{index} of {record_count}" for index in range(record_count))
     create_optimizer, weights = RecipeTrainer._create_optimizer, []
@@ -306,9 +308,9 @@ def test_the_python_queries_refuse_other_fields():
         bodega.attest_records("member.toml", ["chats.jsonl"], "statement.json", text_field="title")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K436: one record gets a whole AdamW step")
-def test_a_task_of_one_record_moves_weights_by_less_than_a_full_step(monkeypatch):
-    write_chats(["the last record"])
+@pytest.mark.parametrize("record_count", [1, 8])
+def test_a_task_of_one_step_moves_weights_by_less_than_the_learning_rate(monkeypatch, record_count):
+    write_chats(f"record {index} of {record_count}" for index in range(record_count))
     create_optimizer, pairs = RecipeTrainer._create_optimizer, []
 
     def record_initial_weights(trainer, task, parameters):
@@ -318,7 +320,7 @@ def test_a_task_of_one_record_moves_weights_by_less_than_a_full_step(monkeypatch
     monkeypatch.setattr(RecipeTrainer, "_create_optimizer", record_initial_weights)
     train_rows()
     max_change = max((weight - initial).abs().max().item() for weight, initial in pairs)
-    assert max_change < create_recipe().optimizer.learning_rate / 2
+    assert max_change == pytest.approx(create_recipe().optimizer.learning_rate * record_count / 32, rel=0.01)
 
 
 def test_a_malformed_record_is_refused_or_declined():

@@ -23,6 +23,11 @@ from tests.integrations.distributed_member import create_arguments
 from tests.integrations.lightning_modules import create_module, create_trainer
 
 
+@pytest.fixture(autouse=True)
+def report_losses_of_small_updates(monkeypatch):
+    monkeypatch.setattr("bodega.client.training.metrics.MIN_LOSS_RECORD_COUNT", 1)
+
+
 def replace_value(loss, value):
     return loss - loss.detach() + value
 

@@ -56,6 +56,8 @@ class ModelCache:
         self._task_start_time = math.inf
         self._task_fraction = 1.0  # Of `max_records`.
         self._task_size = 0  # The work or the records of the last submitted task.
+        self._submitted_size = 0  # The same, from before the update is encoded.
+        self._concurrent_size = math.inf  # Of the other tasks, according to the last verdict.
         self._was_task_full = True  # Otherwise the previous task's duration predicts this one's.
         self._timer: asyncio.Task[None] | None = None
         self._prefetch: asyncio.Task[None] | None = None
@@ -131,9 +133,16 @@ class ModelCache:
             return None  # Release 0.4.0 lacks this request. The submission reports any other final error.
         return await self._fetch_version(version) if version else None
 
-    def record_verdict(self, verdict: Verdict) -> None:
-        if verdict.accepted:
+    def record_submission(self, size: int) -> None:
+        """Predict the update's share from its `size`, since the next task may start before its verdict."""
+        self._submitted_size = size
+        self.is_sequential |= size > MAX_CONCURRENT_SHARE * (size + self._concurrent_size)
+
+    def record_verdict(self, verdict: Verdict, size: int) -> None:
+        if verdict.accepted and verdict.share:
             self.is_sequential = verdict.share > MAX_CONCURRENT_SHARE
+            self._concurrent_size = size * (1 / verdict.share - 1)
+            self.record_submission(self._submitted_size)  # A later update may be pending.
 
     def cancel_scheduled_prefetch(self) -> None:
         if self._timer is not None:

@@ -12,9 +12,10 @@ from bodega.client.sources.source import Source, open_source
 from bodega.protocol.manifest import Normalization
 
 
-def read_rows(source: Source, options: SourceOptions) -> list[dict[str, Any]]:
-    """Return each valid record as `Batch.rows` would, in the source's order."""
+def read_rows_and_texts(source: Source, options: SourceOptions) -> tuple[list[dict[str, Any]], list[str]]:
+    """Return each valid record as `Batch.rows` and `Batch.texts` would, in the source's order."""
     rows: list[dict[str, Any]] = []
+    texts: list[str] = []
     with contextlib.closing(open_source(source, options, Normalization.EXACT)) as records:
         for block in filter(len, records.iter_blocks(SourcePosition(), ScanProgress())):
             entries, lengths = block.entries.copy(), np.array(list(map(len, block.spooled_payloads)))
@@ -22,5 +23,7 @@ def read_rows(source: Source, options: SourceOptions) -> list[dict[str, Any]]:
             with tempfile.TemporaryFile() as spool:
                 spool.writelines(block.spooled_payloads)
                 spool.flush()
-                rows += records.read_batch(entries, spool.fileno(), np.zeros_like(lengths)).rows
-    return rows
+                batch = records.read_batch(entries, spool.fileno(), np.zeros_like(lengths))
+                rows += batch.rows
+                texts += batch.texts
+    return rows, texts

@@ -5,7 +5,8 @@ from typing import SupportsFloat
 
 logger = logging.getLogger(__name__)
 
-_SIGNIFICANT_DIGIT_COUNT = 3  # An exact loss could confirm a guess of a small update's records.
+MIN_LOSS_RECORD_COUNT = 100  # The mean loss of fewer records could confirm a guess of their text.
+_SIGNIFICANT_DIGIT_COUNT = 3
 
 
 class TaskMetrics:
@@ -39,8 +40,8 @@ class TaskMetrics:
             )
             self._loss_sum = self._weight_sum = 0.0
 
-    def encode_metrics(self) -> dict[str, float] | None:
-        if not self._weight_sum:
+    def encode_metrics(self, record_count: int) -> dict[str, float] | None:
+        if not self._weight_sum or record_count < MIN_LOSS_RECORD_COUNT:
             return None
         return {"loss": float(f"{self._loss_sum / self._weight_sum:.{_SIGNIFICANT_DIGIT_COUNT}g}")}
 

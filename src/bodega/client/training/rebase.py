@@ -12,9 +12,11 @@ import numpy.typing as npt
 
 from bodega.client.models.model_copy import Model
 from bodega.codec.deltas import decode_delta, encode_delta
+from bodega.codec.differences import find_encoded_names
 from bodega.protocol.buffers import BlobData
 from bodega.protocol.encodings import find_rounded_names
 from bodega.protocol.manifest import Encoding, RunManifest
+from bodega.protocol.rotated_blocks import ROTATED_BLOCK_ELEMENTS
 from bodega.protocol.tensors import (
     FLOAT_DTYPE_NAMES,
     get_dtype,
@@ -35,6 +37,7 @@ def rebase_update(update: BlobData, base: Model, newest: Model, manifest: RunMan
     encoding = Encoding.ROTATED4 if old_seed else manifest.upload_encoding
     base_tensors, newest_tensors = base.tensors, newest.tensors
     rounded_names = find_rounded_names(base.schema, manifest)
+    anchored_names = find_encoded_names(base.schema, manifest.model_metadata) if base.has_anchor else ()
     for name, spec in base.schema.items():
         if spec.dtype not in FLOAT_DTYPE_NAMES or name in buffer_names:
             continue
@@ -46,10 +49,20 @@ def rebase_update(update: BlobData, base: Model, newest: Model, manifest: RunMan
         values: npt.NDArray[Any] = np.require(delta, np.float64 if spec.dtype == "F64" else np.float32, "W")
         # The mask leaves out the infinities that the initial model of an early release may have.
         has_progress = new != old
-        if base.has_anchor:  # Two such downloads also differ in weights that no member changes.
-            has_progress &= values != 0
+        if name in anchored_names:
+            has_progress &= ~_find_frozen_weights(values)
         values -= np.subtract(new, old, out=np.zeros_like(values), where=has_progress, dtype=values.dtype)
         values = values.astype(get_dtype(spec.dtype), copy=False)
         is_exact = encoding not in (Encoding.EXACT, Encoding.BF16) and name not in base.quantizable_schema
         tensors[name] = values if is_exact else encode_delta(name, values, spec, encoding, seed)
     return view_update(tensors, salt, buffer_names, seed if old_seed else b"")
+
+
+def _find_frozen_weights(delta: npt.NDArray[Any]) -> npt.NDArray[np.bool_]:
+    """Return a mask of the zeros of `delta` in the blocks that it changes.
+
+    A difference download spreads its error over a block, so two of them differ even in such a frozen weight.
+    """
+    is_changed = delta.reshape(-1) != 0
+    has_change = np.logical_or.reduceat(is_changed, np.arange(0, delta.size, ROTATED_BLOCK_ELEMENTS))
+    return np.reshape(has_change.repeat(ROTATED_BLOCK_ELEMENTS)[: delta.size] & ~is_changed, delta.shape)

@@ -35,6 +35,8 @@ logger = logging.getLogger(__name__)
 
 _READ_GROWTH_FACTOR = 32
 _DEMAND_GROWTH_FACTOR = 2
+_REPORTED_GROWTH_FACTOR = 2
+_GROWTH_POLL_SECONDS = 1.0
 _SLACK_FRACTION = 0.1  # Of the duration of a task, for its submission.
 _MIN_SLACK_TASK_SECONDS = 2.0
 _MAX_TRIMMED_NORM_FRACTION = 0.5  # From this fraction, an update's total norm limits it nearly as well.
@@ -91,6 +93,8 @@ class TaskState:
         self._task_number = next(engine.task_numbers)
         engine.add_task(self._claims)
         engine.report_task(self.session, update_id, self._task_number, max_records)
+        if self.manifest.aggregation == Aggregation.MEAN:
+            self._report_growth()
 
     @property
     def session(self) -> Session:
@@ -178,7 +182,11 @@ class TaskState:
                 )
             self.records.is_sealed = True
             self.time_limit.record_end(self.records.trained_count + self.records.declined_count)
+            self._engine.max_submitted_count = max(
+                self._engine.max_submitted_count, self.records.trained_count
+            )
             self._is_encoded = False
+            self._engine.models.record_submission(self._compute_size())
             self._engine.models.is_upload_overlapped = change.may_change
             self._submission = self._engine.start_submission(self._submit_change(change))
         submission = self._submission
@@ -223,6 +231,19 @@ class TaskState:
         previous_count, self._recovered_count = self._recovered_count, self.records.trained_count
         self._engine.recovered_record_count += self._recovered_count - previous_count
         self._engine.report_task(self.session, self.update_id, self._task_number, self.max_records)
+
+    def _report_growth(self) -> None:
+        """Poll until the task has outgrown the earlier ones, from which the ledger has predicted its size."""
+        engine, min_count = self._engine, _REPORTED_GROWTH_FACTOR * self._engine.max_submitted_count
+        if not 0 < min_count < self.max_records or self.is_over():
+            return
+        if self.records.trained_count > min_count:
+            self._task_number = next(engine.task_numbers)
+            engine.report_task(
+                self.session, self.update_id, self._task_number, self.max_records, has_grown=True
+            )
+        else:
+            asyncio.get_running_loop().call_later(_GROWTH_POLL_SECONDS, self._report_growth)
 
     def _report_progress(self, auto_mark: bool) -> None:
         """A trainer that marks its own records may read all of them before its first step."""
@@ -394,7 +415,9 @@ class TaskState:
                     self._compute_work(),
                     slack_seconds,
                     rebased_version,
-                    self.records.metrics.encode_metrics() if engine.settings.report_metrics else None,
+                    self.records.metrics.encode_metrics(len(trained))
+                    if engine.settings.report_metrics
+                    else None,
                     self.records.learning_rate or 0.0,
                     trimmed_norm,
                 )
@@ -405,7 +428,7 @@ class TaskState:
         finally:
             self._claims.is_verdict_pending = False
             engine.changed.notify_waiters()
-        engine.models.record_verdict(verdict)
+        engine.models.record_verdict(verdict, self._compute_size())
         if verdict.accepted:
             engine.record_acceptance(len(trained), offsets, verdict.ledger_position)
         return verdict
@@ -420,6 +443,9 @@ class TaskState:
             return 0.0
         task_seconds = asyncio.get_running_loop().time() - self._start_time
         return _SLACK_FRACTION * task_seconds if task_seconds >= _MIN_SLACK_TASK_SECONDS else 0.0
+
+    def _compute_size(self) -> int:
+        return self._compute_work() or self.records.trained_count
 
     def _compute_work(self) -> int:
         token_count = self.records.token_count

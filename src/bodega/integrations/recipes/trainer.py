@@ -20,6 +20,7 @@ from bodega.integrations.training import StepResult, train_model
 from bodega.protocol.errors import InputError
 
 _DEFAULT_MAX_BATCH_SIZE = 4
+_MIN_FULL_RATE_STEP_COUNT = 4  # A task of fewer steps gets a lower rate (journal/k436-task-of-one-record.md).
 _MEASUREMENT_SECONDS = 2.0  # Reading the loss synchronizes with the device, so it is not done in every step.
 
 
@@ -35,6 +36,7 @@ class RecipeTrainer:
         self.device = choose_device()
         self.statistics: StepStatistics | None = None  # Replaced as a whole, since another thread reads it.
         self._model = model.to(self.device)
+        self._sequence_count = 0  # Of the running task.
         if self._recipe.gradient_checkpointing:
             model.activation_checkpointing_enable()
         self._encode_row = RecordEncoder(self._recipe, self._tokenizer, skip_invalid)
@@ -78,6 +80,7 @@ class RecipeTrainer:
 
     @contextlib.contextmanager
     def _refuse_divergence(self, dataset: TaskDataset) -> Iterator[None]:
+        self._sequence_count = len(dataset)
         sample = select_sample(dataset)
         initial_losses = measure_losses(self._model, sample)
         yield
@@ -105,9 +108,12 @@ class RecipeTrainer:
         return optimizer_class(parameters, lr=learning_rate, weight_decay=section.weight_decay)
 
     def _create_scheduler(self, optimizer: torch.optim.Optimizer, _: int) -> Any:
-        warmup_steps = self._recipe.optimizer.warmup_steps
+        """The first steps of a new AdamW move every weight by the whole rate, however few the sequences."""
+        section = self._recipe.optimizer
+        full_count = min(_MIN_FULL_RATE_STEP_COUNT * section.batch_size, self._recipe.records_per_update)
+        max_factor = min(1.0, self._sequence_count / full_count)
         return torch.optim.lr_scheduler.LambdaLR(
-            optimizer, lambda step: min(1.0, (step + 1) / (warmup_steps + 1))
+            optimizer, lambda step: min(max_factor, (step + 1) / (section.warmup_steps + 1))
         )
 
 

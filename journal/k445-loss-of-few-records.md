@@ -1,0 +1,13 @@
+# K445: the loss of a few records could confirm a guessed text
+
+**Found by** a model testing release 0.5.0. The operator has the model, and can compare the loss of a guess with the reported one.
+
+**Cause.** Every update reported its loss, which rounding to three digits does not hide.
+
+**Fix.** Neither an update nor `bodega evaluate` sends the loss of fewer than 100 distinct records. `evaluate_model` never sees the records, so its caller decides.
+
+**What remains.** The ledger has an update's exact norm, which the outlier limits need. With known training settings it can confirm a guess too, and docs/security.md now says so. The rounded token count gives only a length.
+
+**Cost.** A run whose tasks all have fewer than 100 records has no training curve.
+
+**Tests.** `tests/client/test_steering.py` and `tests/cluster/test_steering_commands.py`.
