@@ -52,8 +52,9 @@ found two losses on real processes, of 500 records each:
 
 A new run in the same directory finds the previous run's marks, so the mark also has the run id. The mark of a removed replica now stays, since a rollback brings that replica back.
 
-A restore of every server from a cold copy is such a rollback, and on several machines it now needs `force-recovery`. On one host, `up` sees every registry of the newest topology, so waiting could bring no newer log. It logs the
-loss and goes on, which keeps the restore of 0.4.0's guide working.
+A restore of every server from a cold copy is such a rollback, and it needs `force-recovery`. In 0.5.0, `up` on one host only logged the
+loss and went on, so that the restore of 0.4.0's guide kept working; a model reviewing the promises counted that as a silent loss. Now `up` leaves the processes running, and fails with the
+override's name once every registry answers. `force-recovery` then delivers the directory's revocations, as `up` did. `test_rolled_back_disks_wait_for_the_override` shows it.
 
 **Tests.** `tests/raft/test_rolled_back_disks.py`, `tests/simulation/test_old_topologies.py`, `tests/raft/test_earlier_machines.py`, and the tests of earlier machines and removed voters in `tests/raft/test_restart_rules.py`.
 

@@ -5,8 +5,10 @@ import shutil
 from unittest import mock
 
 import pytest
+from click.testing import CliRunner
 from msgspec.structs import replace
 
+from bodega.cli.main import main
 from bodega.cluster.health.forks import list_removed_peers
 from bodega.cluster.health.status import observe_cluster
 from bodega.cluster.launcher import start_cluster, stop_cluster
@@ -22,6 +24,14 @@ OPTIONS = {"tag_scheme": "shared-key", "shard_count": 1, "registry_process_count
 
 def wait_for_problem(cluster, text):
     wait_until(lambda: any(text in problem.description for problem in get_status(cluster).problems))
+
+
+def start_restored_cluster(cluster):
+    """Follow the advice of `bodega up`, for as many groups as report the rollback."""
+    arguments = ["up", str(cluster.path), "--detach", "--timeout-seconds", "60"]
+    while (result := CliRunner().invoke(main, arguments, catch_exceptions=False)).exit_code:
+        assert "were rolled back" in result.stderr
+        run_command("node", "force-recovery", cluster.path, "--accept-data-loss")
 
 
 @pytest.fixture
@@ -90,7 +100,7 @@ def test_restore_brings_back_a_server_that_was_removed_after_the_copy(start_new_
         shutil.rmtree(directory / "data")
         shutil.copytree(tmp_path / "copy" / directory.name / "data", directory / "data")
 
-    run_command("up", cluster.path, "--detach", "--timeout-seconds", 60)
+    start_restored_cluster(cluster)
     assert cluster.read_topology().replicas == topology.replicas
     train_texts(cluster, "second", TEXTS)
     check_model(cluster, TEXTS)
@@ -122,7 +132,7 @@ def test_restore_of_a_copy_whose_servers_were_all_removed_needs_the_override(sta
     check_model(cluster, TEXTS)
 
 
-def test_rolled_back_disks_wait_for_the_override_or_for_up(start_new_cluster, tmp_path):
+def test_rolled_back_disks_wait_for_the_override(start_new_cluster, tmp_path):
     cluster = start_new_cluster(**OPTIONS)
     stop_cluster(cluster)
     shutil.copytree(cluster.nodes_path, tmp_path / "copy")
@@ -132,11 +142,13 @@ def test_rolled_back_disks_wait_for_the_override_or_for_up(start_new_cluster, tm
         shutil.rmtree(directory)
     shutil.copytree(tmp_path / "copy", cluster.nodes_path, dirs_exist_ok=True)
 
-    start_cluster(cluster)
+    result = run_command("up", cluster.path, "--detach", expected_exit_code=1)
+    assert f"force-recovery {cluster.path} --accept-data-loss" in result.stderr
     wait_until(lambda: len(asyncio.run(observe_cluster(cluster)).poll.list_rolled_back_replicas()) == 6)
     wait_for_problem(cluster, "ledger, shard-0: the disks were rolled back")
     run_command("node", "force-recovery", cluster.path, "--group", "ledger", "--accept-data-loss")
     wait_for_problem(cluster, "for shard-0: the disks were rolled back")
+    run_command("node", "force-recovery", cluster.path, "--accept-data-loss")
     run_command("up", cluster.path, "--detach")
     train_texts(cluster, "first", TEXTS)
     check_model(cluster, TEXTS)

@@ -8,6 +8,7 @@ import click
 from bodega.cli.operator_options import cluster_argument, directory_argument
 from bodega.cli.options import PATH, print_progress
 from bodega.cluster.access import renewal
+from bodega.cluster.access.roster_exchange import exchange_roster
 from bodega.cluster.access.tag_keys import find_tag_key
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import MAX_LOCAL_NODE_COUNT
@@ -15,7 +16,7 @@ from bodega.cluster.launcher import launch_cluster, wait_until_serving
 from bodega.cluster.operations import drain, nodes, recovery
 from bodega.cluster.planning.machines import MachinesFile
 from bodega.node.parameter_record import confirm_parameters
-from bodega.protocol.errors import InputError, NotFoundError
+from bodega.protocol.errors import BodegaError, InputError, NotFoundError
 from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole
 from bodega.runtime.config_file import read_config_file
 from bodega.runtime.paths import path_exists
@@ -181,6 +182,14 @@ def force_recovery(cluster: ClusterDirectory, groups: tuple[str, ...], accept_da
         recovery.readmit_processes(cluster, processes)
     outcome = "`bodega up` now admits them" if processes else "They vote again"
     print_progress(f"{outcome}. Run `bodega audit` once the cluster serves.")
+    if cluster.is_directory and any(request.group == LEDGER_GROUP for _, request in replicas):
+        try:
+            asyncio.run(exchange_roster(cluster))
+        except BodegaError as error:
+            print_progress(
+                f"The ledger may lack revocations: {error}\n"
+                "Run `bodega member revoke DIR --resend` once it serves."
+            )
 
 
 @manage_nodes.command("renew")

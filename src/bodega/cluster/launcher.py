@@ -12,16 +12,17 @@ from bodega.cluster.audit.temporary_copy import delete_audit_copies
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.initial_quotas import deliver_initial_quotas
 from bodega.cluster.health.status import Observation, iter_observations
-from bodega.cluster.operations.recovery import accept_local_restore, reconcile_topology
+from bodega.cluster.operations.recovery import reconcile_topology
 from bodega.cluster.upgrades.gateways import add_gateways, configure_gateways, needs_gateways
 from bodega.node import supervisor
 from bodega.protocol.errors import ConflictError, InputError, OutcomeUnknownError, RetryableError
-from bodega.protocol.topology import ProcessInfo
+from bodega.protocol.topology import ProcessInfo, ProcessRole
 from bodega.runtime.tasks import cancel_tasks
 
 logger = logging.getLogger(__name__)
 
 SERVING_TIMEOUT_SECONDS = 120.0
+_WARNING_INTERVAL_SECONDS = 5.0
 
 
 def start_process(
@@ -72,8 +73,7 @@ async def wait_until_serving(
                 with contextlib.suppress(ConflictError, RetryableError):
                     async with cluster.connect_as_operator() as router:
                         await reconcile_topology(router)
-            with contextlib.suppress(RetryableError):
-                await accept_local_restore(cluster, observation.poll)
+            _check_no_rollback(cluster, observation)
             awaited = [
                 process
                 for process in status.processes
@@ -85,6 +85,18 @@ async def wait_until_serving(
                 details = "".join(f"\n- {problem.description}" for problem in status.problems)
                 raise OutcomeUnknownError(f"the cluster does not serve after {timeout_seconds:g} s:{details}")
             await asyncio.sleep(supervisor.POLL_SECONDS)
+
+
+def _check_no_rollback(cluster: ClusterDirectory, observation: Observation) -> None:
+    """Once every registry answers, waiting cannot bring a newer log."""
+    poll, names = observation.poll, cluster.read_topology().get_process_names(ProcessRole.REGISTRY)
+    if (replicas := poll.list_rolled_back_replicas()) and poll.statuses.keys() >= set(names):
+        groups = ", ".join(dict.fromkeys(group for group, _ in replicas))
+        raise OutcomeUnknownError(
+            f"the disks of {groups} were rolled back, so the processes run but do not serve. Put the newer "
+            "data back, or lose the updates since the restored copy with `bodega node force-recovery "
+            f"{cluster.path} --accept-data-loss`; then run `bodega up` again"
+        )
 
 
 async def launch_processes(
@@ -195,6 +207,7 @@ async def supervise_cluster(cluster: ClusterDirectory) -> None:
                 await deliver_initial_quotas(cluster)
             except OutcomeUnknownError as error:
                 logger.warning("%s", error)
+                await asyncio.sleep(_WARNING_INTERVAL_SECONDS)
             else:
                 logger.info("the cluster serves; press Ctrl-C to stop it")
                 return

@@ -290,7 +290,5 @@ class RegistryService:
         return digest
 
     async def _force_recovery(self, peer: Peer, request: ForceRecovery) -> None:
-        self.host.force_recovery(
-            request.group, request.ignored_peers, request.accepts_data_loss, request.accepts_rollback
-        )
+        self.host.force_recovery(request.group, request.ignored_peers, request.accepts_data_loss)
         self._context.parameters_accepted.set()  # The ignored peers cannot confirm them either.

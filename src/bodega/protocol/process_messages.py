@@ -112,5 +112,5 @@ class ForceRecovery(Request[None]):
     roles = OPERATORS
     group: str
     ignored_peers: list[str]
-    accepts_data_loss: bool = False  # Then no history that comes back replaces this one.
-    accepts_rollback: bool = False  # The logs may end before the marks. `accepts_data_loss` implies it.
+    # Then no history that comes back replaces this one, and the logs may end before the marks.
+    accepts_data_loss: bool = False

@@ -315,16 +315,12 @@ class ReplicaHost:
             replica.stop(error)
 
     def force_recovery(
-        self,
-        group: str,
-        ignored_peers: Sequence[str],
-        accepts_data_loss: bool = False,
-        accepts_rollback: bool = False,
+        self, group: str, ignored_peers: Sequence[str], accepts_data_loss: bool = False
     ) -> None:
         """Recover without `ignored_peers`. If this disk is old, entries that only they hold are lost."""
         if self._get_replica(group) is None:
             raise NotFoundError(f"{self._name} runs no replica of {group=}")
-        override = RecoveryOverride(tuple(ignored_peers), accepts_data_loss, accepts_rollback)
+        override = RecoveryOverride(tuple(ignored_peers), accepts_data_loss)
         self._supervisors[group].force_recovery(override)
 
     def receive_payload(self, payload: bytes) -> None:

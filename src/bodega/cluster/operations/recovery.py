@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import logging
 from collections.abc import Collection
 
 from msgspec.structs import replace
@@ -21,10 +20,8 @@ from bodega.node.topology_restore import (
 )
 from bodega.protocol.errors import BodegaError, ConflictError, InputError, RetryableError
 from bodega.protocol.process_messages import ForceRecovery, OfferTopology
-from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole
+from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo
 from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
-
-logger = logging.getLogger(__name__)
 
 _RETRY_SECONDS = 0.2
 _ELECTION_TIMEOUT_SECONDS = 10.0
@@ -108,19 +105,6 @@ async def reconcile_topology(router: Router, ignored_voters: Collection[str] = (
     else:
         await supersede_lost_topology(router, leader.process_name, router.topology, ignored_voters)
     return leader is not None
-
-
-async def accept_local_restore(cluster: ClusterDirectory, poll: StatusPoll) -> None:
-    """Let rolled-back groups serve if every registry runs from `cluster`, so that none has a newer log."""
-    if not (replicas := poll.list_rolled_back_replicas()):
-        return
-    async with cluster.connect_as_operator() as router:
-        statuses = (await poll_cluster(router)).statuses  # It also finds the newest topology.
-        registries = [p for p in router.topology.processes.values() if p.role == ProcessRole.REGISTRY]
-        if all(process.name in statuses and cluster.is_local(process) for process in registries):
-            for group, name in replicas:
-                logger.info("%s on %s continues from a restored copy; later updates are lost", group, name)
-                await router.call_process(name, ForceRecovery(group, [], accepts_rollback=True))
 
 
 async def _ignore_removed_voters(router: Router, poll: StatusPoll) -> None:

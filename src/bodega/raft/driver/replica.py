@@ -30,7 +30,6 @@ _IDLE_FLUSH_TICKS = 10  # An idle replica asks this often whether a checkpoint i
 class RecoveryOverride(NamedTuple):
     ignored_peers: tuple[str, ...]
     accepts_data_loss: bool
-    accepts_rollback: bool = False
 
 
 class Replica:
@@ -112,7 +111,7 @@ class Replica:
             group, peers = self._context.group, override.ignored_peers
             logger.warning("group %s: recovering without %s by operator override", group, list(peers))
             self.core.recovery.ignored_peers += peers
-            self.core.recovery.is_rollback_accepted |= override.accepts_data_loss or override.accepts_rollback
+            self.core.recovery.is_rollback_accepted |= override.accepts_data_loss
 
     def needs_quarantined_data(self, override: RecoveryOverride) -> bool:
         """Tell whether `override` may skip entries in damaged/, although it does not name this replica."""
