@@ -5,6 +5,7 @@ state/     the state machine
 incoming/  a snapshot that is being received
 exports/   snapshots that are being sent
 damaged/   the log and state that failed a check, until the replica is repaired
+released/  empty; it replaces damaged/ if the repair has needed that space
 repair     present from the failed check until the replica is repaired
 
 A directory whose log was superseded is renamed to GROUP.diverged-N. Only the operator deletes it.
@@ -75,9 +76,12 @@ class ReplicaDirectory:
         self.incoming_path = path / "incoming"
         self.exports_path = path / "exports"
         self.damaged_path = path / "damaged"
+        self._released_path = path / "released"
         self._repair_path = path / "repair"
 
     def open_store(self, settings: RaftSettings) -> SegmentStore:
+        if path_exists(self._repair_path) and not (self.has_quarantined_data() or self._is_released()):
+            self._move_data_aside()  # A move in either direction was interrupted.
         has_state = path_exists(self.state_path) and any(self.state_path.iterdir())
         if has_state and not path_exists(self.log_path / METADATA_NAME):
             raise CorruptionError(f"{self.path} has a state machine but no log")
@@ -122,20 +126,36 @@ class ReplicaDirectory:
         During an unfinished repair the first copy stays, since the newer data came from the peers.
         """
         if not path_exists(self._repair_path):
-            delete_directory(self.damaged_path)
+            for path in (self.damaged_path, self._released_path):
+                delete_directory(path)
             write_checked_file(self._disk, self._repair_path, damage, _REPAIR_FORMAT_VERSION)
+        self._move_data_aside()
+
+    def _move_data_aside(self) -> None:
         self.damaged_path.mkdir(exist_ok=True)
         self._disk.sync_directory(self.path)  # Otherwise the moves could outlive their destination.
         for path in (self.log_path, self.state_path):
-            if path_exists(self.damaged_path / path.name):
+            if path_exists(self.damaged_path / path.name) or self._is_released():
                 delete_directory(path)
-            elif path_exists(path):
+            else:
+                path.mkdir(exist_ok=True)
                 path.rename(self.damaged_path / path.name)
         self._disk.sync_directory(self.damaged_path)
         self._disk.sync_directory(self.path)
 
     def has_quarantined_data(self) -> bool:
         return all(path_exists(self.damaged_path / path.name) for path in (self.log_path, self.state_path))
+
+    def release_quarantined_data(self) -> None:
+        """Delete damaged/ during a repair. The rename records that even on a full disk."""
+        if not self._is_released():
+            self.damaged_path.rename(self._released_path)
+        self._disk.sync_directory(self.path)
+        for path in (self.log_path, self.state_path):
+            delete_directory(self._released_path / path.name)
+
+    def _is_released(self) -> bool:
+        return path_exists(self._released_path)
 
     def restore_quarantined_data(self) -> None:
         """Undo `quarantine_data`. What this deletes came from the peers, and was never acknowledged."""
@@ -156,5 +176,6 @@ class ReplicaDirectory:
     def finish_repair(self, keeps_damaged_data: bool) -> None:
         self._repair_path.unlink(missing_ok=True)
         self._disk.sync_directory(self.path)
+        delete_directory(self._released_path)
         if not keeps_damaged_data:
             delete_directory(self.damaged_path)

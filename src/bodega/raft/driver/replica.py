@@ -299,7 +299,7 @@ class Replica:
                 "group %s: deleting %s to free space for the repair", group, directory.damaged_path
             )
             self._may_be_intact = False
-            await self._run_with_retries(delete_directory, directory.damaged_path)
+            await self._run_with_retries(directory.release_quarantined_data)
         await self._recovery_progress.wait_until(has_recovered)
         await self._run_with_retries(lambda: directory.finish_repair(keeps_damaged_data=True))
         self._is_repairing = False
