@@ -124,7 +124,11 @@ def test_the_settings_command_needs_finalization_and_the_next_run_inherits_its_c
         stop_cluster(cluster)
     following = initialize_cluster(tmp_path / "next", ClusterOptions(previous_run_path=cluster.path))
     assert following.read_config().plan.manifest.lease_seconds == 90
-    assert following.read_config().plan.settings["store"] == {"max_pending_bytes": 10**9}
+    plan = following.read_config().plan
+    assert (plan.run_settings.get_limits(), plan.settings.get("store")) == (
+        {"max_pending_bytes": 10**9},
+        None,
+    )
 
 
 def test_the_settings_command_refuses_a_value_of_more_than_64_bits(cluster):
