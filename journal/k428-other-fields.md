@@ -10,6 +10,8 @@ Found by a model testing recipes.
 
 **Cost.** A member with another form must convert its records. One with other names must confirm them in queries.
 
-**Not covered.** `--text-field text` always passes in training, because plain text files need it. Another single field of the same rows cannot be told from another name. Reports do not print their fields.
+**Rows.** The option alone cannot tell `--text-field text` for a plain text file from the same option for a column beside `messages`. So `check_renamed_fields` decides for each row, before it is tagged: other fields are other names only if the row lacks the recipe's, or has equal values in them. Their number must be the recipe's, and so must their form where the name `text` or `messages` implies one. Every command prints its fields on standard error.
 
-**Tests.** `test_training_fields_may_be_renamed_but_not_swapped_or_dropped` in `tests/client/test_recipe_files.py`, and the tests of another form and other fields in `tests/integrations/test_recipes.py`.
+**Not covered.** Nothing shows that a plain text file, or a row without the recipe's fields, was derived from another member's record.
+
+**Tests.** `tests/sources/test_run_identity.py`, `test_training_fields_may_be_renamed_but_not_swapped_or_dropped` in `tests/client/test_recipe_files.py`, and the tests of another form and other fields in `tests/integrations/test_recipes.py`.

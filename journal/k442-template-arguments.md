@@ -1,13 +1,17 @@
-# K442: a recipe dropped `chat_template_kwargs`, and does not tag `tools`
+# K442: a recipe dropped `chat_template_kwargs`, and did not tag `tools`
 
 Found by a model testing recipes.
 
-**Symptom.** Answers were trained without their instructions. Chats that differ only in their tools are skipped as duplicates.
+**Symptom.** Answers were trained without their instructions. Chats that differ only in their tools were skipped as duplicates.
 
-**Cause.** The encoder passed only `tools` to the template, and the tag covers neither column.
+**Cause.** The encoder passed only `tools` to the template, and the tag covered neither column.
 
-**Fix.** Partial. Both columns reach the template, and arguments that name an option of the tokenizer make the record invalid. They are still not tagged, which needs a new identity version.
+**Fix.** Both columns reach the template, and arguments that name an option of the tokenizer make the record invalid. From identity version 4, a run with a recipe tags them with the chat. A chat without them keeps its identity. Without a recipe, the member names them in `text_field`.
 
-**Cost.** None.
+An existing run keeps its tags. Refusing every row with tools there would stop correct runs, so a row is invalid only if an earlier row of the same scan has its messages and other variables.
 
-**Tests.** `test_template_arguments_reach_the_template_but_not_the_tokenizer`, and the expected failure `test_chats_with_other_tools_are_distinct_records`, in `tests/integrations/test_recipe_text.py`.
+**Not covered.** In an existing run, such a pair is unnoticed across members, across a resumed scan, or if one row lacks both fields.
+
+**Cost.** In a run with a recipe, each row is decoded once more while it is tagged, and `train` does not share its index with the queries. An existing run keeps two hashes in memory for each chat with these fields. The time was not measured.
+
+**Tests.** `tests/sources/test_run_identity.py`, and `test_template_arguments_reach_the_template_but_not_the_tokenizer` in `tests/integrations/test_recipe_text.py`.

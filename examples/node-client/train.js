@@ -8,7 +8,7 @@ import { downloadNewestModel } from "./blobs.js";
 import { computeUpdate } from "./model.js";
 import { Router } from "./router.js";
 import { Session } from "./session.js";
-import { computeShard, computeTags, normalizeText } from "./tags.js";
+import { computeShard, computeTags, normalizeField } from "./tags.js";
 
 const RECORDS_PER_UPDATE = 1000;
 const TAKEOVER_INTERVAL_MS = 5000;
@@ -23,7 +23,7 @@ function readDistinctTexts(path, tagManifest) {
     try {
       const { text } = JSON.parse(line);
       if (typeof text !== "string") throw new Error('the field "text" is not a string');
-      texts.set(normalizeText(text, tagManifest), text.normalize("NFC"));
+      texts.set(normalizeField(text, tagManifest), text.normalize("NFC"));
     } catch (error) {
       throw new Error(`${path}:${index + 1}: ${error.message}`);
     }

@@ -8,8 +8,7 @@ import pytest
 
 from bodega import InputError
 from bodega.client.recipe import Recipe
-from bodega.client.sources.identity import InvalidRecordError, encode_row
-from bodega.protocol.manifest import Normalization
+from bodega.client.sources.identity import InvalidRecordError
 from tests.integrations.extras import require_modules
 
 require_modules("torch", "transformers", "peft")
@@ -195,9 +194,3 @@ def test_a_column_that_trl_trains_does_not_become_the_prompt():
 def test_a_tokenized_pair_keeps_the_columns_that_enable_its_mask():
     row = {"prompt": "a", "completion": "b", "input_ids": [97, 98], "completion_mask": [0, 1]}
     assert build_example(["input_ids"], False, row | {"id": 1}) == row
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K442: `tools` is trained but not tagged")
-def test_chats_with_other_tools_are_distinct_records():
-    rows = [{"messages": [QUESTION], "tools": [{"name": name}]} for name in ("get_time", "get_date")]
-    assert len({encode_row(row, RECIPE.field_paths, Normalization.LINES) for row in rows}) == 2

@@ -104,12 +104,6 @@ def test_zero_filled_sector_in_a_table_is_refused(tmp_path):
     assert read_texts(tmp_path / "a.csv", b"text\na\0\0b\n") == ["a\0\0b"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K493: the first column loses the mark")
-def test_leading_mark_of_a_text_is_kept_in_every_column(tmp_path):
-    texts = ["a", "\ufeffb"]
-    assert read_texts(tmp_path / "a.csv", encode_table([("text",), *zip(texts, strict=True)])) == texts
-
-
 @pytest.mark.parametrize("encoding", ["cp1252", "latin-1"])
 def test_utf8_file_is_refused_under_a_legacy_encoding(tmp_path, encoding):
     texts = [*(f"record {index}" for index in range(1000)), "Crème brûlée"]

@@ -6,21 +6,23 @@ import json
 import sys
 from itertools import chain, islice
 from pathlib import Path
+from typing import Any
 
 import click
 
-from bodega.cli.member_options import credentials_option, other_fields_option
+from bodega.cli.member_options import credentials_option, other_fields_option, print_fields
 from bodega.cli.options import PATH, json_option
 from bodega.client.attestation_file import Attestation, verify_attestation
 from bodega.client.connection.outage_monitor import log_outages
 from bodega.client.opening import load_credentials, open_tagger
 from bodega.client.queries import look_up_tags
-from bodega.client.recipe import check_query_fields
+from bodega.client.recipe import check_query_fields, create_source_options
 from bodega.client.sources.identity import InvalidRecordError, encode_row
 from bodega.client.sources.payloads import decode_json
+from bodega.client.sources.run_identity import RunIdentityRules
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Normalization
+from bodega.protocol.manifest import RunManifest, TagManifest
 from bodega.protocol.shard_messages import TagState
 from bodega.tagging.keys import derive_tags, get_cache_identity
 
@@ -79,16 +81,21 @@ def look_up_records(
         raise click.UsageError("`-` may be given only once")
     member = load_credentials(credentials)
     check_query_fields(field_paths or None, member.manifest, allow_other_fields)
+    attestation = _load_attestation(attestation_path, member) if attestation_path else None
+    tag_manifest = attestation.statement.tag_manifest if attestation else member.manifest.tags
     try:
         records = [sys.stdin.buffer.read().decode() if text == "-" else text for text in texts]
-        normalization = member.manifest.tags.normalization
-        groups = [_list_identities(text, is_structured, field_paths, normalization) for text in records]
+        groups = [
+            _list_identities(text, is_structured, field_paths, member.manifest, tag_manifest)
+            for text in records
+        ]
     except (UnicodeError, InvalidRecordError) as error:
         expected_form = "UTF-8 JSON" if is_structured or field_paths else "UTF-8"
         raise InputError(f"a TEXT is not a valid {expected_form} record: {error}") from error
-    attestation = _load_attestation(attestation_path, member) if attestation_path else None
     answers = iter(asyncio.run(_fetch_states(member, list(chain.from_iterable(groups)), attestation)))
     states = [min(islice(answers, len(group)), key=_STATE_ORDER.index) for group in groups]
+    if field_paths:
+        print_fields(field_paths)
     if as_json:
         rows = [{"text": text, "state": state} for text, state in zip(records, states, strict=True)]
         click.echo(json.dumps(rows))
@@ -98,21 +105,31 @@ def look_up_records(
 
 
 def _list_identities(
-    text: str, is_structured: bool, field_paths: tuple[str, ...], normalization: Normalization
+    text: str,
+    is_structured: bool,
+    field_paths: tuple[str, ...],
+    manifest: RunManifest,
+    tag_manifest: TagManifest,
 ) -> list[bytes]:
     """Return the identity of each row that `text` stands for."""
+
+    def encode_identity(row: Any, paths: tuple[str, ...]) -> bytes:
+        options, normalization = create_source_options(paths, manifest), tag_manifest.normalization
+        rules = RunIdentityRules(options, normalization, tag_manifest.identity_version)
+        return rules.apply_rules([encode_row(row, paths, normalization)], [row])[0]
+
     if field_paths:
-        return [encode_row(decode_json(text.encode()), field_paths, normalization)]
+        return [encode_identity(decode_json(text.encode()), field_paths)]
     if not is_structured:
-        # A text file's byte-order mark is not part of its record, but a field's U+FEFF is.
+        # A text file's byte-order mark is not part of its record, but before identity version 4 a field's is.
         rows = [{"TEXT": text}, {"TEXT": text.removeprefix("\ufeff")}]
     else:
         rows = [{"TEXT": (value := decode_json(text.encode()))}]
         if isinstance(value, list) and len(value) > 1:
             rows.append({f"TEXT[{index}]": element for index, element in enumerate(value)})
-    identities = {encode_row(rows[0], ["TEXT"], normalization)}
+    identities = {encode_identity(rows[0], ("TEXT",))}
     with contextlib.suppress(InvalidRecordError):  # A list of nulls is a record, but null fields are not.
-        identities.add(encode_row(rows[-1], list(rows[-1]), normalization))
+        identities.add(encode_identity(rows[-1], tuple(rows[-1])))
     return sorted(identities)
 
 

@@ -6,7 +6,7 @@ from typing import Any, TypeVar
 
 import click
 
-from bodega.cli.options import PATH
+from bodega.cli.options import PATH, print_progress
 from bodega.client.sources.options import SourceFormat
 
 CommandT = TypeVar("CommandT", bound=Callable[..., Any])
@@ -74,3 +74,8 @@ def _apply_decorators(command: CommandT, decorators: Sequence[Callable[..., Any]
     for decorator in reversed(decorators):
         command = decorator(command)
     return command
+
+
+def print_fields(field_paths: Sequence[str]) -> None:
+    """A report with the wrong fields looks like any other."""
+    print_progress(f"Records are selected by the fields {list(field_paths)}.")

@@ -23,7 +23,9 @@ def tag_records(credentials: Path, as_json: bool, **source_options: Any) -> None
     """
 
     async def fill_cache() -> dict[str, Any]:
-        async with open_tagged_corpus(credentials, allow_other_fields=True, **source_options) as (
+        async with open_tagged_corpus(
+            credentials, allow_other_fields=True, is_training=True, **source_options
+        ) as (
             member,
             windows,
         ):

@@ -7,6 +7,7 @@ from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from pathlib import Path
 from typing import Any
 
+from bodega.cli.member_options import print_fields
 from bodega.client.connection.outage_monitor import log_outages
 from bodega.client.opening import MemberCorpus, get_credentials_path, load_credentials, open_member_corpus
 from bodega.client.recipe import check_query_fields, create_source_options
@@ -34,6 +35,7 @@ async def open_tagged_corpus(
     path, credentials = get_credentials_path(credentials), load_credentials(credentials)
     check_query_fields(text_field, credentials.manifest, allow_other_fields)
     options = create_source_options(text_field, credentials.manifest, **format_options)
+    print_fields(options.field_paths)
     async with (
         open_member_corpus(
             credentials, list(data), options, state_directory, tagging_worker_count, path

@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 import click
 import msgspec
 
-from bodega.cli.member_options import add_source_options, credentials_option
+from bodega.cli.member_options import add_source_options, credentials_option, print_fields
 from bodega.cli.options import json_option
 from bodega.cli.recipes import base_model_option, require_huggingface_extra
 from bodega.cli.signals import (
@@ -145,6 +145,7 @@ def train_records(
             source=list(data), record_filter=record_filter, settings=settings, **client_options
         )
         client._needs_thread = False  # No step blocks this command's event loop.
+        print_fields(client._field_paths)
         pinned = find_pinned_recipe(client.credentials.manifest.model_metadata)
         if pinned and (trainer_name or delay_seconds_per_record or allow_unchanged):
             raise click.UsageError(

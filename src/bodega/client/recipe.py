@@ -9,7 +9,7 @@ from typing import Annotated, Any, Literal, TypeAlias
 
 import msgspec
 
-from bodega.client.sources.options import DEFAULT_TEXT_FIELD, SourceOptions
+from bodega.client.sources.options import DEFAULT_TEXT_FIELD, RecipeFields, SourceOptions
 from bodega.protocol.errors import InputError
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.protocol.manifest import RunManifest
@@ -106,7 +106,7 @@ def check_training_fields(text_field: str | Sequence[str] | None, manifest: RunM
     if text_field is None or (pinned := find_pinned_recipe(manifest.model_metadata)) is None:
         return
     paths, expected_paths = SourceOptions(text_field).field_paths, pinned.recipe.field_paths
-    if paths == (DEFAULT_TEXT_FIELD,):  # Plain text files have only this field.
+    if paths == (DEFAULT_TEXT_FIELD,):  # For plain text. `check_renamed_fields` checks rows with fields.
         return
     if len(paths) != len(expected_paths):
         problem, advice = "another number of fields than", "convert the records to the recipe's form"
@@ -147,10 +147,15 @@ def _fold_paths(paths: Sequence[str]) -> list[str]:
 
 
 def create_source_options(
-    text_field: str | Sequence[str] | None, manifest: RunManifest, **options: Any
+    text_field: str | Sequence[str] | None,
+    manifest: RunManifest,
+    *,
+    is_training: bool = False,
+    **options: Any,
 ) -> SourceOptions:
     """Members deduplicate only if they select the same fields, so a run's recipe sets the default."""
-    if text_field is not None:
-        return SourceOptions(text_field, **options)
-    pinned = find_pinned_recipe(manifest.model_metadata)
-    return _RecipeSourceOptions(pinned.recipe.text_field, **options) if pinned else SourceOptions(**options)
+    if pinned := find_pinned_recipe(manifest.model_metadata):
+        options["recipe"] = RecipeFields(pinned.recipe.field_paths, is_training)
+        if text_field is None:
+            return _RecipeSourceOptions(pinned.recipe.text_field, **options)
+    return SourceOptions(DEFAULT_TEXT_FIELD if text_field is None else text_field, **options)

@@ -9,7 +9,8 @@ from bodega.protocol.versions import CLUSTER_VERSION_4
 # Of the rules that take a record's identity from a file. A run keeps the version that it was created with.
 # Version 2 parses the JSON type of Parquet and Arrow.
 # Version 3 removes the byte-order marks of appended parts.
-IDENTITY_VERSION = 3
+# Version 4 ignores a field's leading U+FEFF, and covers a chat's template variables in a run with a recipe.
+IDENTITY_VERSION = 4
 _IDENTITY_SEPARATOR = "+identity."
 
 DEFAULT_LEASE_SECONDS = 30.0

@@ -6,6 +6,7 @@ BYTE_ORDER_MARK = "\ufeff"
 # Earlier identity versions kept some marks in the text. Removing them in such a run would give a record
 # that is already done a second tag, so the record is invalid there.
 MARK_REMOVAL_IDENTITY_VERSION = 3
+IGNORED_MARK_IDENTITY_VERSION = 4  # From this version, a leading U+FEFF is ignored in every format.
 RETAINED_MARK_REASON = (
     "the record follows a byte-order mark, which the release that created this run tagged as text; skip the "
     "record if this file has already been trained in the run, and otherwise remove the mark"
@@ -25,6 +26,14 @@ def describe_inner_mark(declaration: str | None) -> str:
     return (
         f"{reason}. If the mark is text, or this file has already been trained in the run, {declaration}; "
         f"otherwise end each part with a line break, or {SEPARATE_FILES_HINT}"
+    )
+
+
+def describe_leading_mark(declaration: str) -> str:
+    return (
+        "the record follows U+FEFF, which this run tags as text in other columns and formats. If it is the "
+        "byte-order mark of an appended part, or this file has already been trained in the run, "
+        f"{declaration}; otherwise quote the value, or export the table as JSON Lines"
     )
 
 

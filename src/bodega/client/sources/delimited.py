@@ -10,10 +10,12 @@ from typing import Any, TextIO
 from bodega.client.sources.appended_parts import HeaderDetector
 from bodega.client.sources.byte_order_marks import (
     BYTE_ORDER_MARK,
+    IGNORED_MARK_IDENTITY_VERSION,
     MARK_REMOVAL_IDENTITY_VERSION,
     RETAINED_MARK_REASON,
     UTF8_PART_REASON,
     describe_inner_mark,
+    describe_leading_mark,
     list_misread_marks,
 )
 from bodega.client.sources.file_content import FileContent
@@ -168,7 +170,7 @@ class _TableReader:
                 lambda: (row.values for row in self._read_ahead(self._dialect)),
             )
             max_name_length = max(HeaderDetector.MAX_NAME_LENGTH, *map(len, header))
-            rejects_marked_rows = identity_version < MARK_REMOVAL_IDENTITY_VERSION and 0 in paths_by_index
+            marked_row_reason = self._describe_marked_row(identity_version)
             previous_record: list[str] = []
             for values in reader:
                 # The rows before this condition holds are the same in every dialect.
@@ -202,8 +204,8 @@ class _TableReader:
                 elif text is None:
                     reason = _describe_field_count(len(values), field_count, self._dialect.delimiter)
                     yield line, f"{reason}; {_BACKSLASH_HINT}" if line_reader.has_backslash_quote else reason
-                elif follows_mark and rejects_marked_rows:
-                    yield line, RETAINED_MARK_REASON
+                elif follows_mark and marked_row_reason:
+                    yield line, marked_row_reason
                 else:
                     yield line, dict(zip(field_names, values, strict=True))
                     previous_record = values
@@ -212,6 +214,15 @@ class _TableReader:
             raise InvalidFileError(line, f"the first row must be a header, but {error}") from None
         except csv.Error as error:
             self._raise_unless_growing(line, error)
+
+    def _describe_marked_row(self, identity_version: int) -> str | None:
+        """Return the reason to reject a record that follows a mark, if the mark could affect its tag."""
+        if 0 not in self._paths_by_index or identity_version >= IGNORED_MARK_IDENTITY_VERSION:
+            return None
+        if identity_version < MARK_REMOVAL_IDENTITY_VERSION:
+            return RETAINED_MARK_REASON
+        is_declared = self._content.source_file.is_dialect_declared
+        return None if is_declared else describe_leading_mark(self._describe_declaration())
 
     def _check_inner_mark(self, line: int, values: list[str], field_count: int) -> None:
         """Refuse a row that may join the last row of one part, without a line break, to the next part."""

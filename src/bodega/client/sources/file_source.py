@@ -18,7 +18,7 @@ from bodega.client.sources.changes import ChangeDetector, create_change_error, d
 from bodega.client.sources.discovery import FileFinder, SourceFile, anchor_pattern
 from bodega.client.sources.file_content import ScanStoppedError
 from bodega.client.sources.identity import InvalidRecordError
-from bodega.client.sources.options import JSON_FORMATS, SourceFormat, SourceOptions
+from bodega.client.sources.options import JSON_FORMATS, PLAIN_TEXT_FORMATS, SourceFormat, SourceOptions
 from bodega.client.sources.parsing import add_tail_digest, check_file, iter_payload_blocks
 from bodega.client.sources.payloads import (
     BLOCK_BYTES,
@@ -36,6 +36,7 @@ from bodega.client.sources.records import (
     SourcePosition,
     compute_checksums,
 )
+from bodega.client.sources.run_identity import RunIdentityRules
 from bodega.client.sources.validation import check_options
 from bodega.protocol.errors import CorruptionError, InputError
 from bodega.protocol.manifest import Normalization
@@ -44,7 +45,7 @@ logger = logging.getLogger(__name__)
 
 MAX_OPEN_FILES = 128  # macOS allows a process 256 descriptors by default.
 # Increment when a file would be read differently. That invalidates the index, but not the keys.
-_PARSER_VERSION = 7
+_PARSER_VERSION = 8
 _FILE_COST_BYTES = 1024  # Bounds the number of files in a block.
 _MAX_PRECHECKED_FILES = 1000  # Their first bytes are checked before any record is trained: about 50 ms.
 
@@ -79,6 +80,7 @@ class FileSource:
         self._normalization = normalization
         self._state_root = state_root
         self._identity_version = identity_version
+        self._rules = RunIdentityRules(options, normalization, identity_version)
         finder = FileFinder(options, state_root)
         files = list(
             {file.path: file for pattern in patterns for file in finder.find_files(pattern)}.values()
@@ -202,17 +204,16 @@ class FileSource:
         if block.offsets is not None:
             entries["offset"] = block.offsets[first_index:]
 
-        decoder = self._decoders[bool(self._is_json[file_index])]
         try:
             _check_size(max(lengths, default=0))
-            texts = decoder.decode_identities(payloads, self._normalization)
+            texts = self._decode_identities(payloads, file_index)
         except InvalidRecordError:
             texts = []
             is_valid = [True] * len(payloads)
             for index, payload in enumerate(payloads):
                 try:
                     _check_size(len(payload) - payload.endswith(b"\n"))
-                    texts += decoder.decode_identities([payload], self._normalization)
+                    texts += self._decode_identities([payload], file_index)
                 except InvalidRecordError as error:
                     is_valid[index] = False
                     rejections.append((int(entries["line"][index]), str(error)))
@@ -225,6 +226,14 @@ class FileSource:
             [b""] * len(payloads) if self._is_in_place[file_index] else payloads,
             entries,
             progress.reject_records(name, rejections, entries["line"], self._options.skip_invalid),
+        )
+
+    def _decode_identities(self, payloads: list[bytes], file_index: int) -> list[bytes]:
+        decoder = self._decoders[bool(self._is_json[file_index])]
+        has_fields = self._files[file_index].format not in PLAIN_TEXT_FORMATS
+        return self._rules.apply_rules(
+            decoder.decode_identities(payloads, self._normalization),
+            map(decoder.decode_row, payloads) if has_fields else None,
         )
 
     def read_batch(

@@ -30,11 +30,17 @@ COLUMNAR_FORMATS = (SourceFormat.PARQUET, SourceFormat.ARROW)
 PLAIN_TEXT_FORMATS = (SourceFormat.TEXT_LINES, SourceFormat.TEXT_FILE)
 
 
+class RecipeFields(msgspec.Struct, frozen=True):
+    field_paths: tuple[str, ...]
+    is_training: bool = False  # A query may select any fields.
+
+
 class SourceOptions(msgspec.Struct, frozen=True):
     text_field: str | Sequence[str] = DEFAULT_TEXT_FIELD  # Names or dotted paths.
     encoding: str = "utf-8"
     format: str | None = None  # A SourceFormat value; by default, each file's extension decides.
     skip_invalid: bool = False
+    recipe: RecipeFields | None = None  # Set in a run that has a recipe.
     is_field_from_recipe: ClassVar[bool] = False  # Not a field, because the fields identify a tag cache.
 
     def __post_init__(self) -> None:

@@ -24,6 +24,7 @@ from bodega.client.sources.records import (
     SourcePosition,
     compute_checksums,
 )
+from bodega.client.sources.run_identity import RunIdentityRules
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import Normalization
 
@@ -51,7 +52,9 @@ class SequenceBatch:
 
 
 class SequenceSource:
-    def __init__(self, records: Any, options: SourceOptions, normalization: Normalization) -> None:
+    def __init__(
+        self, records: Any, options: SourceOptions, normalization: Normalization, identity_version: int
+    ) -> None:
         if options.format is not None or not options.is_utf8:
             raise InputError("format and encoding apply only to files, but source is a sequence of records")
         if isinstance(records, Texts) and len(options.field_paths) > 1:
@@ -67,6 +70,7 @@ class SequenceSource:
         self._paths = options.field_paths
         self._normalization = normalization
         self._options = options
+        self._rules = RunIdentityRules(options, normalization, identity_version)
         self._record_count = self._count_records()
         self._spelling_check = None
         # With another format, a dataset's values have their own types, which need not be the schema's.
@@ -103,6 +107,9 @@ class SequenceSource:
                     )
         return encode_identities(rows, self._paths, self._normalization)
 
+    def _apply_rules(self, identities: list[bytes], rows: list[Any]) -> list[bytes]:
+        return self._rules.apply_rules(identities, None if isinstance(self._records, Texts) else rows)
+
     def iter_blocks(self, start: SourcePosition, progress: ScanProgress) -> Iterator[RecordBlock]:
         for first_index in range(start.line, self._record_count, _SCAN_ROW_COUNT):
             indexes = range(first_index, min(first_index + _SCAN_ROW_COUNT, self._record_count))
@@ -124,7 +131,7 @@ class SequenceSource:
     ) -> tuple[list[bytes], list[int], list[tuple[int, str]]]:
         """Return the identities and lines of the valid rows, and the line and reason of the others."""
         try:
-            texts = self._encode_rows(rows)
+            texts = self._apply_rules(self._encode_rows(rows), rows)
             if self._spelling_check and self._spelling_check.find_affected_row(rows) is not None:
                 raise LostSpellingError
             if max(map(len, texts)) > MAX_RECORD_BYTES:
@@ -149,9 +156,10 @@ class SequenceSource:
         try:
             rows = self._get_rows((entries["line"] - 1).tolist())
             identities = self._encode_rows(rows)
+            checksums = compute_checksums(self._apply_rules(identities, rows))
         except (IndexError, InvalidRecordError) as error:
             raise InputError(f"{self.get_name(0)} has changed since it was tagged: {error}") from error
-        is_changed = compute_checksums(identities) != entries["checksum"]
+        is_changed = checksums != entries["checksum"]
         if is_changed.any():
             line = entries["line"][is_changed][0]
             raise InputError(f"{self.get_name(0)}:{line}: the text has changed since it was tagged")

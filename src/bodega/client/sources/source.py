@@ -52,7 +52,7 @@ def open_source(
             raise InputError("source mixes paths with records")
         root_path = normalize_path(os.fspath(state_root)) if state_root else None
         return FileSource(list(map(os.fspath, value)), options, normalization, root_path, identity_version)
-    return SequenceSource(value, options, normalization)
+    return SequenceSource(value, options, normalization, identity_version)
 
 
 def iter_texts(

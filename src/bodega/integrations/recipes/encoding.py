@@ -7,7 +7,6 @@ a completion that are both texts or both lists of messages.
 import dataclasses
 import functools
 import inspect
-import json
 import logging
 import re
 from collections.abc import Mapping, Sequence
@@ -16,6 +15,7 @@ from typing import Any, TypeAlias
 from bodega.client.recipe import Recipe
 from bodega.client.sources.identity import InvalidRecordError, convert_to_tagged_value, select_values
 from bodega.client.sources.options import DEFAULT_TEXT_FIELD, SourceOptions
+from bodega.client.sources.recipe_rows import is_chat, read_template_variables
 from bodega.integrations.batch_fields import IGNORED_LABEL
 from bodega.integrations.recipes.text_checks import check_messages_rendered, check_text_encoded
 from bodega.integrations.task_dataset import TAGGED_FIELD_PATHS
@@ -95,7 +95,7 @@ def encode_record(
             )
         ids, mask = _encode_texts(tokenizer, values)
     else:
-        variables = _read_template_variables(row, tokenizer)
+        variables = _read_checked_variables(row, tokenizer)
         ids, mask = _encode_chats(tokenizer, values, recipe.assistant_only_loss, variables)
     labels = [token if is_trained else IGNORED_LABEL for token, is_trained in zip(ids, mask, strict=True)]
     return split_into_windows(ids, labels, recipe.sequence_length)
@@ -105,7 +105,7 @@ def select_example(row: Mapping[str, Any], field_paths: Sequence[str]) -> dict[s
     """Return the values of `field_paths` under TRL's column names, or raise InvalidRecordError."""
     values = list(map(convert_to_tagged_value, select_values(row, field_paths)))
     is_text = all(isinstance(value, str) for value in values)
-    if len(values) > 2 or not (is_text or all(map(_is_chat, values))):
+    if len(values) > 2 or not (is_text or all(map(is_chat, values))):
         raise InvalidRecordError(
             f"the fields {list(field_paths)} must be a text, a list of messages with 'role', or a prompt and "
             "a completion that are both texts or both such lists"
@@ -118,9 +118,9 @@ def select_example(row: Mapping[str, Any], field_paths: Sequence[str]) -> dict[s
 def check_chat_example(example: Mapping[str, Any], tokenizer: Any, chat_template: str | None = None) -> None:
     """Raise InvalidRecordError if the template omits text of a chat that TRL is going to render."""
     names = ("prompt", "completion") if "prompt" in example else ("messages",)
-    chats = [example[name] for name in names if _is_chat(example.get(name))]
+    chats = [example[name] for name in names if is_chat(example.get(name))]
     if messages := [message for chat in chats for message in chat]:
-        variables = _read_template_variables(example, tokenizer)
+        variables = _read_checked_variables(example, tokenizer)
         _check_chat(tokenizer, messages, variables | {"chat_template": chat_template})
 
 
@@ -133,10 +133,6 @@ def split_into_windows(ids: list[int], labels: list[int], length: int) -> list[d
     ]
 
 
-def _is_chat(value: object) -> bool:
-    return isinstance(value, list) and all(isinstance(item, Mapping) and "role" in item for item in value)
-
-
 def _encode_texts(tokenizer: Any, texts: list[str]) -> _TokensAndMask:
     for part in texts:
         check_text_encoded(tokenizer, part)
@@ -146,22 +142,13 @@ def _encode_texts(tokenizer: Any, texts: list[str]) -> _TokensAndMask:
     return ids, _mask_prompt(ids, [True] * len(ids), prompt_ids)
 
 
-def _read_template_variables(row: Mapping[str, Any], tokenizer: Any) -> dict[str, Any]:
-    """Return the row's `chat_template_kwargs` and `tools`. Either may be a string of JSON."""
-    values = [convert_to_tagged_value(row.get(name)) for name in ("chat_template_kwargs", "tools")]
-    try:
-        variables, tools = (
-            json.loads(value) if value and isinstance(value, str) else value for value in values
-        )
-    except ValueError as error:
-        raise InvalidRecordError(f"tools or chat_template_kwargs is not valid JSON: {error}") from error
-    if not isinstance(variables := variables or {}, dict):
-        raise InvalidRecordError("chat_template_kwargs must be an object")
+def _read_checked_variables(row: Mapping[str, Any], tokenizer: Any) -> dict[str, Any]:
+    variables = read_template_variables(row)
     # A record must not replace the template, or truncate its own tokens.
     option_names = inspect.signature(tokenizer.apply_chat_template).parameters.keys() - {"tools", "documents"}
     if names := sorted(variables.keys() & option_names):
         raise InvalidRecordError(f"chat_template_kwargs has {names}, which are options of the tokenizer")
-    return variables | ({"tools": tools} if tools else {})
+    return variables
 
 
 def _encode_chats(

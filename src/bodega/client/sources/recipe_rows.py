@@ -1,0 +1,62 @@
+"""A row in a run with a recipe: its template variables, and the fields that may replace the recipe's."""
+
+import json
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from bodega.client.sources.identity import (
+    InvalidRecordError,
+    convert_to_tagged_value,
+    encode_row,
+    select_values,
+)
+from bodega.client.sources.options import DEFAULT_TEXT_FIELD
+from bodega.protocol.manifest import Normalization
+
+TEMPLATE_FIELDS = ("chat_template_kwargs", "tools")
+_IS_CHAT_BY_FIELD = {(DEFAULT_TEXT_FIELD,): False, ("messages",): True}  # TRL's names imply the form.
+
+
+def is_chat(value: object) -> bool:
+    return isinstance(value, list) and all(isinstance(item, Mapping) and "role" in item for item in value)
+
+
+def has_chats(row: Mapping[str, Any], paths: Sequence[str]) -> bool:
+    return all(is_chat(convert_to_tagged_value(value)) for value in select_values(row, paths))
+
+
+def read_template_variables(row: Mapping[str, Any]) -> dict[str, Any]:
+    """Return the row's `chat_template_kwargs` with its `tools`. Either may be a string of JSON."""
+    values = [convert_to_tagged_value(row.get(name)) for name in TEMPLATE_FIELDS]
+    try:
+        variables, tools = (
+            convert_to_tagged_value(json.loads(value)) if value and isinstance(value, str) else value
+            for value in values
+        )
+    except (ValueError, RecursionError) as error:
+        raise InvalidRecordError(f"tools or chat_template_kwargs is not valid JSON: {error}") from error
+    if not isinstance(variables := variables or {}, dict):
+        raise InvalidRecordError("chat_template_kwargs must be an object")
+    return variables | ({"tools": tools} if tools else {})
+
+
+def check_renamed_fields(
+    row: Mapping[str, Any], paths: Sequence[str], recipe_paths: Sequence[str], normalization: Normalization
+) -> None:
+    """Raise InvalidRecordError unless `paths` can be other names for `recipe_paths` in `row`."""
+    try:
+        recipe_identity = encode_row(row, recipe_paths, normalization)
+    except InvalidRecordError:
+        expects_chat = _IS_CHAT_BY_FIELD.get(tuple(recipe_paths))
+        if len(paths) == len(recipe_paths) and expects_chat in (None, has_chats(row, paths)):
+            return
+        problem, advice = "another form than", "convert the records to the recipe's form"
+    else:
+        if recipe_identity == encode_row(row, paths, normalization):
+            return
+        problem = "other values than the row has in"
+        advice = "omit --text-field, or, if the selected values are the records, remove those fields"
+    raise InvalidRecordError(
+        f"text_field={list(paths)} selects {problem} the recipe's {list(recipe_paths)}, so a record that is "
+        f"done or excluded could be trained; {advice}"
+    )

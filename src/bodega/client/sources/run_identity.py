@@ -1,0 +1,83 @@
+"""The rules of a record's identity that depend on the run: on its identity version, and on its recipe."""
+
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+import msgspec
+
+from bodega.client.sources.byte_order_marks import BYTE_ORDER_MARK, IGNORED_MARK_IDENTITY_VERSION
+from bodega.client.sources.identity import STRUCTURE_PREFIX, InvalidRecordError, encode_row
+from bodega.client.sources.options import SourceOptions
+from bodega.client.sources.recipe_rows import (
+    TEMPLATE_FIELDS,
+    check_renamed_fields,
+    has_chats,
+    read_template_variables,
+)
+from bodega.protocol.manifest import Normalization
+from bodega.tagging.normalization import normalize_text
+
+_TEMPLATE_VARIABLES_IDENTITY_VERSION = 4
+_ENCODED_MARK = BYTE_ORDER_MARK.encode()
+
+
+class RunIdentityRules:
+    def __init__(self, options: SourceOptions, normalization: Normalization, identity_version: int) -> None:
+        self._paths = options.field_paths
+        self._recipe = options.recipe
+        self._normalization = normalization
+        self._identity_version = identity_version
+        self._variable_hashes: dict[int, int] = {}  # By the hash of a chat whose tag does not cover them.
+
+    def apply_rules(self, identities: list[bytes], rows: Iterable[Any] | None) -> list[bytes]:
+        """Return the bytes to tag for the results of `encode_row`, or raise InvalidRecordError.
+
+        `rows` is None for plain text, and is consumed only in a run with a recipe.
+        """
+        if self._identity_version >= IGNORED_MARK_IDENTITY_VERSION and _ENCODED_MARK in b"".join(identities):
+            identities = list(map(self._remove_leading_marks, identities))
+        if self._recipe is None or rows is None:
+            return identities
+        if self._recipe.is_training and self._paths != self._recipe.field_paths:
+            for row in (rows := list(rows)):
+                check_renamed_fields(row, self._paths, self._recipe.field_paths, self._normalization)
+        return list(map(self._add_template_variables, identities, rows))
+
+    def _remove_leading_marks(self, identity: bytes) -> bytes:
+        """At the start of a line or of a table's row, U+FEFF cannot be told from a byte-order mark."""
+        if identity.startswith(_ENCODED_MARK):
+            return self._strip_text(identity.decode()).encode()
+        if len(self._paths) == 1 or _ENCODED_MARK not in identity:
+            return identity
+        values = [
+            self._strip_text(msgspec.json.decode(value)) if bytes(value).startswith(b'"') else value
+            for value in msgspec.json.decode(identity.removeprefix(STRUCTURE_PREFIX), type=list[msgspec.Raw])
+        ]
+        return STRUCTURE_PREFIX + msgspec.json.encode(values)
+
+    def _strip_text(self, text: str) -> str:
+        while text.startswith(BYTE_ORDER_MARK):
+            text = normalize_text(text.lstrip(BYTE_ORDER_MARK), self._normalization)
+        return text
+
+    def _add_template_variables(self, identity: bytes, row: Mapping[str, Any]) -> bytes:
+        is_tagged = self._identity_version >= _TEMPLATE_VARIABLES_IDENTITY_VERSION
+        if not (
+            (is_tagged or (self._recipe and self._recipe.is_training))
+            and any(name in row for name in TEMPLATE_FIELDS)
+            and has_chats(row, self._paths)
+        ):
+            return identity
+        suffix = b""
+        if variables := read_template_variables(row):
+            encoded = encode_row({"variables": variables}, ["variables"], self._normalization)
+            suffix = b"\n" + encoded.removeprefix(STRUCTURE_PREFIX)  # Canonical JSON has no raw line feed.
+        if is_tagged:
+            return identity + suffix
+        if self._variable_hashes.setdefault(hash(identity), hash(suffix)) != hash(suffix):
+            raise InvalidRecordError(
+                "an earlier record has the same messages with other tools or chat_template_kwargs, which the "
+                "release that created this run did not tag, so this one would be skipped as a duplicate; "
+                "train such records in a new run"
+            )
+        return identity

@@ -1,0 +1,129 @@
+"""The rules of a record's identity that depend on the run's identity version and recipe."""
+
+import json
+
+import numpy as np
+import pyarrow
+import pyarrow.parquet
+import pytest
+
+from bodega.client.sources.options import RecipeFields, SourceOptions
+from bodega.client.sources.records import ScanProgress, SourcePosition
+from bodega.client.sources.sequence_source import Texts
+from bodega.client.sources.source import open_source
+from bodega.protocol.errors import InputError
+from bodega.protocol.manifest import IDENTITY_VERSION, Normalization
+from tests.sources.test_misread_structure import CHATS, encode_lines, encode_table
+
+CHAT_RECIPE = RecipeFields(("messages",), is_training=True)
+MARKED_ROWS = [{"text": text, "note": "\ufeffn"} for text in ("a", "\ufeffb", "\ufeff\ufeff c", "d\ufeff")]
+
+
+def read_identities(source, identity_version=IDENTITY_VERSION, normalization=Normalization.LINES, **options):
+    records = open_source(source, SourceOptions(**options), normalization, identity_version=identity_version)
+    return [text for block in records.iter_blocks(SourcePosition(), ScanProgress()) for text in block.texts]
+
+
+@pytest.fixture(params=["sequence", "jsonl"])
+def create_source(request, tmp_path):
+    def write_rows(rows):
+        (path := tmp_path / "rows.jsonl").write_bytes(encode_lines(rows))
+        return path
+
+    return list if request.param == "sequence" else write_rows
+
+
+@pytest.fixture
+def marked_table_path(tmp_path):
+    (path := tmp_path / "a.csv").write_bytes(encode_table([("text", "note"), *map(dict.values, MARKED_ROWS)]))
+    return path
+
+
+@pytest.mark.parametrize("normalization", list(Normalization))
+@pytest.mark.parametrize("text_field", ["text", ["note", "text"]])
+def test_leading_mark_does_not_affect_a_tag(create_source, marked_table_path, normalization, text_field):
+    options = {"normalization": normalization, "text_field": text_field}
+    expected = read_identities(
+        [{"text": text, "note": "n"} for text in ("a", "b", " c", "d\ufeff")], **options
+    )
+    assert read_identities(marked_table_path, **options) == expected
+    assert read_identities(create_source(MARKED_ROWS), **options) == expected
+    assert "d\ufeff".encode() in expected[-1]
+
+
+def test_existing_run_keeps_its_tags_and_refuses_a_marked_row(create_source, marked_table_path):
+    assert read_identities(create_source(MARKED_ROWS), 3) == [row["text"].encode() for row in MARKED_ROWS]
+    with pytest.raises(InputError, match=r"a\.csv:3: the record follows U\+FEFF.*--format csv"):
+        read_identities(marked_table_path, 3)
+    assert read_identities(marked_table_path, 3, format="csv") == [b"a", b"b", b"c", "d\ufeff".encode()]
+    assert read_identities(marked_table_path, 3, text_field="note") == ["\ufeffn".encode()] * 4
+
+
+def test_template_variables_are_tagged_in_any_representation(create_source, tmp_path):
+    tools = [{"name": "find"}]
+    groups = [
+        [{}, {"tools": None}, {"tools": []}, {"tools": "", "chat_template_kwargs": "{}"}],
+        [{"tools": tools}, {"tools": json.dumps(tools)}, {"chat_template_kwargs": {"tools": tools}}],
+        [{"tools": [{"name": "lend"}]}],
+        [{"chat_template_kwargs": {"enable_thinking": False}}],
+    ]
+    rows = [{"messages": CHATS[0], **columns} for group in groups for columns in group]
+    identities = read_identities(create_source(rows), text_field="messages", recipe=CHAT_RECIPE)
+    assert list(map(identities.index, identities)) == [0, 0, 0, 0, 4, 4, 4, 7, 8]
+    assert set(read_identities(create_source(rows), text_field="messages")) == {identities[0]}
+
+    table = pyarrow.table({"messages": CHATS[:1], "tools": [[{"name": "find", "strict": None}]]})
+    pyarrow.parquet.write_table(table, path := tmp_path / "a.parquet")
+    assert read_identities(path, text_field="messages", recipe=CHAT_RECIPE) == [identities[4]]
+
+
+def test_a_batch_has_the_selected_text_without_its_tools():
+    rows = [{"messages": CHATS[0], "tools": [{"name": "find"}]}]
+    source = open_source(rows, SourceOptions("messages", recipe=CHAT_RECIPE), Normalization.EXACT)
+    (block,) = source.iter_blocks(SourcePosition(), ScanProgress())
+    assert json.loads(source.read_batch(block.entries, -1, np.zeros(1)).texts[0]) == CHATS[0]
+
+
+def test_existing_run_keeps_its_tags_and_refuses_a_chat_that_it_would_skip(create_source):
+    rows = [{"messages": chat, "tools": [{"name": "find"}]} for chat in [*CHATS, CHATS[0]]]
+    options = {"identity_version": 3, "text_field": "messages"}
+    expected = read_identities(rows, **options)
+    assert read_identities(create_source(rows), recipe=CHAT_RECIPE, **options) == expected
+    rows[-1]["tools"] = None
+    with pytest.raises(InputError, match=":4: an earlier record has the same messages"):
+        read_identities(create_source(rows), recipe=CHAT_RECIPE, **options)
+    assert read_identities(create_source(rows), recipe=RecipeFields(("messages",)), **options) == expected
+
+
+@pytest.mark.parametrize(
+    ("recipe_paths", "row", "text_field", "message"),
+    [
+        (("messages",), {"messages": CHATS[0], "text": "a"}, "text", "other values"),
+        (("messages",), {"messages": CHATS[0], "short": CHATS[0][:1]}, "short", "other values"),
+        (("messages",), {"text": "a"}, "text", "another form"),
+        (("text",), {"messages": CHATS[0]}, "messages", "another form"),
+        (("ask", "reply"), {"text": "a"}, "text", "another form"),
+        (("ask", "reply"), {"ask": "a", "reply": "b", "id": "c"}, ["id", "reply"], "other values"),
+        (("messages",), {"chat": CHATS[0], "messages": 2}, "chat", None),
+        (("messages",), {"chat": CHATS[0], "messages": CHATS[0]}, "chat", None),
+        (("text",), {"Text": "a"}, "TEXT", None),
+        (("body",), {"text": "a"}, "text", None),
+        (("ask", "reply"), {"ask": "a", "answer": "b"}, ["ask", "answer"], None),
+    ],
+)
+def test_training_accepts_only_other_names_for_the_recipe_fields(
+    create_source, recipe_paths, row, text_field, message
+):
+    source, recipe = create_source([row]), RecipeFields(recipe_paths, is_training=True)
+    expected = read_identities(source, text_field=text_field, recipe=RecipeFields(recipe_paths))
+    if message is None:
+        assert read_identities(source, text_field=text_field, recipe=recipe) == expected
+    else:
+        with pytest.raises(InputError, match=message):
+            read_identities(source, text_field=text_field, recipe=recipe)
+
+
+def test_plain_text_is_trained_under_any_recipe(tmp_path):
+    (path := tmp_path / "a.txt").write_text("a\n")
+    for source in (path, Texts(["a"])):
+        assert read_identities(source, recipe=CHAT_RECIPE) == [b"a"]
