@@ -11,3 +11,5 @@ A model testing the fix found that an index of 0.5.0 bypassed the new refusals, 
 **Tests.** `tests/sources/test_misread_structure.py`, which also follows the remedies.
 
 **Cost.** One more substring test per line. A column of JSON lists that are meant as strings needs `--format`.
+
+**Typed formats.** JSON, Parquet and Arrow can hold the same strings. Such a file is refused if its whole first block has them, unless the field is `text` or the format is declared.

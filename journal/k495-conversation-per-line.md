@@ -6,7 +6,7 @@
 
 **Fix.** A second array is refused if the first ends with a message: an object whose `role` or `from` is a usual speaker. The key alone would also refuse concatenated arrays of letters.
 
-**Still open.** Rows inside a wrapper object become one record if the wrapper's member is selected. A file with one dialogue under other keys has the same shape and is read correctly today, so a refusal needs a remedy that does not rewrite every such file. It has an expected failure.
+**Wrapped rows.** 300 rows inside `{"data": [...]}` became one record when `data` was selected. A `.json` file is now refused if the selected member of its only object is a list of objects without `role`, `from` or `speaker`. One dialogue under other keys has the same shape, so `--format json` reads it with its earlier tag.
 
 **Tests.** `tests/sources/test_misread_structure.py`, which also follows the remedies.
 

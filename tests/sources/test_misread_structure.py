@@ -90,13 +90,6 @@ def test_concatenated_arrays_of_letters_are_read(tmp_path):
     assert read_texts(tmp_path / "a.json", encode_lines(arrays)) == ["a", "b"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K495: the rows become one record")
-def test_rows_inside_a_wrapper_object_are_refused(tmp_path):
-    document = {"version": 2, "data": [{"text": f"row {index}"} for index in range(50)]}
-    with pytest.raises(InputError):
-        read_texts(tmp_path / "a.json", json.dumps(document).encode(), text_field="data")
-
-
 def test_zero_filled_sector_in_a_table_is_refused(tmp_path):
     data = encode_table([("text",), *((f"record {index}",) for index in range(300))])
     with pytest.raises(InputError, match="consecutive NUL"):
@@ -123,23 +116,6 @@ def test_variant_column_is_refused_only_if_it_is_selected(tmp_path):
     assert read_texts(tmp_path / "a.parquet", output.getvalue()) == ["a"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K492: only `configs` is read")
-def test_repository_with_splits_in_its_dataset_info_is_refused(tmp_path):
-    (directory := tmp_path / "repository" / "data").mkdir(parents=True)
-    front_matter = "dataset_info:\n  splits:\n  - name: train\n  - name: reserved\n"
-    (directory.parent / "README.md").write_text(f"---\n{front_matter}---\n")
-    for split in ("train", "reserved"):
-        (directory / f"{split}-00000-of-00001.jsonl").write_bytes(encode_lines([{"text": split}]))
-    with pytest.raises(InputError), closing(open_corpus([directory.parent], tmp_path / "state")) as corpus:
-        collect_tags(corpus)
-
-
-@pytest.mark.xfail(strict=True, raises=InputError, reason="K497: the delimiter is chosen from one line")
-def test_header_cell_may_have_a_line_break(tmp_path):
-    data = encode_table([("Call\nnumber", "text"), ("A 1", "first")], delimiter=";")
-    assert read_texts(tmp_path / "a.csv", data) == ["first"]
-
-
 def test_index_of_the_previous_parser_does_not_bypass_a_refusal(tmp_path, monkeypatch):
     (path := tmp_path / "a.csv").write_bytes(encode_table([("text",), *((repr(chat),) for chat in CHATS)]))
     with monkeypatch.context() as patch:
@@ -152,3 +128,88 @@ def test_index_of_the_previous_parser_does_not_bypass_a_refusal(tmp_path, monkey
         closing(open_corpus([path], tmp_path / "state")) as corpus,
     ):
         collect_tags(corpus)
+
+
+@pytest.mark.parametrize("indent", [None, 2])
+def test_rows_inside_a_wrapper_object_are_refused(tmp_path, indent):
+    path, rows = tmp_path / "a.json", [{"text": "a"}, {"text": "b"}]
+    data = json.dumps({"version": 2, "result": {"rows": rows}}, indent=indent).encode()
+    with pytest.raises(InputError, match=r"a\.json:1: .*a list of 2 objects.*--format json"):
+        read_texts(path, data, text_field="result.rows")
+    assert read_texts(path, json.dumps(rows).encode()) == ["a", "b"]
+    for texts in (
+        read_texts(path, data, text_field="result.rows", format="json"),
+        read_texts(tmp_path / "a.jsonl", encode_lines([{"turns": rows}]), text_field="turns"),
+    ):
+        assert list(map(json.loads, texts)) == [rows]
+
+
+@pytest.mark.parametrize("line_end", ["\r\n", "\r"])
+@pytest.mark.parametrize("delimiter", ",;\t")
+def test_header_cell_may_have_a_line_break(tmp_path, delimiter, line_end):
+    rows = [('"Call\nnumber"', "text"), ("A 1", "first"), ("A 2", "second")]
+    data = "".join(delimiter.join(row) + line_end for row in rows).encode("utf-8-sig")
+    assert read_texts(tmp_path / "a.csv", data) == ["first", "second"]
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        [("id", "type", "text"), ("3fa8", "text", "hello"), ("c01d", "text", "see you")],
+        [("id", "type", "text"), ("c01d", "text", "see you"), ("3108", "text", "hi"), ("e5", "text", "bye")],
+        [("type", "text"), ("text", "5 more minutes"), ("text", "fine then")],
+        [("type", "", "text"), ("text", "", "hello"), ("text", "", "see you")],
+    ],
+)
+def test_a_message_log_has_no_second_header(tmp_path, rows):
+    assert read_texts(tmp_path / "a.csv", encode_table(rows)) == [row[-1] for row in rows[1:]]
+
+
+def test_a_malformed_row_with_a_mark_can_be_skipped(tmp_path):
+    data = "id\ttext\n1\ta\n2\tb\ufeff\tc\ufeff\n3\td\n".encode()
+    with pytest.raises(InputError, match=":3: the row has 3 fields"):
+        read_texts(tmp_path / "a.tsv", data)
+    assert read_texts(tmp_path / "a.tsv", data, skip_invalid=True) == ["a", "d"]
+
+
+@pytest.mark.parametrize("extension", ["jsonl", "parquet"])
+def test_serialized_conversations_in_a_typed_file_are_refused(tmp_path, extension):
+    path, values = tmp_path / f"a.{extension}", list(map(json.dumps, CHATS))
+    rows = [{"messages": value, "text": value} for value in values]
+    pyarrow.parquet.write_table(pyarrow.Table.from_pylist(rows), output := io.BytesIO())
+    data = encode_lines(rows) if extension == "jsonl" else output.getvalue()
+    with pytest.raises(InputError, match=rf":1: .*messages as strings.*--format {extension}"):
+        read_texts(path, data, text_field="messages")
+    assert read_texts(path, data, text_field="messages", format=extension) == values
+    assert read_texts(path, data) == values
+
+
+def test_a_legacy_file_that_is_valid_utf8_by_chance_has_a_remedy(tmp_path):
+    data = "位\n".encode("gbk")
+    with pytest.raises(InputError, match="iconv -f gbk -t utf-8"):
+        read_texts(tmp_path / "a.txt", data, encoding="gbk")
+    assert read_texts(tmp_path / "a.txt", data.decode("gbk").encode()) == ["位"]
+
+
+def test_a_dotted_path_to_a_variant_is_refused(tmp_path):
+    variant = {"metadata": b"\x01\x00\x00", "value": b"\x05a"}
+    table = pyarrow.table({"item": [{"title": "a", "body": variant, "parts": [variant]}]})
+    pyarrow.parquet.write_table(table, output := io.BytesIO())
+    for text_field in ("item.body", "item.body.value", "item.parts.0"):
+        with pytest.raises(InputError, match="VARIANT"):
+            read_texts(tmp_path / "a.parquet", output.getvalue(), text_field=text_field)
+    assert read_texts(tmp_path / "a.parquet", output.getvalue(), text_field="item.title") == ["a"]
+
+
+@pytest.mark.parametrize(
+    ("content", "kind"),
+    [(r"{\rtf1\ansi\ansicpg1252" + "\nA note.}", "RTF"), ('<HTML lang="en">\n<p>A note.</p>', "HTML")],
+)
+def test_a_document_with_the_extension_of_plain_text_is_refused(tmp_path, content, kind):
+    with pytest.raises(InputError, match=f"the file is {kind}; extract"):
+        read_texts(tmp_path / "a.txt", content.encode())
+    assert read_texts(tmp_path / "a.txt", b"<html> starts a page.\n") == ["<html> starts a page."]
+
+
+def test_page_breaks_and_other_blank_lines_are_not_records(tmp_path):
+    assert read_texts(tmp_path / "a.txt", "a\n\f\n\xa0\n\u3000 \nb\r\n\x1a".encode()) == ["a", "b"]

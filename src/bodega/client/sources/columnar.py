@@ -154,7 +154,7 @@ class _ColumnarReader:
         for path in self._paths:
             name, rest = find_field(schema.names, path)
             self._selected_indexes.add(index := schema.names.index(name))
-            if rest is None and _has_variant_type(schema.types[index]):
+            if _has_variant_type(schema.types[index], rest):
                 raise InvalidRecordError(
                     f"column {name!r} has the type VARIANT, whose encoding cannot be read; cast it to JSON"
                 )
@@ -273,15 +273,24 @@ def _is_temporal(data_type: Any) -> bool:
     return bool(pyarrow.types.is_temporal(data_type) and not pyarrow.types.is_interval(data_type))
 
 
-def _has_variant_type(data_type: Any) -> bool:
-    """pyarrow presents a VARIANT as the struct that stores it."""
+def _has_variant_type(data_type: Any, path: str | None = None) -> bool:
+    """Whether `path` leads into or to a VARIANT, which pyarrow presents as the struct that stores it."""
     data_type = getattr(data_type, "storage_type", data_type)
     types = {field.name: field.type for field in map(data_type.field, range(data_type.num_fields))}
     other_names = types.keys() - {"metadata"}
     is_binary = types.get("metadata") in (pyarrow.binary(), pyarrow.large_binary(), pyarrow.binary_view())
-    return (is_binary and set() < other_names <= {"value", "typed_value"}) or any(
-        map(_has_variant_type, types.values())
-    )
+    if is_binary and set() < other_names <= {"value", "typed_value"}:
+        return True
+    if path is not None and pyarrow.types.is_struct(data_type):
+        try:
+            name, rest = find_field(types, path)
+        except InvalidRecordError:
+            return False  # Each record reports it.
+        return _has_variant_type(types[name], rest)
+    rest = (path or "").partition(".")[2] or None  # After the index of a list.
+    if pyarrow.types.is_map(data_type):
+        return _has_variant_type(data_type.item_type, rest)
+    return any(_has_variant_type(child_type, rest) for child_type in types.values())
 
 
 def _has_temporal_type(data_type: Any) -> bool:

@@ -1,10 +1,11 @@
 """CSV and TSV with a header row. Every value stays a string."""
 
+import contextlib
 import csv
 import re
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
-from itertools import chain
+from itertools import chain, tee
 from typing import Any, TextIO
 
 from bodega.client.sources.appended_parts import HeaderDetector
@@ -60,7 +61,7 @@ def read_delimited(
 
 
 class _LineReader:
-    """Unless the first line ends with a lone CR, a lone CR is text: pandas writes it without quotes.
+    """Unless the header ends with a lone CR, a lone CR is text: pandas writes it without quotes.
 
     The csv module would end the row there, so it is given a placeholder.
     Byte-order marks are removed from the first line of a row. Inside a quoted value they are text.
@@ -76,13 +77,14 @@ class _LineReader:
         self.has_object_list = False
         self.is_exhausted = False
         self.row_line_number = 1  # Where the next row starts. The caller advances it.
+        self.header_line_number = 1
         self.marked_line_number = 0  # Of the last row that followed a byte-order mark.
         self.inner_mark_line = ""  # The last line with a mark after its start. The caller resets it.
 
     def __iter__(self) -> Iterator[str]:
         is_cr_text = False
         for line_number, line in enumerate(iter(self._read_line, ""), 1):
-            if line_number == 1:
+            if line_number == 1 or line_number > self.row_line_number == self.header_line_number:
                 is_cr_text = line[-1] != "\r"
             elif line[-1] == "\r" and is_cr_text:
                 line = self._extend_line(line)
@@ -135,9 +137,22 @@ class _TableReader:
                 self._lines = chain([header_line], self._lines)
                 break
             self._line_reader.row_line_number += 1
-        delimiter = _select_delimiter(header_line, delimiters, options.field_paths)
+        self._line_reader.header_line_number = self._line_reader.row_line_number
+        delimiter = self._select_delimiter(header_line, delimiters)
         is_padded = 0 < header_line.count(delimiter) == header_line.count(delimiter + " ")
         self._dialect = Dialect(delimiter, source_format is not SourceFormat.UNQUOTED_TSV, is_padded)
+
+    def _select_delimiter(self, header_line: str, delimiters: str) -> str:
+        """Return the delimiter that makes each selected field a column, else the most frequent one."""
+        paths = self._options.field_paths
+        for delimiter in delimiters:
+            if _has_columns([header_line], delimiter, paths):
+                return delimiter
+        for delimiter in delimiters:  # A quoted name may continue on further lines.
+            self._lines, header_lines = tee(self._lines)
+            if _has_columns(header_lines, delimiter, paths):
+                return delimiter
+        return max(delimiters, key=header_line.count)
 
     def _create_reader(self, lines: Iterator[str]) -> Any:
         return csv.reader(
@@ -167,11 +182,10 @@ class _TableReader:
                 header,
                 text_index,
                 None if is_checked else self._describe_declaration(),
-                lambda: (row.values for row in self._read_ahead(self._dialect)),
+                lambda: self._read_ahead(self._dialect),
             )
             max_name_length = max(HeaderDetector.MAX_NAME_LENGTH, *map(len, header))
             marked_row_reason = self._describe_marked_row(identity_version)
-            previous_record: list[str] = []
             for values in reader:
                 # The rows before this condition holds are the same in every dialect.
                 if not is_checked and (
@@ -183,7 +197,7 @@ class _TableReader:
                     line_reader.has_placeholder = False
                     values = [value.replace(_CR_PLACEHOLDER, "\r") for value in values]
                 if line_reader.inner_mark_line:
-                    self._check_inner_mark(line, values, field_count)
+                    self._check_inner_mark(line, values, field_count, headers)
                 text = values[text_index] if len(values) == field_count else None
                 follows_mark = line == line_reader.marked_line_number
                 if (
@@ -194,10 +208,9 @@ class _TableReader:
                 ):
                     # Passing `strict` costs 0.2 us per row, and the lengths are known to be equal.
                     yield line, dict(zip(field_names, values))  # noqa: B905
-                    previous_record = values
                 elif not values or (field_count > 1 and not "".join(values).strip()):
                     pass  # A blank line, or a spreadsheet's empty row.
-                elif reason := headers.check_row(line, values, previous_record, follows_mark=follows_mark):
+                elif reason := headers.check_row(line, values, follows_mark=follows_mark):
                     yield line, reason
                 elif _DELIMITER_DECLARATION.fullmatch(self._dialect.delimiter.join(values)):
                     yield line, "the row is the `sep=` line of an appended table"
@@ -208,7 +221,6 @@ class _TableReader:
                     yield line, marked_row_reason
                 else:
                     yield line, dict(zip(field_names, values, strict=True))
-                    previous_record = values
                 line = line_reader.row_line_number = first_line + reader.line_num
         except InvalidRecordError as error:
             raise InvalidFileError(line, f"the first row must be a header, but {error}") from None
@@ -224,13 +236,17 @@ class _TableReader:
         is_declared = self._content.source_file.is_dialect_declared
         return None if is_declared else describe_leading_mark(self._describe_declaration())
 
-    def _check_inner_mark(self, line: int, values: list[str], field_count: int) -> None:
+    def _check_inner_mark(
+        self, line: int, values: list[str], field_count: int, headers: HeaderDetector
+    ) -> None:
         """Refuse a row that may join the last row of one part, without a line break, to the next part."""
         source_line, self._line_reader.inner_mark_line = self._line_reader.inner_mark_line, ""
         if not any(BYTE_ORDER_MARK in value for value in values):
             return
-        if len(values) > field_count:  # Skipping the row could skip a header that reorders the columns.
-            raise InvalidFileError(line, describe_inner_mark(None))
+        if len(values) > field_count:  # Skipping the row must not skip a header that reorders the columns.
+            if headers.has_column_name(",".join(values).partition(BYTE_ORDER_MARK)[2]):
+                raise InvalidFileError(line, describe_inner_mark(None))
+            return
         is_unquoted_row = values == [source_line.rstrip("\r\n")]
         is_ambiguous = is_unquoted_row or source_line.endswith(BYTE_ORDER_MARK)
         if is_ambiguous and not self._content.source_file.is_dialect_declared:
@@ -302,17 +318,11 @@ def _find_column(header: list[str], path: str) -> int:
     return header.index(name)
 
 
-def _select_delimiter(header_line: str, delimiters: str, paths: Sequence[str]) -> str:
-    """Return the delimiter that makes each of `paths` a column, else the most frequent one."""
-    for delimiter in delimiters:
-        try:
-            header = next(csv.reader([header_line], delimiter=delimiter, skipinitialspace=True))
-            for path in paths:
-                _find_column(header, path)
-        except InvalidRecordError:
-            continue
-        return delimiter
-    return max(delimiters, key=header_line.count)
+def _has_columns(lines: Iterable[str], delimiter: str, paths: Sequence[str]) -> bool:
+    with contextlib.suppress(InvalidRecordError, csv.Error):
+        header = next(csv.reader(lines, delimiter=delimiter, skipinitialspace=True), [])
+        return all(_find_column(header, path) >= 0 for path in paths)
+    return False
 
 
 def _describe_field_count(value_count: int, field_count: int, delimiter: str) -> str:

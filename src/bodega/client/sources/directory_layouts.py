@@ -8,8 +8,9 @@ from pathlib import Path
 
 import msgspec
 
+from bodega.client.sources.dataset_cards import read_dataset_card
 from bodega.protocol.errors import InputError
-from bodega.runtime.paths import is_regular_file, match_paths
+from bodega.runtime.paths import match_paths
 
 # Hidden, lock and marker files, and the uncommitted output of Hadoop, Spark and Hive.
 _IGNORED_NAME = re.compile(
@@ -26,8 +27,8 @@ _TABLE_LOGS = {
 _DATASET_METADATA_NAMES = ("dataset_info.json", "dataset_infos.json")
 _TEMPORARY_FILE_NAME = re.compile(r"tmp[a-z0-9_]{8}")  # From the tempfile module.
 # Hugging Face `datasets` takes a repository's splits from its README's front matter, or else from names.
-_FRONT_MATTER = re.compile(r"---\n(.*?)\n---", re.DOTALL)
-_DECLARED_SPLIT = re.compile(r"^[ -]*split: *[\"']?([\w.]+)", re.MULTILINE)
+_SPLIT_IN_SHARD_NAME = re.compile(r"/data/(\w+)-\d{5}-of-\d{5}[^/]*$")
+_CACHED_REVISION = re.compile(r"(.*/datasets--[^/]+/snapshots)/([0-9a-f]{40})/")
 _SPLIT_WORDS = "training|train|validation|valid|val|dev|testing|test|evaluation|eval"
 _SPLIT_IN_PATH = re.compile(rf"(?<![^-._/\d])({_SPLIT_WORDS})(?=[-._/\d])")
 _SPLIT_IN_NAME = re.compile(rf"(?i:{_SPLIT_WORDS})(?=[^a-z]|set|data)")
@@ -61,6 +62,7 @@ def check_split_names(directory: str, relative_paths: Sequence[str]) -> None:
     for splits in (
         _find_splits(_SPLIT_IN_PATH, paths),
         _find_splits(_SPLIT_IN_PATH, directories),
+        _find_splits(_SPLIT_IN_SHARD_NAME, relative_paths),
         *_group_sibling_splits(relative_paths),
     ):
         if len({split.startswith("train") for split in splits}) > 1:
@@ -98,16 +100,50 @@ def _check_table_log(directory: str, names: Sequence[str]) -> None:
         raise _create_table_error(directory, "an Iceberg table")
 
 
-def check_declared_splits(pattern: str, root: str, paths: Iterable[str]) -> None:
-    """Refuse a glob whose matches are named after several splits that a directory within `root` declares."""
+def check_cached_revisions(paths: Iterable[str]) -> None:
+    """The Hub's cache keeps every downloaded revision, with the records that a later one has removed."""
+    revisions = defaultdict(set)
+    for match in filter(None, map(_CACHED_REVISION.match, paths)):
+        revisions[match[1]].add(match[2])
+    for directory, names in revisions.items():
+        if len(names) > 1:
+            raise InputError(f"{directory} holds {len(names)} revisions; pass the directory of one")
+
+
+def _group_by_ancestor(root: str, paths: Iterable[str]) -> dict[str, list[str]]:
+    """Return the `paths` below each directory within `root`."""
     paths_by_directory = defaultdict(list)
     for path in paths:
         directory = path
         while len(directory) > len(root):
             directory = os.path.dirname(directory)
             paths_by_directory[directory].append(path)
-    for directory, contained_paths in paths_by_directory.items():
-        splits = _read_declared_splits(Path(directory, "README.md"))
+    return paths_by_directory
+
+
+def select_declared_paths(pattern: str, root: str, paths: list[str], warnings: list[str]) -> list[str]:
+    """Leave out the files that a README within `root` does not declare, and refuse several of its splits."""
+    undeclared_paths: set[str] = set()
+    for directory, contained_paths in _group_by_ancestor(root, paths).items():
+        if not (card := read_dataset_card(directory)).patterns:
+            continue
+        splits = {path: card.find_splits(os.path.relpath(path, directory)) for path in contained_paths}
+        if ignored_paths := [path for path in contained_paths if not splits[path]]:
+            undeclared_paths.update(ignored_paths)
+            warnings.append(
+                f"ignoring {len(ignored_paths)} files in {directory} that README.md does not declare, such "
+                f"as {os.path.relpath(ignored_paths[0], directory)}; name a file to read it"
+            )
+        named_splits = [names for names in splits.values() if names - {None}]
+        if named_splits and not set.intersection(*named_splits):
+            _check_single_split(pattern, sorted(filter(None, set.union(*named_splits))), _GLOB_REMEDY)
+    return [path for path in paths if path not in undeclared_paths]
+
+
+def check_declared_splits(pattern: str, root: str, paths: Iterable[str]) -> None:
+    """Refuse a glob whose matches are named after several splits that a directory within `root` declares."""
+    for directory, contained_paths in _group_by_ancestor(root, paths).items():
+        splits = list(read_dataset_card(directory).splits)
         for name in ("dataset_dict.json", "dataset_info.json"):
             if os.path.isfile(os.path.join(directory, name)):
                 splits += _read_metadata(directory, name, is_required=False).splits or []
@@ -131,7 +167,7 @@ def select_data_names(
     if "bagit.txt" in names and "data" in names:  # RFC 8493. The other files describe the bag.
         return ["data"]
     if is_whole and "README.md" in names:
-        _check_single_split(directory, _read_declared_splits(Path(directory, "README.md")), _GLOB_REMEDY)
+        _check_single_split(directory, sorted(read_dataset_card(directory).splits), _GLOB_REMEDY)
 
     has_arrow_file = any(name.endswith(".arrow") for name in names)
     # `DatasetDict.save_to_disk`.
@@ -213,13 +249,6 @@ def _read_metadata(directory: str, name: str, *, is_required: bool = True) -> _D
         if not is_required:
             return _DatasetMetadata()
         raise InputError(f"{path} is not the metadata of a saved dataset ({error}); name each file") from None
-
-
-def _read_declared_splits(readme_path: Path) -> list[str]:
-    match = is_regular_file(readme_path) and _FRONT_MATTER.match(
-        readme_path.read_text("utf-8-sig", "replace")
-    )
-    return sorted(set(_DECLARED_SPLIT.findall(match[1]))) if match else []
 
 
 def _check_single_split(directory: str, splits: list[str], remedy: str) -> None:

@@ -13,10 +13,12 @@ import xxhash
 
 from bodega.client.sources.compression import COMPRESSIONS
 from bodega.client.sources.directory_layouts import (
+    check_cached_revisions,
     check_declared_splits,
     check_split_names,
     check_table_ancestors,
     select_data_names,
+    select_declared_paths,
 )
 from bodega.client.sources.globbing import (
     check_link,
@@ -26,7 +28,7 @@ from bodega.client.sources.globbing import (
     normalize_path,
     split_glob,
 )
-from bodega.client.sources.options import SourceFormat, SourceOptions
+from bodega.client.sources.options import JSON_FORMATS, SourceFormat, SourceOptions
 from bodega.client.state_directory import TAG_CACHE_NAME
 from bodega.protocol.errors import InputError
 
@@ -140,6 +142,8 @@ class FileFinder:
         paths: list[str] = []
         for path in matches:
             paths += self._walk_directory(path, root) if os.path.isdir(path) else [path]
+        check_cached_revisions(paths)
+        paths = select_declared_paths(pattern, root, paths, self.warnings)
         if os.path.isdir(root):  # Any directory below it may be a link into a table.
             check_table_ancestors({root, *map(os.path.dirname, paths)})
         split_paths = list(map(self._get_split_part, paths))
@@ -207,6 +211,7 @@ class FileFinder:
         signature = compute_signature(status)
         is_declared = bool(self._options.format) and _FORMATS.get(extension) in _TABLE_FORMATS
         is_declared |= self._options.format == _FORMATS.get(extension) == SourceFormat.TEXT_LINES
+        is_declared |= self._options.format in JSON_FORMATS and _FORMATS.get(extension) in JSON_FORMATS
         return SourceFile(
             path,
             SourceFormat(source_format),

@@ -37,7 +37,7 @@ from bodega.client.sources.records import (
     compute_checksums,
 )
 from bodega.client.sources.run_identity import RunIdentityRules
-from bodega.client.sources.validation import check_options
+from bodega.client.sources.validation import check_first_records, check_options
 from bodega.protocol.errors import CorruptionError, InputError
 from bodega.protocol.manifest import Normalization
 
@@ -145,7 +145,9 @@ class FileSource:
                 read_bytes = finished_bytes + (payload_block.fraction_read or 0) * source_file.byte_count
                 progress.fraction_read = max(read_bytes / total_bytes, progress.fraction_read)
                 block = self._validate_block(payload_block, file_index, start_line, progress)
-                has_record |= len(block) > 0
+                if len(block) and not has_record:
+                    check_first_records(block, source_file, self._options)
+                    has_record = True
                 yield block
             if not has_record:
                 if progress.first_rejection:

@@ -32,7 +32,7 @@ def read_json(content: FileContent, options: SourceOptions) -> Iterator[PayloadB
         raise InvalidFileError(1, "the lines end with a carriage return (CR); convert the line endings to LF")
     else:
         blocks = _read_lines(data, read_utf8, lambda: content.is_last_line_cut(options))
-    return check_row_orientation(blocks, options, content.source_file.format)
+    return check_row_orientation(blocks, options, content.source_file)
 
 
 def _read_lines(

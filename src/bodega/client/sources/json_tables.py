@@ -1,14 +1,15 @@
-"""Refuses a JSON object that holds a whole table by columns, which would be read as one record."""
+"""Refuses a JSON object that holds a whole table, which would be read as one record."""
 
 from collections.abc import Iterator
 from typing import Any
 
+from bodega.client.sources.discovery import SourceFile
 from bodega.client.sources.identity import InvalidRecordError, select_values
 from bodega.client.sources.options import SourceFormat, SourceOptions
 from bodega.client.sources.payloads import PayloadBlock, decode_json
 from bodega.client.sources.streams import InvalidFileError
 
-_SPEAKER_KEYS = frozenset({"role", "from"})
+_SPEAKER_KEYS = frozenset({"role", "from", "speaker"})
 _LAYOUT_KEYS = frozenset({"columns", "index", "name", "schema"})  # pandas' orient="split" and "table".
 _COLUMNS_REASON = (
     "the JSON object looks like a table stored by columns, and would be one record; write one object per "
@@ -17,7 +18,7 @@ _COLUMNS_REASON = (
 
 
 def check_row_orientation(
-    blocks: Iterator[PayloadBlock], options: SourceOptions, source_format: SourceFormat
+    blocks: Iterator[PayloadBlock], options: SourceOptions, source_file: SourceFile
 ) -> Iterator[PayloadBlock]:
     """Yield the `blocks` of a file of top-level objects, after checking the first object."""
     first_blocks: list[PayloadBlock] = []
@@ -27,10 +28,33 @@ def check_row_orientation(
         payloads += block.payloads[:2]
         if len(payloads) > 1 or block.rejections:
             break
-    if payloads and _is_table(payloads, options, source_format):
+    if payloads and _is_table(payloads, options, source_file.format):
         raise InvalidFileError(1, _COLUMNS_REASON)
+    if len(payloads) == 1 and source_file.format is SourceFormat.JSON and not source_file.is_dialect_declared:
+        _check_wrapped_rows(payloads[0], options)
     yield from first_blocks
     yield from blocks
+
+
+def _check_wrapped_rows(payload: bytes, options: SourceOptions) -> None:
+    """`payload` is the only object of its file."""
+    try:
+        value, *other_values = select_values(decode_json(payload), options.field_paths)
+    except InvalidRecordError:
+        return  # It is reported with the other invalid records.
+    if other_values or not isinstance(value, list) or len(value) < 2 or _is_conversation(value):
+        return
+    if all(isinstance(item, dict) for item in value):
+        path, renaming = (
+            options.field_paths[0],
+            "give the file the extension .json and " * bool(options.format),
+        )
+        raise InvalidFileError(
+            1,
+            f"text_field={path!r} selects a list of {len(value)} objects in the file's only object, which "
+            f"would be one record; if they are rows, extract the array, as with `jq .{path}`, and select "
+            f"a field of the rows; otherwise {renaming}pass --format json",
+        )
 
 
 def _is_table(payloads: list[bytes], options: SourceOptions, source_format: SourceFormat) -> bool:

@@ -15,6 +15,9 @@ from bodega.client.sources.file_content import FileContent
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.payloads import MAX_RECORD_BYTES, OVERSIZED_REASON, PayloadBlock
 from bodega.client.sources.streams import NUL_REASON, InvalidFileError, NumberedRow, encode_rows, open_text
+from bodega.tagging.normalization import WHITE_SPACE
+
+_BLANK_CHARACTERS = f"{WHITE_SPACE}\x1a"  # DOS ends a file with Ctrl-Z.
 
 
 def read_text_lines(
@@ -41,7 +44,7 @@ def _iter_rows(content: FileContent, options: SourceOptions, identity_version: i
         elif line[-1] != "\n" and content.is_last_line_cut(options):
             return
         # Each part of a concatenated file may start with a mark, so an empty part leaves two in a row.
-        elif (text := line.lstrip(BYTE_ORDER_MARK).rstrip("\n")).strip(" \t"):
+        elif (text := line.lstrip(BYTE_ORDER_MARK).rstrip("\n")).strip(_BLANK_CHARACTERS):
             if not is_declared and (BYTE_ORDER_MARK in text or (misread_marks and misread_marks[0] in text)):
                 renaming = "give the file the extension .txt and " if options.format else ""
                 raise InvalidFileError(line_number, describe_inner_mark(f"{renaming}pass --format text"))

@@ -10,7 +10,10 @@ from typing import NamedTuple
 
 from bodega.client.sources.identity import format_scalar
 
-UNQUOTED_HINT = "if quotation marks are text, pass --format tsv-unquoted, which takes any delimiter"
+UNQUOTED_HINT = (
+    "if quotation marks are text, pass --format tsv-unquoted, which takes any delimiter, in a command "
+    "without tables that quote their values"
+)
 
 # Databases write these delimiters without quoting by default. With the others, RFC 4180 is the convention.
 _DUMP_DELIMITERS = "\t|"

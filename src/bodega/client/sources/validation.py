@@ -16,6 +16,7 @@ from bodega.client.sources.options import (
     SourceOptions,
 )
 from bodega.client.sources.payloads import BLOCK_BYTES
+from bodega.client.sources.records import RecordBlock
 from bodega.client.sources.streams import NUL_REASON, InvalidFileError
 from bodega.protocol.errors import InputError
 
@@ -35,8 +36,14 @@ _PLACEHOLDERS = (
 )
 _ARCHIVE = re.compile(rb"PK\x03\x04|.{257}ustar(\x00|  \x00)", re.DOTALL)
 _DOCUMENT = re.compile(rb"(?P<WARC>WARC/\d\.\d+\r?\n)|(?P<PDF>%PDF-\d)")
-_MARKUP = re.compile(r"\s*(?:(?P<XML><\?xml\s)|(?P<HTML><!doctype html))", re.IGNORECASE)
+_MARKUP = re.compile(
+    r"\s*(?:(?P<XML><\?xml\s)|(?P<HTML><!doctype html|<html(?:\s[^>]*)?>\s*<)|(?P<RTF>\{\\rtf1\\))",
+    re.IGNORECASE,
+)
 _JSON_START = re.compile(r'\s*(?P<array>\[\s*)?\{\s*"[^"\r\n]*"\s*:')
+_SERIALIZED_CHAT = re.compile(
+    r"""\s*\[\s*\{(?=.*["']role["']\s*:)(?=.*["']content["']\s*:).*\}\s*\]\s*""", re.DOTALL
+)
 _LINE_END = re.compile("\r\n?|\n")
 
 
@@ -124,7 +131,29 @@ def check_declared_encoding(stream: BinaryIO, options: SourceOptions) -> None:
         raise InvalidFileError(
             1,
             f"the file is valid UTF-8, but encoding={options.encoding!r} applies to every file; pass it in a "
-            "command without --encoding, or convert the files of that encoding to UTF-8",
+            "command without --encoding. If it does have that encoding, first convert it, as with "
+            f"`iconv -f {options.encoding} -t utf-8`",
+        )
+
+
+def is_serialized_chat(text: str) -> bool:
+    """Whether `text` is a list of messages in JSON or in Python's syntax."""
+    return bool(_SERIALIZED_CHAT.fullmatch(text))
+
+
+def check_first_records(block: RecordBlock, source_file: SourceFile, options: SourceOptions) -> None:
+    """Refuse chats that a typed format stores as strings. The field `text` may hold any source code."""
+    if (
+        source_file.format in (*JSON_FORMATS, *COLUMNAR_FORMATS)
+        and not source_file.is_dialect_declared
+        and options.field_paths != (DEFAULT_TEXT_FIELD,)
+        and all(is_serialized_chat(text.decode(errors="replace")) for text in block.texts)
+    ):
+        name = source_file.format
+        raise InputError(
+            f"{source_file.path}:{block.entries['line'][0]}: text_field={options.field_paths[0]!r} has "
+            "lists of messages as strings, which do not match those lists in other files; write the parsed "
+            f"values, or, if they are texts, pass --format {name} for a file named *.{name}"
         )
 
 

@@ -16,6 +16,7 @@ from bodega.client.recipe import Recipe
 from bodega.client.sources.identity import InvalidRecordError, convert_to_tagged_value, select_values
 from bodega.client.sources.options import DEFAULT_TEXT_FIELD, SourceOptions
 from bodega.client.sources.recipe_rows import is_chat, read_template_variables
+from bodega.client.sources.validation import is_serialized_chat
 from bodega.integrations.batch_fields import IGNORED_LABEL
 from bodega.integrations.recipes.text_checks import check_messages_rendered, check_text_encoded
 from bodega.integrations.task_dataset import TAGGED_FIELD_PATHS
@@ -26,10 +27,6 @@ logger = logging.getLogger(__name__)
 _TokensAndMask: TypeAlias = tuple[list[int], list[bool]]  # The mask selects the tokens of the loss.
 
 _find_generation_tag = re.compile(r"\{%-?\s*generation\s*-?%\}").search
-# A list of messages in JSON or in Python's syntax.
-_match_serialized_chat = re.compile(
-    r"""\s*\[\s*\{(?=.*["']role["']\s*:)(?=.*["']content["']\s*:).*\}\s*\]\s*""", re.DOTALL
-).fullmatch
 _SAMPLE_CHAT = [{"role": "user", "content": "Question"}, {"role": "assistant", "content": "Answer"}]
 
 
@@ -88,7 +85,7 @@ def encode_record(
     values = list(select_example(row, field_paths).values())
     if isinstance(values[0], str):
         # In a recipe for plain texts, such a string may be a record of source code.
-        if recipe.field_paths != (DEFAULT_TEXT_FIELD,) and all(map(_match_serialized_chat, values)):
+        if recipe.field_paths != (DEFAULT_TEXT_FIELD,) and all(map(is_serialized_chat, values)):
             raise InvalidRecordError(
                 f"{list(field_paths)} holds messages as a string, which would be trained as raw text under "
                 "another tag; store them as a list, in JSON Lines or Parquet"
