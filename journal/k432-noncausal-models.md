@@ -6,8 +6,10 @@ Found by a model testing model weights.
 
 **Cause.** `AutoModelForCausalLM` loads encoders, whose logits see later tokens, and decoders whose loss does not shift the labels.
 
-**Fix.** `check_next_token_prediction` requires that later tokens do not change earlier logits, and that the first label does not change the loss. `init` and members run it. distilgpt2, SmolLM2 and tiny random models of ten other architectures pass in float32 and bfloat16. No large mixture of experts was tried.
+**Fix.** `check_next_token_prediction` requires that the gradient of earlier logits with respect to later embeddings is zero, and that the first label alone gives the same loss as no label. `init` and members run it. SmolLM2 and small random models of 125 architectures pass in float32 and bfloat16. No large mixture of experts was tried.
 
-**Cost.** Three forward passes of 8 tokens on the CPU at each start.
+**Failed attempt.** Comparing two forward passes needed a tolerance for rounding, under which small models of 16 encoder and BART-like architectures passed in bfloat16.
+
+**Cost.** Three forward passes and one backward pass of 8 tokens on the CPU at each start, 0.2 to 0.4 s for SmolLM2-135M. According to its source, Transformers replaces optional CUDA kernels for inputs on the CPU; that was not tried.
 
 **Tests.** `test_a_model_that_does_not_predict_the_next_token_is_refused` in `tests/integrations/test_recipe_text.py`.

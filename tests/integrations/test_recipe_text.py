@@ -1,5 +1,6 @@
 """A recipe trains the text that it tags, or refuses the tokenizer, the template or the record."""
 
+import contextlib
 import fnmatch
 
 import msgspec
@@ -7,7 +8,7 @@ import numpy as np
 import pytest
 
 from bodega import InputError
-from bodega.client.recipe import Recipe
+from bodega.client.recipe import AdapterSection, ModelSection, Recipe
 from bodega.client.sources.identity import InvalidRecordError
 from tests.integrations.extras import require_modules
 
@@ -17,7 +18,12 @@ import transformers  # noqa: E402
 
 from bodega.integrations.recipes.checkpoint_files import TOKENIZER_PATTERNS  # noqa: E402
 from bodega.integrations.recipes.encoding import check_record_format, encode_record, select_example  # noqa: E402
-from bodega.integrations.recipes.loading import LoadedRecipe, build_recipe, describe_recipe_model  # noqa: E402
+from bodega.integrations.recipes.loading import (  # noqa: E402
+    LoadedRecipe,
+    _check_trainable,
+    build_recipe,
+    describe_recipe_model,
+)
 from bodega.integrations.sft_examples import build_example  # noqa: E402
 from tests.integrations.chat_model import create_chat_model, create_tokenizer  # noqa: E402
 
@@ -67,6 +73,10 @@ def test_text_outside_the_vocabulary_is_invalid(value):
         {"role": "assistant", "content": [{"type": "text", "text": "Noon"}]},
         {"role": "assistant", "text": "Noon"},
         {"role": "assistant", "content": "", "function_call": TOOL_CALL["function"]},
+        {"role": "assistant", "content": "Checking", "function_call": TOOL_CALL["function"]},
+        {"role": "assistant", "content": 12},
+        {"role": "assistant", "content": False},
+        {"role": "user", "content": {"hours": [12]}},
         {"role": "bot", "content": "When?"},
         {"role": "assistant", "content": "Checking", "tool_calls": [TOOL_CALL]},
     ],
@@ -74,6 +84,26 @@ def test_text_outside_the_vocabulary_is_invalid(value):
 def test_a_message_that_the_template_omits_is_invalid(message):
     with pytest.raises(InvalidRecordError, match=r"omits .* message 1"):
         render_record([QUESTION, message, QUESTION])
+
+
+def test_a_number_is_valid_content_only_if_the_template_prints_it():
+    template = "{% for m in messages if m.content %}{{ m.content }}{% endfor %}"
+    assert render_record([QUESTION, {"role": "assistant", "content": 12}], template) == "When?12"
+    assert render_record([QUESTION, {"role": "tool", "content": {"t": 0}}], template) == "When?{'t': 0}"
+    with pytest.raises(InvalidRecordError, match="omits the content"):
+        render_record([QUESTION, {"role": "assistant", "content": 0}], template)
+
+
+def test_trl_gets_the_template_variables_that_were_tagged():
+    row = {
+        "messages": [QUESTION],
+        "tools": [{"name": "f", "strict": None}],
+        "chat_template_kwargs": '{"a": 1}',
+    }
+    expected = {"messages": [QUESTION], "tools": [{"name": "f"}], "chat_template_kwargs": {"a": 1}}
+    assert build_example(["messages"], True, row) == expected
+    row |= {"tools": "", "chat_template_kwargs": None}
+    assert build_example(["messages"], True, row) == {"messages": [QUESTION]}
 
 
 def test_a_template_may_trim_and_escape_text_and_drop_earlier_reasoning():
@@ -182,6 +212,22 @@ def test_a_model_that_does_not_predict_the_next_token_is_refused(model_type, mes
     recipe = msgspec.structs.replace(RECIPE, sequence_length=32)
     with pytest.raises(InputError, match=message):
         describe_recipe_model(LoadedRecipe(model, create_tokenizer(), recipe))
+
+
+@pytest.mark.parametrize(
+    ("model_type", "message"), [("bert", "later tokens"), ("marian", "does not shift"), ("llama", None)]
+)
+def test_causality_is_decided_for_a_tiny_model_in_bfloat16(model_type, message):
+    transformers.set_seed(0)
+    sizes = {"hidden_size": 16, "intermediate_size": 16, "num_hidden_layers": 1, "num_attention_heads": 2}
+    config = transformers.AutoConfig.for_model(model_type, vocab_size=128, pad_token_id=0, **sizes)
+    model = transformers.AutoModelForCausalLM.from_config(config).bfloat16()
+    recipe = msgspec.structs.replace(
+        RECIPE, model=ModelSection("a/b", dtype="bfloat16"), adapter=AdapterSection(), sequence_length=32
+    )
+    with pytest.raises(InputError, match=message) if message else contextlib.nullcontext():
+        _check_trainable(LoadedRecipe(model, create_tokenizer(), recipe))
+    assert all(parameter.grad is None for parameter in model.parameters())
 
 
 def test_a_column_that_trl_trains_does_not_become_the_prompt():

@@ -8,6 +8,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 from bodega.client.sources.identity import InvalidRecordError, select_values
+from bodega.client.sources.recipe_rows import is_chat, read_template_variables
 from bodega.integrations.recipes.encoding import select_example
 from bodega.protocol.errors import InputError
 
@@ -31,7 +32,7 @@ def build_example(field_paths: Sequence[str], has_recipe: bool, row: Mapping[str
     try:
         example = select_example(row, content_paths)
         if has_recipe:
-            return example | _select_columns(row, ("tools", "chat_template_kwargs"))
+            return example | (_select_template_columns(row) if all(map(is_chat, example.values())) else {})
     except InvalidRecordError as error:
         raise InputError(f"SFTTrainer cannot train {row!r:.200}: {error}; {_TRANSFORM_HINT}") from error
     if len(content_paths) == 2 and (content_paths[0] in _CONTENT_COLUMNS or content_paths[1] == "prompt"):
@@ -48,6 +49,12 @@ def build_example(field_paths: Sequence[str], has_recipe: bool, row: Mapping[str
         )
     # Without a recipe, TRL gets the member's own nulls and numbers, but no bytes or arrays.
     return (values if _is_json_value(values) else example) | _select_columns(row, _CHAT_COLUMNS)
+
+
+def _select_template_columns(row: Mapping[str, Any]) -> dict[str, Any]:
+    variables = read_template_variables(row)
+    columns = {"tools": variables.pop("tools", None), "chat_template_kwargs": variables}
+    return {name: value for name, value in columns.items() if value}
 
 
 def _is_json_value(value: Any) -> bool:

@@ -8,6 +8,7 @@ import contextlib
 import copy
 import dataclasses
 import functools
+import json
 from collections.abc import Mapping
 from typing import Any
 
@@ -66,11 +67,16 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
         dataset.replace_items(dataset.ranks.call_on_first(list_examples))
 
     def _create_train_dataset(self) -> Any:
-        """The dataset is in memory, so `datasets` writes no record to its cache directory."""
-        examples = [self._task_dataset[index] for index in range(len(self._task_dataset))]
-        names = dict.fromkeys(name for example in examples for name in example)
-        columns = [_create_column(name, [example.get(name) for example in examples]) for name in names]
-        return datasets.concatenate_datasets(columns, axis=1)
+        return _create_dataset([self._task_dataset[index] for index in range(len(self._task_dataset))])
+
+    def _restore_values(self, row: dict[str, Any], index: int) -> dict[str, Any]:
+        """In a column of mixed types, `datasets` parses strings that are valid JSON, and rounds floats."""
+        for name, value in self._task_dataset[index].items():
+            with contextlib.suppress(TypeError):  # Arrays and bytes stay as `datasets` has converted them.
+                row[name] = json.loads(json.dumps(value))
+        if "chat_template_kwargs" in row:  # TRL does not accept the null of a row that lacks them.
+            row["chat_template_kwargs"] = row["chat_template_kwargs"] or {}
+        return row | {_INDEX_COLUMN: index}
 
     def _prepare_dataset(
         self,
@@ -85,19 +91,23 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
             return super()._prepare_dataset(
                 dataset, processing_class, args, packing, formatting_func, dataset_name
             )
+        # Unlike a Dataset, an IterableDataset passes Python values from one step to the next.
+        rows = dataset.to_iterable_dataset().map(self._restore_values, with_indices=True)
         if not (formatting_func or "input_ids" in dataset.column_names or self._is_vlm):
-            self._check_chats(dataset, processing_class)
+            self._check_chats(rows, processing_class)
         if args.shuffle_dataset and args.train_sampling_strategy == "sequential":
             args.train_sampling_strategy = "random"
         example_args = copy.copy(args)
         example_args.max_length = None  # TRL would truncate, and a done record is never trained again.
         uses_trl_split = packing and args.packing_strategy == "bfd_split" and not self._has_recipe
         item_lists: list[list[Any]] = [[] for _ in range(len(dataset))]
-        dataset = dataset.add_column(_INDEX_COLUMN, list(range(len(dataset))))
-        dataset = super()._prepare_dataset(
-            dataset, processing_class, example_args, False, formatting_func, dataset_name
+        examples = list(
+            super()._prepare_dataset(
+                rows, processing_class, example_args, False, formatting_func, dataset_name
+            )
         )
-        for example in dataset:
+        dataset = _create_dataset(examples) if examples else dataset.select([])
+        for example in examples:
             index = example.pop(_INDEX_COLUMN)
             if not uses_trl_split and args.max_length and len(example["input_ids"]) > args.max_length:
                 items = _split_example(example, args.max_length)
@@ -138,6 +148,13 @@ def _lacks_answer(example: Mapping[str, Any]) -> bool:
     return bool(messages) and all(
         isinstance(message, Mapping) and message.get("role") in _INPUT_ROLES for message in messages
     )
+
+
+def _create_dataset(examples: list[Any]) -> Any:
+    """The dataset is in memory, so `datasets` writes no record to its cache directory."""
+    names = dict.fromkeys(name for example in examples for name in example)
+    columns = [_create_column(name, [example.get(name) for example in examples]) for name in names]
+    return datasets.concatenate_datasets(columns, axis=1)
 
 
 def _create_column(name: str, values: list[Any]) -> Any:

@@ -14,7 +14,8 @@ from bodega.client.sources.options import DEFAULT_TEXT_FIELD
 from bodega.protocol.manifest import Normalization
 
 TEMPLATE_FIELDS = ("chat_template_kwargs", "tools")
-_IS_CHAT_BY_FIELD = {(DEFAULT_TEXT_FIELD,): False, ("messages",): True}  # TRL's names imply the form.
+# TRL's names imply the form.
+_IS_CHAT_BY_FIELD: dict[tuple[str, ...], bool] = {(DEFAULT_TEXT_FIELD,): False, ("messages",): True}
 
 
 def is_chat(value: object) -> bool:

@@ -111,7 +111,7 @@ def describe_recipe_model(loaded: LoadedRecipe) -> tuple[Tensors, dict[str, str]
 def _check_trainable(loaded: LoadedRecipe) -> None:
     model, tokenizer, recipe = loaded
     check_record_format(recipe, tokenizer)
-    check_next_token_prediction(model, len(tokenizer), recipe.model.dtype, recipe.sequence_length)
+    check_next_token_prediction(model, len(tokenizer), recipe.sequence_length)
 
 
 def _download_recipe_files(recipe: Recipe) -> tuple[Recipe, Path, Path]:

@@ -9,7 +9,8 @@ from typing import Any
 from bodega.client.sources.identity import InvalidRecordError
 from bodega.protocol.errors import InputError
 
-_ALTERNATIVE_CONTENT_KEYS = ("function_call", "reasoning", "reasoning_content", "refusal", "text", "value")
+_CONTENT_KEYS = ("content", "tool_calls", "function_call")
+_ALTERNATIVE_CONTENT_KEYS = ("reasoning", "reasoning_content", "refusal", "text", "value")
 _REASONING_KEYS = ("reasoning", "reasoning_content", "thinking")
 _REASONING_MARKER = "7391reasoning5827"
 _METADATA_KEYS = frozenset({"role", "type", "id", "tool_call_id"})
@@ -44,17 +45,22 @@ def check_messages_rendered(
     expected_markers: dict[str, tuple[int, str]] = {}  # The index of its message, and a description.
 
     def mark_value(value: Any, index: int, description: str) -> Any:
-        if not _has_text(value):
+        if not (_has_text(value) or _is_numeric(value)):
             return value
         marker = f"7391{next(marker_indexes):08}5827"
         expected_markers[marker] = index, description
-        return _append_marker(value, marker)
+        return _append_marker(value, marker) if _has_text(value) else _replace_numbers(value, int(marker))
 
     marked_messages = []
     for index, message in enumerate(messages):
         description = f"message {index}, with role={message['role']!r:.40} and the keys {list(message)}"
         marked = dict(message)
-        keys = [key for key in ("content", "tool_calls") if _has_text(message.get(key))]
+        keys = [key for key in _CONTENT_KEYS if _has_text(message.get(key)) or _is_numeric(message.get(key))]
+        # A template may test the truth of 0 or false, which a marker would change.
+        if message.get("content") == 0 and render_chat(messages) == render_chat(
+            [*messages[:index], message | {"content": ""}, *messages[index + 1 :]]
+        ):
+            raise InvalidRecordError(f"the chat template omits the content of {description}")
         for key in keys:
             value, location = message[key], f"the {key} ({type(message[key]).__name__}) of {description}"
             is_list = isinstance(value, list)
@@ -67,7 +73,8 @@ def check_messages_rendered(
             other_members = {key: value for key, value in message.items() if key != "name"}
             if "content" in message:  # It is blank, and the other members may be metadata.
                 other_members = {key: message[key] for key in _ALTERNATIVE_CONTENT_KEYS if key in message}
-            marked |= mark_value(other_members, index, f"the text of {description}")
+            if _has_text(other_members):
+                marked |= mark_value(other_members, index, f"the text of {description}")
         marked_messages.append(marked)
         check_text_encoded(tokenizer, " ".join(_iter_strings(message.get("content"))))
     rendered_text = render_chat(marked_messages)
@@ -123,6 +130,21 @@ def _check_last_reasoning(messages: list[dict[str, Any]], render_chat: Callable[
 
 def _has_text(value: Any) -> bool:
     return any(text.strip() for text in _iter_strings(value))
+
+
+def _is_numeric(value: Any) -> bool:
+    """Whether `value` is or contains a number or boolean. Those of a typed part are metadata."""
+    if isinstance(value, dict):
+        return "type" not in value and any(map(_is_numeric, value.values()))
+    return any(map(_is_numeric, value)) if isinstance(value, list) else isinstance(value, int | float)
+
+
+def _replace_numbers(value: Any, marker: int) -> Any:
+    if isinstance(value, list):
+        return [_replace_numbers(item, marker) for item in value]
+    if isinstance(value, dict):
+        return {key: _replace_numbers(item, marker) for key, item in value.items()}
+    return marker if isinstance(value, int | float) else value
 
 
 def _is_text_encoded(tokenizer: Any, text: str) -> bool:
