@@ -155,6 +155,17 @@ def test_an_interrupted_enrolment_resumes_and_an_issuer_certifies_only_its_membe
         call_process(cluster, issue_identity(*own, *operator), "server-1-gateway", GetProcessStatus())
 
 
+def test_concatenated_names_file_gives_names_without_marks(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=1, tag_scheme="shared-key")
+    names_path = tmp_path / "names.txt"
+    arguments = ["invite", cluster.path, "--names-file", names_path, "--output", tmp_path / "tokens.csv"]
+    names_path.write_bytes(b"".join(part.encode("utf-8-sig") for part in ("North", "South\n")))
+    assert "names.txt:1: a byte-order mark" in run_command("member", *arguments, expected_exit_code=2).stderr
+    names_path.write_bytes(b"".join(part.encode("utf-8-sig") for part in ("North\n", "", "South\n", "")))
+    run_command("member", *arguments)
+    assert [member.name for member in cluster.list_members()] == ["North", "South"]
+
+
 def test_bad_invitations_and_tokens_change_nothing(create_cluster, tmp_path):
     cluster = create_cluster(node_count=1, tag_scheme="shared-key")
     (tmp_path / "names.txt").write_bytes("\ufeffcafé\r\n\r\nb\r\ncafe\u0301\r\n".encode())

@@ -49,6 +49,12 @@ def find_holders(cluster, secret):
     }
 
 
+def test_a_format_version_of_another_type_is_named(tmp_path):
+    (path := tmp_path / "machines.toml").write_text('format_version = "1"')
+    result = run_command("init", tmp_path / "cluster", "--machines", path, expected_exit_code=2)
+    assert "format_version" in result.stderr
+
+
 def test_each_node_gets_only_its_own_secrets(create_cluster):
     cluster = create_cluster()
     config = cluster.read_config()

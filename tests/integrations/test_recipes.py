@@ -1,5 +1,6 @@
 """Runs with a recipe, whose base is a tiny chat model in a Hub cache of the test's own."""
 
+import contextlib
 import json
 import re
 import shutil
@@ -80,16 +81,28 @@ def snapshot_path(tmp_path_factory):
         yield repository_path / "snapshots" / COMMIT
 
 
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory, snapshot_path):
-    directory = tmp_path_factory.mktemp("recipe")
-    (directory / "recipe.toml").write_text(read_documented_code("toml"))
+@contextlib.contextmanager
+def start_recipe_cluster(directory, recipe_text):
+    (directory / "recipe.toml").write_text(recipe_text)
     run_command("init", directory / "cluster", "--recipe", directory / "recipe.toml", *SMALL_CLUSTER_OPTIONS)
     try:
         run_command("up", directory / "cluster", "--detach")
         yield ClusterDirectory(directory / "cluster")
     finally:
         stop_cluster(ClusterDirectory(directory / "cluster"))
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, snapshot_path):
+    with start_recipe_cluster(tmp_path_factory.mktemp("recipe"), read_documented_code("toml")) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def pair_cluster(tmp_path_factory, snapshot_path):
+    recipe_text = read_documented_code("toml").replace('"messages"', '["question", "answer"]')
+    with start_recipe_cluster(tmp_path_factory.mktemp("pair"), recipe_text) as cluster:
+        yield cluster
 
 
 @pytest.fixture(autouse=True)
@@ -183,17 +196,21 @@ def test_tokens_and_labels_equal_those_of_trl(row, is_assistant_only):
         (1, ["prompt", "clean"]),
     ],
 )
-def test_documented_programs_train_the_selected_fields_whole(program_index, text_field, monkeypatch):
-    if len(text_field or ()) == 2:  # The cluster's recipe has one field, so a client would refuse the pair.
-        monkeypatch.setattr("bodega.client.async_client.check_training_fields", lambda *_: None)
+def test_documented_programs_train_the_selected_fields_whole(program_index, text_field, request):
     text = f"{program_index} {text_field}" + " word" * 250
     messages = [QUESTION, {"role": "assistant", "content": text}]
-    write_rows([row := {"messages": messages, "clean": text, "text": "Unselected", "prompt": "Where?"}])
+    row = {"messages": messages, "clean": text, "text": "Unselected", "prompt": "Where?"}
+    if text_field == ["clean"]:  # Another name for the recipe's field.
+        row["clean"] = row.pop("messages")
+    elif text_field:
+        Path("member.toml").unlink()
+        request.getfixturevalue("pair_cluster").add_member(f"member {program_index}", Path("member.toml"))
+    write_rows([row])
     expected = encode_record(row, text_field or ["messages"], create_recipe(), create_tokenizer())
     sequences = []
 
     def record_sequences(module, inputs):
-        if isinstance(module, torch.nn.Embedding) and torch.is_grad_enabled():
+        if isinstance(module, torch.nn.Embedding) and module.training and torch.is_grad_enabled():
             sequences.extend(ids[ids != 0].tolist() for ids in inputs[0])
 
     program = read_documented_code("python", program_index)
@@ -204,7 +221,7 @@ def test_documented_programs_train_the_selected_fields_whole(program_index, text
 
 
 def test_wrapped_split_row_uses_the_tagged_field_and_a_direct_call_must_name_it():
-    loaded, row = load_recipe("member.toml"), {"messages": [QUESTION, ANSWER], "clean": "Wrapped"}
+    loaded, row = load_recipe("member.toml"), {"text": "Other", "clean": [QUESTION | {"content": "Wrapped?"}]}
     expected = encode_record(row, ["clean"], loaded.recipe, loaded.tokenizer)
     with bodega.Client("member.toml", [row], text_field="clean") as client:
         dataset = TaskDataset(next(client.iter_tasks()), split_row=lambda row: loaded.split_row(dict(row)))
@@ -290,14 +307,23 @@ def test_a_query_with_other_fields_needs_a_confirmation(cluster, arguments):
     write_rows([{"messages": [QUESTION, ANSWER], "title": "Atlas"}])
     arguments = [*arguments, "--credentials", "query.toml", "--text-field", "title"]
     assert "--allow-other-fields" in run_command(*arguments, expected_exit_code=2).stderr
-    run_command(*arguments, "--allow-other-fields")
+    assert "fields ['title']" in run_command(*arguments, "--allow-other-fields").stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K428: `--text-field text` is never refused")
 def test_a_text_column_beside_the_recipe_field_does_not_train_a_record_again():
     write_rows([{"messages": [QUESTION, {"role": "assistant", "content": "Twice"}], "text": "Where? Twice"}])
     train_rows()
-    assert train_rows("--text-field", "text", expected_exit_code=2)["error"]
+    assert "omit --text-field" in train_rows("--text-field", "text", expected_exit_code=2)["error"]
+
+
+def test_chats_with_other_tools_are_trained_and_looked_up_separately():
+    chat = [QUESTION, {"role": "assistant", "content": "No tool can tell."}]
+    rows = [{"messages": chat, "tools": [{"name": name}]} for name in ("find", "lend", "renew")]
+    write_rows(rows[:2])
+    assert train_rows()["trained_record_count"] == 2
+    arguments = ["--credentials", "member.toml", "--text-field", "messages", "--json", *map(json.dumps, rows)]
+    states = [row["state"] for row in json.loads(run_command("lookup", *arguments).stdout)]
+    assert states == ["done", "done", "unclaimed"]
 
 
 def test_the_python_queries_refuse_other_fields():

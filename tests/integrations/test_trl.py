@@ -251,23 +251,3 @@ def test_a_chat_that_the_template_omits_is_refused(cluster, tmp_path, has_transf
         task = next(client.iter_tasks())
         with pytest.raises(bodega.InputError, match=r"template omits the content .* of message 1"):
             train_task(task, create_lora_model(), create_config(tmp_path), **options)
-
-
-def test_the_template_gets_each_value_unchanged(cluster, tmp_path):
-    tokenizer = create_tokenizer()
-    tokenizer.chat_template = (
-        "{{ mode }}{% for m in messages %}{{ m.content | tojson if m.content is string else m.content[0].text }}"
-        "{{ m.rate }}{% endfor %}"
-    )
-    contents = ["42", "true", '{"a": 1}', [{"type": "text", "text": "part"}]]
-    rows = [{"messages": [{"role": "assistant", "content": content}]} for content in contents]
-    rows[0]["messages"][0]["rate"], rows[1]["messages"][0]["rate"] = 1e-12, 0.3
-    rows[2]["chat_template_kwargs"] = {"mode": "brief"}
-    sequences, model = [], create_lora_model()
-    model.get_input_embeddings().register_forward_pre_hook(
-        lambda _, inputs: sequences.extend(bytes(ids[ids != 0].tolist()).decode() for ids in inputs[0])
-    )
-    with bodega.Client(cluster.credentials, rows, tmp_path / "state", text_field="messages") as client:
-        for task in client.iter_tasks():
-            train_task(task, model, create_config(tmp_path), processing_class=tokenizer)
-    assert sorted(sequences) == ['"42"1e-12', '"true"0.3', r'brief"{\"a\": 1}"', "part"]

@@ -213,3 +213,13 @@ def test_a_document_with_the_extension_of_plain_text_is_refused(tmp_path, conten
 
 def test_page_breaks_and_other_blank_lines_are_not_records(tmp_path):
     assert read_texts(tmp_path / "a.txt", "a\n\f\n\xa0\n\u3000 \nb\r\n\x1a".encode()) == ["a", "b"]
+
+
+@pytest.mark.parametrize("field", ["text", "note"])
+@pytest.mark.parametrize("encode", [encode_lines, lambda rows: json.dumps(rows).encode()])
+def test_zero_filled_sector_in_json_is_invalid(tmp_path, encode, field):
+    rows = [{"text": "a@b"}, {"text": "c", field: "d" + "@" * 512 + "e"}, {"text": "\0" * 512}]
+    data = encode(rows).replace(b"@", b"\0")
+    with pytest.raises(InputError, match=r":2: .*consecutive NUL"):
+        read_texts(tmp_path / "a.json", data)
+    assert read_texts(tmp_path / "a.json", data, skip_invalid=True) == ["a\0b", "\0" * 512]

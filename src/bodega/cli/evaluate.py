@@ -6,7 +6,7 @@ from typing import Any
 
 import click
 
-from bodega.cli.member_options import add_format_options, credentials_option
+from bodega.cli.member_options import add_format_options, credentials_option, print_fields
 from bodega.cli.options import json_option, print_json, print_progress
 from bodega.cli.recipes import base_model_option, require_huggingface_extra
 from bodega.cli.user_functions import load_function, redirect_stdout_to_stderr
@@ -70,6 +70,7 @@ def evaluate_versions(
     if not (scorer_name or find_pinned_recipe(member.manifest.model_metadata)):
         raise click.UsageError("this run has no recipe, so pass --scorer MODULE:FUNCTION")
     options = create_source_options(text_field, member.manifest, **format_options)
+    print_fields(options.field_paths)
     rows, texts = read_rows_and_texts(list(data), options)
     if not rows:
         raise InputError(f"{', '.join(data)} has no record")

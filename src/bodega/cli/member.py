@@ -11,6 +11,7 @@ import click
 
 from bodega.cli.operator_options import check_current_run, cluster_argument, this_run_only_option
 from bodega.cli.options import PATH, json_option, output_option, print_json, print_progress
+from bodega.client.sources.byte_order_marks import BYTE_ORDER_MARK, describe_inner_mark
 from bodega.cluster.access import invitations, operators, revocation
 from bodega.cluster.access.members import escape_name, fetch_member_reports
 from bodega.cluster.access.roster_exchange import (
@@ -139,7 +140,11 @@ def invite_members(
         lines = names_path.read_text(encoding="utf-8-sig").split("\n") if names_path else []
     except (OSError, UnicodeDecodeError) as error:
         raise InputError(f"cannot read {names_path} as UTF-8 text: {error}") from error
-    all_names = [*names, *filter(None, map(str.strip, lines))]
+    lines = [line.strip().strip(BYTE_ORDER_MARK).strip() for line in lines]
+    for line_number, line in enumerate(lines, 1):
+        if BYTE_ORDER_MARK in line:
+            raise InputError(f"{names_path}:{line_number}: {describe_inner_mark(None)}")
+    all_names = [*names, *filter(None, lines)]
     if not all_names:
         raise InputError("give at least one NAME, or a --names-file with one")
     with (

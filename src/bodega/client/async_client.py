@@ -93,8 +93,14 @@ class AsyncClient:
         self._cached_corpus: CachedCorpus | None = None
         check_training_fields(text_field, self.credentials.manifest)
         options = create_source_options(
-            text_field, self.credentials.manifest, encoding=encoding, format=format, skip_invalid=skip_invalid
+            text_field,
+            self.credentials.manifest,
+            is_training=True,
+            encoding=encoding,
+            format=format,
+            skip_invalid=skip_invalid,
         )
+        self._field_paths = options.field_paths
 
         async def create_engine(resources: contextlib.AsyncExitStack) -> Engine:
             member = await resources.enter_async_context(

@@ -23,6 +23,10 @@ _MAX_PLAIN_TENSOR_COUNT = 1024  # Python parses TOML at about 15,000 tensors per
 _COMPRESSED_SCHEMA_KEY = "compressed_model_schema"
 
 
+class _Versioned(msgspec.Struct):
+    format_version: int = CONFIG_FORMAT_VERSION
+
+
 class _ModelSchema(msgspec.Struct):
     tensors: dict[str, TensorSpec]
 
@@ -30,7 +34,7 @@ class _ModelSchema(msgspec.Struct):
 def read_config_file(path: Path, config_type: type[ConfigT]) -> ConfigT:
     try:
         document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
-        format_version = document.get("format_version", CONFIG_FORMAT_VERSION)
+        format_version = msgspec.convert(document, _Versioned).format_version
         check_format_version(str(path), format_version, LATEST_CONFIG_FORMAT_VERSION, CONFIG_FORMAT_VERSION)
         if isinstance(plan := document.get("plan", document), dict) and _COMPRESSED_SCHEMA_KEY in plan:
             plan["model_schema"] = decode_compressed(

@@ -22,7 +22,13 @@ from bodega.client.sources.byte_order_marks import (
 from bodega.client.sources.file_content import FileContent
 from bodega.client.sources.identity import InvalidRecordError, find_field
 from bodega.client.sources.options import SourceFormat, SourceOptions
-from bodega.client.sources.payloads import MAX_RECORD_BYTES, OVERSIZED_REASON, PayloadBlock
+from bodega.client.sources.payloads import (
+    MAX_RECORD_BYTES,
+    OVERSIZED_REASON,
+    ZERO_FILLED_LENGTH,
+    ZERO_FILLED_REASON,
+    PayloadBlock,
+)
 from bodega.client.sources.streams import (
     InvalidFileError,
     NumberedRow,
@@ -41,11 +47,7 @@ from bodega.client.sources.table_ambiguity import (
 _DELIMITERS = {SourceFormat.CSV: ",;\t|", SourceFormat.TSV: "\t,;|", SourceFormat.UNQUOTED_TSV: "\t,;|"}
 _CR_PLACEHOLDER = "\udc0d"  # A lone surrogate that decoding never produces.
 _DELIMITER_DECLARATION = re.compile(r'"?sep=(.)"?[,;\t]*[\r\n]*')  # Excel's optional first line.
-_ZERO_FILLED_SECTOR = "\0" * 128  # 512 bytes in UTF-32. Shorter runs may be text or padding.
-_ZERO_FILLED_REASON = (
-    f"the line has {len(_ZERO_FILLED_SECTOR)} or more consecutive NUL characters, as after a crash or an "
-    "unfinished download; copy the file again, or, if they are text, export the table as JSON Lines"
-)
+_ZERO_FILLED_SECTOR = "\0" * ZERO_FILLED_LENGTH
 _BACKSLASH_HINT = (
     "a quotation mark follows a backslash, as in Spark's and MySQL's output; write the file with doubled "
     "quotation marks instead (in Spark, escape='\"'), or as JSON Lines"
@@ -97,7 +99,7 @@ class _LineReader:
             elif self._misread_marks and line.startswith(self._misread_marks):
                 raise InvalidFileError(line_number, UTF8_PART_REASON)
             if "\0" in line and _ZERO_FILLED_SECTOR in line:
-                raise InvalidFileError(line_number, _ZERO_FILLED_REASON)
+                raise InvalidFileError(line_number, ZERO_FILLED_REASON)
             if BYTE_ORDER_MARK in line:
                 self.inner_mark_line = line
             if '"' in line or "\\" in line:

@@ -28,6 +28,11 @@ MAX_RECORD_BYTES = 16 * 2**20
 BLOCK_BYTES = 2**20
 OVERSIZED_REASON = f"the record exceeds the limit of {MAX_RECORD_BYTES} bytes"
 UNDECODABLE_REASON = "the bytes are invalid in the selected encoding; pass the file's encoding as --encoding"
+ZERO_FILLED_LENGTH = 128  # A sector of 512 bytes in UTF-32. Shorter runs may be text or padding.
+ZERO_FILLED_REASON = (
+    f"the line has {ZERO_FILLED_LENGTH} or more consecutive NUL characters, as after a crash or an "
+    "unfinished download; copy the file again, or, if they are text, write JSON Lines with \\u0000 for each"
+)
 
 _DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 _ESCAPED_CHARACTER = re.compile(r'["\\\x00-\x1f]')  # msgspec refuses these in the name of a field.
@@ -95,6 +100,8 @@ def decode_json(data: bytes, syntax_hint: str = "") -> Any:
         return msgspec.json.decode(data)
     except _DECODE_ERRORS:
         pass
+    if bytes(ZERO_FILLED_LENGTH) in data:
+        raise InvalidRecordError(ZERO_FILLED_REASON)
     # Unlike msgspec, json accepts NaN and Infinity, which json.dumps writes, and raw control characters.
     try:
         return json.loads(data.decode().lstrip(BYTE_ORDER_MARK), strict=False, parse_int=_parse_integer)
