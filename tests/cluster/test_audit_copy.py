@@ -10,12 +10,14 @@ import msgspec
 import psutil
 import pytest
 
+from bodega.cluster.access.operator_file import OperatorFile
 from bodega.cluster.audit import checks as audit
 from bodega.cluster.launcher import stop_cluster
 from bodega.cluster.operations.nodes import remove_nodes, replace_node
 from bodega.cluster.operations.recovery import plan_forced_recovery
 from bodega.node.supervisor import _is_alive
-from bodega.protocol.errors import RequestRefusedError
+from bodega.protocol.errors import RequestRefusedError, RetryableError
+from bodega.protocol.ledger_messages import RevokeMember
 from bodega.runtime.disk import Disk
 from tests.cluster.commands import check_model, run_command, train_texts, wait_until
 from tests.cluster.test_audit import get_group_directory, run_audit
@@ -55,6 +57,23 @@ def test_audit_changes_no_state_file(stopped_cluster, monkeypatch):
     expected_files = read_state_files(stopped_cluster)
     assert run_audit(stopped_cluster, 0)["done_tag_count"] == len(TEXTS)
     assert read_state_files(stopped_cluster) == expected_files
+
+
+def test_audit_copy_refuses_a_named_operators_revocation(start_new_cluster, add_holder, monkeypatch):
+    cluster = start_new_cluster(node_count=1, tag_scheme="shared-key", shard_count=1)
+    operator = OperatorFile(add_holder("operator", cluster.path, "admin"))
+    add_holder("member", cluster.path, "library")
+    stop_cluster(cluster)
+    run_checks = audit._Audit.run
+
+    async def revoke_during_audit(self, **options):
+        async with operator.connect_as_operator() as router:
+            with pytest.raises(RetryableError, match="`bodega audit` is checking"):
+                await router.call_leader(RevokeMember(cluster.get_member("library").number), 2)
+        await run_checks(self, **options)
+
+    monkeypatch.setattr(audit._Audit, "run", revoke_during_audit)
+    run_audit(cluster, 0)
 
 
 def test_killed_audit_leaves_no_process_and_no_change(stopped_cluster):

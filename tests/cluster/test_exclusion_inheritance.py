@@ -49,7 +49,7 @@ def test_stopped_ledger_names_the_excluders_of_a_lost_shard(cluster, tmp_path):
         shutil.rmtree(path)
     run_command("init", tmp_path / "next", "--previous-run", cluster.path)
     (policy,) = ClusterDirectory(tmp_path / "next").read_config().plan.exclusion_policies
-    assert policy.member_number == cluster.get_member("press").number
+    assert policy.member_number == ClusterDirectory(tmp_path / "next").get_member("press").number
     assert policy.awaited_record_count
 
 

@@ -10,7 +10,8 @@ from msgspec.structs import replace
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.launcher import stop_cluster
 from bodega.node.supervisor import update_node_config
-from tests.cluster.commands import run_command
+from bodega.protocol.identity import Role
+from tests.cluster.commands import get_status, run_command
 from tests.cluster.test_operators import read_json, read_refusal
 
 OPTIONS = {"node_count": 1, "shard_count": 1, "tag_scheme": "shared-key"}
@@ -181,6 +182,17 @@ def test_the_refresh_of_a_lost_member_does_not_revoke_a_newer_one_with_its_name(
     run_command("refresh", "--credentials", new_path)
 
 
+def test_status_reports_a_revoked_operator_that_the_ledger_lacks(start_new_cluster, add_holder):
+    cluster = start_new_cluster(**OPTIONS)
+    path = add_holder("operator", cluster.path, "admin")
+    # After a rollback of the servers' disks, only members.toml has the revocation.
+    cluster.update_roster(lambda roster: roster.revoke_past_keys(Role.OPERATOR, "admin", time.time()))
+    assert any("--resend" in problem.action for problem in get_status(cluster).problems)
+    run_command("member", "revoke", cluster.path, "--resend")
+    assert not any("--resend" in problem.action for problem in get_status(cluster).problems)
+    assert "revoked" in read_refusal("settings", path)
+
+
 def test_a_previous_run_without_its_ledger_data_is_not_trusted(start_new_cluster, add_holder, successor):
     cluster = start_new_cluster(**OPTIONS)
     path = add_holder("member", add_holder("operator", cluster.path, "admin"), "library")
@@ -188,7 +200,9 @@ def test_a_previous_run_without_its_ledger_data_is_not_trusted(start_new_cluster
     (replica_path,) = cluster.nodes_path.glob("*/data/*/groups/ledger")
     shutil.rmtree(replica_path)
     arguments = ["init", successor.path, "--previous-run", cluster.path]
-    assert "--trust-members-file" in read_refusal(*arguments)
+    refusal = read_refusal(*arguments)
+    assert "--trust-members-file" in refusal
+    assert "named operator" in refusal
     run_command(*arguments, "--trust-members-file")
     run_command("member", "revoke", successor.path, "library", "--unlisted")
     run_command("up", successor.path, "--detach")

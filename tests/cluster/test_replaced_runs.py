@@ -1,18 +1,23 @@
-"""Open bugs in the handover from a run to the one that replaces it."""
+"""The handover from a run to the one that replaces it."""
 
+import asyncio
 import shutil
 from unittest import mock
 
 import pytest
-from click.testing import CliRunner
+from msgspec.structs import replace
 
-from bodega.cli.main import main
 from bodega.cluster import initialize, launcher
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.directory import ClusterDirectory
-from tests.cluster.backups import back_up_cluster, export_keys
-from tests.cluster.commands import run_command
-from tests.cluster.test_exclusions import exclude_texts, get_exclusion_counts
+from bodega.cluster.exclusions.stopped_cluster import read_stored_exclusions
+from bodega.protocol.errors import InputError
+from bodega.protocol.ledger_messages import AcceptedUpdate
+from bodega.protocol.tags import TAG_BYTES
+from tests.cluster.backups import Member, back_up_cluster, export_keys
+from tests.cluster.commands import get_status, run_command
+from tests.cluster.test_exclusions import exclude_texts
+from tests.cluster.test_restores import start_restored_cluster
 
 
 @pytest.fixture
@@ -23,71 +28,116 @@ def cluster(start_new_cluster, tmp_path):
     return cluster
 
 
-def get_exit_code(*arguments):
-    return CliRunner().invoke(main, list(map(str, arguments)), catch_exceptions=False).exit_code
+@pytest.fixture
+def restore_backup(cluster, tmp_path):
+    """Return a function of the directory's name and the options. Each result is stopped afterwards."""
+    keys, results = export_keys(cluster, tmp_path), []
+
+    def run_restore(name, *options, expected_exit_code=0):
+        results.append(restored := ClusterDirectory(tmp_path / name))
+        arguments = ["restore", tmp_path / "backup", restored.path, *keys, "--nodes", 1, *options]
+        result = run_command(*arguments, expected_exit_code=expected_exit_code)
+        return result.stderr if expected_exit_code else restored
+
+    yield run_restore
+    for restored in results:
+        if restored.config_path.exists():
+            launcher.stop_cluster(restored)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K454: it never counts as replaced")
-def test_run_that_was_replaced_before_its_first_backup_is_superseded(cluster, tmp_path):
-    command = ["restore", tmp_path / "backup", *export_keys(cluster, tmp_path), "--nodes", 1]
-    first, second = (ClusterDirectory(tmp_path / name) for name in ("abandoned", "current"))
-    run_command(*command, first.path)
-    run_command(*command, second.path, "--previous-run", first.path, "--trust-backup-members")
-    try:
-        run_command("up", second.path, "--detach")
-        back_up_cluster(second, tmp_path / "backup")
-    finally:
-        run_command("down", second.path)
-    point = BackupRepository(str(tmp_path / "backup")).read_newest_point()
-    if first.read_config().plan.manifest.run_id not in point.superseded_run_ids:
-        pytest.fail("superseded_run_ids lacks the replaced run")
+def count_stored_exclusions(cluster):
+    return sum(len(member.tags) for member in read_stored_exclusions(cluster)[0]) // TAG_BYTES
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K458: the revocation is lost")
-def test_revocation_during_a_restore_is_inherited_or_reported(cluster, tmp_path):
-    write_cluster, exit_codes = initialize.write_cluster, []
-
-    def revoke_and_write_cluster(*arguments):
-        exit_codes.append(get_exit_code("member", "revoke", cluster.path, "press"))
-        write_cluster(*arguments)
-
-    with mock.patch.object(initialize, "write_cluster", revoke_and_write_cluster):
-        run_command("restore", tmp_path / "backup", tmp_path / "restored", *export_keys(cluster, tmp_path))
-    if exit_codes == [0] and not ClusterDirectory(tmp_path / "restored").get_member("press").revoked:
-        pytest.fail("the restored run admits a member whose revocation succeeded")
+def read_files(cluster):
+    paths = [path for path in cluster.path.rglob("*") if path.is_file() and path.suffix != ".pid"]
+    return {path: path.read_bytes() for path in paths}
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K460: `up` suspends exclusions last")
-def test_replaced_cluster_refuses_exclusions_while_it_starts(cluster, tmp_path):
+def test_run_that_was_replaced_before_its_first_backup_is_superseded(restore_backup, tmp_path):
+    first = restore_backup("abandoned")
+    second = restore_backup("current", "--previous-run", first.path)  # `first` has never started.
+    run_command("up", second.path, "--detach")
+    back_up_cluster(second, tmp_path / "backup")
+    point = BackupRepository(tmp_path / "backup").read_newest_point()
+    assert first.read_config().plan.manifest.run_id in point.superseded_run_ids
+    restore_backup("third")
+
+
+def test_trial_neither_suspends_a_stopped_run_nor_takes_over_its_backup(cluster, restore_backup, tmp_path):
+    run_command("operator", "add", cluster.path, "admin", "--output", tmp_path / "admin.toml")
+    run_command("member", "revoke", tmp_path / "admin.toml", "press")  # Only the ledger has it.
     run_command("down", cluster.path)
+    contents = read_files(cluster)
+    trial = restore_backup("trial", "--trial", "--previous-run", cluster.path)
+    assert trial.get_member("press").revoked
+    assert read_files(cluster) == contents
+    run_command("up", trial.path, "--detach")
+    result = run_command("backup", trial.path, "--output", tmp_path / "backup", expected_exit_code=2)
+    assert "use another backup directory" in result.stderr
+
+
+def test_revocation_during_a_restore_is_reported_and_a_failed_restore_changes_nothing(
+    cluster, restore_backup
+):
+    def revoke_and_fail(*_):
+        assert get_status(cluster).are_exclusions_suspended
+        result = run_command("member", "revoke", cluster.path, "press", expected_exit_code=2)
+        assert "does not reach" in result.stderr
+        raise InputError("a full disk")
+
+    assert "cannot be revoked" in restore_backup("a", "--revoke-operator", "operator", expected_exit_code=2)
+    with mock.patch.object(initialize, "write_cluster", revoke_and_fail):
+        assert "a full disk" in restore_backup("restored", expected_exit_code=2)
+    assert cluster.get_member("press").revoked
+    run_command("member", "revoke", cluster.path, "press")
+
+
+def test_stopped_run_is_suspended_before_it_serves_until_the_operator_resumes_it(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=1, shard_count=1, tag_scheme="shared-key")  # Nobody may exclude yet.
     run_command("init", tmp_path / "next", "--previous-run", cluster.path)
-    with mock.patch.object(launcher, "deliver_initial_quotas"):  # The last step of `up` has not run yet.
-        run_command("up", cluster.path, "--detach")
-    (path := tmp_path / "list.jsonl").write_text('{"text": "withdrawn"}\n')
-    options = ["--credentials", tmp_path / "press.toml", "--state-directory", tmp_path / "state"]
-    if get_exit_code("exclude", *options, path) == 0:
-        pytest.fail("the replaced cluster reported an exclusion that the next run does not await")
+    refusal = run_command("init", tmp_path / "other", "--previous-run", cluster.path, expected_exit_code=2)
+    assert "--this-run-only" in refusal.stderr
+    launcher.start_cluster(cluster)  # Unlike `bodega up`, it sends the ledger nothing.
+    asyncio.run(launcher.wait_until_serving(cluster))
+    run_command("member", "add", cluster.path, "press", "--output", tmp_path / "press.toml", "--may-exclude")
+    report = exclude_texts(tmp_path / "press.toml", ["a"], expected_exit_code=1)
+    assert "restored or next run" in report["error"]
+    assert "bodega exclusions allow" in run_command("status", cluster.path).stdout
+    run_command("exclusions", "allow", cluster.path)
+    run_command("down", cluster.path)
+    run_command("up", cluster.path, "--detach")
+    exclude_texts(tmp_path / "press.toml", ["a"])
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K511: only the newest point is read")
-def test_restore_keeps_its_points_exclusions_after_a_disk_rollback(cluster, tmp_path):
-    backup_path, restored_path = tmp_path / "backup", tmp_path / "restored"
+def test_rolled_back_cluster_is_not_trusted_and_its_backups_keep_the_exclusions(
+    cluster, restore_backup, tmp_path
+):
     run_command("down", cluster.path)
     image_path = shutil.copytree(cluster.nodes_path, tmp_path / "image")
     run_command("up", cluster.path, "--detach")
     exclude_texts(tmp_path / "press.toml", ["a", "b", "c"])
-    back_up_cluster(cluster, backup_path)
-    options = ["--restore-point", BackupRepository(backup_path).read_newest_point().number, "--nodes", 1]
+    back_up_cluster(cluster, tmp_path / "backup")
     run_command("down", cluster.path)
     shutil.rmtree(cluster.nodes_path)
     image_path.rename(cluster.nodes_path)
-    run_command("up", cluster.path, "--detach")
-    back_up_cluster(cluster, backup_path)
-    run_command("restore", backup_path, restored_path, *export_keys(cluster, tmp_path), *options)
-    try:
-        run_command("up", restored_path, "--detach")
-        record_count = get_exclusion_counts(restored_path)[0]
-    finally:
-        run_command("down", restored_path)
-    if record_count != 3:
-        pytest.fail(f"the restored run has {record_count} of the restore point's 3 exclusions")
+    assert "rolled back" in restore_backup("refused", "--previous-run", cluster.path, expected_exit_code=2)
+    start_restored_cluster(cluster)
+    assert "rolled back" in restore_backup("refused", expected_exit_code=2)
+    back_up_cluster(cluster, tmp_path / "backup", "--keep", 1)
+    assert count_stored_exclusions(restore_backup("restored")) == 3
+
+
+def test_restore_keeps_an_update_that_was_skipped_after_the_cut(cluster, restore_backup, tmp_path):
+    def write_value(repository, value):
+        """The backup lists the updates after the cut, so only that list shows the skip."""
+        if isinstance(value, list) and isinstance(value[0], AcceptedUpdate):
+            value = [replace(update, is_lost=True) for update in value]
+        return write_unchanged_value(repository, value)
+
+    Member(cluster, tmp_path, "library", ["a"]).train_records()
+    write_unchanged_value = BackupRepository.write_value
+    with mock.patch.object(BackupRepository, "write_value", write_value):
+        back_up_cluster(cluster, tmp_path / "backup")
+    run_command("up", (restored := restore_backup("restored")).path, "--detach")
+    assert get_status(restored).skipped_update_count == 1

@@ -18,7 +18,8 @@ def test_restored_and_next_runs_inherit_no_retired_setting(start_new_cluster, tm
     keys = export_keys(cluster, tmp_path)
     back_up_cluster(cluster, tmp_path / "backup")
     run_command("down", cluster.path)
-    for name, command in {"next": ["init"], "restored": ["restore", tmp_path / "backup", *keys]}.items():
+    commands = {"restored": ["restore", tmp_path / "backup", *keys], "next": ["init", "--this-run-only"]}
+    for name, command in commands.items():
         run_command(*command, tmp_path / name, "--previous-run", cluster.path)
         inherited_settings = ClusterDirectory(tmp_path / name).read_config().plan.settings
         assert inherited_settings == {"key_service": {"max_evaluations_per_member": 5000}}

@@ -21,14 +21,23 @@ def manage_exclusions() -> None:
 
 @manage_exclusions.command("allow")
 @cluster_argument
-@click.argument("name")
+@click.argument("name", required=False)
 @click.option(
     "--quota",
     type=click.IntRange(0, MAX_EXCLUSION_QUOTA),
     help=f"In distinct records. 0 permits no more.  [default: unchanged, or {DEFAULT_EXCLUSION_QUOTA:,}]",
 )
-def allow_exclusions(cluster: ClusterDirectory, name: str, quota: int | None) -> None:
-    """Let the member NAME exclude records, or change its quota. Its existing exclusions stay."""
+def allow_exclusions(cluster: ClusterDirectory, name: str | None, quota: int | None) -> None:
+    """Let the member NAME exclude records, or change its quota. Its existing exclusions stay.
+
+    With or without NAME, this ends the suspension by a restored or next run that you have abandoned.
+    """
+    if name is None:
+        if quota is not None:
+            raise click.UsageError("--quota needs NAME")
+        asyncio.run(policies.resume_exclusions(cluster))
+        print_progress("The run accepts exclusions.")
+        return
     quota = asyncio.run(policies.set_member_quota(cluster, name, quota))
     print_progress(f"{name!r} may exclude {quota:,} records.")
 

@@ -11,8 +11,7 @@ from bodega.cli.operator_options import this_run_only_option
 from bodega.cli.options import PATH, print_progress
 from bodega.cli.recipes import base_model_option, create_initial_model
 from bodega.client.recipe import Recipe, find_pinned_recipe
-from bodega.cluster.access.revocation import collect_revocations
-from bodega.cluster.backup.successors import find_successor_run_ids
+from bodega.cluster.backup.successors import find_succession
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, check_empty, initialize_cluster
 from bodega.cluster.planning.machines import MachinesFile
@@ -154,18 +153,12 @@ def init_cluster(
         arguments |= {"machines": machines_file.machines, "settings": machines_file.settings}
     if "previous_run_path" in arguments:
         previous_run = ClusterDirectory(arguments["previous_run_path"])
-        if not this_run_only and (run_ids := asyncio.run(find_successor_run_ids(previous_run))):
+        if not this_run_only and (run_ids := asyncio.run(find_succession(previous_run)).successor_ids):
             raise InputError(
-                f"`bodega restore` has replaced the run in {previous_run.path} with run "
-                f"{', '.join(sorted(run_ids))}, whose revocations and exclusions it lacks. Give the restored "
-                "directory as --previous-run, or pass --this-run-only if you no longer use that run"
-            )
-        if not (asyncio.run(collect_revocations(previous_run)) or trust_members_file):
-            raise InputError(
-                f"the ledger of {previous_run.path} does not answer, so members.toml may lack revocations. "
-                "Repeat this command while that run serves. Or, if the file was never restored and no other "
-                "copy of the directory has revoked a member or permitted exclusions, "
-                "pass --trust-members-file"
+                f"`bodega restore` or `init --previous-run` has replaced the run in {previous_run.path} with "
+                f"run {', '.join(sorted(run_ids))}, whose revocations and exclusions it lacks. Give the "
+                "restored directory or that of the next run as --previous-run, or pass --this-run-only if "
+                "you no longer use that run"
             )
     elif trust_members_file or this_run_only:
         option = "--trust-members-file" if trust_members_file else "--this-run-only"

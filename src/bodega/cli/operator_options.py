@@ -7,7 +7,7 @@ import click
 
 from bodega.cli.options import PATH
 from bodega.cluster.access.operator_file import open_cluster
-from bodega.cluster.backup.successors import find_successor_run_ids
+from bodega.cluster.backup.successors import find_succession
 from bodega.cluster.directory import ClusterDirectory
 from bodega.protocol.errors import InputError
 from bodega.runtime.paths import is_regular_file
@@ -29,15 +29,22 @@ cluster_argument = click.argument(
 # For a command that needs the authority's key or the node directories.
 directory_argument = click.argument("cluster", metavar="DIR", type=PATH, callback=_open_directory)
 this_run_only_option = click.option(
-    "--this-run-only", is_flag=True, help="Succeed although a restore has replaced this run."
+    "--this-run-only", is_flag=True, help="Succeed although a restored or next run has replaced this one."
 )
 
 
 def check_current_run(cluster: ClusterDirectory, this_run_only: bool) -> None:
     """Call it after a revocation."""
-    if not this_run_only and (run_ids := asyncio.run(find_successor_run_ids(cluster))):
+    if this_run_only:
+        return
+    succession = asyncio.run(find_succession(cluster))
+    if succession.successor_ids or succession.is_suspended:
+        successor = (
+            f"run {', '.join(sorted(succession.successor_ids))}" if succession.successor_ids else "the run"
+        )
         raise InputError(
-            f"the revocation does not reach run {', '.join(sorted(run_ids))}, which `bodega restore` has "
-            f"created in place of the run in {cluster.path}; repeat the command on the restored directory. "
-            "It applies only to the replaced run; if that one is still in use, pass --this-run-only"
+            f"the revocation does not reach {successor} that `bodega restore` or `init --previous-run` has "
+            f"created, or is creating, in place of the run in {cluster.path}; repeat the command on the new "
+            "directory. It applies only to the replaced run; if that one is still in use, pass "
+            "--this-run-only"
         )

@@ -64,6 +64,10 @@ def _format_status(status: ClusterStatus) -> str:
         counts["Skipped updates"] = status.skipped_update_count
     if status.awaited_excluder_count:
         state += "; training waits for `bodega exclude --complete`; see `bodega exclusions list`"
+    if status.are_exclusions_suspended:
+        state += (
+            "; replaced by a restored or next run, so it refuses exclusions until `bodega exclusions allow`"
+        )
     if status.is_paused:
         state += "; paused until `bodega resume`"
     lines = [f"Run {status.run_id}: {state}", ""]

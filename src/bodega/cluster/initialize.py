@@ -1,5 +1,6 @@
 """Creates a cluster directory."""
 
+import asyncio
 import dataclasses
 import os
 import secrets
@@ -15,11 +16,13 @@ from bodega.client.fake_trainer import FAKE_TENSOR_NAME
 from bodega.client.models.model_files import map_file, write_model_file
 from bodega.cluster.access.key_usage import inherit_usage
 from bodega.cluster.access.renewal import issue_node_identity
-from bodega.cluster.access.revocation import write_revocations_to_nodes
+from bodega.cluster.access.revocation import collect_revocations, write_revocations_to_nodes
 from bodega.cluster.access.roster import Roster
 from bodega.cluster.access.tag_keys import TagKeyFile, find_tag_key, generate_key_file, read_tag_manifest
+from bodega.cluster.backup.handover import Handover
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
-from bodega.cluster.exclusions.inheritance import ExclusionCollector, plan_next_policies
+from bodega.cluster.directory_view import DirectoryView
+from bodega.cluster.exclusions.inheritance import collect_directory_exclusions, plan_next_policies
 from bodega.cluster.node_settings import read_node_settings, write_node_settings
 from bodega.cluster.planning import machines as machine_model
 from bodega.cluster.planning.initial_commands import plan_initial_commands
@@ -122,7 +125,9 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
     cluster = ClusterDirectory(directory)
     check_empty(cluster.path)
     validate_options(options)
-    previous_run = ClusterDirectory(options.previous_run_path) if options.previous_run_path else None
+    previous_run = DirectoryView(options.previous_run_path) if options.previous_run_path else None
+    if previous_run is not None:  # This also fetches the topology, which the plan needs.
+        _read_previous_roster(previous_run, options)
     previous = previous_run.read_config() if previous_run else None
     given_settings = options.settings
     if previous is not None:
@@ -190,17 +195,30 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
                 write_node_settings(cluster.get_node_directory(machine.name), settings, given_settings)
             inherit_usage(previous_run, cluster, plan)
 
-    roster = previous_run.read_roster() if previous_run else Roster(members=[])
-    with ExclusionCollector() as collector:
+    roster = Roster(members=[])
+    with Handover(manifest.run_id) as handover:
         if previous_run is not None:
+            handover.suspend_directory(previous_run)
+            roster = _read_previous_roster(previous_run, options)
             policies = plan_next_policies(
-                collector.collect_from_directory(previous_run), options.trusts_members_file
+                collect_directory_exclusions(previous_run), options.trusts_members_file
             )
             config = msgspec.structs.replace(
                 config, plan=msgspec.structs.replace(plan, exclusion_policies=policies)
             )
         write_cluster(cluster, config, tag_key, model_data, roster, inherit_node_state)
     return cluster
+
+
+def _read_previous_roster(previous_run: ClusterDirectory, options: ClusterOptions) -> Roster:
+    if not (asyncio.run(collect_revocations(previous_run)) or options.trusts_members_file):
+        raise InputError(
+            f"the ledger of {previous_run.path} does not answer, so members.toml may lack revocations. "
+            "Repeat this command while that run serves. Or pass --trust-members-file, if the file was never "
+            "restored, and no key was revoked or replaced and no exclusion permitted by a named operator, by "
+            "`bodega replace-key`, in another copy of the directory or in a later run"
+        )
+    return previous_run.read_roster()
 
 
 def plan_machines(

@@ -32,6 +32,7 @@ from bodega.ledger.revocation_gate import RevocationGate, authorize_requester
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
 from bodega.ledger.steering import get_steering_metrics
+from bodega.ledger.suspensions import commit_suspension, list_suspending_run_ids
 from bodega.ledger.version_schedule import VersionSchedule
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.backup_messages import ChangeBackupRecord, ReadLedgerCut
@@ -127,6 +128,7 @@ class LedgerService:
         self._attestations: AttestationHandler | None = None  # While it leads.
         self._access: access.AccessControl | None = None  # Of the last term that it has led.
         self._schedule = VersionSchedule(self._state.live, context.config.manifest.aggregation)
+        self._successor_ids = list_suspending_run_ids(context.node_directory, context.config.manifest.run_id)
         self._has_new_checkpoint = asyncio.Event()
         self._is_scrub_due = asyncio.Event()
 
@@ -242,11 +244,14 @@ class LedgerService:
                     await leadership.propose_command(
                         encode_command(TopologyCommand(self._context.config.topology))
                     )
+                await commit_suspension(self._state.live, leadership, self._successor_ids)
                 break
             except RetryableError:
                 await asyncio.sleep(self._settings.tick_seconds)
         leadership = RevocationGate(leadership, self._state.live)
-        leadership = LoggingLeadership(leadership, self._state.live, self._context.runtime.get_unix_time)
+        leadership = LoggingLeadership(
+            leadership, self._state.live, self._context.runtime.get_unix_time, self._context.is_audit_copy
+        )
         self._access = access.AccessControl(self._context, self._state, leadership)
         self._leader = LedgerLeader(
             self._context, self._settings, self._state, self._database, leadership, self._schedule
@@ -295,6 +300,7 @@ class LedgerService:
             "skipped_updates_total": len(live.lost_update_numbers),
             "restore_point_timestamp_seconds": live.backup_record.point_unix_time,
             "awaited_excluder_count": live.exclusions.awaited_member_count,
+            "are_exclusions_suspended": float(live.exclusions.is_suspended),
             "aggregation_lag_seconds": self._schedule.compute_lag_seconds(),
             "timed_out_sessions_total": live.timed_out_session_count,
             "retained_event_count": sum(len(feed.events) for feed in live.feeds),

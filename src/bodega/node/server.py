@@ -83,7 +83,15 @@ class ServerProcess:
         self._run_id = config.manifest.run_id if config.requires_run_id else ""
         control = load_control_state(self._control_path, config.topology, self._run_id)
         router = Router(runtime, control.topology, is_server=True)
-        self.context = ServiceContext(process_name, config, runtime, router, node_directory, data_directory)
+        self.context = ServiceContext(
+            process_name,
+            config,
+            runtime,
+            router,
+            node_directory,
+            data_directory,
+            is_audit_copy=audit_directory is not None,
+        )
         self.context.control.state = control
         router.bulk_channels.is_enabled = lambda: self.context.cluster_version >= CLUSTER_VERSION_5
         self._control_follower = ControlFollower(

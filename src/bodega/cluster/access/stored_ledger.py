@@ -13,8 +13,10 @@ from bodega.ledger import commands
 from bodega.node.layout import get_group_directory
 from bodega.node.stopped_replica import LogSummary, has_voter_majority, iter_entries, open_database_copy
 from bodega.protocol.access_messages import AccessRecords
+from bodega.protocol.backup_messages import BackupRecord
 from bodega.protocol.errors import BodegaError, CorruptionError
 from bodega.protocol.exclusions import ExclusionPolicy
+from bodega.protocol.history import HistoryMark
 from bodega.protocol.steering import Steering
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.raft.segments import METADATA_NAME, SegmentStore
@@ -33,6 +35,12 @@ class StoredLedger(NamedTuple):
     exclusion_policies: list[ExclusionPolicy]  # One per permitted member. It may lack later changes.
     process_name: str
     log: LogSummary | None  # None if the replica is damaged or incomplete.
+    is_suspended: bool
+    backup_record: BackupRecord
+    timeline_ends: dict[int, int]  # The last log index of each timeline, the current one included.
+
+    def contains_mark(self, mark: HistoryMark) -> bool:
+        return mark.log_index <= self.timeline_ends.get(mark.timeline_id, -1)
 
 
 async def read_stored_ledgers(cluster: ClusterDirectory) -> list[StoredLedger]:
@@ -48,6 +56,12 @@ async def read_stored_ledgers(cluster: ClusterDirectory) -> list[StoredLedger]:
         for name, path in paths.items()
         if path_exists(path)
     ]
+
+
+def find_newest_replica(replicas: list[StoredLedger]) -> StoredLedger | None:
+    """Return the intact replica with the most recent log."""
+    by_position = {replica.log.position: replica for replica in replicas if replica.log}
+    return by_position[max(by_position)] if by_position else None
 
 
 def is_ledger_complete(cluster: ClusterDirectory, replicas: list[StoredLedger]) -> bool:
@@ -67,6 +81,7 @@ async def _read_replica(process_name: str, directory: ReplicaDirectory) -> Store
     options: RunOptions = {}
     policies: dict[int, ExclusionPolicy] = {}
     access, steering, applied_index, summary = AccessRecords(), Steering(), 0, None
+    is_suspended, record, timeline_id, timeline_ends = False, BackupRecord(), 0, {0: 0}
     try:
         with open_database_copy(directory.state_path) as database:
             if live := await database.load_live_state():
@@ -74,6 +89,9 @@ async def _read_replica(process_name: str, directory: ReplicaDirectory) -> Store
                 steering, applied_index = live.steering or steering, live.applied_index
                 options = get_state_options(live)
                 policies |= live.exclusions.by_member
+                is_suspended, record = live.exclusions.is_suspended, live.backup_record
+                timeline_id = live.timeline_id
+                timeline_ends = live.timeline_ends | {timeline_id: applied_index}
                 revocation_ids += live.control.revoked_members if live.control else []
         if not path_exists(directory.log_path / METADATA_NAME):
             raise CorruptionError("the log is missing")
@@ -85,6 +103,9 @@ async def _read_replica(process_name: str, directory: ReplicaDirectory) -> Store
                 command = commands.decode_command(command.command)
             if index > applied_index:
                 options |= get_command_options(command)
+                if isinstance(command, commands.TimelineCommand):
+                    timeline_id = command.timeline_id
+                timeline_ends[timeline_id] = index
             match command:
                 case commands.MemberNamesCommand():
                     names |= command.names
@@ -92,6 +113,11 @@ async def _read_replica(process_name: str, directory: ReplicaDirectory) -> Store
                     access = access.merge_records(command.records)
                 case commands.ExclusionPoliciesCommand():
                     policies = {policy.member_number: policy for policy in command.policies} | policies
+                    is_suspended &= command.is_initial or index <= applied_index
+                case commands.SuspendExclusionsCommand() if index > applied_index:
+                    is_suspended = command.is_suspended
+                case commands.BackupRecordCommand():
+                    record = record.merge_change(command.change)
                 case commands.RevokeCommand():
                     revocation_ids.append(command.member_number)
                 case commands.RevokeIdsCommand():
@@ -104,4 +130,14 @@ async def _read_replica(process_name: str, directory: ReplicaDirectory) -> Store
     except (OSError, BodegaError, sqlite3.Error) as error:
         logger.warning("cannot read all members and operators from %s: %s", directory.path, error)
     roster = Roster(members=[], access=access).merge_members(names, revocation_ids)
-    return StoredLedger(roster, steering, options, list(policies.values()), process_name, summary)
+    return StoredLedger(
+        roster,
+        steering,
+        options,
+        list(policies.values()),
+        process_name,
+        summary,
+        is_suspended,
+        record,
+        timeline_ends,
+    )

@@ -5,16 +5,19 @@ import logging
 from bodega.cluster.access.roster_exchange import pull_roster
 from bodega.cluster.backup.cut import STALL_TIMEOUT_SECONDS, Cut, fetch_cut
 from bodega.cluster.backup.download import DEFAULT_SCAN_RATE, HistoryDownload, download_model_blobs
+from bodega.cluster.backup.lineage import RunLineage
 from bodega.cluster.backup.repository import BackupRepository
-from bodega.cluster.backup.restore_point import RestorePoint
-from bodega.cluster.backup.successors import add_backup_location
+from bodega.cluster.backup.restore_point import BackupObject, RestorePoint
+from bodega.cluster.backup.successors import add_backup_location, read_predecessors
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
-from bodega.cluster.exclusions.snapshot import fetch_exclusions
+from bodega.cluster.exclusions.snapshot import fetch_exclusions, merge_exclusions
 from bodega.cluster.health.history_check import check_ledger_history
 from bodega.cluster.health.status import poll_cluster
 from bodega.cluster.planning.run_parameters import compare_cluster_file
 from bodega.protocol.backup_messages import BackupRecord, ChangeBackupRecord
-from bodega.protocol.errors import InputError
+from bodega.protocol.errors import CorruptionError, InputError
+from bodega.protocol.exclusions import MemberExclusions
+from bodega.protocol.tags import TAG_BYTES
 from bodega.runtime.tasks import run_blocking
 from bodega.transport.router import Router
 
@@ -50,7 +53,8 @@ async def add_restore_point(
     Without `reads_history`, the earlier updates and tags are checked only by their files' sizes.
     """
     config = cluster.read_config()
-    previous = await run_blocking(_read_previous_point, repository, config)
+    run_id = config.plan.manifest.run_id
+    previous, lineage = await run_blocking(_start_point, repository, config, read_predecessors(cluster))
     cut, unix_time = await fetch_cut(router), int(router.runtime.get_unix_time())
     # The model comes first, because the stores soon delete a superseded version that nobody reads.
     stored_blobs = previous.model_blobs if previous else []
@@ -60,10 +64,10 @@ async def add_restore_point(
     history = await download.download_objects()
     exclusions = await fetch_exclusions(router)
     await pull_roster(cluster, router, STALL_TIMEOUT_SECONDS)
-    roster, run_ids = cluster.read_roster(), frozenset[str]()
-    if previous is not None:
-        roster = roster.merge_roster(previous.roster)
-        run_ids = previous.superseded_run_ids | {previous.manifest.run_id}
+    roster = cluster.read_roster().merge_roster(previous.roster) if previous else cluster.read_roster()
+    exclusions_object = None
+    if exclusions or (previous and previous.exclusions):
+        exclusions_object = await run_blocking(_write_exclusions, repository, exclusions, previous)
     point = RestorePoint(
         number=repository.next_number,
         unix_time=unix_time,
@@ -75,14 +79,15 @@ async def add_restore_point(
         authority_certificate=config.authority.certificate,
         node_name_suffix=config.authority.node_name_suffix,
         roster=roster.finish_revocations(uses_name_ids=True),
-        superseded_run_ids=run_ids - {config.plan.manifest.run_id},
+        superseded_run_ids=frozenset(lineage.list_predecessors(run_id)),
+        successor_run_ids=frozenset(lineage.list_successors(run_id)),
         mark=cut.mark,
         record_count=cut.state.record_count,
         model=cut.model,
         model_blobs=model_blobs,
         ledger_state=repository.write_value(cut.state),
         history=history,
-        exclusions=await run_blocking(repository.write_value, exclusions) if exclusions else None,
+        exclusions=exclusions_object,
     )
     await run_blocking(repository.write_point, point)
     add_backup_location(cluster, repository.location)
@@ -91,20 +96,51 @@ async def add_restore_point(
     return point
 
 
-def _read_previous_point(repository: BackupRepository, config: ClusterConfig) -> RestorePoint | None:
-    if (point := repository.start_point()) is None:
-        return None
+def _start_point(
+    repository: BackupRepository, config: ClusterConfig, predecessor_ids: list[str]
+) -> tuple[RestorePoint | None, RunLineage]:
+    """Raise InputError unless the newest restore point is of this run, or of one that it has replaced."""
+    point, run_id = repository.start_point(), config.plan.manifest.run_id
+    lineage = RunLineage(repository.read_restored_runs(), point)
+    lineage.add_run(run_id, predecessor_ids)
+    if point is None:
+        return None, lineage
+    newest_id = point.manifest.run_id
     if not point.has_lineage(config.plan.manifest, config.authority.certificate):
         raise InputError(
-            f"{repository.get_point_location(point.number)} is from the unrelated run "
-            f"{point.manifest.run_id}; give each run its own backup directory"
+            f"{repository.get_point_location(point.number)} is from the unrelated run {newest_id}; "
+            "give each run its own backup directory"
         )
-    if config.plan.manifest.run_id in point.superseded_run_ids:
+    if run_id in lineage.list_predecessors(newest_id):
         raise InputError(
-            f"the restored run {point.manifest.run_id} has replaced run {config.plan.manifest.run_id} in "
-            f"{repository.location}; stop the replaced cluster, or give it another backup directory"
+            f"the restored run {newest_id} has replaced run {run_id} in {repository.location}; "
+            "stop the replaced cluster, or give it another backup directory"
         )
-    return point
+    if newest_id not in {run_id, *lineage.list_predecessors(run_id)}:
+        raise InputError(
+            f"the newest restore point in {repository.location} is of run {newest_id}, and no record shows "
+            f"that run {run_id} has replaced it, as after `restore --trial`; use another backup directory"
+        )
+    return point, lineage
+
+
+def _write_exclusions(
+    repository: BackupRepository, exclusions: list[MemberExclusions], previous: RestorePoint | None
+) -> BackupObject:
+    """Add those of `previous`, which a cluster lacks after a rollback of its disks or a forced recovery."""
+    try:
+        merged = merge_exclusions(exclusions + (repository.read_exclusions(previous) if previous else []))
+    except CorruptionError as error:
+        logger.warning("cannot read the exclusions of the previous restore point: %s", error)
+        merged = exclusions
+    byte_count = sum(len(member.tags) for member in merged) - sum(len(member.tags) for member in exclusions)
+    if byte_count:
+        logger.warning(
+            "the cluster lacks %d exclusions of the previous restore point, and can train those records. "
+            "The backup keeps them; restore it, or have the members repeat `bodega exclude`",
+            byte_count // TAG_BYTES,
+        )
+    return repository.write_value(merged)
 
 
 def _can_extend(

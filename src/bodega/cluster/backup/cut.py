@@ -6,7 +6,7 @@ from typing import NamedTuple
 import msgspec
 
 from bodega.ledger.live_state import LiveState
-from bodega.protocol.backup_messages import ReadLedgerCut
+from bodega.protocol.backup_messages import LedgerCutPage, ReadLedgerCut
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import OutcomeUnknownError
 from bodega.protocol.history import HistoryMark
@@ -36,16 +36,32 @@ async def fetch_cut(router: Router) -> Cut:
         router.update_topology(control.topology)
     cut_id, start_time = router.runtime.random.randrange(2**53), asyncio.get_running_loop().time()
     while True:
-        first_page = page = await router.call_leader(ReadLedgerCut(cut_id), STALL_TIMEOUT_SECONDS)
-        if first_page.model is None:
-            await _wait_for_model(router, first_page.update_number, start_time)
-            continue
-        data = b""
-        while page.data:
-            data += page.data
-            page = await router.call_leader(ReadLedgerCut(cut_id, len(data)), STALL_TIMEOUT_SECONDS)
-        if hash_blob(data) == first_page.state_digest:  # Otherwise a new leader has created another cut.
-            return Cut(msgspec.msgpack.decode(data, type=LiveState), first_page.model, first_page.mark)
+        page = await router.call_leader(ReadLedgerCut(cut_id), STALL_TIMEOUT_SECONDS)
+        if page.model is None:
+            await _wait_for_model(router, page.update_number, start_time)
+        elif state := await _read_state(router, cut_id, page, STALL_TIMEOUT_SECONDS):
+            return Cut(state, page.model, page.mark)
+
+
+async def fetch_ledger_state(router: Router, timeout_seconds: float) -> LiveState:
+    """Return the state of a new cut, without waiting for its model version. It needs cluster version 5."""
+    cut_id = router.runtime.random.randrange(2**53)
+    while True:
+        page = await router.call_leader(ReadLedgerCut(cut_id), timeout_seconds)
+        if state := await _read_state(router, cut_id, page, timeout_seconds):
+            return state
+
+
+async def _read_state(
+    router: Router, cut_id: int, first_page: LedgerCutPage, timeout_seconds: float
+) -> LiveState | None:
+    """Return None if a new leader has created another cut meanwhile."""
+    data, page = b"", first_page
+    while page.data:
+        data += page.data
+        page = await router.call_leader(ReadLedgerCut(cut_id, len(data)), timeout_seconds)
+    is_intact = hash_blob(data) == first_page.state_digest
+    return msgspec.msgpack.decode(data, type=LiveState) if is_intact else None
 
 
 async def _wait_for_model(router: Router, update_number: int, start_time: float) -> None:

@@ -147,6 +147,9 @@ class NodeDataWriter:
             for item in self._point.history.updates:
                 for update in repository.read_value(item, list[AcceptedUpdate]):
                     database.add_update(UpdateEntry(update, live.position))
+                    # The operator may have skipped it while the cut waited for its model version.
+                    if update.is_lost and update.update_number not in live.lost_update_numbers:
+                        live.lost_update_numbers += (update.update_number,)
                 await database.save_state(live)
                 await database.seal_rows()
             for item in self._point.history.models:

@@ -2,7 +2,6 @@
 
 import asyncio
 import dataclasses
-import functools
 import logging
 import os
 import secrets
@@ -18,23 +17,23 @@ from bodega.cluster.access.revocation import collect_revocations
 from bodega.cluster.access.roster import Roster
 from bodega.cluster.access.tag_keys import TagKeyFile, TagManifestFile
 from bodega.cluster.backup.authority import AuthorityFile, read_authority_file
-from bodega.cluster.backup.members import (
-    collect_controls,
-    connect_to_old_run,
-    fetch_old_changes,
-    fetch_old_controls,
-    fetch_old_roster,
-    has_successor,
-    report_restored_run,
-)
+from bodega.cluster.backup.handover import Handover
+from bodega.cluster.backup.inheritance import BackupContent, merge_old_runs
+from bodega.cluster.backup.lineage import RunLineage
 from bodega.cluster.backup.node_data import NodeDataWriter
+from bodega.cluster.backup.old_runs import (
+    OldRun,
+    are_addresses_taken,
+    get_controls,
+    read_previous_run,
+    read_serving_run,
+)
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import RestorePoint
-from bodega.cluster.backup.successors import add_backup_location
+from bodega.cluster.backup.successors import add_backup_location, write_predecessors
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
-from bodega.cluster.exclusions.inheritance import CollectedExclusions, ExclusionCollector
+from bodega.cluster.directory_view import DirectoryView
 from bodega.cluster.exclusions.initial_quotas import write_initial_policies
-from bodega.cluster.exclusions.snapshot import merge_exclusions
 from bodega.cluster.initialize import ClusterOptions
 from bodega.cluster.planning.machines import Machine
 from bodega.cluster.planning.plan import OPERATOR, ClusterPlan
@@ -103,73 +102,102 @@ def restore_cluster(
     repository.check_point(point)
     state = repository.read_value(point.ledger_state, LiveState)
     config = plan_restored_cluster(point, newest, state, options, authority_file, tag_key)
-    old_roster = asyncio.run(fetch_old_roster(newest, authority_file.authority))
-    restored_run_ids = set(repository.read_restored_runs())
-    roster = _merge_rosters(newest, old_roster, restored_run_ids, options)
-    previous_run = ClusterDirectory(options.previous_run_path) if options.previous_run_path else None
-    changes = asyncio.run(fetch_old_changes(newest, authority_file.authority)) if old_roster else ()
-    newest_state, steering, reverted_options = _read_newest_state(repository, newest, state), None, []
-    if state.cluster_version >= CLUSTER_VERSION_5:  # An earlier schedule may be what damaged the model.
-        controls = None
-        if previous_run and previous_run.read_config().plan.manifest.run_id not in newest.superseded_run_ids:
-            controls = asyncio.run(collect_controls(previous_run))
-        if controls is None and old_roster:
-            controls = asyncio.run(fetch_old_controls(newest, authority_file.authority))
-        steering, newest_options = controls or (
-            newest_state.steering or Steering(),
-            get_state_options(newest_state),
-        )
-        reverted_options = list_reverted_options(get_state_options(state), newest_options)
-    details = f"point_number={point.number} run_id={config.plan.manifest.run_id}"
-    changes = append_change(  # Like the revocations, the change log is never rolled back.
-        changes or newest_state.changes,
-        Change(0, int(time.time()), OPERATOR.role, OPERATOR.name, "Restore", details),
-    )
+    if OPERATOR.name in options.revoked_operator_names:
+        raise InputError(f"--revoke-operator {OPERATOR.name} names the directory, which cannot be revoked")
+    previous_run = DirectoryView(options.previous_run_path) if options.previous_run_path else None
+    if previous_run is not None:
+        previous = previous_run.read_config()
+        if not newest.has_lineage(previous.plan.manifest, previous.authority.certificate):
+            raise InputError(f"{previous_run.config_path} is from a run that is unrelated to the backup")
+    backup = _read_backup_content(repository, point, newest, state)
+    run_id = config.plan.manifest.run_id
 
     def write_data() -> None:
-        asyncio.run(
-            NodeDataWriter(repository, point, cluster, config.plan, exclusions).write_data(
-                roster, changes=changes, steering=steering
-            )
-        )
+        details = f"point_number={point.number} {run_id=!s}"
+        change = Change(0, int(time.time()), OPERATOR.role, OPERATOR.name, "Restore", details)
+        writer = NodeDataWriter(repository, point, cluster, config.plan, exclusions)
+        asyncio.run(writer.write_data(roster, append_change(controls.changes, change), steering))
         write_initial_policies(
             cluster, [ExclusionPolicy(m.policy.member_number, m.policy.quota) for m in exclusions]
         )
+        if not options.is_trial:
+            write_predecessors(cluster, lineage.list_run_ids())
         if previous_run and previous_run.is_stopped():
             _inherit_readable_usage(previous_run, cluster, config.plan)
 
-    with ExclusionCollector(suspends_runs=not options.is_trial) as collector:
-        sources: dict[str, CollectedExclusions] = {}  # By run id.
-        if old_roster is not None:
-            connect = functools.partial(connect_to_old_run, newest, authority_file.authority)
-            sources[newest.manifest.run_id] = collector.collect_from_servers(connect)
-        if previous_run and (previous_id := previous_run.read_config().plan.manifest.run_id) not in sources:
-            sources[previous_id] = collector.collect_from_directory(previous_run)
-        exclusions = _merge_exclusion_sources(repository, point, newest, sources, roster, options)
+    with Handover(run_id, options.is_trial) as handover:
+        serving_run = read_serving_run(handover, newest, authority_file.authority)
+        runs = _add_previous_run(serving_run, handover, newest, previous_run)
+        lineage = RunLineage(repository.read_restored_runs(), newest)
+        roster, exclusions, controls, losses = merge_old_runs(
+            runs, backup, lineage, options.awaits_exclusions
+        )
+        _confirm_losses(losses, options)
+        roster = _add_revocations(roster, options)
+        if options.awaits_exclusions:
+            exclusions = list(map(_mark_awaited, exclusions))
+        # An earlier schedule may be what damaged the model.
+        steering = controls.steering if state.cluster_version >= CLUSTER_VERSION_5 else None
         initialize.write_cluster(cluster, config, tag_key, None, roster, write_data)
     if not options.is_trial:
-        run_id = config.plan.manifest.run_id
         for known_cluster in filter(None, (cluster, previous_run)):
             add_backup_location(known_cluster, repository.location)
-        replaced_run_ids = {newest.manifest.run_id, *newest.superseded_run_ids, *restored_run_ids}
         try:
-            repository.record_restored_run(run_id, replaced_run_ids)
+            repository.record_restored_run(run_id, lineage.list_run_ids())
         except OSError as error:  # The backup may be read-only.
             logger.warning(
                 "to replace this run, pass it as --previous-run: the backup cannot record it (%s)", error
             )
-        if old_roster is not None:
-            asyncio.run(report_restored_run(newest, authority_file.authority, run_id))
-    return RestoreResult(cluster, point, old_roster is not None, steering, reverted_options)
+    reverted_options = list_reverted_options(get_state_options(state), controls.options) if steering else []
+    return RestoreResult(cluster, point, serving_run is not None, steering, reverted_options)
 
 
-def _read_newest_state(repository: BackupRepository, newest: RestorePoint, state: LiveState) -> LiveState:
-    """Damage in the newest restore point is a reason to restore an earlier one, whose state is `state`."""
+def _read_backup_content(
+    repository: BackupRepository, point: RestorePoint, newest: RestorePoint, state: LiveState
+) -> BackupContent:
+    """Damage in `newest` is a reason to restore the earlier `point`, whose state is `state`."""
     try:
-        return repository.read_value(newest.ledger_state, LiveState)
+        state = repository.read_value(newest.ledger_state, LiveState)
     except (InputError, CorruptionError) as error:
         logger.warning("the change log, schedule and pause are those of the chosen restore point: %s", error)
-        return state
+    try:
+        exclusions = repository.read_exclusions(newest)
+    except CorruptionError as error:
+        logger.warning("cannot read the exclusions of restore point %d: %s", newest.number, error)
+        exclusions = None
+    chosen_exclusions = repository.read_exclusions(point) if point.number != newest.number else []
+    return BackupContent(
+        newest, get_controls(state), state.exclusions.is_suspended, exclusions, chosen_exclusions
+    )
+
+
+def _add_previous_run(
+    serving_run: OldRun | None, handover: Handover, newest: RestorePoint, cluster: ClusterDirectory | None
+) -> list[OldRun]:
+    """Return the runs that could be read. `cluster` is the directory of --previous-run."""
+    if cluster is None:
+        return [serving_run] if serving_run else []
+    if serving_run and serving_run.run_id == cluster.read_config().plan.manifest.run_id:
+        asyncio.run(collect_revocations(cluster))  # The ledger may lack some of the directory's.
+        return [serving_run._replace(roster=cluster.read_roster().merge_roster(serving_run.roster))]
+    run = read_previous_run(handover, newest, cluster)
+    if serving_run:
+        return [run, serving_run]
+    # A cluster at the same addresses is a successor that may be recorded nowhere.
+    return [run._replace(has_all_revocations=False) if are_addresses_taken(cluster) else run]
+
+
+def _confirm_losses(losses: list[str], options: RestoreOptions) -> None:
+    if losses and not options.trusts_backup_members:
+        raise InputError(
+            "".join(f"{loss}.\n" for loss in losses)
+            + "Repeat this command while the run in use serves, or pass --previous-run with the directory of "
+            "the cluster that served last. If that is lost or does not suffice, accept the above with "
+            "--trust-backup-members, and pass --revoke NAME for each member that was revoked since, or "
+            "--revoke-operator NAME for a named operator"
+        )
+    for loss in losses:
+        logger.warning("%s", loss)
 
 
 def _inherit_readable_usage(
@@ -189,40 +217,7 @@ def _inherit_readable_usage(
         )
 
 
-def _merge_rosters(
-    newest: RestorePoint, old_roster: Roster | None, restored_run_ids: set[str], options: RestoreOptions
-) -> Roster:
-    """Raise InputError if a revocation may be missing, unless the operator has accepted that."""
-    roster = newest.roster.merge_roster(old_roster) if old_roster else newest.roster
-    is_complete = old_roster is not None
-    unknown_run_ids = restored_run_ids - {newest.manifest.run_id, *newest.superseded_run_ids}
-    if options.previous_run_path is not None:
-        previous_run = ClusterDirectory(options.previous_run_path)
-        previous = previous_run.read_config()
-        if not newest.has_lineage(previous.plan.manifest, previous.authority.certificate):
-            raise InputError(f"{previous_run.config_path} is from a run that is unrelated to the backup")
-        is_superseded = previous.plan.manifest.run_id in newest.superseded_run_ids
-        is_superseded |= has_successor(previous_run)
-        if asyncio.run(collect_revocations(previous_run)):
-            is_complete |= not is_superseded
-            unknown_run_ids.discard(previous.plan.manifest.run_id)
-        roster = previous_run.read_roster().merge_roster(roster)
-    if not (is_complete or options.trusts_backup_members):
-        raise InputError(
-            f"the ledger of run {newest.manifest.run_id} does not answer, so a member that was revoked "
-            f"after {newest.format_time()} would be admitted again. Pass --previous-run with the directory "
-            "of the cluster that served last, which may be an earlier restore. If that is lost or does not "
-            "suffice, pass --trust-backup-members, and --revoke NAME for each such member, or "
-            "--revoke-operator NAME for a named operator. Members must then repeat their later exclusions; "
-            "--await-exclusions makes the run wait for that"
-        )
-    if unknown_run_ids and not options.trusts_backup_members:
-        raise InputError(
-            f"the runs {sorted(unknown_run_ids)} were restored from this backup and never backed up, so a "
-            "member that one of them revoked would be admitted again. Pass --previous-run with the one that "
-            "served last; for any other, pass --trust-backup-members, and --revoke NAME for each such member"
-            ", or --revoke-operator NAME for a named operator"
-        )
+def _add_revocations(roster: Roster, options: RestoreOptions) -> Roster:
     for name in options.revoked_names:
         if roster.find_member(name) is None:
             logger.warning("the backup has no member %r; revoking that name regardless", name)
@@ -231,56 +226,6 @@ def _merge_rosters(
     for name in options.revoked_operator_names:
         roster = roster.revoke_past_keys(Role.OPERATOR, name, time.time())
     return roster.finish_revocations(uses_name_ids=True)
-
-
-def _merge_exclusion_sources(
-    repository: BackupRepository,
-    point: RestorePoint,
-    newest: RestorePoint,
-    sources: dict[str, CollectedExclusions],
-    roster: Roster,
-    options: RestoreOptions,
-) -> list[MemberExclusions]:
-    """Raise InputError if an exclusion may be missing, unless the operator has accepted that."""
-    # A run that `newest` does not know was restored from it later, so that run's lifts count first.
-    run_ids = sorted(sources.keys() - newest.superseded_run_ids, key=newest.manifest.run_id.__eq__)
-    parts = [member for run_id in run_ids for member in sources[run_id].members]
-    is_complete = bool(run_ids) and sources[run_ids[0]].is_complete
-    if run_ids and not sources[run_ids[0]].has_all_members:
-        problem = (
-            f"the ledger of run {run_ids[0]} did not report who may exclude records, so the exclusions of a "
-            f"member that was permitted after {newest.format_time()} can be lost"
-        )
-        if not options.trusts_backup_members:
-            raise InputError(
-                f"{problem}. Repeat this command while that run serves, or with --previous-run once it is "
-                "stopped, or pass --trust-backup-members to accept that"
-            )
-        logger.warning("%s", problem)
-    try:
-        parts += repository.read_exclusions(newest)
-        may_have_exclusions = bool(parts)
-    except CorruptionError as error:  # Damage in `newest` is a reason to restore an earlier point.
-        logger.warning("cannot read the exclusions of restore point %d: %s", newest.number, error)
-        parts += repository.read_exclusions(point)
-        may_have_exclusions, newest = True, point
-    exclusions = merge_exclusions(parts)
-    if options.awaits_exclusions:
-        return [_mark_awaited(member) for member in exclusions]
-    if may_have_exclusions and not is_complete:
-        numbers = {member.policy.member_number for member in exclusions}
-        names = [member.name for member in roster.members if member.number in numbers]
-        problem = (
-            f"the old cluster's shards cannot be read, so the records that members such as {names} have "
-            f"excluded after {newest.format_time()} can be trained until they repeat `bodega exclude`"
-        )
-        if not options.trusts_backup_members:
-            raise InputError(
-                f"{problem}. Pass --await-exclusions to train nothing until then, or --trust-backup-members "
-                "to accept that"
-            )
-        logger.warning("%s; with --await-exclusions, the restored run would wait for that", problem)
-    return exclusions
 
 
 def _mark_awaited(member: MemberExclusions) -> MemberExclusions:

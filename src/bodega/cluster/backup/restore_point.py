@@ -52,14 +52,16 @@ class RestorePoint(msgspec.Struct, frozen=True, kw_only=True):
     authority_certificate: str
     node_name_suffix: str
     roster: Roster  # It includes the rosters of all earlier restore points, so pruning loses no revocation.
-    superseded_run_ids: frozenset[str]  # The other runs that have written earlier restore points.
+    superseded_run_ids: frozenset[str]  # The runs that this one has replaced, directly or not.
+    successor_run_ids: frozenset[str] = frozenset()  # Those that had been restored in its place already.
     mark: HistoryMark
     record_count: int
     model: ModelVersion  # The cut is at its `last_update_number`.
     model_blobs: list[BackupObject]  # One for each of `model.blob_locations`.
     ledger_state: BackupObject  # A LiveState without sessions. Its `model` may be older than the cut's.
     history: HistoryObjects
-    exclusions: BackupObject | None = None  # A list of MemberExclusions, read after the cut. None if empty.
+    # A list of MemberExclusions, read after the cut, with those of all earlier restore points. None if empty.
+    exclusions: BackupObject | None = None
 
     def list_objects(self) -> list[BackupObject]:
         return [

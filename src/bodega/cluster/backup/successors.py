@@ -1,59 +1,119 @@
-"""Tells a cluster directory which runs have been restored in place of its own.
+"""Tells a cluster directory which restored or next runs have replaced its own.
 
-A restore records its run in the backup, and in the old ledger if that answers. A directory lists the backups
-that it has used, so it finds the first record while its cluster is stopped.
+A successor is recorded in the old ledger if that answers, and otherwise in the old directory. A restore also
+records it in the backup, which matters if neither can be written.
 """
 
 import contextlib
 import logging
+from collections.abc import Iterable
+from pathlib import Path
+from typing import NamedTuple
 
 from bodega.cluster.access.roster_exchange import LEDGER_TIMEOUT_SECONDS, LEDGER_UNAVAILABLE_ERRORS
+from bodega.cluster.access.stored_ledger import find_newest_replica, read_stored_ledgers
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.exclusions.initial_quotas import has_undelivered_suspension
+from bodega.ledger.suspensions import list_suspending_run_ids
 from bodega.protocol.backup_messages import ChangeBackupRecord
 from bodega.protocol.errors import InputError
+from bodega.protocol.exclusion_messages import GetExclusionPolicies
 from bodega.protocol.ledger_messages import WatchControlState
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.disk import Disk
 from bodega.runtime.paths import path_exists
 from bodega.runtime.tasks import run_blocking
+from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)
 
-_LOCATIONS_FILE_NAME = "backup-locations"  # One per line.
+# Each of these files has one value per line.
+_LOCATIONS_FILE_NAME = "backup-locations"
+_PREDECESSORS_FILE_NAME = "replaced-runs"
+_SUCCESSORS_FILE_NAME = "successor-runs"
+
+
+class Succession(NamedTuple):
+    is_suspended: bool = False  # A successor has been created or is being created. See SuspendExclusions.
+    successor_ids: frozenset[str] = frozenset()
+    abandoned_ids: frozenset[str] = frozenset()  # The successors after which the operator resumed this run.
 
 
 def add_backup_location(cluster: ClusterDirectory, location: str) -> None:
-    if not cluster.is_directory:
-        return
-    try:
-        with cluster.lock_files():
-            if location not in (locations := _read_locations(cluster)):
-                text = "".join(f"{line}\n" for line in [*locations, location])
-                Disk().replace_file(cluster.path / _LOCATIONS_FILE_NAME, text.encode())
-    except OSError as error:  # The directory may be a read-only copy.
-        logger.warning("cannot record the backup's location in %s: %s", cluster.path, error)
+    if cluster.is_directory:
+        _add_line(cluster, _LOCATIONS_FILE_NAME, location)
 
 
-async def find_successor_run_ids(cluster: ClusterDirectory) -> set[str]:
-    run_id, successor_ids = cluster.read_config().plan.manifest.run_id, set[str]()
+def add_successor(cluster: ClusterDirectory, run_id: str) -> None:
+    _add_line(cluster, _SUCCESSORS_FILE_NAME, run_id)
+
+
+def write_predecessors(cluster: ClusterDirectory, run_ids: Iterable[str]) -> None:
+    _write_lines(cluster.path / _PREDECESSORS_FILE_NAME, sorted(run_ids))
+
+
+def read_predecessors(cluster: ClusterDirectory) -> list[str]:
+    return _read_lines(cluster, _PREDECESSORS_FILE_NAME)
+
+
+async def fetch_succession(router: Router) -> Succession | None:
+    """Return None below cluster version 5, whose ledger records nothing."""
+    control = await router.call_leader(WatchControlState(-1), LEDGER_TIMEOUT_SECONDS)
+    if control is None or control.cluster_version < CLUSTER_VERSION_5:
+        return None
+    policies = await router.call_leader(GetExclusionPolicies(), LEDGER_TIMEOUT_SECONDS)
+    record = await router.call_leader(ChangeBackupRecord(), LEDGER_TIMEOUT_SECONDS)
+    return _create_succession(policies.is_suspended, frozenset(record.restored_run_ids))
+
+
+async def find_succession(cluster: ClusterDirectory) -> Succession:
+    """Combine the records of the ledger, the directory and the backups that the directory has used."""
+    run_id, succession = cluster.read_config().plan.manifest.run_id, None
     with contextlib.suppress(*LEDGER_UNAVAILABLE_ERRORS):
         cluster.check_started()
         async with cluster.connect_as_operator() as router:
-            control = await router.call_leader(WatchControlState(-1), LEDGER_TIMEOUT_SECONDS)
-            if control and control.cluster_version >= CLUSTER_VERSION_5:
-                record = await router.call_leader(ChangeBackupRecord(), LEDGER_TIMEOUT_SECONDS)
-                successor_ids.update(record.restored_run_ids)
-    for location in _read_locations(cluster):
+            succession = await fetch_succession(router) or Succession()
+    succession = succession or await _read_stored_succession(cluster, run_id)
+    successor_ids = {*succession.successor_ids, *_read_lines(cluster, _SUCCESSORS_FILE_NAME)}
+    for location in _read_lines(cluster, _LOCATIONS_FILE_NAME):
         try:
             restores = await run_blocking(BackupRepository(location).read_restored_runs)
         except (OSError, InputError) as error:
             logger.warning("cannot tell whether a run has been restored from %s: %s", location, error)
         else:
             successor_ids.update(new_id for new_id, old_ids in restores.items() if run_id in old_ids)
-    return successor_ids
+    return succession._replace(successor_ids=frozenset(successor_ids))
 
 
-def _read_locations(cluster: ClusterDirectory) -> list[str]:
-    path = cluster.path / _LOCATIONS_FILE_NAME
+async def _read_stored_succession(cluster: ClusterDirectory, run_id: str) -> Succession:
+    if not cluster.is_directory:
+        return Succession()
+    replica = find_newest_replica(await read_stored_ledgers(cluster))
+    known_ids = frozenset(replica.backup_record.restored_run_ids if replica else ())
+    is_suspended = bool(replica and replica.is_suspended) or has_undelivered_suspension(cluster)
+    for node_directory in cluster.list_node_directories():
+        is_suspended |= bool(list_suspending_run_ids(node_directory, run_id) - known_ids)
+    return _create_succession(is_suspended, known_ids)
+
+
+def _create_succession(is_suspended: bool, ledger_run_ids: frozenset[str]) -> Succession:
+    return Succession(is_suspended, ledger_run_ids, frozenset() if is_suspended else ledger_run_ids)
+
+
+def _add_line(cluster: ClusterDirectory, file_name: str, line: str) -> None:
+    try:
+        with cluster.lock_files():
+            if line not in (lines := _read_lines(cluster, file_name)):
+                _write_lines(cluster.path / file_name, [*lines, line])
+    except OSError as error:  # The directory may be a read-only copy.
+        logger.warning("cannot add %s to %s: %s", line, cluster.path / file_name, error)
+
+
+def _write_lines(path: Path, lines: list[str]) -> None:
+    Disk().replace_file(path, "".join(f"{line}\n" for line in lines).encode())
+
+
+def _read_lines(cluster: ClusterDirectory, file_name: str) -> list[str]:
+    path = cluster.path / file_name
     return path.read_text().splitlines() if path_exists(path) else []

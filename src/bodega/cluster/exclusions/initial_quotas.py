@@ -19,7 +19,7 @@ _FILE_NAME = "exclusion-quotas.toml"
 
 class _QuotasFile(msgspec.Struct):
     format_version: int = CONFIG_FORMAT_VERSION
-    is_suspended: bool = False  # A successor has read the stopped cluster. See SuspendExclusions.
+    is_suspended: bool = False  # Only release 0.5.0 sets it, instead of ledger/suspensions.py.
     policies: list[ExclusionPolicy] = []
 
 
@@ -42,9 +42,13 @@ def save_initial_quota(cluster: ClusterDirectory, names: list[str], quota: int) 
         write_initial_policies(cluster, read_initial_policies(cluster) + new_policies)
 
 
-def save_suspension(cluster: ClusterDirectory, is_suspended: bool) -> None:
+def has_undelivered_suspension(cluster: ClusterDirectory) -> bool:
+    return _read_file(cluster).is_suspended
+
+
+def _clear_suspension(cluster: ClusterDirectory) -> None:
     with cluster.lock_files():
-        content = msgspec.structs.replace(_read_file(cluster), is_suspended=is_suspended)
+        content = msgspec.structs.replace(_read_file(cluster), is_suspended=False)
         write_config_file(cluster.path / _FILE_NAME, content)
 
 
@@ -58,7 +62,7 @@ async def deliver_initial_quotas(cluster: ClusterDirectory, timeout_seconds: flo
         known = await router.call_leader(GetExclusionPolicies(), timeout_seconds)
         if content.is_suspended:
             await router.call_leader(SuspendExclusions(), timeout_seconds)
-            save_suspension(cluster, False)
+            _clear_suspension(cluster)
         for policy in content.policies:
             if policy.member_number not in known.by_member:
                 request = SetExclusionQuota(policy.member_number, policy.quota, is_initial=True)

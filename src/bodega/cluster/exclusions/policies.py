@@ -2,19 +2,17 @@
 
 import msgspec
 
-from bodega.cluster.access.roster import Roster
-from bodega.cluster.access.roster_exchange import fetch_ledger_roster
+from bodega.cluster.access.roster_exchange import fetch_merged_roster
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.initial_quotas import save_initial_quota
 from bodega.cluster.exclusions.snapshot import fetch_policies, fetch_shard_counts
 from bodega.cluster.upgrades.releases import require_cluster_version
 from bodega.protocol.errors import InputError
-from bodega.protocol.exclusion_messages import LiftExclusions, SetExclusionQuota
+from bodega.protocol.exclusion_messages import LiftExclusions, SetExclusionQuota, SuspendExclusions
 from bodega.protocol.exclusions import DEFAULT_EXCLUSION_QUOTA
 from bodega.protocol.revocations import normalize_member_name
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.protocol.versions import CLUSTER_VERSION_5
-from bodega.transport.router import Router
 
 
 class MemberExclusionReport(msgspec.Struct):
@@ -37,7 +35,7 @@ async def set_member_quota(
     cluster.check_started()
     async with cluster.connect_as_operator() as router:
         await require_cluster_version(router, CLUSTER_VERSION_5, "excluding records", COMMAND_TIMEOUT_SECONDS)
-        member = (await _fetch_roster(cluster, router)).find_member(name)
+        member = (await fetch_merged_roster(cluster, router, COMMAND_TIMEOUT_SECONDS)).find_member(name)
         if member is None or member.revoked:
             raise InputError(f"the cluster has no member {name!r}, or has revoked it")
         if quota is None:
@@ -50,11 +48,19 @@ async def set_member_quota(
     return quota
 
 
+async def resume_exclusions(cluster: ClusterDirectory) -> None:
+    cluster.check_started()
+    async with cluster.connect_as_operator() as router:
+        await require_cluster_version(router, CLUSTER_VERSION_5, "excluding records", COMMAND_TIMEOUT_SECONDS)
+        await router.call_leader(SuspendExclusions(is_suspended=False), COMMAND_TIMEOUT_SECONDS)
+
+
 async def fetch_exclusion_reports(cluster: ClusterDirectory) -> list[MemberExclusionReport]:
     cluster.check_started()
     async with cluster.connect_as_operator() as router:
         policies = await fetch_policies(router)
-        roster = (await _fetch_roster(cluster, router)).merge_members(dict.fromkeys(policies.by_member, ""))
+        roster = await fetch_merged_roster(cluster, router, COMMAND_TIMEOUT_SECONDS)
+        roster = roster.merge_members(dict.fromkeys(policies.by_member, ""))
         shard_counts = await fetch_shard_counts(router, policies)
     names = {member.number: member.name for member in roster.members}
     reports = {
@@ -95,8 +101,3 @@ async def lift_member_exclusions(
         )
         await fetch_shard_counts(router, await fetch_policies(router))
     return reports[0]
-
-
-async def _fetch_roster(cluster: ClusterDirectory, router: Router) -> Roster:
-    ledger_roster = await fetch_ledger_roster(router, COMMAND_TIMEOUT_SECONDS)
-    return cluster.read_roster().merge_members(ledger_roster.names or {}, ledger_roster.revocation_ids)

@@ -61,7 +61,8 @@ def _read_replica(path: Path) -> tuple[list[MemberExclusions], LogSummary]:
     store = SegmentStore(Disk(), replica.log_path, RaftSettings())
     log, _ = store.read_log()
     applied_index, saved_members = read_saved_exclusions(replica.state_path)
-    if store.metadata.is_installing or not log.last_index or applied_index < log.base.index:
+    is_installing = store.metadata.is_installing and path_exists(replica.incoming_path)
+    if is_installing or not log.last_index or applied_index < log.base.index:
         raise CorruptionError("the replica is incomplete")
     parts: list[MemberExclusions] = list(saved_members)
     for index, entry in iter_entries(store, log):

@@ -381,9 +381,12 @@ class Diagnosis:
                 )
             roster = self._cluster.read_roster()
             names = [m.name for m in roster.members if m.revoked and m.number not in control.revoked_members]
-            for name in dict.fromkeys([*names, *roster.pending_revocations]):
+            subjects = [f"member {name!r}" for name in dict.fromkeys([*names, *roster.pending_revocations])]
+            if not subjects and set(roster.revoked_name_ids).difference(control.revoked_members):
+                subjects = ["a named operator or a member's earlier key"]
+            for subject in subjects:
                 yield Problem(
-                    f"The ledger does not yet have the revocation of member {name!r}.",
+                    f"The ledger does not yet have the revocation of {subject}.",
                     f"Run `bodega member revoke {self._path} --resend`.",
                 )
             if names := [

@@ -90,6 +90,7 @@ class ClusterStatus(msgspec.Struct):
     upgrade: UpgradeReport | None = None  # None unless the ledger's leader answers.
     restore_point_unix_time: int | None = None  # Of the last one. 0 if the run has no backup.
     awaited_excluder_count: int | None = None  # No session opens until they have repeated their exclusions.
+    are_exclusions_suspended: bool = False  # A restored or next run has replaced this one.
     is_paused: bool | None = None  # None unless the ledger's leader answers.
 
 
@@ -308,6 +309,7 @@ def _build_status(
         timed_out_session_count=poll.get_current_metric(LEDGER_GROUP, "timed_out_sessions_total"),
         topology_version=topology.version,
         awaited_excluder_count=poll.get_current_metric(LEDGER_GROUP, "awaited_excluder_count"),
+        are_exclusions_suspended=bool(poll.get_current_metric(LEDGER_GROUP, "are_exclusions_suspended")),
         is_paused=control.is_paused if control else None,
         restore_point_unix_time=poll.get_current_metric(LEDGER_GROUP, "restore_point_timestamp_seconds"),
         outlier_members=[

@@ -1,0 +1,17 @@
+# K454, K468: restores disagreed on which run came last
+
+Found by a model testing backups and exclusions.
+
+**Symptom.** A restored run that was replaced before its first backup never counted as replaced. Later restores were refused, lost revocations and exclusions, or revived lifted ones, and its backup pruned the live run's. A restored next run waited again for exclusions that it had (K468).
+
+**Cause.** A run counted as replaced only if it had written a restore point. Rosters, exclusions, controls and backups each ordered the runs in their own way, and a directory's initial policies outranked the restore point's.
+
+**Fix.** `RunLineage` computes the order once, from the newest restore point, the backup's records of restores, the old ledger's successors and the directory's `replaced-runs`. A restore must read each run that may be in use, and `merge_old_runs` lists every possible loss in one refusal. A run's own lineage and suspension decide whose lifts and controls count; initial policies come last. A backup continues only a run that its own has replaced.
+
+This also closed two related losses: a restore from a second backup location, and a second `init --previous-run` of one run, missed the successor's revocations.
+
+**Rejected.** Ordering by time needs the operators' clocks. Taking the highest lift count drops the exclusions that the other run has reported since, so that case is refused.
+
+**Cost.** An abandoned restore needs `--previous-run` or a confirmation in the next restore. If the old run is backed up after a restore, the next restore must read both runs. Reading a serving ledger now takes a cut, which may publish one model version early.
+
+**Tests.** `tests/cluster/test_run_lineage.py`, `test_replaced_runs.py` and the random sequences of `test_handover_sequences.py`.
