@@ -1,6 +1,7 @@
 # ruff: noqa: E402
 """A run that starts from a Transformers checkpoint has the tensors of the model that members load."""
 
+import contextlib
 import json
 import sys
 
@@ -169,6 +170,33 @@ def test_export_refuses_the_files_of_another_model(tmp_path, output_name):
     (tmp_path / "config.json").rename(tmp_path / "adapter_config.json")
     with pytest.raises(InputError, match="has an adapter_config"):
         choose_output_file(tmp_path / output_name, metadata)
+
+
+@pytest.mark.parametrize(
+    ("settings", "message"),
+    [
+        ({"rope_theta": 10_000, "rope_scaling": None, "torch_dtype": "float32"}, None),
+        ({"rope_theta": 500}, "rope_theta=500 instead of"),
+        ({"rope_scaling": {"type": "linear", "factor": 2}}, "rope_type='linear' instead of"),
+        ({"torch_dtype": "bfloat16"}, "dtype='bfloat16' instead of"),
+    ],
+)
+def test_export_compares_the_settings_of_transformers_4(tmp_path, settings, message):
+    transformers.LlamaForCausalLM(transformers.LlamaConfig(**DECODER_SIZES)).save_pretrained(tmp_path)
+    metadata = load_initial_model(tmp_path).metadata
+    (tmp_path / "config.json").write_text(json.dumps({"model_type": "llama"} | settings))
+    with pytest.raises(InputError, match=message) if message else contextlib.nullcontext():
+        choose_output_file(tmp_path, metadata)
+
+
+def test_adapter_is_not_exported_beside_another_model_than_its_base(tmp_path):
+    def create_metadata(base_path):
+        return {"bodega.adapter_config": json.dumps({"base_model_name_or_path": str(base_path)})}
+
+    (tmp_path / "config.json").write_text('{"model_type": "gpt2"}')
+    assert choose_output_file(tmp_path, create_metadata(tmp_path)).name == "adapter_model.safetensors"
+    with pytest.raises(InputError, match="instead of its base model"):
+        choose_output_file(tmp_path, create_metadata("owner/base"))
 
 
 def test_export_overwrites_no_configuration(tmp_path):

@@ -76,6 +76,8 @@ def choose_output_file(path: Path, metadata: Mapping[str, str]) -> Path:
         raise InputError(f"--output {path} must name a regular file in an existing directory")
     if TRANSFORMERS_CONFIGS_KEY in metadata and path.name == TRANSFORMERS_FILE_NAME:
         _check_existing_config(path.parent, metadata)
+    if ADAPTER_CONFIG_KEY in metadata and path.name == ADAPTER_FILE_NAME:
+        _check_no_other_base_model(path.parent, metadata)
     if path_exists(path) and path.stat().st_size:
         try:
             read_schema(map_file(path))
@@ -89,6 +91,16 @@ def choose_output_file(path: Path, metadata: Mapping[str, str]) -> Path:
 def _list_config_files(metadata: Mapping[str, str]) -> dict[str, str]:
     configs = decode_compressed(metadata[TRANSFORMERS_CONFIGS_KEY], TransformersConfigs)
     return {_CONFIG_FILE_NAME: configs.config, "generation_config.json": configs.generation_config}
+
+
+def _check_no_other_base_model(directory: Path, metadata: Mapping[str, str]) -> None:
+    base_path = json.loads(metadata[ADAPTER_CONFIG_KEY]).get("base_model_name_or_path")
+    is_base_directory = base_path and Path(base_path).resolve() == directory
+    if path_exists(directory / _CONFIG_FILE_NAME) and not is_base_directory:
+        raise InputError(
+            f"--output {directory} has a {_CONFIG_FILE_NAME}, so Transformers would apply the adapter to "
+            "that model instead of its base model; choose another directory"
+        )
 
 
 def _check_existing_config(directory: Path, metadata: Mapping[str, str]) -> None:
@@ -105,7 +117,12 @@ def _check_existing_config(directory: Path, metadata: Mapping[str, str]) -> None
         raise InputError(
             f"--output {directory} has a {_CONFIG_FILE_NAME} without {model_type=}; it was not overwritten"
         )
-    if difference := next(_iter_config_differences(json.loads(config_path.read_bytes()), expected), None):
+    found = json.loads(config_path.read_bytes())
+    difference = next(_iter_config_differences(found, expected), None)
+    found_dtype, dtype = (config.get("dtype") or config.get("torch_dtype") for config in (found, expected))
+    if dtype and found_dtype not in (None, dtype, "float32"):  # `from_pretrained` would round the weights.
+        difference = f"dtype={found_dtype!r:.80} instead of the run's {dtype!r}"
+    if difference:
         raise InputError(
             f"--output {directory} has a {_CONFIG_FILE_NAME} with {difference}; choose another directory, or "
             "remove that file"
@@ -114,11 +131,27 @@ def _check_existing_config(directory: Path, metadata: Mapping[str, str]) -> None
 
 def _iter_config_differences(found: Mapping[str, Any], expected: Mapping[str, Any]) -> Iterator[str]:
     """Versions of Transformers write different keys, so only the common ones are compared."""
+    found, expected = _normalize_rope_settings(found), _normalize_rope_settings(expected)
     for key in sorted((found.keys() & expected.keys()) - LOCAL_CONFIG_KEYS):
         if isinstance(found[key], dict) and isinstance(expected[key], dict):
             yield from (f"{key}.{text}" for text in _iter_config_differences(found[key], expected[key]))
         elif found[key] != expected[key]:
             yield f"{key}={found[key]!r:.80} instead of the run's {expected[key]!r:.80}"
+
+
+def _normalize_rope_settings(config: Mapping[str, Any]) -> Mapping[str, Any]:
+    """Add the `rope_parameters` of Transformers 5 to a configuration of Transformers 4."""
+    if (
+        "rope_parameters" in config
+        or "rope_type" in config
+        or not config.keys() & {"rope_theta", "rope_scaling"}
+    ):
+        return config
+    scaling = config["rope_scaling"] if isinstance(config.get("rope_scaling"), dict) else {}
+    parameters = {name: config[name] for name in config.keys() & {"rope_theta", "partial_rotary_factor"}}
+    parameters |= {"rope_type": scaling.get("type", "default"), **scaling}
+    # Some models have these parameters by layer type.
+    return {**config, "rope_parameters": parameters | {"full_attention": parameters}}
 
 
 def _resolve_adapter_path(path: Path) -> Path:
