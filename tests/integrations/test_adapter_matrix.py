@@ -77,8 +77,6 @@ CONFIGS = {
     "tokens tied": lambda: create_lora_config(trainable_token_indices=[3, 5]),
     "tokens resized": lambda: create_lora_config(trainable_token_indices=[3, 25]),
     "all linear": lambda: create_lora_config(target_modules="all-linear", rank_pattern={"up_proj": 1}),
-    "pissa": lambda: create_lora_config(init_lora_weights="pissa"),
-    "olora": lambda: create_lora_config(init_lora_weights="olora"),
     "ia3": peft.IA3Config,
     "ia3 attention": lambda: peft.IA3Config(target_modules=["v_proj"], feedforward_modules=[]),
     "adalora": lambda: peft.AdaLoraConfig(**TARGETS, total_step=5),
@@ -160,6 +158,8 @@ def test_export_computes_the_logits_of_the_trained_model(load_base_model, tmp_pa
     ("config", "message"),
     [
         (create_lora_config(init_lora_weights="pissa_niter_2"), "changes the base weights"),
+        (create_lora_config(init_lora_weights="pissa"), "changes the base weights"),
+        (create_lora_config(init_lora_weights="olora"), "changes the base weights"),
         (peft.IA3Config(target_modules=["k_proj"]), "cannot load the configuration.*feedforward_modules"),
         (create_lora_config(inference_mode=True), "no parameter with requires_grad"),
         (

@@ -70,6 +70,14 @@ def test_other_frozen_weights_and_adapter_settings_are_refused(start_run):
         load_weights(task, create_model(lora_dropout=0.5))
 
 
+def test_settings_of_an_adapter_within_another_module_are_checked(start_run):
+    _, client = start_run(torch.nn.Sequential(create_model()))
+    with client:
+        with pytest.raises(bodega.InputError, match="lora_alpha=8, but the run has 4"):
+            load_weights(task := next(client.iter_tasks()), torch.nn.Sequential(create_model(lora_alpha=8)))
+        load_weights(task, torch.nn.Sequential(create_model(lora_dropout=0.5)))
+
+
 def test_order_of_the_names_in_a_setting_is_ignored(start_run):
     _, client = start_run(create_model(modules_to_save=["ln_f", "wpe"]))
     with client:

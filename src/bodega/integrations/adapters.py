@@ -32,13 +32,15 @@ from bodega.protocol.model_metadata import (
     ADAPTER_CONFIG_KEY,
     ADAPTER_LAYOUT_KEY,
     HEAD_NAMES,
+    INNER_ADAPTER_CONFIGS_KEY,
     AdapterLayout,
     encode_compressed,
 )
 from bodega.runtime.paths import list_descendants
 
-# They change the base weights by random numbers or calibration data, which `from_pretrained` does not have.
-_UNREPEATABLE_INITIALIZATIONS = ("pissa_niter", "corda", "astra", "lora_ga")
+# They change the base weights by random numbers, calibration data or a matrix decomposition, whose last bits
+# depend on the processor and its thread count.
+_UNREPEATABLE_INITIALIZATIONS = ("pissa", "olora", "loftq", "corda", "astra", "lora_ga")
 _PROMPT_ENCODER_TYPES = ("P_TUNING", "PREFIX_TUNING")
 _PROMPT_TOLERANCE = 0.05  # Relative to the norm. The encoder may compute in BF16.
 
@@ -51,8 +53,25 @@ def read_adapter_config(model: Any) -> dict[str, Any]:
     """Return the settings of PEFT's adapter_config.json, or nothing for a model without an adapter."""
     if not has_adapter(model):
         return {}
-    settings = model.peft_config[_get_adapter_name(model)].to_dict() | {"inference_mode": True}
-    return json.loads(json.dumps(settings, default=_encode_setting))
+    return _read_settings(model.peft_config[_get_adapter_name(model)])
+
+
+def list_adapter_configs(model: Any) -> list[dict[str, Any]]:
+    """Return the settings of all adapters of the PEFT models that `model` contains, in module order."""
+    if has_adapter(model):
+        return list(map(_read_settings, model.peft_config.values()))
+    return [config for child in model.children() for config in list_adapter_configs(child)]
+
+
+def describe_inner_adapters(model: torch.nn.Module) -> dict[str, str]:
+    """Return the metadata of a model that is no PEFT model, but may contain some."""
+    for config in (configs := list_adapter_configs(model)):
+        _check_initialization(config)
+    return {INNER_ADAPTER_CONFIGS_KEY: json.dumps(configs)} if configs else {}
+
+
+def _read_settings(config: Any) -> dict[str, Any]:
+    return json.loads(json.dumps(config.to_dict() | {"inference_mode": True}, default=_encode_setting))
 
 
 def describe_adapter(model: Any) -> tuple[set[str], dict[str, str]]:
@@ -117,9 +136,11 @@ def check_base_checkpoint(model: torch.nn.Module, frozen_tensors: NamedTensors) 
 def _check_initialization(config: dict[str, Any]) -> None:
     if str(method := config.get("init_lora_weights")).startswith(_UNREPEATABLE_INITIALIZATIONS):
         raise InputError(
-            f"init_lora_weights={method!r} changes the base weights in a way that loading the adapter cannot "
+            f"init_lora_weights={method!r} changes the base weights in a way that another machine cannot "
             "repeat; save the changed base model, and load the adapter onto it with init_lora_weights=True"
         )
+    if config.get("kasa_config"):
+        raise InputError("kasa_config changes the base weights in a way that another machine cannot repeat")
 
 
 def _check_config_is_loadable(config: dict[str, Any]) -> None:

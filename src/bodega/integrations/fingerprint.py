@@ -12,7 +12,7 @@ from typing import Any
 
 import torch
 
-from bodega.integrations.adapters import read_adapter_config
+from bodega.integrations.adapters import list_adapter_configs, read_adapter_config
 from bodega.integrations.distributed import Ranks
 from bodega.integrations.frozen_weights import FrozenWeights
 from bodega.integrations.model_tensors import (
@@ -31,6 +31,7 @@ from bodega.protocol.model_metadata import (
     FROZEN_HASH_KEY,
     FROZEN_TENSORS_KEY,
     HEAD_NAMES,
+    INNER_ADAPTER_CONFIGS_KEY,
     TRAINABLE_COUNT_KEY,
 )
 
@@ -79,7 +80,11 @@ def check_fingerprint(
 
     def check_settings() -> None:
         if ADAPTER_CONFIG_KEY in metadata:
-            _check_adapter_config(model, metadata[ADAPTER_CONFIG_KEY])
+            _check_adapter_config(json.loads(metadata[ADAPTER_CONFIG_KEY]), read_adapter_config(model))
+        if INNER_ADAPTER_CONFIGS_KEY in metadata:  # Another number of adapters shows in the tensor names.
+            expected_configs = json.loads(metadata[INNER_ADAPTER_CONFIGS_KEY])
+            for expected, found in zip(expected_configs, list_adapter_configs(model), strict=False):
+                _check_adapter_config(expected, found)
         _check_trainable_count({name: tensors[name] for name in shared_names}, metadata)
 
     ranks.call_on_all(check_settings)
@@ -132,8 +137,7 @@ def _check_hashes(
         raise _create_mismatch_error(f"{len(patterns)} groups, such as {patterns[:_MAX_LISTED_NAMES]}")
 
 
-def _check_adapter_config(model: torch.nn.Module, config_text: str) -> None:
-    expected, found = json.loads(config_text), read_adapter_config(model)
+def _check_adapter_config(expected: dict[str, Any], found: dict[str, Any]) -> None:
     for config in (expected, found):  # PEFT lists the head only in a PeftModel. It shows in the tensor names.
         if "modules_to_save" in config:
             head_names = HEAD_NAMES.get(config.get("task_type", ""), ())

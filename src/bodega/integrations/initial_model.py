@@ -8,7 +8,12 @@ from collections.abc import Collection
 import safetensors.torch
 import torch
 
-from bodega.integrations.adapters import check_base_checkpoint, describe_adapter, has_adapter
+from bodega.integrations.adapters import (
+    check_base_checkpoint,
+    describe_adapter,
+    describe_inner_adapters,
+    has_adapter,
+)
 from bodega.integrations.fingerprint import create_fingerprint, list_frozen_tensors
 from bodega.integrations.model_tensors import NamedTensors, is_buffer, list_tensors, unwrap_model
 from bodega.integrations.sharding import is_model_sharded
@@ -18,6 +23,7 @@ from bodega.protocol.model_metadata import BUFFER_NAMES_KEY
 _FLOAT_DTYPES = (torch.float64, torch.float32, torch.float16, torch.bfloat16)
 _INTEGER_DTYPES = (torch.int64, torch.int32, torch.int16, torch.int8, torch.uint8)
 _MAX_MASK_VALUE = -9e3  # Transformers have used -1e4, which BF16 rounds up.
+_MAX_BIASED_MASK_VALUE = -1e12  # In a mask that also has other values than 0. No statistic is this low.
 
 
 def save_initial_model(
@@ -58,7 +64,7 @@ def describe_initial_model(
         names, metadata = describe_adapter(model)
         _check_adapter_is_complete(trainable_names - names, buffer_names - names)
     else:
-        names, metadata = trainable_names | buffer_names, {}
+        names, metadata = trainable_names | buffer_names, describe_inner_adapters(model)
         if includes_frozen_parameters:
             names |= {name for name, tensor in tensors.items() if not is_buffer(tensor)}
     frozen_tensors = list_frozen_tensors(model, [tensors[name] for name in names])
@@ -75,6 +81,12 @@ def _list_variable_buffers(tensors: NamedTensors, frozen_patterns: Collection[st
         if not (matches := fnmatch.filter(names, pattern)):
             raise InputError(f"frozen_buffers has {pattern!r}, which matches no persistent buffer")
         frozen_names.update(matches)
+    for name in sorted(names - frozen_names):
+        if name.rpartition(".")[2] in ("min_val", "max_val") and not tensors[name].isfinite().any():
+            raise InputError(
+                f"the buffer {name!r} of a quantization observer has no finite value, so it has no delta; "
+                "run the model on one batch first, or list the buffer in frozen_buffers if it is constant"
+            )
     return {name for name in names - frozen_names if not _is_constant(tensors[name])}
 
 
@@ -83,7 +95,7 @@ def _is_constant(buffer: torch.Tensor) -> bool:
     if buffer.dtype not in _FLOAT_DTYPES:
         return buffer.dtype not in _INTEGER_DTYPES
     is_mask = buffer.any() and ((buffer == 0) | (buffer <= _MAX_MASK_VALUE)).all()
-    return bool(is_mask or not buffer.isfinite().all())
+    return bool(is_mask or (buffer.float() <= _MAX_BIASED_MASK_VALUE).any() or not buffer.isfinite().all())
 
 
 def _check_adapter_is_complete(parameter_names: set[str], buffer_names: set[str]) -> None:

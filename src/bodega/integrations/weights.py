@@ -10,7 +10,7 @@ import torch
 
 from bodega.client.task import Task
 from bodega.client.training.task_state import SubmitResult
-from bodega.client.training.update_encoding import create_seed
+from bodega.client.training.update_encoding import check_declared_buffers, create_seed
 from bodega.client.training.weight_change import get_rotated_bit_counts
 from bodega.integrations.device_deltas import DeltaEncoder, replace_with_difference
 from bodega.integrations.distributed import AnyTask, Ranks, as_distributed_task
@@ -97,6 +97,8 @@ def _load_model(task: AnyTask, model: torch.nn.Module, starts_attempt: bool) -> 
         layout, metadata = task.wait_on_task(fetch_weights)
         tensors: NamedTensors = {}
         task.ranks.call_on_all(lambda: tensors.update(_match_tensors(model, layout)))
+        buffer_names = [name for name, tensor in tensors.items() if is_buffer(tensor)]
+        task.call_task(functools.partial(_check_buffers, buffer_names))
         get_account(task).record_load(task, model, starts_attempt)
         model.zero_grad()  # Gradients that no step has applied belong to records that are not trained.
         for name, tensor in tensors.items():
@@ -182,6 +184,12 @@ def submit_weights(
     return (
         call_with_whole_tensors(task.ranks, model, functools.partial(submit_delta, task.local_task)) or future
     )
+
+
+def _check_buffers(names: list[str], task: Task) -> None:
+    """Refuse before the load what the submission would refuse."""
+    if task._state.model is not None:
+        check_declared_buffers(names, task._state.model, task._state.manifest)
 
 
 def _check_parallelism(ranks: Ranks, model: torch.nn.Module) -> None:

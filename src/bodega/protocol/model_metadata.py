@@ -18,6 +18,8 @@ FROZEN_TENSORS_KEY = "bodega.frozen_tensors"
 TRAINABLE_COUNT_KEY = "bodega.trainable_count"  # Of the parameters with requires_grad, in decimal.
 BUFFER_NAMES_KEY = "bodega.buffer_names"  # A JSON list. Tasks download these tensors exactly.
 ADAPTER_CONFIG_KEY = "bodega.adapter_config"  # PEFT's adapter_config.json.
+# JSON: the settings of each adapter, in module order, if the model contains PEFT models instead of being one.
+INNER_ADAPTER_CONFIGS_KEY = "bodega.inner_adapter_configs"
 ADAPTER_LAYOUT_KEY = "bodega.adapter_layout"  # An encoded AdapterLayout.
 TRANSFORMERS_CONFIGS_KEY = "bodega.transformers_configs"  # An encoded TransformersConfigs.
 RECIPE_KEY = "bodega.recipe"  # An encoded PinnedRecipe of client/recipe.py.

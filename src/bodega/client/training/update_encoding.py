@@ -11,6 +11,7 @@ import numpy.typing as npt
 
 from bodega.client.models.model_copy import MAX_COPIED_BYTES, Model
 from bodega.codec.deltas import encode_delta, rotate_deltas
+from bodega.codec.differences import find_encoded_names
 from bodega.protocol.buffers import BlobData
 from bodega.protocol.encodings import (
     ROTATED_BIT_COUNTS,
@@ -169,7 +170,6 @@ def _choose_buffer_names(change: WeightChange, model: Model, manifest: RunManife
     if isinstance(names, str) or not isinstance(names, Collection) or set(names) - model.schema.keys():
         raise InputError(f"buffer_names={names!r} must be a list of the model's tensor names")
     float_names = {name for name, spec in model.schema.items() if spec.dtype in FLOAT_DTYPE_NAMES}
-    rounded_names, base = find_rounded_names(model.schema, manifest), model.tensors
     if not has_declared_buffers(manifest):
         # A rounded download must not replace a constant. So the stores cannot check the caller's whole list.
         changed_names = {name for name in set(names).difference(run_names) if change.delta[name].any()}
@@ -177,14 +177,27 @@ def _choose_buffer_names(change: WeightChange, model: Model, manifest: RunManife
             schema = create_update_schema(model.schema, manifest)
             check_undeclared_buffers(schema, frozenset({*run_names, *names}))
         return float_names & {*run_names, *changed_names}
-    for name in sorted(float_names.intersection(names).difference(run_names)):
-        # A constant one may travel as a delta of zero, unless the trainer has got rounded values.
-        if change.delta[name].any() or (name in rounded_names and base[name].any()):
+    check_declared_buffers(names, model, manifest, change.delta)
+    return float_names.intersection(run_names)
+
+
+def check_declared_buffers(
+    names: Collection[str], model: Model, manifest: RunManifest, delta: Delta | None = None
+) -> None:
+    """An undeclared constant may travel as a delta of zero, unless the trainer has got approximate values."""
+    if not has_declared_buffers(manifest):
+        return
+    inexact_names = find_rounded_names(model.schema, manifest)
+    if model.has_anchor:
+        inexact_names |= find_encoded_names(model.schema, manifest.model_metadata)
+    for name in sorted(set(names).difference(list_buffer_names(model.schema, manifest.model_metadata))):
+        if model.schema[name].dtype in FLOAT_DTYPE_NAMES and (
+            (delta is not None and delta[name].any()) or (name in inexact_names and model.tensors[name].any())
+        ):
             raise InputError(
                 f"tensor {name!r} is submitted as a buffer, but the run's initial model does not declare "
                 f"it under {BUFFER_NAMES_KEY}; the operator must list every buffer there before `init`"
             )
-    return float_names.intersection(run_names)
 
 
 def _compute_buffer_values(change: WeightChange, base: Tensors, model: Model, names: set[str]) -> Tensors:
