@@ -14,8 +14,13 @@ may depend on dropout. If nothing was trained, the model may be at fault, so an 
 
 **Cost.** At least 32 steps per such record. From the default scale, about 16 tasks pass at falling scales before it is declined.
 
-**Remaining.** `iter_steps` does not get the member's `GradScaler`, so that loop's scale can still underflow. A record
-without a target may have a NaN loss and a gradient of 0 in a batch of its own. That step is applied, so the record is done.
+**Own loops.** `iter_steps` does the same. An optimizer has no reference to its `GradScaler`, so the step's hook finds it on the call stack, and it is
+remembered per model. If its scale has fallen below 1 before any step was applied, that step is refused.
 
-**Tests.** `test_record_without_a_finite_gradient_is_declined_alone`, and the expected failure
-`test_own_loop_makes_no_record_done_whose_gradient_has_underflowed`.
+**Records without a target.** Their gradient is NaN beside other records, but 0 in a batch of their own, so the first fix applied that step and made them done.
+In the separate steps, the connectors now read the loss, and make the gradients NaN if it is not finite.
+
+**Remaining.** A stopped task runs no separate steps. If every task is stopped early, the record stays untrained and the scale stays at 1.
+`iter_steps` may not know the loss, so there a record without a target is done, as it is in F32.
+
+**Tests.** In `tests/integrations/test_train_model.py`, from `test_record_without_a_finite_gradient_is_declined_alone` on.

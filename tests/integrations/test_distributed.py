@@ -25,6 +25,16 @@ def get_credentials_path(counting_cluster):
     return counting_cluster.cluster.path.parent / "member.toml"
 
 
+def test_message_with_views_has_about_the_size_of_their_tensor():
+    import torch
+
+    from bodega.integrations.distributed import _decode_outcome, _encode_outcome
+
+    ids = torch.arange(4096)
+    assert len(message := _encode_outcome(list(ids.split(128)), None)) < 2 * ids.nbytes
+    assert torch.cat(_decode_outcome(message)).equal(ids)
+
+
 def test_check_untrained_refuses_a_withdrawn_record_on_every_rank(counting_cluster, tmp_path):
     (records_path := tmp_path / "records.jsonl").write_text('{"text": "withdrawn from two ranks"}\n')
     output = run_ranks("withdrawing_member", get_credentials_path(counting_cluster), records_path, tmp_path)

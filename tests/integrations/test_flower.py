@@ -68,9 +68,9 @@ def create_arrays(counts):
     return ArrayRecord({"counts": Array(np.asarray(counts, np.float32))})
 
 
-def create_app(counting_run, before_reply=lambda task, counts: counts):
+def create_app(counting_run, before_reply=lambda task, counts: counts, later_mods=()):
     mod = BodegaMod(lambda context: counting_run.create_client(IDS_BY_NODE[context.node_id]), max_records=16)
-    app = ClientApp(mods=[mod])
+    app = ClientApp(mods=[mod, *later_mods])
 
     @app.train()
     def train(message, context):
@@ -108,6 +108,16 @@ def test_mod_passes_the_learning_rate_and_reports_the_loss(counting_run, countin
         control.clear_schedule()
     assert messages[0].content["config"]["lr"] == 0.25
     assert control.fetch_curves().training[-1].training_loss == 2.0
+
+
+def test_later_mod_gets_only_the_strategys_config_record(counting_run):
+    def record_config_keys(message, context, call_next):
+        config_keys.append(list(message.content.config_records))
+        return call_next(message, context)
+
+    config_keys = []
+    run_rounds(counting_run, ThreadGrid(create_app(counting_run, later_mods=[record_config_keys])), 1)
+    assert config_keys[:2] == [["config"]] * 2
 
 
 def test_overlapping_nodes_train_each_record_once(counting_run, counting_cluster):

@@ -23,8 +23,11 @@ from transformers import (
 
 import bodega
 from bodega.integrations import trainer_options, trainer_plan
+from bodega.integrations.collation import CollatedBatch
 from bodega.integrations.huggingface import train_task
 from bodega.integrations.pytorch import DeclaredBatch, TaskDataset, iter_steps, load_weights, submit_weights
+from bodega.integrations.task_trainer import TaskTrainer
+from bodega.integrations.trainer_isolation import copy_arguments
 from tests.integrations.counting import RECORD_COUNT, open_counting_cluster
 from tests.integrations.counting_model import CountingModel, NormalizingModel
 
@@ -617,3 +620,18 @@ def test_warmup_ends_within_a_task_that_is_shorter_than_max_steps(counting_run, 
     with counting_run.create_client() as client:
         train_task(next(client.iter_tasks()), LabelledModel(), args, encode_row)
     assert sorted(counting_run.fetch_counts()) == sorted([1, 2, 3] * 15)
+
+
+def test_copied_arguments_share_a_dictionary_if_the_original_ones_do(create_arguments):
+    args = create_arguments()
+    args.gradient_checkpointing_kwargs = args.activation_checkpointing_kwargs = {"selective": False}
+    copied_args = copy_arguments(args)
+    copied_args.gradient_checkpointing_kwargs.pop("selective")
+    assert copied_args.activation_checkpointing_kwargs == {}
+    assert args.gradient_checkpointing_kwargs == {"selective": False}
+
+
+def test_rank_with_only_a_filler_does_not_divide_its_loss_by_zero(create_arguments):
+    trainer = TaskTrainer(None, model=LabelledModel(), args=create_arguments())
+    trainer._steps = iter([[CollatedBatch({"labels": torch.ones(2, 3, dtype=torch.int64)})]])
+    assert trainer.get_batch_samples(None, 1, torch.device("cpu"))[1] == 1

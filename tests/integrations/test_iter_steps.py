@@ -728,3 +728,27 @@ def test_weights_with_other_steps_than_the_marked_ones_are_refused(loop, train_m
     model = train_model(loop)
     with pytest.raises(bodega.InputError, match="load_weights"):
         submit_weights(loop.task, model)
+
+
+@pytest.mark.parametrize("is_first_loop_open", [False, True])
+def test_two_loops_of_a_task_may_share_an_optimizer(counting_run, loop, is_first_loop_open):
+    first_steps = iter_steps(loop.dataset, loop.optimizer, batch_size=10, sampler=range(20))
+    loop.train_steps(itertools.islice(first_steps, 1 if is_first_loop_open else None))
+    trained_count = loop.task.record_count
+    if is_first_loop_open:
+        next(first_steps)  # This iteration has no step.
+    indexes = range(trained_count, RECORD_COUNT)
+    loop.train_steps(iter_steps(loop.dataset, loop.optimizer, batch_size=5, sampler=indexes))
+    assert submit_weights(loop.task, loop.model).record_count == RECORD_COUNT
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_interleaved_loops_with_one_optimizer_are_refused(loop):
+    loops = (
+        iter_steps(loop.dataset, loop.optimizer, batch_size=5, sampler=indexes)
+        for indexes in (range(10), range(10, 20))
+    )
+    with pytest.raises(bodega.InputError, match="one after the other"):
+        loop.train_steps([torch.cat([*first, *second])] for first, second in zip(*loops, strict=True))
+    with pytest.raises(bodega.InputError, match="one after the other"):
+        submit_weights(loop.task, loop.model)

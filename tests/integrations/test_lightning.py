@@ -1,5 +1,6 @@
 # ruff: noqa: E402
 import csv
+import datetime
 import itertools
 import operator
 import signal
@@ -325,3 +326,14 @@ def test_modules_that_would_not_train_their_batches_are_refused(client):
     ]:
         with pytest.raises(bodega.InputError, match=message):
             fit_task(task, create_module(**methods), create_trainer(accumulate_grad_batches=2), get_id)
+
+
+def test_lightning_trains_with_a_timed_validation(counting_run):
+    class ValidatingModule(CountingModule):
+        def validation_step(self, batch, batch_index):
+            pass
+
+    trainer = create_trainer(val_check_interval=datetime.timedelta(hours=1))
+    with counting_run.create_client() as client:
+        result = fit_task(next(client.iter_tasks()), ValidatingModule(), trainer, get_id, val_dataloaders=[0])
+    assert result.record_count == RECORD_COUNT

@@ -204,17 +204,53 @@ def test_record_without_a_finite_gradient_is_declined_alone(counting_run, client
     assert "record 7'" in caplog.text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K429: iter_steps does not see the loss scale")
+def test_record_without_a_target_is_declined(counting_run, client):
+    def compute_mean_loss(model, ids):
+        if ids.tolist() == [7]:  # The mean of no values is NaN, and has a gradient of 0.
+            return model.counts[:0].mean()
+        return compute_loss_with_nan(model, ids)
+
+    model, scaler = CountingModel(), torch.GradScaler("cpu", init_scale=1)
+    results = [
+        train_counters(task, model, compute_loss=compute_mean_loss, scaler=scaler)
+        for task in client.iter_tasks()
+    ]
+    assert (
+        sum(result.record_count for result in results) == sum(counting_run.fetch_counts()) == RECORD_COUNT - 1
+    )
+
+
+@pytest.mark.parametrize("is_fused", [False, True])
+def test_own_loop_declines_a_record_without_a_finite_gradient(counting_run, client, caplog, is_fused):
+    model, scaler, scales = CountingModel(), torch.GradScaler("cpu", init_scale=4), []
+    for task in itertools.islice(client.iter_tasks(15), 10):
+        load_weights(task, model)
+        optimizer = torch.optim.SGD(model.parameters(), lr=1, fused=is_fused)
+        for (ids,) in iter_steps(TaskDataset(task, operator.itemgetter("id")), optimizer, batch_size=5):
+            scales.append(scaler.get_scale())
+            scaler.scale(compute_loss_with_nan(model, ids)).backward()
+            scaler.step(optimizer)
+            scaler.update()
+        submit_weights(task, model)
+    assert counting_run.fetch_counts() == [index != 7 for index in range(RECORD_COUNT)]
+    assert (min(scales), scaler.get_scale()) == (1, 4)
+    assert "record 7'" in caplog.text
+
+
 def test_own_loop_makes_no_record_done_whose_gradient_has_underflowed(counting_run, client):
     load_weights(task := next(client.iter_tasks()), model := CountingModel())
     optimizer, scaler = torch.optim.SGD(model.parameters(), lr=1), torch.GradScaler("cpu", 1, 2, 2**-30)
     steps = iter_steps(TaskDataset(task, operator.itemgetter("id")), optimizer, batch_size=9)
-    for step_index, (ids,) in enumerate(steps):  # The records' order is random, so the first step overflows.
-        loss = -model.counts[ids].half().float().sum()
-        scaler.scale(loss * (1 if step_index else torch.nan)).backward()
+
+    def train_step(ids, loss_factor):
+        scaler.scale(-model.counts[ids].half().float().sum() * loss_factor).backward()
         scaler.step(optimizer)
         scaler.update()
-    assert submit_weights(task, model).record_count == sum(counting_run.fetch_counts())
+
+    train_step(*next(steps), torch.nan)
+    with pytest.raises(bodega.InputError, match="lowered its scale"):
+        train_step(*next(steps), 1)
+    assert task.record_count == 0
 
 
 @pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16])

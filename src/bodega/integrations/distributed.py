@@ -6,6 +6,7 @@ runs it, and all get its result or its error.
 
 import contextlib
 import datetime
+import io
 import pickle
 import threading
 from collections.abc import Callable, Iterator
@@ -133,10 +134,21 @@ def _capture_outcome(function: Callable[[], object]) -> tuple[object, BaseExcept
         return None, error
 
 
+class _CompactPickler(pickle.Pickler):
+    """PyTorch pickles each view of a tensor with the whole storage."""
+
+    def reducer_override(self, value: Any) -> Any:
+        is_dense = type(value) is torch.Tensor and value.layout == torch.strided and not value.is_nested
+        if is_dense and value.nbytes < value.untyped_storage().nbytes() and not value.requires_grad:
+            return value.clone().__reduce_ex__(pickle.DEFAULT_PROTOCOL)
+        return NotImplemented
+
+
 def _encode_outcome(result: object, error: BaseException | None) -> bytes:
     """Never raises, because the other ranks already wait for the message."""
     try:
-        message = pickle.dumps((result, error))
+        _CompactPickler(file := io.BytesIO()).dump((result, error))
+        message = file.getvalue()
         if error is not None:
             pickle.loads(message)  # Fails for an exception class with its own parameters.
     except Exception as cause:

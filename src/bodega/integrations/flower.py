@@ -103,6 +103,7 @@ class BodegaMod:
             raise InputError(
                 f"the message has no {RECORD_KEY!r} record; the ServerApp must use BodegaStrategy"
             )
+        del message.content[RECORD_KEY]  # Flower's clipping mods require exactly one ConfigRecord.
         with contextlib.closing(self._create_client(context)) as client:
             if (run_id := client.credentials.manifest.run_id) != instruction["run-id"]:
                 raise InputError(

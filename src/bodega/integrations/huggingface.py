@@ -11,6 +11,7 @@ from bodega.client.training.task_state import SubmitResult
 from bodega.integrations.collation import PackingCollator
 from bodega.integrations.distributed import AnyTask, as_distributed_task
 from bodega.integrations.model_tensors import list_trainable_parameters
+from bodega.integrations.packing_check import PROBE_PACK_LENGTH, check_packing, disable_cache
 from bodega.integrations.task_dataset import RowSplitter, TaskDataset, cut_item
 from bodega.integrations.task_trainer import TaskTrainer
 from bodega.integrations.token_counts import TokenCounter
@@ -79,7 +80,7 @@ def train_task(
     validate_arguments(args, distributed_task.ranks.count)
     if pack_length is not None and is_sft_config(args):
         raise InputError(f"SFTTrainer does not take {pack_length=}; set packing and max_length in SFTConfig")
-    if pack_length is not None and trainer_options.get("data_collator") is None:
+    if has_default_packing := pack_length is not None and trainer_options.get("data_collator") is None:
         trainer_options["data_collator"] = functools.partial(_pack_items, pack_length)
     if isinstance(tokenizer := trainer_options.get("processing_class"), PreTrainedTokenizerBase):
         distributed_task.call_task(lambda task: check_tokenizer(tokenizer, task.model_metadata))
@@ -94,6 +95,10 @@ def train_task(
         if dataset and dataset.can_start_step:
             with isolate_model(model):
                 trainer = _create_trainer(combined_class, dataset, model, args, trainer_options)
+                if pack_length is not None:
+                    disable_cache(model)
+                if has_default_packing:
+                    check_packing(model, PackingCollator(PROBE_PACK_LENGTH), args.train_batch_size)
                 step_losses = trainer.train_records(count_tokens)
                 del trainer  # The submission does not need the optimizer's state.
             step_losses.finish_attempt(distributed_task, model, allow_rising_loss)

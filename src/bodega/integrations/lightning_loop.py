@@ -132,7 +132,7 @@ class _TaskEpochLoop(_TrainingEpochLoop):
 
     def run(self, data_fetcher: Any) -> None:
         self.reset()
-        for plan in self._loader.iter_scaled_passes(self._plan, self.trainer.scaler):
+        for plan in self._loader.iter_scaled_passes(self._plan, lambda: self.trainer.scaler):
             if not self._dataset.trained_item_count:
                 self._start_schedule()
             for step in self._loader.iter_steps(plan):

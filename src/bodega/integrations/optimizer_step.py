@@ -1,6 +1,8 @@
 """Whether an optimizer step changes the weights, determined without reading the device."""
 
 import contextlib
+import sys
+import traceback
 import weakref
 from collections.abc import Iterable, Iterator
 from typing import Any, TypeAlias
@@ -48,6 +50,13 @@ def discard_scaler_step(scaler: Any) -> None:
     """An overflow in an interrupted step would lower the scale after the next one, which was applied."""
     if scaler is not None and scaler.is_enabled():
         scaler._per_optimizer_states.clear()
+
+
+def find_calling_scaler() -> Any:
+    """Return the enabled GradScaler whose `step` is running, or None. An optimizer has no reference to it."""
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
+    scalers = (frame.f_locals["self"] for frame in frames if frame.f_code is torch.GradScaler.step.__code__)
+    return next((scaler for scaler in scalers if scaler.is_enabled()), None)
 
 
 def read_scale(scaler: Any, device: torch.device) -> torch.Tensor:

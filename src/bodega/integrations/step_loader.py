@@ -13,7 +13,7 @@ import inspect
 import itertools
 import logging
 import random
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple, TypeAlias
 
 import torch
@@ -24,6 +24,7 @@ from bodega.integrations.batch_fields import copy_containers
 from bodega.integrations.collation import CollatedBatch, Collator, PackingCollator, collate_batch
 from bodega.integrations.item_states import State
 from bodega.integrations.optimizer_step import StepFlag, get_min_scale
+from bodega.integrations.packing_check import PROBE_PACK_LENGTH, check_packing
 from bodega.integrations.planner import PlannedStep, StepLayout, create_plan, list_split_items, plan_steps
 from bodega.integrations.sharding import is_model_sharded
 from bodega.integrations.task_account import get_account
@@ -73,7 +74,8 @@ class StepLoader:
     `separates_fillers` divides a step wherever a rank would otherwise have both batches and fillers.
     """
 
-    _skipped_indexes: tuple[int, ...] = ()  # Of the steps whose flag on the device was false.
+    _skipped_indexes: tuple[int, ...] = ()  # Of the steps that a GradScaler has skipped.
+    _is_repeating_separately = False
 
     def __init__(
         self,
@@ -96,6 +98,9 @@ class StepLoader:
         if collate_fn is None:
             collate_fn = PackingCollator(dataset.pack_length) if dataset.pack_length else default_collate
         get_account(dataset.task).start_loop()
+        if type(collate_fn) is PackingCollator:
+            for model in get_account(dataset.task).models:
+                check_packing(model, PackingCollator(PROBE_PACK_LENGTH), batch_size)
         self._dataset = dataset
         self._ranks = dataset.ranks
         self._layout = StepLayout(batch_size, accumulation_steps, dataset.ranks.count, dataset.pack_length)
@@ -178,33 +183,52 @@ class StepLoader:
                 )
             plan = self.plan_steps(indexes) if can_continue else []
 
-    def iter_scaled_passes(self, plan: Plan, scaler: Any) -> Iterator[Plan]:
-        """Like `iter_passes`, but once `scaler` has its minimum scale, repeat each skipped record separately.
+    def iter_scaled_passes(
+        self, plan: Plan, get_scaler: Callable[[], Any], *, repeats_skipped_plan: bool = True
+    ) -> Iterator[Plan]:
+        """Like `iter_passes`, but at the GradScaler's minimum scale, repeat each skipped record separately.
 
         Otherwise a record whose gradient is never finite would return in every task, and keep the scale at
         its minimum and the other records of its step untrained.
         """
         dataset = self._dataset
-        for pass_plan in self.iter_passes(plan):
+        for pass_plan in self.iter_passes(plan, repeats_skipped_plan=repeats_skipped_plan):
             self._skipped_indexes = ()
             yield pass_plan
             self._update_skipped_indexes()
-            if self._skipped_indexes and self._ranks.call_on_first(lambda: _has_min_scale(scaler)):
+            if self._skipped_indexes and self._ranks.call_on_first(lambda: _has_min_scale(get_scaler())):
                 break
         else:
             return
-        attempt_count = 0
+        attempt_count, self._is_repeating_separately = 0, True
         while self._skipped_indexes and attempt_count < MAX_PASS_ATTEMPTS and dataset.can_start_step:
             trained_count, plan = dataset.trained_item_count, self._plan_skipped_records()
             self._skipped_indexes = ()
             yield plan
             self._update_skipped_indexes()
             attempt_count = 0 if dataset.trained_item_count > trained_count else attempt_count + 1
+        self._is_repeating_separately = False
         if attempt_count == MAX_PASS_ATTEMPTS:
             self._decline_skipped_items()
-            scaler.update(float(scaler._init_scale))
+            get_scaler().update(float(get_scaler()._init_scale))
         if (indexes := dataset.list_required_indexes()) and dataset.wait_for_lease():
             yield from self.iter_passes(self.plan_steps(indexes))
+
+    def record_overflow(self, batches: Sequence[CollatedBatch]) -> None:
+        """Record that a GradScaler has skipped a step for which `finish_step` got the flag False."""
+        own_indexes = [index for batch in batches for index in batch.indexes]
+        self._skipped_indexes += tuple(itertools.chain.from_iterable(self._ranks.gather_values(own_indexes)))
+
+    def propagate_nonfinite_loss(self, loss: torch.Tensor, parameters: Iterable[torch.Tensor]) -> None:
+        """Make the GradScaler skip a separately repeated record whose loss is not finite.
+
+        Without a target, a record's gradient is NaN beside other records, but 0 in a batch of its own. Every
+        rank calls this after each backward pass. It reads the device only during those repetitions.
+        """
+        if self._is_repeating_separately and not all(self._ranks.gather_values(bool(loss.isfinite()))):
+            for parameter in parameters:
+                if parameter.grad is not None:
+                    parameter.grad.mul_(torch.nan)
 
     def _update_skipped_indexes(self) -> None:
         """A pass that is interrupted repeats the skipped items of split records, and may train them."""

@@ -78,6 +78,7 @@ class StepRecorder:
     def add_batch_loss(self, loss: torch.Tensor) -> None:
         """Call it after `train_batch`, with the loss as scaled for gradient accumulation."""
         loss = torch.zeros_like(loss) if self._is_filler else loss.detach()
+        self._loader.propagate_nonfinite_loss(loss, self._parameters)
         self._step_loss = loss + (self._step_loss if len(self._batches) > 1 else 0)
 
     @contextlib.contextmanager

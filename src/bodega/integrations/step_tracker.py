@@ -15,7 +15,11 @@ from bodega.integrations.learning_rate import follow_schedule
 from bodega.integrations.optimizer_step import (
     StepFlag,
     check_learning_rate,
+    find_calling_scaler,
+    finish_scaler_step,
+    get_min_scale,
     list_optimizer_parameters,
+    read_scale,
     zero_new_gradients,
 )
 from bodega.integrations.running_statistics import RunningStatistics
@@ -43,8 +47,27 @@ skips batches on purpose, say so in their iteration:
     continue"""
 
 
+_INTERLEAVED_MESSAGE = (
+    "a loop over iter_steps went on after a later loop had taken its optimizer, so a step may have trained "
+    "batches of both; run the loops one after the other"
+)
+
+# By model, the member's GradScaler. It is known from its first applied step, and outlives a task.
+_scalers: weakref.WeakKeyDictionary[torch.nn.Module, weakref.ref[Any]] = weakref.WeakKeyDictionary()
+
+
+class _StepHooks:
+    """They are never removed, so that a step outside a loop, or in a later task, is refused."""
+
+    def __init__(self, tracker: "StepTracker", task: AnyTask, optimizer: torch.optim.Optimizer) -> None:
+        self.tracker = tracker  # Of the optimizer's latest loop.
+        optimizer.register_step_pre_hook(lambda *call: self.tracker._start_step(*call))
+        follow_schedule(task, optimizer)  # Between the hooks that may raise.
+        optimizer.register_step_post_hook(lambda *call: self.tracker._finish_step(*call))
+
+
 class StepTracker:
-    """Its step hooks are never removed, so that a step outside the loop, or in a later task, is refused."""
+    """Serves one loop over `iter_steps`."""
 
     def __init__(
         self, task: AnyTask, loader: StepLoader, optimizer: torch.optim.Optimizer, allow_rising_loss: bool
@@ -61,7 +84,14 @@ class StepTracker:
         while isinstance(wrapped := getattr(optimizer, "optimizer", None), torch.optim.Optimizer):
             optimizer = wrapped
         self._get_optimizer: Any = weakref.ref(optimizer)  # Its hooks refer to this tracker.
-        self._statistics = RunningStatistics(self._account.find_model(list_optimizer_parameters(optimizer)))
+        model = self._account.find_model(list_optimizer_parameters(optimizer))
+        self._statistics = RunningStatistics(model)
+        self._get_loaded_model: Any = (lambda: None) if model is None else weakref.ref(model)
+        self.get_scaler: Any = lambda: None
+        if model is not None:
+            self.get_scaler = _scalers.get(model, self.get_scaler)
+        self._initial_scale: torch.Tensor | None = None  # Of the current iteration.
+        self._is_replaced = False
         self._get_model = self._account.find_model_wrapper(list_optimizer_parameters(optimizer))
         if self._get_model() is None:
             self._account.watch_parameters(list_optimizer_parameters(optimizer))
@@ -70,9 +100,11 @@ class StepTracker:
         self._step_depth = 0  # An optimizer may call the `step` of its base class.
         self._has_unexplained_iteration = False  # One ended with neither a backward pass nor a statement.
         self._has_zeroed_gradients: StepFlag = False
-        optimizer.register_step_pre_hook(self._start_step)
-        follow_schedule(task, optimizer)  # Between the hooks that may raise.
-        optimizer.register_step_post_hook(self._finish_step)
+        if (hooks := vars(optimizer).get("_bodega_step_hooks")) is None:
+            vars(optimizer)["_bodega_step_hooks"] = _StepHooks(self, task, optimizer)
+        elif hooks.tracker._account is self._account and hooks.tracker._is_attempt_open():
+            hooks.tracker._finish_loop()  # After `break`, its generator may still be open.
+            hooks.tracker._is_replaced, hooks.tracker = True, self
 
     @contextlib.contextmanager
     def track_loop(self) -> Iterator[None]:
@@ -101,6 +133,9 @@ class StepTracker:
         optimizer.zero_grad()
         self._statistics.save_snapshot()
         parameters = list_optimizer_parameters(optimizer)
+        self._initial_scale = (
+            None if self.get_scaler() is None else read_scale(self.get_scaler(), parameters[0].device)
+        )
         self._iteration = iteration = Iteration(batches, parameters)
         resources.callback(iteration.close)
         if (model := self._get_model()) is not None:
@@ -115,6 +150,9 @@ class StepTracker:
         """Call this on every rank when the loop asks for its next batches."""
         self._account.resume_if_restored()
         iteration = self._iteration
+        if self._is_replaced:
+            self._abandon_attempt(_INTERLEAVED_MESSAGE)
+            raise InputError(_INTERLEAVED_MESSAGE)
         if self._step_depth:
             self._finish_loop()
             raise InputError("an exception interrupted optimizer.step(); start again with load_weights")
@@ -124,7 +162,34 @@ class StepTracker:
             has_backward = iteration.monitor.pass_count or iteration.monitor.has_gradient()
             self._has_unexplained_iteration |= not has_backward and bool(iteration.list_trained_positions())
             self._loader.finish_step([], applied=False)
+        if iteration is not None and (scaler := self.get_scaler()) is not None:
+            self._finish_scaler_step(scaler, iteration)
         self._close_iteration()
+
+    def _finish_scaler_step(self, scaler: Any, iteration: Iteration) -> None:
+        """Keep the scale at its minimum or above. The loader reads a fused step's flag on a device itself."""
+        if self._initial_scale is None:
+            return
+        applied = finish_scaler_step(scaler, self._initial_scale)
+        if (applied.is_cpu or not iteration.is_finished) and not applied:
+            self._loader.record_overflow(
+                [iteration.batches[position] for position in iteration.list_trained_positions()]
+            )
+
+    def _register_scaler(self) -> None:
+        """It reads the scale once per GradScaler, which may have skipped any number of steps before."""
+        if (scaler := find_calling_scaler()) is None or scaler is self.get_scaler():
+            return
+        if (scale := scaler.get_scale()) < get_min_scale(scaler):
+            raise InputError(
+                f"the GradScaler has lowered its scale to {scale:.3g} without applying a step. Gradients may "
+                "underflow to 0 at that scale, so records would be done without being trained; leave out "
+                "the records whose loss is not finite, or create the GradScaler with a lower init_scale"
+            )
+        self.get_scaler = weakref.ref(scaler)
+        self._initial_scale = read_scale(scaler, scaler._scale.device)
+        if (model := self._get_loaded_model()) is not None:
+            _scalers[model] = self.get_scaler
 
     def _is_attempt_open(self) -> bool:
         is_sealed = self._task.local_task is not None and get_records(self._task.local_task).is_sealed
@@ -175,6 +240,7 @@ class StepTracker:
         if self._has_unexplained_iteration:
             raise InputError(_READ_AHEAD_MESSAGE)
         check_learning_rate(optimizer)
+        self._register_scaler()
         closure = options.get("closure") or next(filter(callable, arguments[1:2]), None)
 
         call_numbers = itertools.count()

@@ -113,7 +113,7 @@ class TaskTrainer(Trainer):
     def _run_epoch(self, **options: Any) -> None:  # type: ignore[override, unused-ignore]
         """Run the plan, and then any passes that finish split records or repeat skipped steps."""
         follow_schedule(self._task_dataset.task, self.optimizer)
-        for plan in self._step_loader.iter_scaled_passes(self._plan, self.accelerator.scaler):
+        for plan in self._step_loader.iter_scaled_passes(self._plan, lambda: self.accelerator.scaler):
             if plan is not self._plan:
                 self._start_further_pass(plan)
             self._steps = self._step_loader.iter_steps(plan)
@@ -149,7 +149,10 @@ class TaskTrainer(Trainer):
             {name: data[name][:0] for name in data.keys() & {"labels"}} if batch.is_filler else data
             for batch, data in zip(step, inputs, strict=True)
         ]
-        return [{}] * (num_batches - len(step)) + inputs, self._get_num_items_in_batch(counted_inputs, device)
+        label_count = self._get_num_items_in_batch(counted_inputs, device)
+        if isinstance(label_count, torch.Tensor):  # A rank with only fillers would divide its loss by 0.
+            label_count = label_count.clamp(min=1)
+        return [{}] * (num_batches - len(step)) + inputs, label_count
 
     def training_step(self, model: torch.nn.Module, inputs: dict[str, Any], *args: Any, **kwargs: Any) -> Any:
         if not inputs:

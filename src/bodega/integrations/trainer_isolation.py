@@ -22,7 +22,10 @@ _TRAINER_HOOK_PREFIXES = (
 def copy_arguments(args: TrainingArguments) -> TrainingArguments:
     """Trainer overwrites settings, nested ones too. A deep copy would include the process group's state."""
     args = copy.copy(args)
-    vars(args).update({name: dict(value) for name, value in vars(args).items() if type(value) is dict})
+    copies = {
+        id(value): dict(value) for value in vars(args).values() if type(value) is dict
+    }  # Of aliases too.
+    vars(args).update({name: copies.get(id(value), value) for name, value in vars(args).items()})
     args.accelerator_config = copy.deepcopy(args.accelerator_config)
     return args
 

@@ -118,7 +118,7 @@ def train_model(
         plan = loader.plan_steps(shuffle=shuffle, drop_last=drop_last, max_steps=max_steps)
         # The attempt is abandoned even if `training_context` suppresses the exception.
         with training_context(dataset), abandon_on_error(task, "train_model"):
-            for pass_plan in loader.iter_scaled_passes(plan, trainer.scaler):
+            for pass_plan in loader.iter_scaled_passes(plan, lambda: trainer.scaler):
                 if not dataset.trained_item_count:
                     trainer.create_optimizer(len(pass_plan))
                 trainer.train_plan(loader, pass_plan)
@@ -195,7 +195,7 @@ class _Trainer:
 
     def train_plan(self, loader: StepLoader, plan: Plan) -> None:
         for step in loader.iter_steps(plan):
-            result = self._run_step(step)
+            result = self._run_step(loader, step)
             loader.finish_step(step, result.applied)
             self.step_losses.add_step(step, result.loss)
             self._step_number += 1
@@ -228,7 +228,7 @@ class _Trainer:
         with warnings.catch_warnings(action="ignore"):  # PyTorch warns if the optimizer has not stepped yet.
             self._scheduler.step()
 
-    def _run_step(self, step: list[CollatedBatch]) -> StepResult:
+    def _run_step(self, loader: StepLoader, step: list[CollatedBatch]) -> StepResult:
         check_learning_rate(self._optimizer)
         self._optimizer.zero_grad()
         if self.scaler is not None:
@@ -239,6 +239,8 @@ class _Trainer:
                 "the result of compute_loss depends on no parameter of the optimizer, so records would be "
                 "done without being trained; compute it with the model that compute_loss gets"
             )
+        loss = sum(losses[1:], losses[0])
+        loader.propagate_nonfinite_loss(loss, self._parameters)
         if self._options.max_grad_norm is not None:
             if self.scaler is not None:
                 self.scaler.unscale_(self._optimizer)
@@ -248,7 +250,7 @@ class _Trainer:
         applied = step_with_scaler(self._optimizer, self.scaler)
         self._rollback_check.record_checksums(self._parameters, is_after_step=True)
         self._statistics.restore_snapshot(unless=applied)
-        return StepResult(self._step_number, sum(losses[1:], losses[0]), applied)
+        return StepResult(self._step_number, loss, applied)
 
     def _has_gradient(self) -> bool:
         return any(
