@@ -47,6 +47,12 @@ skips batches on purpose, say so in their iteration:
     continue"""
 
 
+_LOW_SCALE_MESSAGE = (
+    "the GradScaler has lowered its scale below 1 without applying a step. Gradients may underflow to 0 at "
+    "that scale, so records would be done without being trained; leave out the records whose loss is not "
+    "finite, or create the GradScaler with a lower init_scale"
+)
+
 _INTERLEAVED_MESSAGE = (
     "a loop over iter_steps went on after a later loop had taken its optimizer, so a step may have trained "
     "batches of both; run the loops one after the other"
@@ -99,7 +105,7 @@ class StepTracker:
         self._iteration_resources = contextlib.ExitStack()
         self._step_depth = 0  # An optimizer may call the `step` of its base class.
         self._has_unexplained_iteration = False  # One ended with neither a backward pass nor a statement.
-        self._has_zeroed_gradients: StepFlag = False
+        self._error_flags: dict[str, StepFlag] = {}  # By message. They are on a device until the loop ends.
         if (hooks := vars(optimizer).get("_bodega_step_hooks")) is None:
             vars(optimizer)["_bodega_step_hooks"] = _StepHooks(self, task, optimizer)
         elif hooks.tracker._account is self._account and hooks.tracker._is_attempt_open():
@@ -170,24 +176,19 @@ class StepTracker:
         """Keep the scale at its minimum or above. The loader reads a fused step's flag on a device itself."""
         if self._initial_scale is None:
             return
-        applied = finish_scaler_step(scaler, self._initial_scale)
-        if (applied.is_cpu or not iteration.is_finished) and not applied:
+        applied = _read_host_flag(finish_scaler_step(scaler, self._initial_scale))
+        if applied is False or not (iteration.is_finished or applied):
             self._loader.record_overflow(
                 [iteration.batches[position] for position in iteration.list_trained_positions()]
             )
 
     def _register_scaler(self) -> None:
-        """It reads the scale once per GradScaler, which may have skipped any number of steps before."""
+        """An unknown GradScaler may have skipped any number of steps."""
         if (scaler := find_calling_scaler()) is None or scaler is self.get_scaler():
             return
-        if (scale := scaler.get_scale()) < get_min_scale(scaler):
-            raise InputError(
-                f"the GradScaler has lowered its scale to {scale:.3g} without applying a step. Gradients may "
-                "underflow to 0 at that scale, so records would be done without being trained; leave out "
-                "the records whose loss is not finite, or create the GradScaler with a lower init_scale"
-            )
-        self.get_scaler = weakref.ref(scaler)
-        self._initial_scale = read_scale(scaler, scaler._scale.device)
+        scale = read_scale(scaler, scaler._scale.device)
+        self._check_error_flag(scale < get_min_scale(scaler), _LOW_SCALE_MESSAGE)
+        self.get_scaler, self._initial_scale = weakref.ref(scaler), scale
         if (model := self._get_loaded_model()) is not None:
             _scalers[model] = self.get_scaler
 
@@ -215,10 +216,11 @@ class StepTracker:
             return
         if self._step_depth:
             self._abandon_attempt("an exception interrupted an optimizer step")
-        has_zeroed_gradients, self._has_zeroed_gradients = bool(self._has_zeroed_gradients), False
-        if has_zeroed_gradients:
-            self._abandon_attempt(_ZEROED_MESSAGE)
-            raise InputError(_ZEROED_MESSAGE)
+        error_flags, self._error_flags = self._error_flags, {}
+        for message, flag in error_flags.items():
+            if flag:
+                self._abandon_attempt(message)
+                raise InputError(message)
         self._loader.read_step_flags()
 
     def _abandon_attempt(self, reason: str) -> None:
@@ -265,10 +267,14 @@ class StepTracker:
         iteration.check_backward_passes()
         iteration.check_row_count()
         was_zeroed = False if iteration.is_marked_trained else iteration.monitor.compute_zeroed_flag()
-        if (was_zeroed := _read_host_flag(was_zeroed)) is True:
-            raise InputError(_ZEROED_MESSAGE)
-        self._has_zeroed_gradients = self._has_zeroed_gradients | was_zeroed
+        self._check_error_flag(was_zeroed, _ZEROED_MESSAGE)
         self._record_loss(iteration)
+
+    def _check_error_flag(self, flag: StepFlag, message: str) -> None:
+        """Raise InputError if `flag` is true: now, or when the loop ends if it is on an accelerator."""
+        if (flag := _read_host_flag(flag)) is True:
+            raise InputError(message)
+        self._error_flags[message] = self._error_flags.get(message, False) | flag
 
     def _record_loss(self, iteration: Iteration) -> None:
         """The loss is unknown if the model returns none, or if a call may be of an untrained batch."""
