@@ -231,6 +231,12 @@ def test_pickle_of_a_loaded_model_does_not_need_bodega(model):
     assert not pickle.loads(data).load_state_dict(model.state_dict()).missing_keys
 
 
+def test_loaded_parameters_can_be_swapped(model):
+    """`Module.to` does this to the parameters of an FSDP2 model."""
+    torch.utils.swap_tensors(model.counts, torch.nn.Parameter(torch.ones(RECORD_COUNT)))
+    assert model.counts.sum() == RECORD_COUNT
+
+
 def test_task_does_not_keep_a_model_alive(task):
     load_weights(task, model := CountingModel())
     train_ten_records(task, model)

@@ -190,7 +190,7 @@ class TaskAccount:
         if (records := self._get_records()) and not records.is_sealed:
             parameters = list_checked_parameters(model.parameters())
             checksums = compute_checksums(map(get_local_tensor, parameters))
-            records.steps.loaded_checksums.record_checksums(parameters, checksums)
+            records.steps.loaded_checksums.record_checksums(model, parameters, checksums)
 
     def create_checksum_log(self, parameters: list[torch.Tensor]) -> ChecksumLog:
         records = self._get_records()

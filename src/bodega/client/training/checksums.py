@@ -62,18 +62,15 @@ class LoadedChecksums:
     """The checksums that parameters had directly after `load_weights`."""
 
     def __init__(self) -> None:
-        self._entries: dict[int, tuple[weakref.ref[Any], Any]] = {}  # By a parameter's id.
+        # By model, and by a parameter's id. A weak reference to a parameter would break `swap_tensors`.
+        self._checksums = weakref.WeakKeyDictionary[Any, dict[int, Any]]()
 
-    def record_checksums(self, parameters: Sequence[Any], checksums: Any) -> None:
-        for parameter, checksum in zip(parameters, checksums, strict=True):
-            self._entries[id(parameter)] = weakref.ref(parameter), checksum
+    def record_checksums(self, model: Any, parameters: Sequence[Any], checksums: Any) -> None:
+        self._checksums[model] = dict(zip(map(id, parameters), checksums, strict=True))
 
-    def get_checksum(self, parameter: Any) -> Any:
-        reference, checksum = self._entries.get(id(parameter), (lambda: None, None))
-        return checksum if reference() is parameter else None
-
-    def list_parameter_ids(self) -> set[int]:
-        return {key for key, (reference, _) in self._entries.items() if reference() is not None}
+    def get_checksums(self) -> dict[int, Any]:
+        """Return the checksums by a parameter's id."""
+        return dict(collections.ChainMap(*self._checksums.values()))
 
 
 class Observation(NamedTuple):
@@ -86,8 +83,10 @@ class ChecksumLog:
     """The states of `parameters` in one attempt. Later attempts of the process recognize them."""
 
     def __init__(self, parameters: Sequence[Any], loaded_checksums: LoadedChecksums) -> None:
-        checksums = enumerate(map(loaded_checksums.get_checksum, parameters))
-        self._loaded_checksums = {index: checksum for index, checksum in checksums if checksum is not None}
+        checksums = loaded_checksums.get_checksums()
+        self._loaded_checksums = {
+            index: checksums[key] for index, key in enumerate(map(id, parameters)) if key in checksums
+        }
         self.observations: list[Observation] = []
         with _lock:
             _unread_logs.append(self)

@@ -149,7 +149,7 @@ class StepCounter:
         """Read the samples from the device. `is_unchanged` says that the submitted delta is 0."""
         undone_steps, verified_steps, has_foreign_checkpoint = set[int](), set[int](), False
         # The loaded parameters into which the trainer may have merged the steps of a copy.
-        merged_ids = self.loaded_checksums.list_parameter_ids()
+        merged_ids = set(self.loaded_checksums.get_checksums())
         model_ids = set(self.submitted_ids)
         for sample in self._samples:
             sample.start_step(self._is_write_allowed)
@@ -210,7 +210,7 @@ class StepCounter:
         for sample in self._list_samples(optimizer):
             sample.finish_step(self.step_count)
         if self.step_count in self.watched_steps:
-            loaded_ids = self.loaded_checksums.list_parameter_ids()
+            loaded_ids = self.loaded_checksums.get_checksums().keys()
             if loaded_ids and loaded_ids.isdisjoint(map(id, parameters)):
                 self._unloaded_steps.add(self.step_count)
         if is_counted and is_reader_thread:
