@@ -9,3 +9,5 @@
 **Tests.** `tests/sources/test_misread_structure.py`, which also follows the remedies.
 
 **Cost.** Such a source needs two commands. Prose that starts with `{"name":` needs `--format text`.
+
+**Unquoted tables.** The advised `--format tsv-unquoted` also applied to a source's other tables. With several files, one that shows a quoting writer is now refused. A table whose only quoting is optional does not show that, so the advice also asks for a separate command.

@@ -9,6 +9,8 @@ import pyarrow
 import pyarrow.parquet
 import pytest
 
+from bodega.client.sources.options import SourceOptions
+from bodega.client.sources.source import iter_texts
 from bodega.protocol.errors import InputError
 from tests.sources.corpus_support import collect_tags, open_corpus
 from tests.sources.test_formats import read_texts
@@ -223,3 +225,16 @@ def test_zero_filled_sector_in_json_is_invalid(tmp_path, encode, field):
     with pytest.raises(InputError, match=r":2: .*consecutive NUL"):
         read_texts(tmp_path / "a.json", data)
     assert read_texts(tmp_path / "a.json", data, skip_invalid=True) == ["a\0b", "\0" * 512]
+
+
+@pytest.mark.parametrize(("extension", "delimiter"), [("csv", ","), ("tsv", "\t")])
+def test_unquoted_format_does_not_apply_to_a_table_that_quotes(tmp_path, extension, delimiter):
+    options, texts = SourceOptions(format="tsv-unquoted"), ['"Stop," he said.', '"Go"', 'a 5" nail']
+    for name in ("a.tsv", "b.tsv"):
+        (tmp_path / name).write_text("id\ttext\n" + "".join(f"1\t{text}\n" for text in texts))
+    assert list(iter_texts(tmp_path, options)) == texts * 2
+    (path := tmp_path / f"c.{extension}").write_bytes(encode_table([("id", "text"), (1, 'a "b"')], delimiter))
+    with pytest.raises(InputError, match=rf"c\.{extension}:2: .*command of its own"):
+        list(iter_texts(tmp_path, options))
+    assert list(iter_texts(path)) == ['a "b"']
+    assert list(iter_texts(path, options)) == ['"a ""b"""']

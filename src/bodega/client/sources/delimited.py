@@ -42,6 +42,7 @@ from bodega.client.sources.table_ambiguity import (
     Dialect,
     TableRow,
     find_ambiguities,
+    has_quoting_writer,
 )
 
 _DELIMITERS = {SourceFormat.CSV: ",;\t|", SourceFormat.TSV: "\t,;|", SourceFormat.UNQUOTED_TSV: "\t,;|"}
@@ -188,7 +189,11 @@ class _TableReader:
             )
             max_name_length = max(HeaderDetector.MAX_NAME_LENGTH, *map(len, header))
             marked_row_reason = self._describe_marked_row(identity_version)
+            may_be_quoted = self._content.source_file.has_siblings and not self._dialect.is_quoted
             for values in reader:
+                if may_be_quoted and line_reader.has_quote_or_backslash:
+                    self._check_unquoted(line)
+                    may_be_quoted = False
                 # The rows before this condition holds are the same in every dialect.
                 if not is_checked and (
                     line_reader.has_quote_or_backslash or line_reader.has_object_list or has_several_fields
@@ -228,6 +233,19 @@ class _TableReader:
             raise InvalidFileError(line, f"the first row must be a header, but {error}") from None
         except csv.Error as error:
             self._raise_unless_growing(line, error)
+
+    def _check_unquoted(self, line: int) -> None:
+        rows = self._read_ahead(dialect := self._dialect._replace(is_quoted=True))
+        try:
+            is_quoted = (header := next(rows, None)) is not None and has_quoting_writer(header, rows, dialect)
+        except InvalidFileError:
+            return  # Its quoting is invalid, so the marks are text.
+        if is_quoted:
+            raise InvalidFileError(
+                line,
+                "--format tsv-unquoted applies to every file, but this table quotes its values; pass it in a "
+                "command of its own, with that option only if its quotation marks are text",
+            )
 
     def _describe_marked_row(self, identity_version: int) -> str | None:
         """Return the reason to reject a record that follows a mark, if the mark could affect its tag."""

@@ -68,6 +68,7 @@ class SourceFile(msgspec.Struct, frozen=True, gc=False):
     signature: int | None  # See `compute_signature`. None if the file had changed when it was parsed.
     # `format` says how to read an ambiguous file only if the file's extension did not require it anyway.
     is_dialect_declared: bool = False
+    has_siblings: bool = False  # The source has other files, for which `format` may have been meant.
     tail_digest: int | None = None  # See `add_tail_digest`.
     is_rescan: bool = False  # Its records are compared with tagged ones, which also detects a truncation.
 

@@ -88,6 +88,8 @@ class FileSource:
         for warning in finder.warnings:
             logger.warning("%s", warning)
         check_options(files, options)
+        if options.format == SourceFormat.UNQUOTED_TSV and len(files) > 1:
+            files = [msgspec.structs.replace(file, has_siblings=True) for file in files]
         self._files = files = list(map(add_tail_digest, files))
         self._decoders = [PayloadDecoder(options.field_paths, is_json=is_json) for is_json in (False, True)]
         self._is_json = np.array([file.format in JSON_FORMATS for file in files])

@@ -64,6 +64,16 @@ def find_ambiguities(
     return sorted(filter(None, [*ambiguities, *scalars.ambiguities.values(), *lists.ambiguities.values()]))
 
 
+def has_quoting_writer(header: TableRow, rows: Iterable[TableRow], dialect: Dialect) -> bool:
+    """Whether the table has a quoted header, a doubled quotation mark, or a value that needs its quoting."""
+    quoting = _QuotingCheck(header, dialect)
+    for row in rows:
+        quoting.observe_row(row)
+        if quoting.is_settled:
+            break
+    return quoting.is_settled
+
+
 class _QuotingCheck:
     """Without quoting, a text may be one whole quotation, or open one that a later row closes."""
 
