@@ -42,4 +42,4 @@ The check now also refuses a spike beyond a uniform prediction, if a plateau abo
 | 3,600 with those losses doubled | 7 | 312 | 1 |
 | 3,600 with exponentially distributed losses | 0 | 18 | 1 |
 
-The resampled tasks do not learn, which is the worst case. The rule was designed on the runs of one of the two data sets. It misses tasks of fewer than 8 steps, and a collapse without such a spike. A lower early limit on the servers was not tried. `tests/integrations/test_divergence.py` has the cases.
+The resampled tasks do not learn, which is the worst case. The rule was designed on the runs of one of the two data sets. It misses tasks of fewer than 8 steps, and a collapse without such a spike. On a cluster, at 0.005, it refused one of one tasks of `train_model`, and one of two of `train_task`. A lower early limit on the servers was not tried. `tests/integrations/test_divergence.py` has the cases.

@@ -4,7 +4,7 @@
 
 **Cause.** Each task has a new AdamW, whose first step moves every weight by the whole learning rate, whatever the gradient.
 
-**Fix.** A task of fewer sequences than four steps, and than the recipe's `records_per_update`, gets that fraction of the rate.
+**Fix.** A task of fewer sequences than four steps, and than the recipe's `records_per_update`, gets that fraction of the rate. A larger task may be stopped after its first step, so new runs also default to three warmup steps. Existing runs keep their pinned value.
 
 **Attempt that failed.** Scaling only a step that is not full leaves most of the harm. These are the held-out losses of SmolLM2-135M with the README's adapter after one more task, from 0.189, for three tasks each:
 

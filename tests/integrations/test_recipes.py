@@ -349,6 +349,20 @@ def test_a_task_of_one_step_moves_weights_by_less_than_the_learning_rate(monkeyp
     assert max_change == pytest.approx(create_recipe().optimizer.learning_rate * record_count / 32, rel=0.01)
 
 
+def test_a_task_warms_up_by_default_since_it_may_stop_after_one_step(monkeypatch):
+    write_chats(f"warmup {index}" for index in range(40))
+    create_optimizer, rates = RecipeTrainer._create_optimizer, []
+
+    def record_rates(*arguments):
+        optimizer = create_optimizer(*arguments)
+        optimizer.register_step_pre_hook(lambda *_: rates.append(optimizer.param_groups[0]["lr"]))
+        return optimizer
+
+    monkeypatch.setattr(RecipeTrainer, "_create_optimizer", record_rates)
+    train_rows()
+    assert rates == pytest.approx([2.5e-4, 5e-4, 7.5e-4, 1e-3, 1e-3])
+
+
 def test_a_malformed_record_is_refused_or_declined():
     write_rows([{"messages": [{"from": "human", "value": "Where?"}]}, {"messages": [QUESTION, ANSWER]}])
     assert "--skip-invalid" in train_rows(expected_exit_code=2)["error"]

@@ -54,7 +54,7 @@ class OptimizerSection(_Section, frozen=True):
     batch_size: _PositiveInteger = 8  # Sequences per optimizer step.
     weight_decay: Annotated[float, msgspec.Meta(ge=0)] = 0.0
     max_grad_norm: _PositiveFloat = 1.0
-    warmup_steps: Annotated[int, msgspec.Meta(ge=0)] = 0  # At the start of each task.
+    warmup_steps: Annotated[int, msgspec.Meta(ge=0)] = 3  # At the start of each task.
 
 
 class Recipe(_Section, frozen=True):
