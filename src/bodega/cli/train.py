@@ -27,7 +27,7 @@ from bodega.cli.signals import (
 )
 from bodega.cli.training_progress import TrainingProgress
 from bodega.cli.user_functions import load_function, redirect_stdout_to_stderr
-from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
+from bodega.client.async_client import AsyncClient
 from bodega.client.fake_training import run_fake_training
 from bodega.client.recipe import find_pinned_recipe
 from bodega.client.settings import ClientSettings
@@ -39,7 +39,7 @@ from bodega.client.training.task_state import SubmitResult
 from bodega.client.training.update_encoding import Delta
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError, NotFoundError
-from bodega.protocol.limits import MAX_UPDATE_RECORDS
+from bodega.protocol.limits import DEFAULT_MAX_RECORDS, MAX_UPDATE_RECORDS
 from bodega.protocol.tensors import Tensors
 from bodega.runtime.tasks import cancel_tasks, unwrap_exception_group
 

@@ -32,8 +32,7 @@ from bodega.client.training.task_state import TaskState
 from bodega.client.training.time_limit import check_max_seconds
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError, check_argument_type
-from bodega.protocol.limits import DEFAULT_MAX_RECORDS as DEFAULT_MAX_RECORDS
-from bodega.protocol.limits import MAX_UPDATE_RECORDS
+from bodega.protocol.limits import DEFAULT_MAX_RECORDS, MAX_UPDATE_RECORDS
 from bodega.protocol.topology import Topology
 from bodega.runtime.environment import Runtime
 from bodega.runtime.executors import run_in_thread

@@ -6,12 +6,13 @@ import os
 from collections.abc import Callable, Iterator
 from typing import Any, Concatenate, ParamSpec, Self
 
-from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
+from bodega.client.async_client import AsyncClient
 from bodega.client.models.model_export import ExportedModel
 from bodega.client.opening import PathArgument
 from bodega.client.statistics import Statistics
 from bodega.client.task import Task, call_on_loop
 from bodega.protocol.config import Credentials
+from bodega.protocol.limits import DEFAULT_MAX_RECORDS
 
 Parameters = ParamSpec("Parameters")
 

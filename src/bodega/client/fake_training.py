@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
+from bodega.client.async_client import AsyncClient
 from bodega.client.fake_trainer import (
     FAKE_TENSOR_NAME,
     FLOAT_DELTA_SCALE,
@@ -18,6 +18,7 @@ from bodega.client.task import DEFAULT_BATCH_SIZE, AsyncTask
 from bodega.client.training.batch import Batch
 from bodega.client.training.task_state import SubmitResult
 from bodega.protocol.errors import InputError
+from bodega.protocol.limits import DEFAULT_MAX_RECORDS
 from bodega.protocol.tensors import Tensors
 from bodega.runtime.tasks import unwrap_exception_group
 

@@ -15,11 +15,11 @@ from typing import Any, Self, SupportsFloat, TypeAlias, TypeVar
 
 import torch.distributed
 
-from bodega.client.async_client import DEFAULT_MAX_RECORDS
 from bodega.client.blocking_client import Client
 from bodega.client.stopping import handle_stop_signals
 from bodega.client.task import Task
 from bodega.protocol.errors import InputError
+from bodega.protocol.limits import DEFAULT_MAX_RECORDS
 
 ResultT = TypeVar("ResultT")
 

@@ -21,7 +21,6 @@ from flwr.client.mod.utils import make_ffn
 from flwr.serverapp import Grid
 from flwr.serverapp.strategy import FedAvg, Result, Strategy
 
-from bodega.client.async_client import DEFAULT_MAX_RECORDS
 from bodega.client.blocking_client import Client
 from bodega.client.connection.saved_topology import add_saved_addresses, save_topology
 from bodega.client.models.model_copy import fetch_model
@@ -33,6 +32,7 @@ from bodega.client.task import Task
 from bodega.integrations.model_check import check_tensor_names
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError, OutcomeUnknownError
+from bodega.protocol.limits import DEFAULT_MAX_RECORDS
 from bodega.protocol.model_metadata import BUFFER_NAMES_KEY
 from bodega.protocol.tensors import Tensors, view_file
 from bodega.transport.member_router import MemberRouter
