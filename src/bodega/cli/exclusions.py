@@ -9,6 +9,7 @@ from bodega.cli.options import json_option, print_json, print_progress
 from bodega.cluster.access.members import escape_name
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions import policies
+from bodega.cluster.exclusions.earlier_clients import list_possible_earlier_clients
 from bodega.protocol.exclusions import DEFAULT_EXCLUSION_QUOTA, MAX_EXCLUSION_QUOTA
 
 _ROW_FORMAT = "{:>12}  {:>11}  {:>11}  {:>11}  {:>11}  {}"
@@ -78,3 +79,9 @@ def lift_exclusions(cluster: ClusterDirectory, name: str, number: int | None) ->
         f"Lifted {report.record_count:,} exclusions of {name!r}."
         + (" The run no longer waits for that member." if report.awaited_record_count else "")
     )
+    if report.record_count and (names := asyncio.run(list_possible_earlier_clients(cluster))):
+        print_progress(
+            "These members may run release 0.4.0, which finishes without the lifted records: "
+            f"{', '.join(map(escape_name, names))}. Such a member must upgrade, or delete `record-states` in "
+            "its state directory, and then run again."
+        )
