@@ -72,3 +72,13 @@ def test_log_that_cannot_be_listed_does_not_load_as_empty(tmp_path, monkeypatch,
         inject_error(patch, ["listdir", "scandir"], tmp_path, code)
         with pytest.raises(OSError, match=os.strerror(code)):
             store.load_log()
+
+
+def test_pattern_does_not_enter_the_unreadable_directory_of_a_volume(tmp_path):
+    for name in ("lost+found", "store"):
+        (tmp_path / name / "blobs").mkdir(parents=True)
+    (tmp_path / "lost+found").chmod(0)
+    try:
+        assert match_paths(tmp_path, "*/blobs") == [tmp_path / "store" / "blobs"]
+    finally:
+        (tmp_path / "lost+found").chmod(0o700)

@@ -44,11 +44,16 @@ def _list_children(directory: Path) -> list[Path]:
 
 
 def match_paths(directory: Path, pattern: str) -> list[Path]:
-    """Return the paths below `directory` that match the relative `pattern`, in which only `*` is expanded."""
+    """Return the paths below `directory` that match the relative `pattern`, in which only `*` is expanded.
+
+    No `*` matches a volume's lost+found, which only root may read.
+    """
     paths = [directory]
     for part in pattern.split("/"):
         if "*" in part:
-            children = (child for path in paths for child in _list_children(path))
+            children = (
+                child for path in paths for child in _list_children(path) if child.name != "lost+found"
+            )
             paths = [child for child in children if fnmatch.fnmatchcase(child.name, part)]
         else:
             paths = [path / part for path in paths if path_exists(path / part)]
