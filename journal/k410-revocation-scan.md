@@ -12,5 +12,5 @@ Found by a model testing the servers under stress.
 
 **Tests.** `tests/ledger/test_revocation_lookup.py`.
 
-**Still open.** Adding an id still searches and copies the list, and the control state's digest is not cached. The reproduction did
-not finish its setup on a loaded machine, so the effect on leases is unmeasured.
+**Limit.** Adding an id still copies the list, and the control state's digest is not cached. The reproduction, with 70,000 ids and 4,000 sessions, passed in one run
+on 16 shared cores. An earlier attempt on four overloaded cores did not finish its setup.

@@ -12,5 +12,5 @@ Found by a model testing the servers under stress.
 
 **Tests.** `tests/shard/test_exclusion_load.py`.
 
-**Still open.** Reporting a member's tags still looks them up in every other member's set. The reproduction did not finish on a
-loaded machine, so the time of a start is unmeasured.
+**Limit.** Reporting a member's tags still looks them up in every other member's set. The reproduction, with 4,000 excluding members, passed in one run on 16 shared cores.
+An earlier attempt on four overloaded cores did not finish.

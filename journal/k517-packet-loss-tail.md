@@ -2,7 +2,11 @@
 
 **Found by** `test_no_claim_or_update_waits_three_seconds[lose_packets]` at c7832632, where an update took 3.39 s with seed 0.
 
-**Cause.** Not traced. That commit added a worker-thread call to the ledger's scrub, which shifts every later random draw of the simulator. The bug is older: b56ce79d fails the same scenario with seeds 18 and 45, of seeds 0 to 90.
+**Cause.** With seed 18, the slow update spent 0.7 s at the lossy store, and 0.6 s in a second upload whose acceptance went to the lossy leader. That leader then refused it for 1.7 s, while
+it tried to hand over to two successors in turn: each handover needs messages from it, and TCP's retransmissions delayed them beyond the attempt's second. A third attempt succeeded.
+So the delay is a sum of timeouts that the fault can chain; nothing is lost.
+
+That commit added a worker-thread call to the ledger's scrub, which shifts every later random draw of the simulator. The bug is older: b56ce79d fails the same scenario with seeds 18 and 45, of seeds 0 to 90.
 
 **Open.** The added call was taken back, by verifying those rows in the scrub's existing call. That restores the earlier schedule, and does not fix the delay. The test's seed and limits are unchanged.
 

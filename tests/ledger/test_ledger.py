@@ -73,9 +73,13 @@ class LocalLedger:
     def __init__(self, service):
         self.service = service
 
+    @property
+    def next_index(self):
+        return self.service.applied_index + 1
+
     def propose_command(self, command):
         future = asyncio.get_running_loop().create_future()
-        future.set_result(self.service.apply_command(self.service.applied_index + 1, command))
+        future.set_result(self.service.apply_command(self.next_index, command))
         return future
 
     async def confirm_leadership(self):

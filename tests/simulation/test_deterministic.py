@@ -39,14 +39,10 @@ def test_random_scenario_clears_faults_that_block_its_exclusions():
     assert run_scenario(drop_all_frames, 1, ClusterShape(has_exclusions=True)).failures == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K336")
 def test_the_history_explains_a_duplicated_claim_that_wins_after_a_lift():
     assert run_seed(5_163_473).failures == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K336: the copy of a forwarded claim is not recorded"
-)
 @simulate(node_count=1, shard_count=1)
 async def test_the_history_has_every_claim_that_a_shard_executes(harness, monkeypatch):
     executed_requests, claim_tags = [], ShardLeader.claim_tags
@@ -60,4 +56,8 @@ async def test_the_history_has_every_claim_that_a_shard_executes(harness, monkey
     async with harness.create_client(create_texts(10)) as client:
         await anext(client.iter_tasks(10))
         await asyncio.sleep(2 * harness.cluster.network.conditions.max_reorder_seconds)
-    assert len(executed_requests) <= len(harness.list_requests(client, ClaimTags))
+    sent_count, copy_count = (
+        len(harness.list_requests(client, ClaimTags)),
+        len(harness.cluster.recording.history),
+    )
+    assert sent_count < len(executed_requests) <= sent_count + copy_count

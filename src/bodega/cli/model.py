@@ -24,6 +24,7 @@ from bodega.protocol.limits import CALL_TIMEOUT_SECONDS
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.outliers import LimitKind
 from bodega.protocol.timeouts import QUERY_TIMEOUT_SECONDS
+from bodega.transport.ordered_changes import send_change
 
 _UPDATE_ROW_FORMAT = "{:>10} {:>8} {:>10} {:>10} {:>10} {:>12}  {}"
 
@@ -190,7 +191,7 @@ def set_norm_limits(cluster: ClusterDirectory, as_json: bool, **options: float |
 
     async def send_changes() -> dict[LimitKind, float]:
         async with cluster.connect_as_operator() as router:
-            limits = await router.call_leader(SetNormLimits(changes), QUERY_TIMEOUT_SECONDS)
+            limits = await send_change(router, SetNormLimits(changes), QUERY_TIMEOUT_SECONDS)
         return {kind: getattr(limits, kind) for kind in LimitKind}
 
     limits = asyncio.run(send_changes())

@@ -21,6 +21,7 @@ from bodega.protocol.run_settings import (
 )
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.protocol.versions import CLUSTER_VERSION_5
+from bodega.transport.ordered_changes import send_change
 
 
 def _format_option(name: str) -> str:
@@ -55,7 +56,7 @@ def change_settings(cluster: ClusterDirectory, as_json: bool, **options: float |
                 if changes:
                     raise
                 return get_initial_settings(cluster.read_config().plan.manifest)
-            return await router.call_leader(ChangeRunSettings(changes), COMMAND_TIMEOUT_SECONDS)
+            return await send_change(router, ChangeRunSettings(changes), COMMAND_TIMEOUT_SECONDS)
 
     cluster.check_started()
     settings = asyncio.run(send_changes())

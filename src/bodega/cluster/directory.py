@@ -182,9 +182,18 @@ class ClusterDirectory:
         processes = list(filter(self.is_local, topology.processes.values()))
         return bool(processes) and not any(self.get_local_process(p).read_pid() for p in processes)
 
+    def list_audit_directories(self) -> list[Path]:
+        """One node's failed data disk must not fail every command, and no audit runs on it."""
+        paths = []
+        for node_directory in match_paths(self.nodes_path, "*"):
+            pattern = layout.get_audit_directory(node_directory, "*")
+            with contextlib.suppress(OSError):
+                paths += match_paths(pattern.parent, pattern.name)
+        return paths
+
     def is_audit_running(self) -> bool:
         """Tell whether another command runs the processes on a temporary copy of their state."""
-        if not any(match_paths(self.nodes_path, str(layout.get_audit_directory(Path("*"), "*")))):
+        if not self.list_audit_directories():
             return False
         descriptor = os.open(self.nodes_path, os.O_RDONLY | os.O_DIRECTORY)
         try:

@@ -13,12 +13,13 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.upgrades.releases import require_cluster_version
 from bodega.protocol.curves import GetCurves
 from bodega.protocol.errors import InputError
-from bodega.protocol.ledger_messages import LedgerRequest
+from bodega.protocol.ledger_messages import LedgerRequest, OrderedChange
 from bodega.protocol.request import ResponseT
 from bodega.protocol.steering import Schedule
 from bodega.protocol.steering_messages import GetSteering, SetPaused, SetSchedule, SteeringReport
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.protocol.versions import CLUSTER_VERSION_5
+from bodega.transport.ordered_changes import send_change
 from bodega.transport.router import Router
 
 
@@ -50,22 +51,27 @@ class RunControl:
         except (TypeError, ValueError, OverflowError) as error:
             raise InputError(f"{points=} must be pairs of a token count and a learning rate") from error
         schedule.validate_points()
-        return self._call_ledger(SetSchedule(schedule), "a schedule")
+        return self._send_change(SetSchedule(schedule), "a schedule")
 
     def clear_schedule(self) -> SteeringReport:
         """Let each member use its own learning rate again."""
-        return self._call_ledger(SetSchedule(None), "a schedule")
+        return self._send_change(SetSchedule(None), "a schedule")
 
     def pause_run(self) -> SteeringReport:
         """Refuse new claims, and suspend the progress timeout. Updates are still accepted."""
-        return self._call_ledger(SetPaused(True), "a pause")
+        return self._send_change(SetPaused(True), "a pause")
 
     def resume_run(self) -> SteeringReport:
-        return self._call_ledger(SetPaused(False), "a pause")
+        return self._send_change(SetPaused(False), "a pause")
 
     def _call_ledger(self, request: LedgerRequest[ResponseT], operation: str) -> ResponseT:
         return self._run_with_router(
             lambda router: router.call_leader(request, COMMAND_TIMEOUT_SECONDS), operation
+        )
+
+    def _send_change(self, request: OrderedChange[ResponseT], operation: str) -> ResponseT:
+        return self._run_with_router(
+            lambda router: send_change(router, request, COMMAND_TIMEOUT_SECONDS), operation
         )
 
     def _run_with_router(self, call: Callable[[Router], Awaitable[ResponseT]], operation: str) -> ResponseT:

@@ -135,7 +135,7 @@ def _describe_field(name: str, value: object) -> str:
             return f"{value.role}={value.name!r} key_version={value.key_version}"
         case bytes() if name == "public_key":
             return f"{name}={value[:8].hex()}"
-        case _ if name in ("certificate", "range_ids"):
+        case _ if name in ("certificate", "range_ids", "seen_index"):
             return ""
         case KeyBinding():
             return _describe_field("public_key", value.public_key)

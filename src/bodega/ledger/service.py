@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 import math
 from collections.abc import Awaitable, Callable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any, Self, get_args
 
 from bodega.ledger import access
 from bodega.ledger.attestations import AttestationHandler, AttestationRequest
 from bodega.ledger.change_log import LoggingLeadership, attribute_request
+from bodega.ledger.change_order import ChangeOrder
 from bodega.ledger.commands import (
     CloseCommand,
     ClusterVersionCommand,
@@ -124,6 +126,7 @@ class LedgerService:
         self._state = create_ledger_state(context.config, database, live)
         self._leader: LedgerLeader | None = None
         self._comparison: LeaderComparison | None = None
+        self._change_order: ChangeOrder | None = None  # While it leads.
         self._cuts: LedgerCuts | None = None  # While it leads.
         self._attestations: AttestationHandler | None = None  # While it leads.
         self._access: access.AccessControl | None = None  # Of the last term that it has led.
@@ -257,12 +260,13 @@ class LedgerService:
             self._context, self._settings, self._state, self._database, leadership, self._schedule
         )
         self._attestations = AttestationHandler(self._context, self._state.live, self._database, leadership)
+        self._change_order = ChangeOrder(leadership)
         self._cuts = LedgerCuts(self._state, leadership)
         self._context.groups_changed.notify_waiters()
         try:
             await self._leader.run()
         finally:
-            self._leader = self._cuts = self._attestations = None
+            self._leader = self._cuts = self._attestations = self._change_order = None
             self._context.groups_changed.notify_waiters()
 
     async def close(self) -> None:
@@ -270,11 +274,15 @@ class LedgerService:
 
     async def handle_request(self, peer: Peer, request: GroupRequest[Any]) -> Any:
         with authorize_requester(peer, self._state.live), attribute_request(peer, request, self._state.live):
-            if self._leader and self._access and type(request) in access.HANDLERS:
-                return await self._access.handle_request(peer, request)
+            if self._change_order and isinstance(request, messages.OrderedChange):
+                return await self._change_order.apply_change(
+                    request, partial(self._call_handler, peer, request)
+                )
             return await self._call_handler(peer, request)
 
     async def _call_handler(self, peer: Peer, request: GroupRequest[Any]) -> Any:
+        if self._leader and self._access and type(request) in access.HANDLERS:
+            return await self._access.handle_request(peer, request)
         leader, cuts = self._leader, self._cuts
         if leader is None or cuts is None:
             raise NotLeaderError("this replica does not lead the ledger")

@@ -122,13 +122,14 @@ class ControlFollower:
         return list(filter(router.health.has_failed, router.topology.get_group_hosts(LEDGER_GROUP)))
 
     def _list_relays(self) -> list[str]:
-        """Other registries relay only for a process that reaches none of the ledger's voters."""
+        """Other registries relay only for a process that reaches no majority of the ledger's voters."""
         router = self._router
         voters = router.topology.replicas[LEDGER_GROUP]
-        if not all(map(router.health.has_failed, voters)):
+        if 2 * sum(map(router.health.has_failed, voters)) < len(voters):
             return list(voters)
         names = router.topology.get_process_names(ProcessRole.REGISTRY)
-        return router.health.rank_peers([name for name in names if name not in voters])[:_MAX_RELAY_COUNT]
+        others = router.health.rank_peers([name for name in names if name not in voters])
+        return [*voters, *others[:_MAX_RELAY_COUNT]]
 
     async def _poll_followers(self) -> None:
         """A follower relays the request if its leader is among the failed replicas."""

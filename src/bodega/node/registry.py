@@ -20,6 +20,9 @@ from bodega.node.surplus_replicas import delete_surplus_replicas
 from bodega.node.topology_controller import TopologyController, TopologyControllerSettings
 from bodega.node.topology_discovery import TopologyDiscovery
 from bodega.node.topology_restore import reconcile_topologies
+from bodega.protocol.access_messages import CertifyNewKey, RenewCertificate, RevokeOldKeys
+from bodega.protocol.attestations import SignAttestation
+from bodega.protocol.curves import ReportEvaluation
 from bodega.protocol.errors import (
     AccessDeniedError,
     CorruptionError,
@@ -63,6 +66,9 @@ _SUSPENDED_MEMORY_FRACTION = 1 / 32
 _INITIAL_BULK_BYTES = 2**20  # It grows while registrations commit quickly.
 _PAUSE_RETRY_SECONDS = 3.0
 _RELAY_TIMEOUT_SECONDS = 0.5  # Short, because the caller cannot ask this process again meanwhile.
+# Each checks or makes signatures after a shared wait for a quorum, so all that wait run in one iteration.
+_SIGNATURE_REQUEST_TYPES = (CertifyNewKey, RenewCertificate, ReportEvaluation, RevokeOldKeys, SignAttestation)
+_SIGNATURE_QUEUE_BYTES = 2**17  # About a dozen of them.
 _DEFAULT_MEMORY_FRACTION = 2 / 3  # Of a machine's RAM, for all of its registry processes.
 
 
@@ -78,6 +84,7 @@ class RegistryService:
         self._context = context
         context.credits.bulk_queue.capacity = _INITIAL_BULK_BYTES
         self._claim_queues = ClaimQueues(context.credits)
+        self._signature_queue = context.credits.create_queue(_SIGNATURE_QUEUE_BYTES)
         self._groups_directory = context.data_directory / GROUPS_DIRECTORY_NAME
         self._groups_directory.mkdir(exist_ok=True)
         self.claim_latency = LatencyHistogram()
@@ -140,6 +147,8 @@ class RegistryService:
 
     def choose_queue(self, peer: Peer, request: Request[Any], is_urgent: bool) -> "CallQueue | None":
         """Return where a member's request waits for its turn, if it is not bulk."""
+        if isinstance(request, _SIGNATURE_REQUEST_TYPES):
+            return self._signature_queue
         if not isinstance(request, ClaimTags):
             return self._context.credits.small_queue if isinstance(request, AcceptUpdate) else None
         service = cast(shard_service.ShardService | None, self.host.get_state_machine(request.group))

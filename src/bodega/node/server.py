@@ -98,6 +98,7 @@ class ServerProcess:
             router, self._control_path, control, self._apply_control_state
         )
         self._parameter_check = check = ParameterCheck(self.context, info.role)
+        self._drain_sequence = 0
         self._refusals = ReportedRefusals(router)
         self.service: Service = pkgutil.resolve_name(_SERVICE_CLASSES[info.role])(self.context)
         self.registry = cast("RegistryService", self.service) if info.role == ProcessRole.REGISTRY else None
@@ -181,6 +182,7 @@ class ServerProcess:
             max_cluster_version=LATEST_CLUSTER_VERSION,
             cluster_version=self.context.cluster_version,
             is_drained=self.context.router.health.is_drained,
+            drain_sequence=self._drain_sequence,
             replacement_delays=self.registry.topology_controller.compute_replacement_delays()
             if self.registry
             else {},
@@ -209,7 +211,10 @@ class ServerProcess:
         return self.context.runtime.network.issue_ticket(self.info.name, peer, request.expiry_unix_time)
 
     async def _set_drained(self, peer: Peer, request: SetDrained) -> None:
-        self.context.router.health.set_drained(request.is_drained)
+        # Of two requests with one sequence number, the end of the drain is the later one.
+        if not request.sequence or request.sequence >= self._drain_sequence + request.is_drained:
+            self._drain_sequence = request.sequence or self._drain_sequence + 1
+            self.context.router.health.set_drained(request.is_drained)
 
     async def _pin_cluster_version(self, peer: Peer, request: PinClusterVersion) -> None:
         await self._control_follower.pin_version(request.version)

@@ -6,7 +6,7 @@ import msgspec
 
 from bodega.protocol.enrollment_messages import PublicKey
 from bodega.protocol.identity import KeyBinding, Peer, Role, SealedCertificate
-from bodega.protocol.ledger_messages import CertificateChain, LedgerRequest
+from bodega.protocol.ledger_messages import CertificateChain, LedgerRequest, OrderedChange
 from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.request import EVERYONE, MEMBERS, OPERATORS, Count
 from bodega.protocol.run_settings import RunSettings
@@ -104,10 +104,10 @@ class MergeAccessRecords(LedgerRequest[None]):
     records: AccessRecords
 
 
-class AddOperator(LedgerRequest[str]):
+class AddOperator(OrderedChange[str]):
     """Return its certificate. Without `binding` that is empty, and the caller signs with the authority."""
 
-    roles = OPERATORS
+    subject = "operators"
     name: OperatorName
     is_read_only: bool
     key_version: Count
@@ -116,8 +116,8 @@ class AddOperator(LedgerRequest[str]):
     binding: KeyBinding | None
 
 
-class RevokeOperator(LedgerRequest[None]):
-    roles = OPERATORS
+class RevokeOperator(OrderedChange[None]):
+    subject = "operators"
     name: OperatorName
     is_unlisted: bool = False  # Accept a name that the ledger has no record of.
 

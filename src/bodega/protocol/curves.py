@@ -7,6 +7,7 @@ import msgspec
 from bodega.protocol.ledger_messages import CertificateChain, LedgerRequest
 from bodega.protocol.request import MEMBERS, OPERATORS, Count
 
+MAX_METRICS_BYTES = 4096  # Decoding nested arrays takes 64 bytes of memory per byte.
 MAX_LOSS = 1e12  # In magnitude. Sums of such values stay finite.
 
 
@@ -62,6 +63,11 @@ def is_valid_loss(loss: float) -> bool:
 
 def read_loss(metrics: object) -> float | None:
     """Return the loss in `AcceptUpdate.metrics`: None if there is none, and NaN if it is invalid."""
+    if isinstance(metrics, msgspec.Raw):
+        try:
+            metrics = msgspec.msgpack.decode(metrics) if len(metrics) <= MAX_METRICS_BYTES else math.nan
+        except (ValueError, TypeError, RecursionError, msgspec.DecodeError):
+            return math.nan
     if not isinstance(metrics, dict):
         return None if metrics is None else math.nan
     if (loss := metrics.get("loss")) is None:

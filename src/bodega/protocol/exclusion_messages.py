@@ -5,7 +5,7 @@ from typing import Annotated
 import msgspec
 
 from bodega.protocol.exclusions import MAX_EXCLUSION_QUOTA, ExclusionPolicies, ExclusionPolicy
-from bodega.protocol.ledger_messages import LedgerRequest
+from bodega.protocol.ledger_messages import LedgerRequest, OrderedChange
 from bodega.protocol.request import MEMBERS, OPERATORS, Count, WaitSeconds
 from bodega.protocol.shard_messages import ShardRequest
 
@@ -79,10 +79,10 @@ class GetExclusionPolicies(LedgerRequest[ExclusionPolicies]):
     roles = OPERATORS
 
 
-class SetExclusionQuota(LedgerRequest[None]):
+class SetExclusionQuota(OrderedChange[None]):
     """Unless `is_initial`, this also ends a suspension."""
 
-    roles = OPERATORS
+    subject = "exclusions"
     member_number: Count
     quota: Annotated[int, msgspec.Meta(ge=0, le=MAX_EXCLUSION_QUOTA)]
     is_initial: bool = False  # It has no effect if the member has a policy.
@@ -96,10 +96,10 @@ class LiftExclusions(LedgerRequest[None]):
     generation: Count
 
 
-class SuspendExclusions(LedgerRequest[None]):
+class SuspendExclusions(OrderedChange[None]):
     """Refuse new exclusions, because a restored or next run is about to copy the existing ones."""
 
-    roles = OPERATORS
+    subject = "exclusions"
     is_suspended: bool = True
 
 

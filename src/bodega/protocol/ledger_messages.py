@@ -3,7 +3,7 @@
 import enum
 import functools
 import itertools
-from typing import Annotated, Any, TypeAlias
+from typing import TYPE_CHECKING, Annotated, Any, ClassVar, TypeAlias
 
 import msgspec
 
@@ -44,6 +44,10 @@ from bodega.protocol.versions import LATEST_CLUSTER_VERSION, UNREPORTED_RELEASE
 from bodega.protocol.weights import UpdateWeight
 
 CertificateChain: TypeAlias = Annotated[str, msgspec.Meta(max_length=16_384)]  # PEM.
+if TYPE_CHECKING:  # A sender sets any value, and a receiver gets its encoding.
+    _RawMetrics: TypeAlias = Any
+else:
+    _RawMetrics = msgspec.Raw
 HistoryMarks: TypeAlias = Annotated[list[HistoryMark], msgspec.Meta(max_length=1024)]
 
 
@@ -51,6 +55,17 @@ class LedgerRequest(GroupRequest[ResponseT]):
     @property
     def group(self) -> str:
         return LEDGER_GROUP
+
+
+class OrderedChange(LedgerRequest[ResponseT], kw_only=True):
+    """Sets a value, so a late copy must not override a later request. Send it with `send_change`.
+
+    Fails with ConflictError if the value may have been set since `seen_index`.
+    """
+
+    roles = OPERATORS
+    subject: ClassVar[str]  # Requests with the same subject override each other.
+    seen_index: Count | None = None  # A log index that the caller has just read. None skips the check.
 
 
 # Sessions
@@ -178,10 +193,14 @@ class AcceptUpdate(LedgerRequest[Verdict]):
     # Unless it is 0, the float deltas are the trained weights minus this version. See GetRebaseVersion.
     rebased_version: Count = 0
     features: FeatureNames = ()  # Checked as by OpenSession, unless the update already has a verdict.
-    metrics: Any = None  # See `curves.read_loss`. It has no type, so that no value makes the request invalid.
+    metrics: _RawMetrics = None  # See `curves.read_loss`. No value makes the request invalid.
     learning_rate: float = 0.0  # Of the task's Directive, or 0 if it had none. It scales the outlier limit.
     # Of the float deltas of the weights with a magnitude of up to 2, or 0 if unknown.
     trimmed_norm: float = 0.0
+
+    def __post_init__(self) -> None:
+        if isinstance(self.metrics, msgspec.Raw):
+            self.metrics = self.metrics.copy()  # It is a view of the connection's buffer.
 
 
 class AcceptMemberUpdate(LedgerRequest[Verdict]):
@@ -241,10 +260,10 @@ class DiscardUpdate(LedgerRequest[None]):
     update_number: Count
 
 
-class SetNormLimits(LedgerRequest[NormLimits]):
+class SetNormLimits(OrderedChange[NormLimits]):
     """Change the limits for later updates, and return all of them."""
 
-    roles = OPERATORS
+    subject = "limits"
     changes: dict[LimitKind, Limit]
 
 

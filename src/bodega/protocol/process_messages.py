@@ -54,6 +54,7 @@ class ProcessStatus(msgspec.Struct):
     max_cluster_version: int = CLUSTER_VERSION_4  # The latest that its release can run.
     cluster_version: int = CLUSTER_VERSION_4  # The latest that it has learned from the ledger.
     is_drained: bool = False
+    drain_sequence: int = 0  # Of the last SetDrained.
     # From the ledger's leader, by failed process: the seconds until a spare gets its data.
     replacement_delays: dict[str, float] = {}
 
@@ -80,6 +81,8 @@ class SetDrained(Request[None]):
 
     roles = OPERATORS
     is_drained: bool
+    # One more than the status's `drain_sequence`, so that a late request is ignored. 0 always applies.
+    sequence: Count = 0
 
 
 class DeliverRaftPayload(Request[None]):

@@ -13,9 +13,8 @@ from bodega.protocol.blob_sizes import estimate_update_bytes
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.encodings import get_upload_encoding
 from bodega.protocol.errors import InputError
-from bodega.protocol.ledger_messages import LedgerRequest
+from bodega.protocol.ledger_messages import OrderedChange
 from bodega.protocol.manifest import RunManifest
-from bodega.protocol.request import OPERATORS
 
 _MAX_VALUE = 10**12  # The ledger stores milliseconds in 64 bits.
 _MAX_LIMIT = 10**15
@@ -67,10 +66,10 @@ LIMIT_SECTIONS: dict[str, str] = {
 }
 
 
-class ChangeRunSettings(LedgerRequest[RunSettings]):
+class ChangeRunSettings(OrderedChange[RunSettings]):
     """Return the settings after the changes. Any change needs cluster version 5."""
 
-    roles = OPERATORS
+    subject = "settings"
     changes: dict[str, int | float]
 
 

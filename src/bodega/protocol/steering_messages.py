@@ -2,7 +2,7 @@
 
 import msgspec
 
-from bodega.protocol.ledger_messages import LedgerRequest
+from bodega.protocol.ledger_messages import LedgerRequest, OrderedChange
 from bodega.protocol.manifest import WorkUnit
 from bodega.protocol.request import MEMBERS, OPERATORS, WaitSeconds
 from bodega.protocol.steering import Directive, Schedule
@@ -20,13 +20,13 @@ class GetSteering(LedgerRequest[SteeringReport]):
     roles = OPERATORS
 
 
-class SetSchedule(LedgerRequest[SteeringReport]):
-    roles = OPERATORS
+class SetSchedule(OrderedChange[SteeringReport]):
+    subject = "schedule"
     schedule: Schedule | None  # With None, each member uses its own learning rate.
 
 
-class SetPaused(LedgerRequest[SteeringReport]):
-    roles = OPERATORS
+class SetPaused(OrderedChange[SteeringReport]):
+    subject = "pause"
     is_paused: bool
 
 

@@ -31,6 +31,7 @@ from bodega.protocol.topology import Topology
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.config_file import create_config_file, read_config_file, write_config_file
 from bodega.transport import certificates, key_bindings, ledger_keys
+from bodega.transport.ordered_changes import send_change
 from bodega.transport.router import Router
 from bodega.transport.tls import create_runtime, split_address
 
@@ -90,7 +91,7 @@ async def add_operator(cluster: ClusterDirectory, name: str, is_read_only: bool,
 async def revoke_operator(cluster: ClusterDirectory, name: str, is_unlisted: bool) -> None:
     await prepare_access_change(cluster, "a named operator")
     async with cluster.connect_as_operator() as router:
-        await router.call_leader(messages.RevokeOperator(name, is_unlisted), COMMAND_TIMEOUT_SECONDS)
+        await send_change(router, messages.RevokeOperator(name, is_unlisted), COMMAND_TIMEOUT_SECONDS)
         await pull_roster(cluster, router, COMMAND_TIMEOUT_SECONDS)
 
 

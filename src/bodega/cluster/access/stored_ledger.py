@@ -1,5 +1,6 @@
 """Reads the roster, steering, run options and exclusion policies from the ledger's stopped replicas."""
 
+import contextlib
 import logging
 import sqlite3
 from typing import NamedTuple
@@ -51,11 +52,12 @@ async def read_stored_ledgers(cluster: ClusterDirectory) -> list[StoredLedger]:
         )
         for process in cluster.read_topology().processes.values()
     }
-    return [
-        await _read_replica(name, ReplicaDirectory(Disk(), path))
-        for name, path in paths.items()
-        if path_exists(path)
-    ]
+    replicas = []
+    for name, path in paths.items():
+        with contextlib.suppress(OSError):  # Like a missing replica, it does not count toward a majority.
+            if path_exists(path):
+                replicas.append(await _read_replica(name, ReplicaDirectory(Disk(), path)))
+    return replicas
 
 
 def find_newest_replica(replicas: list[StoredLedger]) -> StoredLedger | None:

@@ -5,7 +5,6 @@ too, since they delete the blobs that the copy's ledger releases.
 """
 
 import asyncio
-import contextlib
 import errno
 import os
 import secrets
@@ -18,7 +17,7 @@ from bodega.node import layout
 from bodega.node.topology_changes import DATA_ROLES
 from bodega.protocol.errors import InputError
 from bodega.runtime.disk import Disk
-from bodega.runtime.paths import is_directory, match_paths, path_exists
+from bodega.runtime.paths import is_directory, path_exists
 
 _RESERVED_BYTES = 256 * 2**20  # Per file system, for what the processes write during the audit.
 _SPACE_ADVICE = "Nothing was changed. Free some space, or audit a copy of the directory on a larger disk."
@@ -80,7 +79,7 @@ class AuditCopy(ClusterDirectory):
                     destinations[path] = copy_directory / path.relative_to(node_directory)
                 except OSError as error:
                     errors.append(error)
-        for directory in list_audit_directories(self):
+        for directory in self.list_audit_directories():
             required_bytes = byte_counts[directory.stat().st_dev] + _RESERVED_BYTES
             if (free_bytes := Disk().get_free_bytes(directory)) < required_bytes:
                 raise InputError(
@@ -99,13 +98,7 @@ def _list_state_paths(node_directory: Path, process_name: str, errors: list[OSEr
     return paths
 
 
-def list_audit_directories(cluster: ClusterDirectory) -> list[Path]:
-    patterns = [layout.get_audit_directory(directory, "*") for directory in cluster.list_node_directories()]
-    return [path for pattern in patterns for path in match_paths(pattern.parent, pattern.name)]
-
-
 def delete_audit_copies(cluster: ClusterDirectory) -> None:
     """The caller must hold the start lock."""
-    with contextlib.suppress(OSError):  # One node's failing disk must not fail `up`.
-        for directory in list_audit_directories(cluster):
-            shutil.rmtree(directory, ignore_errors=True)
+    for directory in cluster.list_audit_directories():
+        shutil.rmtree(directory, ignore_errors=True)

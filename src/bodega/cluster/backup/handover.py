@@ -18,8 +18,9 @@ from bodega.cluster.exclusions.inheritance import Connector
 from bodega.ledger.suspensions import get_suspension_path
 from bodega.protocol.backup_messages import BackupRecord, ChangeBackupRecord
 from bodega.protocol.exclusion_messages import SuspendExclusions
-from bodega.protocol.ledger_messages import LedgerRequest
+from bodega.protocol.ledger_messages import LedgerRequest, OrderedChange
 from bodega.runtime.disk import Disk
+from bodega.transport.ordered_changes import send_change
 
 logger = logging.getLogger(__name__)
 
@@ -64,7 +65,7 @@ class Handover:
                         return succession or Succession()
                     if not succession.is_suspended:
                         self._rollback.callback(resume_run)
-                        await router.call_leader(SuspendExclusions(), LEDGER_TIMEOUT_SECONDS)
+                        await send_change(router, SuspendExclusions(), LEDGER_TIMEOUT_SECONDS)
                     self._completion_steps.append(record_successor)
                     return succession
             return None
@@ -104,6 +105,9 @@ async def _call_ledger(connect: Connector, request: LedgerRequest[Any]) -> bool:
     """Return False if the ledger does not answer."""
     with contextlib.suppress(*LEDGER_UNAVAILABLE_ERRORS):
         async with connect() as router:
-            await router.call_leader(request, LEDGER_TIMEOUT_SECONDS)
+            if isinstance(request, OrderedChange):
+                await send_change(router, request, LEDGER_TIMEOUT_SECONDS)
+            else:
+                await router.call_leader(request, LEDGER_TIMEOUT_SECONDS)
             return True
     return False

@@ -13,6 +13,7 @@ from bodega.protocol.exclusion_messages import GetExclusionPolicies, SetExclusio
 from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.runtime.paths import path_exists
+from bodega.transport.ordered_changes import send_change
 
 _FILE_NAME = "exclusion-quotas.toml"
 
@@ -61,7 +62,7 @@ async def deliver_initial_quotas(cluster: ClusterDirectory, timeout_seconds: flo
     async with cluster.connect_as_operator() as router:
         known = await router.call_leader(GetExclusionPolicies(), timeout_seconds)
         if content.is_suspended:
-            await router.call_leader(SuspendExclusions(), timeout_seconds)
+            await send_change(router, SuspendExclusions(), timeout_seconds)
             _clear_suspension(cluster)
         for policy in content.policies:
             if policy.member_number not in known.by_member:

@@ -13,6 +13,7 @@ from bodega.protocol.exclusions import DEFAULT_EXCLUSION_QUOTA
 from bodega.protocol.revocations import normalize_member_name
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.protocol.versions import CLUSTER_VERSION_5
+from bodega.transport.ordered_changes import send_change
 
 
 class MemberExclusionReport(msgspec.Struct):
@@ -44,7 +45,9 @@ async def set_member_quota(
         if cluster.is_directory:
             cluster.merge_roster({member.number: member.name}, ())
             save_initial_quota(cluster, [name], quota)
-        await router.call_leader(SetExclusionQuota(member.number, quota, is_initial), COMMAND_TIMEOUT_SECONDS)
+        await send_change(
+            router, SetExclusionQuota(member.number, quota, is_initial), COMMAND_TIMEOUT_SECONDS
+        )
     return quota
 
 
@@ -52,7 +55,7 @@ async def resume_exclusions(cluster: ClusterDirectory) -> None:
     cluster.check_started()
     async with cluster.connect_as_operator() as router:
         await require_cluster_version(router, CLUSTER_VERSION_5, "excluding records", COMMAND_TIMEOUT_SECONDS)
-        await router.call_leader(SuspendExclusions(is_suspended=False), COMMAND_TIMEOUT_SECONDS)
+        await send_change(router, SuspendExclusions(is_suspended=False), COMMAND_TIMEOUT_SECONDS)
 
 
 async def fetch_exclusion_reports(cluster: ClusterDirectory) -> list[MemberExclusionReport]:

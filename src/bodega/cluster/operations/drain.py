@@ -77,7 +77,8 @@ async def _set_drained(
         and name in poll.statuses
         and poll.statuses[name].max_cluster_version >= CLUSTER_VERSION_5
     ]
-    await asyncio.gather(*(router.call_process(name, SetDrained(is_drained)) for name in names))
+    requests = {name: SetDrained(is_drained, poll.statuses[name].drain_sequence + 1) for name in names}
+    await asyncio.gather(*(router.call_process(name, request) for name, request in requests.items()))
     return names
 
 

@@ -30,7 +30,10 @@ def require_reference_copy(cluster: ClusterDirectory) -> None:
 
 def check_initial_copies(cluster: ClusterDirectory) -> None:
     """Before the first start, raise InputError if an aggregator's copy differs from the cluster's."""
-    has_started = any(match_paths(cluster.nodes_path, "*/data/*/blobs"))
+    try:
+        has_started = any(match_paths(cluster.nodes_path, "*/data/*/blobs"))
+    except OSError:  # That node's processes report their disk, and the others must start.
+        return
     if not has_started and (path := _find_reference_copy(cluster)):
         _compare_copies(cluster, path)
 

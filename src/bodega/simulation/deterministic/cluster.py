@@ -121,6 +121,9 @@ class SimulatedCluster:
         self.network = VirtualNetwork(self.scheduler)
         self.loop = ProcessLoop(self.scheduler, OPERATOR.name)
         self.recording = Recording()
+        self.network.observe_duplicate = lambda frame: self.recording.record_duplicate(
+            frame, self.scheduler.now
+        )
         self.restored_prefix: RestoredPrefix | None = None
         self.outages: list[tuple[float, float]] = []  # Excluded from takeover time.
         self.may_be_paused = False  # From the operator's request for a pause until its end is confirmed.

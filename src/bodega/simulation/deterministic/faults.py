@@ -19,6 +19,7 @@ from bodega.simulation.deterministic.exclusions import run_random_exclusions
 from bodega.simulation.deterministic.network import NetworkConditions
 from bodega.simulation.deterministic.outages import record_outages
 from bodega.simulation.deterministic.processes import ClientProfile, SimulatedServer
+from bodega.transport.ordered_changes import send_change
 
 logger = logging.getLogger(__name__)
 
@@ -87,10 +88,9 @@ async def run_random_scenario(cluster: SimulatedCluster) -> None:
 async def _pause_run(cluster: SimulatedCluster, phase_seconds: float) -> None:
     await asyncio.sleep(cluster.random.uniform(0, phase_seconds / 2))
     cluster.may_be_paused = True
-    await cluster.router.call_leader(SetPaused(True))
-    # A reordered attempt of that call must not arrive after the resume.
-    await asyncio.sleep(cluster.network.conditions.max_reorder_seconds + cluster.random.uniform(0, 7))
-    await cluster.router.call_leader(SetPaused(False))
+    await send_change(cluster.router, SetPaused(True))
+    await asyncio.sleep(cluster.random.uniform(0, 7))
+    await send_change(cluster.router, SetPaused(False))
     cluster.may_be_paused = False
     cluster.counters["run paused and resumed"] += 1
 

@@ -25,7 +25,7 @@ class NetworkConditions:
     mean_latency_seconds: float = 0.001
     member_delay_seconds: float = 0.0  # Added to each frame from or to a member.
     loss_probability: float = 0.0
-    duplicate_probability: float = 0.0  # Not of requests: the history would lack the copy.
+    duplicate_probability: float = 0.0  # Of requests, only those that go through a gateway.
     reorder_probability: float = 0.0
     max_reorder_seconds: float = 3.0
     reset_probability: float = 0.0
@@ -42,6 +42,7 @@ class VirtualNetwork:
         self.transfer_end_times: dict[tuple[str, bool], float] = {}  # By name and by whether it sends.
         # Sees (source, destination, frame), and drops the frame by returning False.
         self.filter_frame: Callable[[str, str, bytes], bool] = lambda source, destination, frame: True
+        self.observe_duplicate: Callable[[bytes], None] = lambda frame: None
         self.counters: collections.Counter[str] = collections.Counter()
         self.listeners: dict[str, tuple[Endpoint, ProtocolFactory]] = {}
 
@@ -229,6 +230,7 @@ class _Transport(asyncio.Transport):
             self._send_in_order(self.remote.receive_frame, frame, network.queue_transfer(*link, len(frame)))
             is_request = HEADER.unpack_from(frame)[2] == FrameKind.REQUEST
             if not is_request and network.draw_fault("frame duplicated", conditions.duplicate_probability):
+                network.observe_duplicate(frame)
                 self._send_late(frame)
 
     def close(self) -> None:

@@ -11,6 +11,7 @@ from collections.abc import AsyncIterator, Callable, Coroutine
 from pathlib import Path
 from typing import Any, cast
 
+import msgspec
 import numpy as np
 import numpy.typing as npt
 
@@ -22,7 +23,7 @@ from bodega.node.server import ServerProcess
 from bodega.protocol.config import Credentials, NodeConfig
 from bodega.protocol.identity import Peer
 from bodega.protocol.request import Request
-from bodega.protocol.shard_messages import LookUpTags
+from bodega.protocol.shard_messages import ClaimTags, LookUpTags
 from bodega.protocol.tags import TAG_BYTES, TagArray, compute_shards, decode_tags
 from bodega.runtime.environment import CallObserver, Runtime
 from bodega.simulation.deterministic.disk import FaultyDisk
@@ -32,6 +33,8 @@ from bodega.simulation.deterministic.replica_probe import probe_replica
 from bodega.simulation.deterministic.scheduler import ProcessLoop
 from bodega.simulation.history.calls import Call, RecordedRequest
 from bodega.simulation.history.mean_model import check_tiled_tensor
+from bodega.transport.call_times import ENCODED_TIMES
+from bodega.transport.framing import HEADER, FrameKind, split_prefix
 
 _MAX_CLOCK_OFFSET_SECONDS = 1e5
 _MAX_CLOCK_DRIFT = 0.002
@@ -151,6 +154,15 @@ class Recording:
     trained_texts: dict[str, list[str]] = dataclasses.field(
         default_factory=lambda: collections.defaultdict(list)
     )
+
+    def record_duplicate(self, frame: bytes, send_time: float) -> None:
+        """A copy of a forwarded claim can win records at any later time, and nobody reads its answer."""
+        if HEADER.unpack_from(frame)[2] != FrameKind.FORWARDED_REQUEST:
+            return
+        prefix, body = split_prefix(memoryview(frame)[HEADER.size + ENCODED_TIMES.size :])
+        if msgspec.msgpack.decode(body)["type"] == ClaimTags.__name__:
+            member = msgspec.msgpack.decode(prefix, type=Peer)
+            self.history.append(Call(member.name, msgspec.msgpack.decode(body, type=ClaimTags), send_time))
 
 
 @dataclasses.dataclass

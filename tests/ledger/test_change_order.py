@@ -1,0 +1,103 @@
+"""A request of an operator that arrives late, or twice."""
+
+import asyncio
+import contextlib
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+
+from bodega.node.server import ServerProcess
+from bodega.protocol.errors import ConflictError
+from bodega.protocol.identity import Peer, Role
+from bodega.protocol.ledger_messages import GetAggregationState, RaiseClusterVersion
+from bodega.protocol.process_messages import SetDrained
+from bodega.protocol.run_settings import ChangeRunSettings
+from bodega.protocol.steering_messages import GetSteering, SetPaused
+from bodega.transport.ordered_changes import send_change
+from tests.ledger.test_ledger import CONFIG, run_ledger
+
+OPERATOR = Peer(Role.OPERATOR, "operator")
+
+
+@contextlib.asynccontextmanager
+async def connect_to_ledger(directory):
+    async def call_leader(request, timeout_seconds=None):
+        router.requests.append(request)
+        await asyncio.sleep(0)  # Lets concurrent commands interleave.
+        return await ledger.service.handle_request(OPERATOR, request)
+
+    router = SimpleNamespace(call_leader=call_leader, requests=[])
+    async with run_ledger(directory) as ledger:
+        await call_leader(RaiseClusterVersion(5, list(CONFIG.topology.processes.values())))
+        yield router
+
+
+async def read_log_index(router):
+    return (await router.call_leader(GetAggregationState())).mark.log_index
+
+
+def test_repeat_of_a_pause_succeeds_and_does_not_override_a_later_resume(tmp_path):
+    async def run_scenario():
+        async with connect_to_ledger(tmp_path) as router:
+            await send_change(router, SetPaused(True))
+            pause = router.requests[-1]
+            await send_change(router, SetPaused(False))
+            assert (await router.call_leader(pause)).is_paused
+            assert not (await router.call_leader(GetSteering())).is_paused
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize(
+    ("late_request", "later_request"),
+    [
+        (SetPaused(True), SetPaused(False)),  # The resume changes nothing.
+        (ChangeRunSettings({"lease_seconds": 1}), ChangeRunSettings({"lease_seconds": 90})),
+    ],
+)
+def test_request_that_first_arrives_after_a_later_one_is_refused(tmp_path, late_request, later_request):
+    async def run_scenario():
+        async with connect_to_ledger(tmp_path) as router:
+            late_request.seen_index = await read_log_index(router)
+            await send_change(router, later_request)
+            with pytest.raises(ConflictError):
+                await router.call_leader(late_request)
+
+    asyncio.run(run_scenario())
+
+
+def test_request_from_before_an_election_is_refused(tmp_path):
+    async def run_scenario():
+        async with connect_to_ledger(tmp_path) as router:
+            with pytest.raises(ConflictError):
+                await router.call_leader(SetPaused(True, seen_index=0))
+
+    asyncio.run(run_scenario())
+
+
+def test_concurrent_commands_all_succeed(tmp_path):
+    async def run_scenario():
+        changes = {"lease_seconds": 40, "progress_timeout_seconds": 5000, "max_sessions_per_member": 7}
+        async with connect_to_ledger(tmp_path) as router:
+            await asyncio.gather(
+                *(send_change(router, ChangeRunSettings(dict([c]))) for c in changes.items())
+            )
+            settings = await send_change(router, ChangeRunSettings({}))
+        assert {name: getattr(settings, name) for name in changes} == changes
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize(
+    ("requests", "expected_calls"),
+    [
+        ([(False, 1), (True, 1)], [False]),
+        ([(True, 1), (False, 1), (True, 2), (False, 1)], [True, False, True]),
+    ],
+)
+def test_late_drain_request_is_ignored(requests, expected_calls):
+    server = mock.Mock(_drain_sequence=0)
+    for arguments in requests:
+        asyncio.run(ServerProcess._set_drained(server, OPERATOR, SetDrained(*arguments)))
+    assert server.context.router.health.set_drained.mock_calls == list(map(mock.call, expected_calls))
