@@ -6,6 +6,6 @@
 
 **Fix.** TRL prepares an `IterableDataset` whose rows have the examples' own values, wherever JSON can hold them. No Arrow table lies between those and the chat template.
 
-**Tests.** `test_the_template_gets_each_value_unchanged` in `tests/integrations/test_trl.py`.
+**Tests.** `test_the_template_gets_each_value_unchanged` in `tests/integrations/test_trl_chats.py`.
 
 **Cost.** Each value is copied once, and `dataset_num_proc` has no effect on a task's examples. The time was not measured.
