@@ -128,6 +128,22 @@ def test_rolled_back_cluster_is_not_trusted_and_its_backups_keep_the_exclusions(
     assert count_stored_exclusions(restore_backup("restored")) == 3
 
 
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_restore_from_a_second_backup_needs_the_successor(cluster, restore_backup, tmp_path, is_stopped):
+    back_up_cluster(cluster, tmp_path / "other-backup")
+    options = ["--previous-run", cluster.path] * is_stopped
+    if is_stopped:
+        run_command("down", cluster.path)
+    first = restore_backup("first", *options)
+    run_command("member", "revoke", first.path, "press")
+    shutil.rmtree(tmp_path / "backup")
+    (tmp_path / "other-backup").rename(tmp_path / "backup")
+    assert first.read_config().plan.manifest.run_id in restore_backup(
+        "second", *options, expected_exit_code=2
+    )
+    assert restore_backup("second", "--previous-run", first.path).get_member("press").revoked
+
+
 def test_restore_keeps_an_update_that_was_skipped_after_the_cut(cluster, restore_backup, tmp_path):
     def write_value(repository, value):
         """The backup lists the updates after the cut, so only that list shows the skip."""

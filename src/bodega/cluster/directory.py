@@ -4,6 +4,8 @@ cluster.toml               The plan, the certificate authority and the operator'
 run-parameters             The fixed fields of cluster.toml; see bodega.protocol.run_parameters.
 members.toml               Every member that was ever added.
 backup-locations           The backups that it has used; see backup/successors.py.
+replaced-runs              The ids of the runs that this restored one has replaced.
+successor-runs             The ids of those that replaced this one while its ledger did not answer.
 initial-model.safetensors  For aggregator nodes that are added later.
 nodes/<node>/              One machine's share; see bodega.node.layout.
 """

@@ -119,7 +119,8 @@ def _start_point(
     if newest_id not in {run_id, *lineage.list_predecessors(run_id)}:
         raise InputError(
             f"the newest restore point in {repository.location} is of run {newest_id}, and no record shows "
-            f"that run {run_id} has replaced it, as after `restore --trial`; use another backup directory"
+            f"that run {run_id} has replaced it. If it was restored from a copy of this backup, back it up "
+            "once from its directory. Otherwise, as after `restore --trial`, use another backup directory"
         )
     return point, lineage
 

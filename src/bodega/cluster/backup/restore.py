@@ -30,7 +30,7 @@ from bodega.cluster.backup.old_runs import (
 )
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import RestorePoint
-from bodega.cluster.backup.successors import add_backup_location, write_predecessors
+from bodega.cluster.backup.successors import add_backup_location, find_succession, write_predecessors
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
 from bodega.cluster.directory_view import DirectoryView
 from bodega.cluster.exclusions.initial_quotas import write_initial_policies
@@ -179,7 +179,14 @@ def _add_previous_run(
         return [serving_run] if serving_run else []
     if serving_run and serving_run.run_id == cluster.read_config().plan.manifest.run_id:
         asyncio.run(collect_revocations(cluster))  # The ledger may lack some of the directory's.
-        return [serving_run._replace(roster=cluster.read_roster().merge_roster(serving_run.roster))]
+        successor_ids = asyncio.run(find_succession(cluster)).successor_ids  # Also from its other backups.
+        succession = serving_run.succession
+        return [
+            serving_run._replace(
+                roster=cluster.read_roster().merge_roster(serving_run.roster),
+                succession=succession._replace(successor_ids=succession.successor_ids | successor_ids),
+            )
+        ]
     run = read_previous_run(handover, newest, cluster)
     if serving_run:
         return [run, serving_run]
