@@ -475,5 +475,7 @@ def test_a_full_model_is_trained_and_its_recipe_reaches_the_next_runs():
     assert not torch.equal(model.lm_head.weight, create_chat_model().lm_head.weight)
 
     for name, options in {"restarted": [], "continued": ["--model", "trained"]}.items():
-        run_command("init", name, "--previous-run", "first", "--trust-members-file", *options)
+        run_command(
+            "init", name, "--previous-run", "first", "--trust-members-file", "--this-run-only", *options
+        )
         assert read_metadata(name) == read_metadata("first")
