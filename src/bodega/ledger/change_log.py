@@ -8,12 +8,13 @@ import asyncio
 import contextlib
 import contextvars
 import reprlib
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import msgspec
 
 from bodega.ledger.commands import LoggedCommand, encode_command
+from bodega.ledger.leadership_proxy import LeadershipProxy
 from bodega.ledger.live_state import LiveState
 from bodega.protocol.access_messages import Change, MergeAccessRecords
 from bodega.protocol.backup_messages import ChangeBackupRecord
@@ -65,7 +66,7 @@ def append_change(changes: tuple[Change, ...], change: Change) -> tuple[Change, 
     return (*changes[1 - MAX_CHANGE_COUNT :], msgspec.structs.replace(change, number=number))
 
 
-class LoggingLeadership:
+class LoggingLeadership(LeadershipProxy):
     """A `Leadership` that adds the current change, if there is one, to each command."""
 
     def __init__(
@@ -76,13 +77,8 @@ class LoggingLeadership:
         is_audit_copy: bool = False,
     ) -> None:
         self._is_audit_copy = is_audit_copy
-        self._leadership = leadership
-        self._live = live
+        super().__init__(leadership, live)
         self._get_unix_time = get_unix_time
-
-    @property
-    def next_index(self) -> int:
-        return self._leadership.next_index
 
     def propose_command(self, command: bytes) -> asyncio.Future[Any]:
         current = _current_change.get()
@@ -94,9 +90,6 @@ class LoggingLeadership:
             change = Change(0, int(self._get_unix_time()), author.role, author.name, action, details)
             command = encode_command(LoggedCommand(change, command))
         return self._leadership.propose_command(command)
-
-    def confirm_leadership(self) -> Awaitable[None]:
-        return self._leadership.confirm_leadership()
 
 
 def _describe_request(request: Request[Any], live: LiveState) -> str | None:

@@ -7,14 +7,14 @@ commands that were proposed earlier, so that the key changes nothing after the r
 import asyncio
 import contextlib
 import contextvars
-from collections.abc import Awaitable, Iterator
+from collections.abc import Iterator
 from typing import Any
 
+from bodega.ledger.leadership_proxy import LeadershipProxy
 from bodega.ledger.live_state import LiveState
 from bodega.protocol.errors import AccessDeniedError
 from bodega.protocol.identity import Peer
 from bodega.protocol.revocations import describe_revocation
-from bodega.raft.interface import Leadership
 
 _current_requester = contextvars.ContextVar[Peer | None]("current_requester", default=None)
 
@@ -35,21 +35,10 @@ def authorize_requester(peer: Peer, live: LiveState) -> Iterator[None]:
         _current_requester.reset(token)
 
 
-class RevocationGate:
+class RevocationGate(LeadershipProxy):
     """A `Leadership` that refuses the commands of a revoked requester."""
-
-    def __init__(self, leadership: Leadership, live: LiveState) -> None:
-        self._leadership = leadership
-        self._live = live
-
-    @property
-    def next_index(self) -> int:
-        return self._leadership.next_index
 
     def propose_command(self, command: bytes) -> asyncio.Future[Any]:
         if (peer := _current_requester.get()) is not None:
             check_revocation(peer, self._live)
         return self._leadership.propose_command(command)
-
-    def confirm_leadership(self) -> Awaitable[None]:
-        return self._leadership.confirm_leadership()
