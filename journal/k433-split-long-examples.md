@@ -13,6 +13,9 @@ show whether a member has set it, and with packing it is the length of a row. A 
 
 **Failed attempt.** The first windows had only `input_ids` and `labels`, which broke a collator that reads another column.
 
-**Remaining.** TRL does not prepare a dataset with images, and its collator truncates those examples (read from its source).
+**Images.** TRL does not prepare such a dataset, and its collator truncated the examples. They cannot be split, so the connector collates them whole and refuses one
+above `max_length`. The test uses TRL's collator with a tokenizer in place of an image processor.
 
-**Test.** `test_each_label_of_an_example_above_max_length_is_trained_once`.
+**A regression.** The first fix ignored `truncation_mode="keep_end"`. It is not the default, so it is a request for truncation, and TRL applies it again.
+
+**Tests.** `test_each_label_of_an_example_above_max_length_is_trained_once`, `test_example_with_images_is_refused_instead_of_truncated`.

@@ -5,18 +5,19 @@ import pytest
 
 from tests.integrations.extras import require_modules
 
-require_modules("torch", "transformers", "accelerate", "peft")
+require_modules("torch", "transformers", "accelerate", "peft", "trl")
 
 import peft
 import torch
 import transformers
+import trl
 
 import bodega
 from bodega.integrations.collation import PackingCollator
 from bodega.integrations.huggingface import train_task
 from bodega.integrations.packing_check import PROBE_PACK_LENGTH, check_packing, disable_cache
 from bodega.integrations.pytorch import save_initial_model, train_model
-from tests.integrations.chat_model import create_chat_model
+from tests.integrations.chat_model import create_chat_model, create_tokenizer
 from tests.integrations.counting import open_counting_cluster
 
 SIZES = {"vocab_size": 16, "hidden_size": 16, "num_hidden_layers": 2, "num_attention_heads": 2}
@@ -90,3 +91,6 @@ def test_connectors_refuse_packing_before_the_first_step(tmp_path):
             train_model(task, model, pack_length=8, **options)
         with pytest.raises(bodega.InputError, match="does not support packing"):
             train_task(task, model, args, encode_row, pack_length=8)
+        args = trl.SFTConfig(str(tmp_path), num_train_epochs=1, use_cpu=True, bf16=False, packing=True)
+        with pytest.raises(bodega.InputError, match="does not support packing"):
+            train_task(task, model, args, encode_row, processing_class=create_tokenizer())

@@ -2,6 +2,7 @@
 """`train_task` with an SFTConfig, compared with SFTTrainer alone."""
 
 import json
+from unittest import mock
 
 import pytest
 
@@ -13,12 +14,13 @@ import datasets
 import torch
 import trl
 from transformers import Trainer, TrainerCallback
+from trl.trainer.sft_trainer import DataCollatorForVisionLanguageModeling
 
 import bodega
 from bodega.integrations.huggingface import train_task
 from bodega.integrations.pytorch import load_weights, save_initial_model
 from bodega.integrations.sft_examples import build_example
-from bodega.integrations.sft_trainer import _split_example
+from bodega.integrations.sft_trainer import SFTTaskTrainer, _split_example
 from tests.integrations.chat_model import create_tokenizer, list_sequences
 from tests.integrations.counting import open_counting_cluster
 from tests.integrations.sft_member import create_config, create_lora_model, train_sequences
@@ -73,6 +75,7 @@ def list_reference_sequences(args, rows, **options):
         ("text", {"shuffle_dataset": True}, 9),
         ("text", {"packing": True, "packing_strategy": "bfd_split", "max_length": 12, "max_steps": 1}, 9),
         ("pair", {"completion_only_loss": False, "pad_to_multiple_of": 16}, 9),
+        ("pair", {"max_length": 42, "truncation_mode": "keep_end"}, 9),
         ("pair", {"padding_free": True, "max_length": None}, 9),
         ("tokens", {"completion_only_loss": True}, 9),
         ("tokens", {"dataset_kwargs": {"skip_prepare_dataset": True}}, 9),
@@ -96,17 +99,55 @@ def test_sequences_and_labels_equal_those_of_trl(cluster, tmp_path, kind, option
     "options", [{}, {"packing": True}, {"max_length": 42}, {"max_length": 42, "packing": True}], ids=str
 )
 def test_each_label_of_an_example_above_max_length_is_trained_once(cluster, tmp_path, options):
-    def list_predicted_labels(sequences):
-        return sorted(label for _, labels in sequences for label in labels[1:] if label >= 0)
+    def list_windows(ids, labels):
+        """Each window starts at the previous one's last token. Packing masks its first label."""
+        for start in range(0, len(ids) - 1, args.max_length - 1):
+            first_label, *later_labels = labels[start : start + args.max_length]
+            if max(later_labels) >= 0:
+                yield (
+                    ids[start : start + args.max_length],
+                    [-100 if args.packing else first_label, *later_labels],
+                )
 
     rows, args = create_rows("pair", tmp_path), create_config(tmp_path, **options)
     rows[0]["completion"] += " and so on" * 110
     with open_client(cluster, rows, tmp_path) as client:
         results, sequences = train_sequences(client, create_lora_model(), args)
     whole_sequences = list_reference_sequences(create_config(tmp_path, max_length=None), rows)
-    assert list_predicted_labels(sequences) == list_predicted_labels(whole_sequences)
+    assert sorted(pair for pair in sequences if max(pair[1]) >= 0) == sorted(
+        window for pair in whole_sequences for window in list_windows(*pair)
+    )
     assert max(len(ids) for ids, _ in sequences) == args.max_length
     assert sum(result.record_count for result in results if result.accepted) == RECORD_COUNT
+
+
+@pytest.mark.parametrize(
+    "kinds", [("text", "chat", "pair", "chat pair"), ("chat", "tokens", "text")], ids=str
+)
+def test_each_form_in_a_task_gets_the_tokens_that_it_has_alone(cluster, tmp_path, kinds):
+    args = create_config(tmp_path, completion_only_loss=True)
+    groups = [create_rows(kind, tmp_path / kind)[:2] for kind in kinds]
+    with open_client(cluster, [row for rows in groups for row in rows], tmp_path) as client:
+        _, sequences = train_sequences(client, create_lora_model(), args, max_records=8)
+    assert sorted(sequences) == sorted(
+        pair for rows in groups for pair in list_reference_sequences(args, rows)
+    )
+
+
+def test_example_with_images_is_refused_instead_of_truncated():
+    def encode_texts(text, images, **options):
+        return tokenizer(text, **options)
+
+    tokenizer, examples = create_tokenizer(), [{"text": "a" * length, "images": []} for length in (3, 8)]
+    trainer = object.__new__(SFTTaskTrainer)  # A real processor needs Pillow.
+    trainer._is_vision_dataset = trainer._has_default_collator = True
+    trainer._task_dataset = trainer.train_dataset = trainer._given_dataset = mock.Mock(pack_length=None)
+    trainer.args = mock.Mock(max_length=6, remove_unused_columns=False)
+    trainer.data_collator = DataCollatorForVisionLanguageModeling(encode_texts, max_length=6)
+    collate_examples = trainer._create_collator()
+    assert collate_examples(examples[:1])["input_ids"].shape == (1, 3)
+    with pytest.raises(bodega.InputError, match="8 tokens, above max_length=6"):
+        collate_examples(examples)
 
 
 def test_windows_keep_the_other_columns_of_their_example():

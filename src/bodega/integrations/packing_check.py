@@ -44,7 +44,7 @@ def check_packing(model: torch.nn.Module, collate_items: Collator, batch_size: i
             raise InputError(
                 f"{type(module).__name__} does not support packing: it does not separate the items of a row "
                 "by their position_ids, so a record's loss would depend on other records. Train without "
-                "pack_length, or with packing=False in SFTConfig"
+                "pack_length, or without packing and padding_free in SFTConfig"
             )
     _checked_models.add(model)
 

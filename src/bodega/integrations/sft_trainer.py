@@ -9,7 +9,7 @@ import copy
 import dataclasses
 import functools
 import json
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import datasets
@@ -21,6 +21,7 @@ from bodega.client.sources.identity import InvalidRecordError
 from bodega.integrations.batch_fields import IGNORED_LABEL
 from bodega.integrations.collation import Collator, group_into_packs
 from bodega.integrations.distributed import AnyTask, DistributedTask, as_distributed_task
+from bodega.integrations.packing_check import PROBE_PACK_LENGTH, check_packing
 from bodega.integrations.recipes.encoding import check_chat_example, split_into_windows
 from bodega.integrations.sft_examples import build_example
 from bodega.integrations.task_dataset import TaskDataset
@@ -28,14 +29,21 @@ from bodega.integrations.task_trainer import TaskTrainer
 from bodega.protocol.errors import InputError
 
 _INPUT_ROLES = ("system", "developer", "user", "tool")
+_CHAT_COLUMNS = ("messages", "conversations", "prompt", "completion")
+_FORM_COLUMNS = ("input_ids", "text", *_CHAT_COLUMNS)
 _INDEX_COLUMN = "bodega_example_index"  # Identifies the examples that remain after TRL's filter.
 
 
 class SFTTaskTrainer(TaskTrainer, SFTTrainer):
+    data_collator: Any
+
     def __init__(self, dataset: TaskDataset, **options: Any) -> None:
         if options.get("processing_class") is None and not options["model"].config.name_or_path:
             raise InputError("SFTTrainer needs processing_class=tokenizer for a model without a name_or_path")
         self._has_recipe = _has_recipe(dataset.task)
+        self._has_default_collator = options.get("data_collator") is None
+        if self._has_recipe and not any(map(_is_chat, _list_examples(dataset))):
+            options["args"].assistant_only_loss = False  # A recipe trains all tokens of a text.
         super().__init__(dataset, **options)
 
     @classmethod
@@ -52,7 +60,7 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
         """Apply `transform` now, on rank 0, because SFTTrainer reads all examples when it is constructed."""
 
         def list_examples() -> list[list[Any]]:
-            examples = [dataset[index] for index in range(len(dataset))]
+            examples = _list_examples(dataset)
             for example in examples:
                 if not isinstance(example, Mapping | None):
                     raise InputError(
@@ -67,16 +75,41 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
         dataset.replace_items(dataset.ranks.call_on_first(list_examples))
 
     def _create_train_dataset(self) -> Any:
-        return _create_dataset([self._task_dataset[index] for index in range(len(self._task_dataset))])
+        """TRL's constructor accepts `assistant_only_loss` only if the first example is a chat."""
+        return _create_dataset(sorted(_list_examples(self._task_dataset), key=_is_chat, reverse=True))
 
-    def _restore_values(self, row: dict[str, Any], index: int) -> dict[str, Any]:
+    def _iter_datasets_by_form(self, has_formatting_func: bool) -> Iterator[Any]:
+        """TRL prepares a whole dataset in the form of its first example, so each form needs its own."""
+        examples, forms = _list_examples(self._task_dataset), dict[object, list[int]]()
+        for index, example in enumerate(examples):
+            if not has_formatting_func:
+                example = {
+                    key: value
+                    for key, value in example.items()
+                    if value is not None or key not in _FORM_COLUMNS
+                }
+                examples[index] = example
+            form = (
+                None
+                if has_formatting_func
+                else (_is_chat(example), frozenset(example.keys() & _FORM_COLUMNS))
+            )
+            forms.setdefault(form, []).append(index)
+        for indexes in forms.values():
+            form_examples = [{**examples[index], _INDEX_COLUMN: index} for index in indexes]
+            # Unlike a Dataset, an IterableDataset passes Python values from one step to the next.
+            rows = _create_dataset(form_examples).to_iterable_dataset()
+            yield rows.map(functools.partial(self._restore_values, examples))
+
+    @staticmethod
+    def _restore_values(examples: list[Any], row: dict[str, Any]) -> dict[str, Any]:
         """In a column of mixed types, `datasets` parses strings that are valid JSON, and rounds floats."""
-        for name, value in self._task_dataset[index].items():
+        for name, value in examples[row[_INDEX_COLUMN]].items():
             with contextlib.suppress(TypeError):  # Arrays and bytes stay as `datasets` has converted them.
                 row[name] = json.loads(json.dumps(value))
         if "chat_template_kwargs" in row:  # TRL does not accept the null of a row that lacks them.
             row["chat_template_kwargs"] = row["chat_template_kwargs"] or {}
-        return row | {_INDEX_COLUMN: index}
+        return row
 
     def _prepare_dataset(
         self,
@@ -91,21 +124,21 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
             return super()._prepare_dataset(
                 dataset, processing_class, args, packing, formatting_func, dataset_name
             )
-        # Unlike a Dataset, an IterableDataset passes Python values from one step to the next.
-        rows = dataset.to_iterable_dataset().map(self._restore_values, with_indices=True)
-        if not (formatting_func or "input_ids" in dataset.column_names or self._is_vlm):
-            self._check_chats(rows, processing_class)
         if args.shuffle_dataset and args.train_sampling_strategy == "sequential":
             args.train_sampling_strategy = "random"
         example_args = copy.copy(args)
-        example_args.max_length = None  # TRL would truncate, and a done record is never trained again.
+        # A done record is never trained again, so TRL truncates only on request. 'keep_start' is its default.
+        if args.truncation_mode == "keep_start" or packing or self._has_recipe:
+            example_args.max_length = None
         uses_trl_split = packing and args.packing_strategy == "bfd_split" and not self._has_recipe
         item_lists: list[list[Any]] = [[] for _ in range(len(dataset))]
-        examples = list(
-            super()._prepare_dataset(
+        examples = []
+        for rows in self._iter_datasets_by_form(formatting_func is not None):
+            if not (formatting_func or "input_ids" in next(iter(rows)) or self._is_vlm):
+                self._check_chats(rows, processing_class)
+            examples += super()._prepare_dataset(
                 rows, processing_class, example_args, False, formatting_func, dataset_name
             )
-        )
         dataset = _create_dataset(examples) if examples else dataset.select([])
         for example in examples:
             index = example.pop(_INDEX_COLUMN)
@@ -133,8 +166,37 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
                 ) from error
 
     def _create_collator(self) -> Collator:
+        if self._is_vision_dataset and self._has_default_collator and self.args.max_length:
+            evaluation_collator = self.data_collator
+            self.data_collator = dataclasses.replace(evaluation_collator, max_length=None)
+            collate_rows, self.data_collator = super()._create_collator(), evaluation_collator
+            return functools.partial(_collate_without_truncation, collate_rows, self.args.max_length)
         collate_rows, pack_length = super()._create_collator(), self._task_dataset.pack_length
+        if pack_length or self.args.padding_free:
+            check_packing(
+                self.model, _PackCollator(collate_rows, PROBE_PACK_LENGTH), self.args.train_batch_size
+            )
         return _PackCollator(collate_rows, pack_length) if pack_length else collate_rows
+
+
+def _list_examples(dataset: TaskDataset) -> list[Any]:
+    return [dataset[index] for index in range(len(dataset))]
+
+
+def _is_chat(example: Mapping[str, Any]) -> bool:
+    return any(isinstance(example.get(name), list) for name in _CHAT_COLUMNS)
+
+
+def _collate_without_truncation(collate_examples: Collator, max_length: int, examples: list[Any]) -> Any:
+    """An example with images cannot be split, because its tokens must stay with their pixels."""
+    batch = collate_examples(examples)
+    if (token_count := int(batch["attention_mask"].sum(1).max())) > max_length:
+        raise InputError(
+            f"an example of a task with images has {token_count} tokens, above {max_length=}, and its record "
+            "would be done without the rest; raise max_length, set it to None, or shorten the example in "
+            "transform"
+        )
+    return batch
 
 
 def _has_recipe(task: AnyTask) -> bool:
