@@ -204,6 +204,21 @@ def test_record_without_a_finite_gradient_is_declined_alone(counting_run, client
     assert "record 7'" in caplog.text
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K429: a stopped task runs no separate steps")
+def test_record_without_a_finite_gradient_does_not_block_its_batch_if_every_task_stops(client):
+    model, scaler = CountingModel(), torch.GradScaler("cpu", init_scale=1)
+    for task in itertools.islice(client.iter_tasks(), 2):
+        train_counters(
+            task,
+            model,
+            compute_loss=compute_loss_with_nan,
+            scaler=scaler,
+            after_step=lambda _, task=task: task.stop(),
+            batch_size=RECORD_COUNT,
+        )
+    assert client.get_statistics().trained_record_count > 0
+
+
 def test_record_without_a_target_is_declined(counting_run, client):
     def compute_mean_loss(model, ids):
         if ids.tolist() == [7]:  # The mean of no values is NaN, and has a gradient of 0.

@@ -35,6 +35,7 @@ _INDEX_COLUMN = "bodega_example_index"  # Identifies the examples that remain af
 
 
 class SFTTaskTrainer(TaskTrainer, SFTTrainer):
+    args: Any
     data_collator: Any
 
     def __init__(self, dataset: TaskDataset, **options: Any) -> None:
