@@ -117,7 +117,7 @@ async def transfer_snapshot(directory, disk, source_path, files):
         receiver.transfer_id,
     )
     sender.handle_message(SnapshotRequest(receiver.transfer_id))
-    return (await asyncio.gather(receiver.run(), sender.run(export_snapshot)))[0]
+    return (await asyncio.gather(receiver.run(), sender.run(export_snapshot, lambda: True)))[0]
 
 
 def test_snapshot_replaces_the_state_and_the_log_together(sweep, tmp_path):

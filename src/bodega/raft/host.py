@@ -201,10 +201,14 @@ class ReplicaHost:
         self._start_supervisors()
 
     def has_group(self, group: str) -> bool:
-        """Tell whether `group` runs here, or has a directory that is not being deleted."""
-        return group in self._supervisors or (
-            group not in self._removals and path_exists(self._directory / group)
-        )
+        """Tell whether `group` runs here, or has a readable directory that is not being deleted."""
+        if group in self._supervisors or group in self._removals:
+            return group in self._supervisors
+        try:
+            return path_exists(self._directory / group)
+        except OSError as error:
+            logger.warning("group %s: cannot look for a replica: %s", group, error)
+            return False
 
     def set_awaited_witnesses(self, names: Sequence[str], has_polled: bool) -> None:
         """Recovery waits until `names` is empty; with a high-water mark, only until `has_polled`."""
@@ -220,7 +224,10 @@ class ReplicaHost:
             replica.handle_message(peer, BranchNotice(branch))
 
     def count_diverged_directories(self) -> int:
-        return len(match_paths(self._directory, f"*{DIVERGED_INFIX}*"))
+        try:
+            return len(match_paths(self._directory, f"*{DIVERGED_INFIX}*"))
+        except OSError:  # The process must still report its replicas' errors.
+            return 0
 
     def _start_supervisors(self) -> None:
         for group, supervisor in self._supervisors.items():
