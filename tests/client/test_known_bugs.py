@@ -10,8 +10,7 @@ import pytest
 from bodega.client.models.file_pool import ModelFilePool
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.subprocesses import start_module
-from bodega.simulation.deterministic.exclusions import start_excluder
-from tests.client.simulated import LEASE_SECONDS, create_texts, simulate
+from tests.client.simulated import create_texts, simulate
 
 CLOSED_PIPE_SOURCE = """
 import logging, sys
@@ -44,24 +43,6 @@ async def test_stop_ends_a_download_from_silent_stores(harness):
         download.cancel()
         cluster.clear_faults()
     assert finished
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K487: the holder is not told")
-@simulate(node_count=1, shard_count=1)
-async def test_task_that_begins_after_an_exclusion_omits_its_records(harness):
-    texts = create_texts(400)
-    async with harness.create_client(texts) as first, harness.create_client(texts) as survivor:
-        await harness.train_task(await anext(first.iter_tasks(400)))
-        waiting_task = asyncio.create_task(anext(tasks := survivor.iter_tasks(10)))
-        await asyncio.sleep(1)
-        harness.disconnect(first)
-        task = await waiting_task
-        await start_excluder(harness.cluster, texts)
-        await asyncio.sleep(LEASE_SECONDS)
-        await task.submit(harness.compute_delta(await harness.train_task(task)))
-        later_task = await anext(tasks, None)
-        harness.reconnect_all()
-    assert later_task is None
 
 
 @pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="K488: the directory is assumed to exist")

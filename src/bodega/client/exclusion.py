@@ -108,7 +108,7 @@ async def exclude_tags(
             f"{policy.quota:,} records, so nothing was excluded; the operator sets the quota with "
             "`bodega exclusions allow --quota`"
         )
-    states = await _fetch_final_states(router, manifest.shard_count, policy, tags)
+    states = await _fetch_final_states(router, manifest, policy, tags)
     # Another process of this member may have added a list meanwhile.
     total_count, _ = await _fetch_usage(router, manifest.shard_count, policy, tags[:0])
     policy = await router.call_leader(FinishExclusion(policy.generation, total_count, is_complete))
@@ -146,9 +146,10 @@ async def _fetch_usage(
 
 
 async def _fetch_final_states(
-    router: Router, shard_count: int, policy: ExclusionPolicy, tags: TagArray
+    router: Router, manifest: RunManifest, policy: ExclusionPolicy, tags: TagArray
 ) -> npt.NDArray[np.uint8]:
     """Exclude `tags`, and return EXCLUDED or DONE for each, once no claim holds any."""
+    shard_count = manifest.shard_count
 
     async def call_shard(shard: int, data: bytes) -> bytes:
         return (await router.call_leader(ExcludeTags(shard, policy, data))).states
@@ -158,6 +159,7 @@ async def _fetch_final_states(
     while len(claimed_indexes := np.flatnonzero(states == TagState.CONTESTED.value)):
         if poll_count % _POLLS_PER_LOG == 0:
             logger.info("waiting for the claims of %s records to end", f"{len(claimed_indexes):,}")
+            await router.call_leader(StartExclusion(manifest.tags.test_tag, waits_for_claims=True))
         poll_count += 1
         await asyncio.sleep(_CLAIM_POLL_SECONDS)
         states[claimed_indexes] = await ask_shards(

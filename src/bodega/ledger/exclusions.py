@@ -75,6 +75,7 @@ class ExclusionServer:
         self._leadership = leadership
         self._test_tag = test_tag
         self._is_leading = True
+        self.exclusion_time_ms = 0  # See Directive. It is not replicated: a waiting member repeats it.
         self._lift_signal = ChangeSignal()
 
     def notify_lift(self) -> None:
@@ -98,7 +99,10 @@ class ExclusionServer:
             case messages.StartExclusion():
                 if request.test_tag != self._test_tag:
                     raise TagKeyMismatchError("this client's tags are not this run's; run `bodega refresh`")
-                return await self._fetch_policy(peer)
+                policy = await self._fetch_policy(peer)
+                if request.waits_for_claims:
+                    self.exclusion_time_ms = max(live.time_ms, self.exclusion_time_ms + 1)
+                return policy
             case messages.FinishExclusion():
                 return await self._finish_exclusion(peer, request)
             case messages.WaitForLift(after_position, wait_seconds):

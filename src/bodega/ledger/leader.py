@@ -51,6 +51,7 @@ from bodega.protocol.run_settings import (
     check_member_quota,
     validate_changes,
 )
+from bodega.protocol.steering import Directive
 from bodega.protocol.steering_messages import GetSteering, SetPaused, SetSchedule, WaitUntilResumed
 from bodega.protocol.topology import ControlState
 from bodega.raft.interface import Leadership
@@ -293,9 +294,11 @@ class LedgerLeader:
         await self._check_marks(request.marks)  # Receipts from a lost history are still validly signed.
         self._check_topology_version(self._router.topology.version)
         verdict = _raise_if_error(await self._submissions.accept_update(member_number, request))
-        return msgspec.structs.replace(
-            verdict, directive=self._live.steering and create_directive(self._live)
-        )
+        return msgspec.structs.replace(verdict, directive=self._create_directive())
+
+    def _create_directive(self) -> Directive | None:
+        time_ms = self._exclusions.exclusion_time_ms
+        return create_directive(self._live, time_ms) if self._live.steering or time_ms else None
 
     async def list_updates(self, peer: Peer, request: messages.ListUpdates) -> list[messages.AcceptedUpdate]:
         await self._check_marks([request.mark])
@@ -453,7 +456,7 @@ class LedgerLeader:
 
     async def wait_until_resumed(self, peer: Peer, request: WaitUntilResumed) -> Any:
         await self._wait_until(self._control_signal, lambda: not self._live.is_paused, request.wait_seconds)
-        return create_directive(self._live)
+        return create_directive(self._live, self._exclusions.exclusion_time_ms)
 
     # The event feed and control
 
@@ -577,7 +580,7 @@ class LedgerLeader:
         lease: messages.Lease = _raise_if_error(await self._enqueue_lease_request(request))
         lease.progress_timeout_seconds = self._state.get_progress_timeout_seconds(lease.session_id)
         lease.required_features = self._features.list_committed()
-        lease.directive = create_directive(self._live) if self._live.steering else None
+        lease.directive = self._create_directive()
         self._client_releases.record_report(lease.session_id, release)
         return lease
 

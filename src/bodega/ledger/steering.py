@@ -30,8 +30,8 @@ def limit_stated_rate(live: LiveState, learning_rate: float) -> float:
     return min(learning_rate, max(rate for _, rate in live.steering.schedule.points))
 
 
-def create_directive(live: LiveState) -> Directive:
-    return Directive(live.applied_index, compute_learning_rate(live), live.is_paused)
+def create_directive(live: LiveState, exclusion_time_ms: int) -> Directive:
+    return Directive(live.applied_index, compute_learning_rate(live), live.is_paused, exclusion_time_ms)
 
 
 def create_steering_report(live: LiveState, work_unit: WorkUnit) -> SteeringReport:

@@ -17,6 +17,7 @@ class StartExclusion(LedgerRequest[ExclusionPolicy]):
 
     roles = MEMBERS
     test_tag: bytes
+    waits_for_claims: bool = False  # Advances `Directive.exclusion_time_ms`.
 
 
 class ExclusionUsage(msgspec.Struct):
@@ -47,6 +48,13 @@ class ExcludeTags(ShardRequest[ExclusionStates]):
     is_bulk = True
     policy: ExclusionPolicy  # From StartExclusion.
     tags: bytes
+
+
+class HasExcludedClaims(ShardRequest[bool]):
+    """Whether the caller's session holds an excluded tag that is not done. Release 0.5.0 lacks it."""
+
+    roles = MEMBERS
+    session_id: Count
 
 
 class FinishExclusion(LedgerRequest[ExclusionPolicy]):

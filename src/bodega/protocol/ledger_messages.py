@@ -80,7 +80,7 @@ class Lease(msgspec.Struct):
     ledger_time_ms: int = 0  # When the request was applied.
     required_features: tuple[str, ...] = ()  # See features.py.
     progress_timeout_seconds: float = 0.0  # 0 from release 0.4.0, which uses the manifest's.
-    directive: Directive | None = None  # None until the operator first sets a schedule or pauses the run.
+    directive: Directive | None = None  # None until a schedule, a pause or a waiting exclusion.
 
 
 class OpenSession(LedgerRequest[Lease]):

@@ -60,3 +60,5 @@ class Directive(msgspec.Struct, frozen=True):
     log_index: int = 0
     learning_rate: float | None = None
     is_paused: bool = False
+    # The ledger time at which an exclusion last waited for claims; 0 if none has under this leader.
+    exclusion_time_ms: int = 0

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 
 from bodega.protocol import limits
-from bodega.protocol.errors import QuotaExceededError, RequestRefusedError
+from bodega.protocol.errors import AccessDeniedError, QuotaExceededError, RequestRefusedError
 from bodega.protocol.exclusion_messages import (
     CountExclusions,
     ExcludeTags,
@@ -19,6 +19,7 @@ from bodega.protocol.exclusion_messages import (
     ExclusionStates,
     ExclusionUsage,
     GetExclusionUsage,
+    HasExcludedClaims,
     ReadExcludedTags,
 )
 from bodega.protocol.exclusions import compute_shard_quota
@@ -32,7 +33,7 @@ from bodega.shard.leader import ShardLeader
 from bodega.shard.state import AddExclusions, MarkReportedTags, encode_command
 from bodega.shard.storage import ShardStorage
 
-ExclusionRequest = ExcludeTags | GetExclusionUsage | CountExclusions | ReadExcludedTags
+ExclusionRequest = ExcludeTags | GetExclusionUsage | CountExclusions | ReadExcludedTags | HasExcludedClaims
 
 
 class ExclusionHandler:
@@ -49,6 +50,7 @@ class ExclusionHandler:
         self._leader = leader
         self._leadership = leadership
         self._exclusions = storage.state.exclusions
+        self._sessions = storage.state.sessions
         self._registrants = storage.registrants
         self._shard = shard
         self._shard_count = shard_count
@@ -56,6 +58,8 @@ class ExclusionHandler:
     async def handle_request(self, peer: Peer, request: ExclusionRequest) -> Any:
         if isinstance(request, CountExclusions):
             return await self._count_exclusions(request)
+        if isinstance(request, HasExcludedClaims):
+            return await self._has_excluded_claims(peer, request.session_id)
         await self._wait_for_position(request.policy.ledger_position)
         if isinstance(request, ReadExcludedTags):
             return await self._read_tags(request)
@@ -95,6 +99,18 @@ class ExclusionHandler:
             )
             await self._leadership.propose_command(encode_command(command))
         return states
+
+    async def _has_excluded_claims(self, peer: Peer, session_id: int) -> bool:
+        await self._leadership.confirm_leadership()
+        if (session := self._sessions.get(session_id)) is None:
+            return False
+        if session.member_number != peer.member_number:
+            raise AccessDeniedError(f"session {session_id} belongs to another member")
+        for claim in list(session.claims) if self._exclusions.entry_count else ():
+            if len(self._exclusions.find_excluded_indexes(decode_tags(claim.select_open_tags()))):
+                return True
+            await asyncio.sleep(0)
+        return False
 
     async def _count_exclusions(self, request: CountExclusions) -> list[ExclusionCount]:
         await self._wait_for_position(request.ledger_position)

@@ -1,4 +1,4 @@
-"""Follows the operator's learning rate and pause, which leases and verdicts carry."""
+"""Follows the operator's learning rate and pause, and waiting exclusions, which leases and verdicts carry."""
 
 import asyncio
 import logging
@@ -19,11 +19,11 @@ _MAX_CLAIM_RETRY_SECONDS = (
 
 
 class DirectiveFollower:
-    def __init__(self, router: Router, on_pause_change: Callable[[], None]) -> None:
+    def __init__(self, router: Router, on_change: Callable[[], None]) -> None:
         self.current = Directive()
         self._router = router
         self._resume_time = -math.inf
-        self._on_pause_change = on_pause_change
+        self._on_change = on_change
         self._pause_changed = ChangeSignal()
 
     @property
@@ -46,7 +46,8 @@ class DirectiveFollower:
                 logger.warning("the operator has resumed the run")
                 self._resume_time = asyncio.get_running_loop().time()
             self._pause_changed.notify_waiters()
-            self._on_pause_change()
+        if previous.is_paused != directive.is_paused or previous.exclusion_time_ms < directive.exclusion_time_ms:
+            self._on_change()
 
     async def run(self) -> None:
         """Without this poll, the end of a pause would be known only at the next renewal."""

@@ -94,6 +94,11 @@ class Claimer:
             self._find_shard_index(stage) is not None for stage in (Stage.UNIQUE, Stage.SHARED)
         )
 
+    def list_held_shards(self) -> list[int]:
+        """Return the shards that hold records which this session may still train, or may be granting them."""
+        shards = {shard for shard, offsets in enumerate(self._offset_filters) if offsets.has_held_offsets}
+        return sorted(shards | {call.shard for call in self.calls.calls})
+
     def start_task(self) -> None:
         self._task_capacity, self._sorted_count = self.max_update_records, 0
 

@@ -18,6 +18,7 @@ from bodega.client.model_cache import ModelCache
 from bodega.client.models.model_copy import Model
 from bodega.client.pipeline.backlog import Backlog, Stage
 from bodega.client.pipeline.claimer import Claimer
+from bodega.client.pipeline.exclusion_check import ExclusionCheck
 from bodega.client.pipeline.lift_watcher import LiftWatcher, wait_for_saved_position
 from bodega.client.pipeline.record_queue import BlockStore, decode_entries
 from bodega.client.pipeline.record_states import RecordStates
@@ -75,7 +76,7 @@ class Engine:
         self.settings = settings
         self.models = ModelCache(router, state_directory, self.manifest.aggregation)
         self.history = HistoryVerifier(router)
-        self.directives = DirectiveFollower(router, self._apply_pause)
+        self.directives = DirectiveFollower(router, self._apply_directive)
         self._router = router
         self._record_filter = record_filter
         self._slot_id = slot_id
@@ -101,6 +102,7 @@ class Engine:
         self._watcher = ClaimWatcher(router, self._backlog, settings.unique_first)
         self._lift_watcher = LiftWatcher(router, self._backlog, self._is_settled)
         self._claimer: Claimer | None = None
+        self._exclusion_check: ExclusionCheck | None = None  # Of the claimer's session.
         self._required_positions = [0] * shard_count  # Of this client's last update on each shard.
         self._max_update_records = 0
         self._is_trainer_waiting = False
@@ -250,6 +252,8 @@ class Engine:
                 and claimer.hot_queue
                 and claimer.session.is_lease_valid
                 and not self._is_session_closing
+                and self._exclusion_check
+                and self._exclusion_check.allows_task
                 and not self.directives.current.is_paused
                 and len(self._submissions) <= self.settings.max_pending_submissions
             )
@@ -372,7 +376,7 @@ class Engine:
             self._claimer.max_update_records = 0 if is_paused else self._max_update_records
         self.changed.notify_waiters()
 
-    def _apply_pause(self) -> None:
+    def _apply_directive(self) -> None:
         self._outage_monitor.is_run_paused = self.directives.current.is_paused
         self.set_demand(self._max_update_records)
 
@@ -466,12 +470,16 @@ class Engine:
                 self._claimer = claimer = Claimer(
                     session, self._router, self._backlog, self._watcher, self.settings, self.corpus
                 )
+                check = ExclusionCheck(self._router, claimer, self.directives, self.changed)
+                self._exclusion_check = check
                 self.set_demand(self._max_update_records)
                 await recover_tasks(self._list_open_tasks(), claimer, self.changed)
                 async with asyncio.TaskGroup() as tasks:
                     claiming = tasks.create_task(claimer.run())
-                    cause = await self._wait_for_session_end(claimer)
+                    checking = tasks.create_task(check.run())
+                    cause = await self._wait_for_session_end(claimer, check)
                     claiming.cancel()
+                    checking.cancel()
                 self._claimer = None
                 claimer.requeue_records()
             await self.history.verify_marks()  # A restored ledger lacks the session, or has reused its id.
@@ -489,13 +497,14 @@ class Engine:
             if session.lacks_progress and not self._is_trainer_waiting:
                 self.set_demand(0)  # Leave the records to others until the trainer asks again.
 
-    async def _wait_for_session_end(self, claimer: Claimer) -> BodegaError | None:
-        """Return why the session ended, or None if it must be closed to free declined records."""
+    async def _wait_for_session_end(self, claimer: Claimer, check: ExclusionCheck) -> BodegaError | None:
+        """Return why the session ended, or None if it must be closed to free declined or excluded records."""
         session = claimer.session
-        await self.changed.wait_until(lambda: session.has_ended or claimer.declined_record_count)
+        await self.changed.wait_until(lambda: session.has_ended or check.has_excluded_claims or claimer.declined_record_count)
         await self.changed.wait_until(
             lambda: (
                 session.has_ended
+                or check.has_excluded_claims
                 or not (claimer.hot_queue or self._list_open_tasks() or self.has_pending_records())
             ),
             min(

@@ -17,6 +17,10 @@ class OffsetFilter:
         self._offset_states = np.zeros(0, np.uint8)
         self._duplicates = bytearray()  # Entries whose offset is not known to be accepted.
 
+    @property
+    def has_held_offsets(self) -> bool:
+        return bool((self._offset_states == _HELD).any())
+
     def remove_duplicates(self, won: Entries) -> Entries:
         """Return the first entry of each offset that no earlier call had."""
         offsets, first_indexes = np.unique(won["offset"], return_index=True)
