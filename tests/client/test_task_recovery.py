@@ -5,9 +5,11 @@ import asyncio
 import pytest
 
 from bodega.client.pipeline import task_claims
+from bodega.client.session import Session
 from bodega.protocol.ledger_messages import AcceptUpdate
 from bodega.protocol.shard_messages import TagState
 from tests.client.simulated import create_texts, simulate
+from tests.simulation.test_run_settings import change_settings
 
 TEXTS = create_texts(60)
 LEASE_SECONDS = 1.0
@@ -151,3 +153,28 @@ async def test_decline_in_a_lost_task_is_final_only_when_the_task_ends(harness, 
     statistics = client.get_statistics()
     assert (statistics.is_complete, statistics.declined_record_count) == (True, len(declined_texts))
     await harness.check_model(set(TEXTS) - set(declined_texts))
+
+
+@pytest.mark.parametrize("is_reply_lost", [False, True])
+@simulate(lease_seconds=LEASE_SECONDS, node_count=1, shard_count=1)
+async def test_failed_recovery_does_not_block_a_member_at_its_claim_quota(
+    harness, monkeypatch, is_reply_lost
+):
+    claim_tags = Session.claim
+
+    async def lose_reply(session, *arguments, **options):
+        monkeypatch.setattr(Session, "claim", claim_tags)
+        await claim_tags(session, *arguments, **options)
+        await asyncio.Event().wait()
+
+    await change_settings(harness.cluster, max_open_tags_per_member=20, progress_timeout_seconds=20.0)
+    texts = create_texts(200)
+    async with harness.create_client(texts, claim_tag_count=100) as client:
+        task = await anext(client.iter_tasks(100))
+        batch = await anext(task.iter_batches(40))
+        if is_reply_lost:
+            monkeypatch.setattr(Session, "claim", lose_reply)
+        await lose_lease(harness, client, () if is_reply_lost else batch.texts[:1])
+        assert not await task._state.wait_for_lease()
+        await asyncio.wait_for(harness.train_all(client), 100 if is_reply_lost else 15)
+    await harness.check_model(texts)

@@ -46,7 +46,10 @@ class DirectiveFollower:
                 logger.warning("the operator has resumed the run")
                 self._resume_time = asyncio.get_running_loop().time()
             self._pause_changed.notify_waiters()
-        if previous.is_paused != directive.is_paused or previous.exclusion_time_ms < directive.exclusion_time_ms:
+        if (
+            previous.is_paused != directive.is_paused
+            or previous.exclusion_time_ms < directive.exclusion_time_ms
+        ):
             self._on_change()
 
     async def run(self) -> None:

@@ -209,9 +209,25 @@ class Claimer:
             if len(self._offset_filters[shard].remove_duplicates(won)) < len(won):
                 raise InvariantError(f"two records of open tasks have the same offset on shard {shard}")
 
-    def repeat_claims(self, entries: Entries) -> None:
-        """Claim at once entries that the session may hold, although they are in no task."""
-        self._backlog.distribute_entries(Stage.FREED, entries)
+    def queue_unrecovered_entries(self, entries: Entries) -> None:
+        """Queue the entries of a failed recovery. Those with an offset are held by this session.
+
+        A shard refuses a claim with any new tag at the member's quota, so held ones are not claimed again.
+        """
+        is_held = (entries["offset"] != UNCLAIMED_OFFSET) & (not self.session.has_ended)
+        self._backlog.distribute_entries(Stage.FREED, entries.compress(~is_held))
+        for shard, won in split_by_shard(entries.compress(is_held), self._backlog.shard_count):
+            self._queue_won_entries(shard, won)
+        self._backlog.changed.notify_waiters()
+
+    def _queue_won_entries(self, shard: int, won: Entries) -> Entries:
+        """Return those that are no duplicates."""
+        distinct = self._offset_filters[shard].remove_duplicates(self._restore_source_order(won))
+        self._mark_done_duplicates(shard)
+        self.hot_queue.append_entries(distinct)
+        self.held_record_count += len(distinct)
+        self._backlog.skipped_record_count += len(won) - len(distinct)
+        return distinct
 
     def requeue_records(self) -> None:
         """After the session has ended, move the hot queue and the unanswered claims to the backlog.
@@ -365,10 +381,7 @@ class Claimer:
 
             won = entries.compress(outcome.states == TagState.WON)
             won["offset"] = outcome.offsets
-            won = self._offset_filters[shard].remove_duplicates(self._restore_source_order(won))
-            self._mark_done_duplicates(shard)
-            self.hot_queue.append_entries(won)
-            self.held_record_count += len(won)
+            won = self._queue_won_entries(shard, won)
             if len(outcome.claim_ids):
                 contested = entries.compress(outcome.states == TagState.CONTESTED)
                 self._watcher.add_entries(shard, contested, outcome.claim_ids)
@@ -380,7 +393,7 @@ class Claimer:
                 excluded = entries.compress(outcome.states == TagState.EXCLUDED)
                 backlog.add_excluded_entries(shard, excluded, outcome.ledger_position)
             backlog.set_states(done, RecordState.DONE)
-            backlog.skipped_record_count += len(done) + len(outcome.offsets) - len(won)
+            backlog.skipped_record_count += len(done)
 
             if stage == Stage.FREED:
                 backlog.taken_over_record_count += int(np.isin(won["offset"], outcome.takeover_offsets).sum())

@@ -500,7 +500,9 @@ class Engine:
     async def _wait_for_session_end(self, claimer: Claimer, check: ExclusionCheck) -> BodegaError | None:
         """Return why the session ended, or None if it must be closed to free declined or excluded records."""
         session = claimer.session
-        await self.changed.wait_until(lambda: session.has_ended or check.has_excluded_claims or claimer.declined_record_count)
+        await self.changed.wait_until(
+            lambda: session.has_ended or check.has_excluded_claims or claimer.declined_record_count
+        )
         await self.changed.wait_until(
             lambda: (
                 session.has_ended
@@ -519,12 +521,16 @@ class Engine:
     def _is_waiting(self) -> bool:
         """Being blocked counts for one progress timeout, since the fault may be this member's alone."""
         claimer, now = self._claimer, asyncio.get_running_loop().time()
-        if not claimer or not claimer.held_record_count:
+        # An unanswered claim may have been granted. At the member's quota, no repetition of it is answered.
+        has_stalled_claims = (
+            claimer and claimer.calls.stalled_shard_count and not self.directives.delays_claims
+        )
+        if not claimer or not (claimer.held_record_count or has_stalled_claims):
             self._unblocked_time = now
             return True
         lacks_lease = not claimer.session.is_lease_valid and not claimer.session.lacks_progress
         is_calling = (self._service_calls and not self.unproductive_task_count) or self._submissions
-        if not (is_calling or lacks_lease):
+        if not (is_calling or lacks_lease or not claimer.held_record_count):
             self._unblocked_time = now
             return False
         return now - self._unblocked_time < claimer.session.get_progress_timeout_seconds(self.manifest)

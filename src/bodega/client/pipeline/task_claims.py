@@ -109,7 +109,7 @@ class TaskClaims:
                 self._on_recovery()
         finally:
             if not self._owns_entries:
-                claimer.repeat_claims(entries)
+                claimer.queue_unrecovered_entries(entries)
 
     def _is_progressing(self) -> bool:
         """Each session starts a new progress timeout, which must not let a hung trainer keep its records."""
@@ -137,18 +137,20 @@ async def recover_tasks(tasks: list[TaskClaims], claimer: Claimer, changed: Chan
 
 
 async def _claim_all_entries(session: Session, entries: Entries, shard_count: int) -> bool:
-    """Return whether `session` has won all of `entries`, and if so set their offsets."""
+    """Return whether `session` has won all of `entries`, and set the offsets of those that it has won."""
     # Such a record was declined at an earlier recovery, and marked otherwise later. The previous session
     # did not hold it, so it may have given a local duplicate of it to an open task.
-    if (entries["offset"] == UNCLAIMED_OFFSET).any():
+    has_unclaimed_entries = (entries["offset"] == UNCLAIMED_OFFSET).any()
+    entries["offset"] = UNCLAIMED_OFFSET
+    if has_unclaimed_entries:
         return False
     shards = compute_shards(entries["tag"], shard_count)
 
     async def claim_entries(shard: int, indexes: np.typing.NDArray[np.intp]) -> bool:
         outcome = await session.claim(shard, entries["tag"][indexes])
-        if is_won := bool((outcome.states == TagState.WON).all()):
-            entries["offset"][indexes] = outcome.offsets
-        return is_won
+        is_won = outcome.states == TagState.WON
+        entries["offset"][indexes[is_won]] = outcome.offsets
+        return bool(is_won.all())
 
     claims = []
     async with asyncio.TaskGroup() as tasks:
