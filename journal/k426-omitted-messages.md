@@ -20,6 +20,6 @@ The first version refused gpt-oss chats, whose template drops the content beside
 
 Two published templates lose text in ordinary chats, so those chats are refused. SmolLM3's never renders `tool_calls`, and would train an empty answer. DeepSeek-R1-Distill's removes every `<think>` block, the last one too.
 
-**Not covered.** `train_task` does not check the chats of a multimodal processor.
+**Not covered.** `train_task` does not check chats that a collator renders: those of a dataset with images, or with `skip_prepare_dataset`.
 
 **Tests.** `tests/integrations/test_recipe_text.py`: the tests with `template` in their names, and `test_a_chat_that_the_template_omits_is_refused` in `test_trl.py`.

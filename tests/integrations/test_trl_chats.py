@@ -46,9 +46,6 @@ class TextProcessor(transformers.ProcessorMixin):
         return self.tokenizer([text] if isinstance(text, str) else text)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="K426: a processor's chats are not checked"
-)
 def test_a_chat_that_the_template_of_a_processor_omits_is_refused(cluster, tmp_path):
     template = "{% for m in messages if m.role == 'user' %}{{ m.content[0].text }}{% endfor %}"
     processor, rows = TextProcessor(create_tokenizer(), template), test_trl.create_rows("chat", tmp_path)
@@ -56,3 +53,11 @@ def test_a_chat_that_the_template_of_a_processor_omits_is_refused(cluster, tmp_p
         task = next(client.iter_tasks())
         with pytest.raises(bodega.InputError, match="template omits"):
             train_task(task, create_lora_model(), create_config(tmp_path), processing_class=processor)
+        processor.chat_template = template.replace(" if m.role == 'user'", "")
+        result = train_task(
+            next(client.iter_tasks()),
+            create_lora_model(),
+            create_config(tmp_path),
+            processing_class=processor,
+        )
+    assert result.accepted

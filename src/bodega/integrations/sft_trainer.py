@@ -13,7 +13,7 @@ from collections.abc import Iterator, Mapping
 from typing import Any
 
 import datasets
-from trl.data_utils import is_conversational_from_value, maybe_convert_to_chatml
+from trl.data_utils import is_conversational_from_value, maybe_convert_to_chatml, prepare_multimodal_messages
 from trl.trainer.sft_trainer import SFTTrainer
 
 from bodega.client.recipe import find_pinned_recipe
@@ -135,7 +135,7 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
         item_lists: list[list[Any]] = [[] for _ in range(len(dataset))]
         examples = []
         for rows in self._iter_datasets_by_form(formatting_func is not None):
-            if not (formatting_func or "input_ids" in next(iter(rows)) or self._is_vlm):
+            if not (formatting_func or "input_ids" in next(iter(rows))):
                 self._check_chats(rows, processing_class)
             examples += super()._prepare_dataset(
                 rows, processing_class, example_args, False, formatting_func, dataset_name
@@ -154,12 +154,14 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
         self._given_dataset = dataset
         return dataset
 
-    def _check_chats(self, dataset: Any, tokenizer: Any) -> None:
+    def _check_chats(self, dataset: Any, processing_class: Any) -> None:
+        chat_template = self.chat_template or (processing_class.chat_template if self._is_vlm else None)
+        prepare_messages = prepare_multimodal_messages if self._is_vlm else list
         for example in dataset:
             try:
                 if is_conversational_from_value(example):
                     example = maybe_convert_to_chatml(example)
-                check_chat_example(example, tokenizer, self.chat_template)
+                check_chat_example(example, self._tokenizer, chat_template, prepare_messages)
             except InvalidRecordError as error:
                 raise InputError(
                     f"SFTTrainer cannot train {example!r:.200}: {error}. Convert such examples in a "

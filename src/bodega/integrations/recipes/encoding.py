@@ -9,7 +9,7 @@ import functools
 import inspect
 import logging
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, TypeAlias
 
 from bodega.client.recipe import Recipe
@@ -112,13 +112,23 @@ def select_example(row: Mapping[str, Any], field_paths: Sequence[str]) -> dict[s
     return {"text" if is_text else "messages": values[0]}
 
 
-def check_chat_example(example: Mapping[str, Any], tokenizer: Any, chat_template: str | None = None) -> None:
+def check_chat_example(
+    example: Mapping[str, Any],
+    tokenizer: Any,
+    chat_template: str | None,
+    prepare_messages: Callable[[Any], Any],
+) -> None:
     """Raise InvalidRecordError if the template omits text of a chat that TRL is going to render."""
     names = ("prompt", "completion") if "prompt" in example else ("messages",)
     chats = [example[name] for name in names if is_chat(example.get(name))]
     if messages := [message for chat in chats for message in chat]:
         variables = _read_checked_variables(example, tokenizer)
-        _check_chat(tokenizer, messages, variables | {"chat_template": chat_template})
+        variables["chat_template"] = chat_template
+        check_messages_rendered(
+            tokenizer,
+            messages,
+            lambda chat: _apply_template(tokenizer, prepare_messages(chat), variables, tokenize=False),
+        )
 
 
 def split_into_windows(ids: list[int], labels: list[int], length: int) -> list[dict[str, list[int]]]:
