@@ -35,3 +35,8 @@ def test_process_starts_although_its_namespace_cannot_be_recorded(tmp_path):
     (tmp_path / "store.namespace").symlink_to("/dev/full")
     lock_pid_file(tmp_path / "store.pid")
     assert read_running_pid(tmp_path / "store.pid") == os.getpid()
+
+
+def test_only_the_owner_can_read_the_files(tmp_path):
+    lock_pid_file(tmp_path / "store.pid")
+    assert [path.stat().st_mode & 0o777 for path in tmp_path.iterdir()] == [0o600, 0o600]

@@ -18,7 +18,8 @@ def lock_pid_file(path: Path) -> None:
     """Write this process's pid to `path` and hold the lock until the process exits."""
     descriptor = _acquire_lock(path)
     with contextlib.suppress(OSError):  # A process must start on a full disk too.
-        path.with_suffix(_NAMESPACE_SUFFIX).write_text(f"{os.getpid()} {_identify_pid_namespace()}")
+        (namespace_path := path.with_suffix(_NAMESPACE_SUFFIX)).touch(0o600)
+        namespace_path.write_text(f"{os.getpid()} {_identify_pid_namespace()}")
     _write_pid(descriptor, os.getpid())
 
 
