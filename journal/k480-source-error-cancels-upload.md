@@ -6,7 +6,8 @@
 
 **Fix.** It waits for them first, as it does after an exhausted key quota.
 
-**Still open.** After a stop, a member on a slow link takes its own queued registrations for an outage, and gives up its upload.
+**Second cause.** After a stop, a member on a slow link took its own queued registrations for an outage, and gave up its upload. A stop now cancels registration, claims and watching, and suspends tagging,
+so only a failure of the ledger or of the stores counts as an outage (`test_a_stopped_command_finishes_a_slow_submission_beside_unanswered_registrations`).
 
 **Tests.** `tests/client/test_source_errors.py`. Its first version passed without the fix, because its outage ended within that timeout.
 

@@ -9,9 +9,13 @@ import pytest
 
 import bodega
 from bodega.cli import train
+from bodega.client import session
 from bodega.client.pipeline.engine import Engine
+from bodega.protocol.errors import NotFoundError, OutcomeUnknownError
+from bodega.protocol.shard_messages import RegisterTags
+from bodega.protocol.topology import ProcessRole
 from tests.client.real_processes import list_sessions
-from tests.client.simulated import create_texts, simulate
+from tests.client.simulated import LEASE_SECONDS, MemoryCorpus, create_texts, simulate
 from tests.cluster.commands import wait_until
 
 TEXTS = create_texts(200)
@@ -132,3 +136,85 @@ async def test_a_stopped_command_does_not_wait_for_a_download(harness):
         client.stop()
         await train._wait_for_training(client, download)
         assert download.cancelled()
+
+
+def pause_stores(cluster):
+    store_names = cluster.credentials.topology.get_process_names(ProcessRole.STORE)
+    for process in cluster.processes:
+        process.set_paused(process.name in store_names)
+
+
+@simulate(node_count=1)
+async def test_stop_ends_a_download_from_silent_stores(harness):
+    pause_stores(harness.cluster)
+    async with harness.create_client(TEXTS) as client:
+        task = await anext(client.iter_tasks(10))
+        asyncio.get_running_loop().call_later(1, client.stop)
+        with pytest.raises(NotFoundError):
+            await asyncio.wait_for(task.load_model(), 30)
+        assert "stores" in client.get_statistics().outage
+        harness.reconnect_all()
+
+
+@pytest.mark.parametrize("is_disconnected", [False, True], ids=["silent stores", "no service"])
+@simulate(node_count=1)
+async def test_stop_ends_the_wait_for_a_verdict_in_a_lasting_outage(harness, is_disconnected):
+    async with harness.create_client(TEXTS) as client:
+        await (task := await anext(client.iter_tasks(10))).load_model()
+        delta = harness.compute_delta(await harness.train_task(task))
+        harness.disconnect(client) if is_disconnected else pause_stores(harness.cluster)
+        client.stop()
+        with pytest.raises(OutcomeUnknownError):
+            await asyncio.wait_for(task.submit(delta), 90)
+    harness.reconnect_all()
+
+
+@simulate(node_count=1)
+async def test_stop_ends_the_wait_for_a_lease_in_an_outage(harness):
+    async with harness.create_client(TEXTS) as client:
+        task = await anext(client.iter_tasks(10))
+        delta = harness.compute_delta(await harness.train_task(task))
+        harness.disconnect(client)
+        await asyncio.sleep(LEASE_SECONDS)
+        client.stop()
+        assert not await asyncio.wait_for(task._state.wait_for_lease(), 20)
+        assert (await asyncio.wait_for(task.submit(delta), 1)).rejection == "session_expired"
+
+
+@simulate(node_count=1)
+async def test_a_stopped_command_finishes_a_slow_submission_beside_unanswered_registrations(
+    harness, monkeypatch
+):
+    request_verdict = session.request_verdict
+
+    async def upload_slowly(*arguments):
+        await asyncio.sleep(40)
+        return await request_verdict(*arguments)
+
+    async def submit_task():
+        await task.submit(delta)
+
+    monkeypatch.setattr(session, "request_verdict", upload_slowly)
+    corpus = MemoryCorpus(create_texts(100_000), window_size=1000, window_seconds=1.0)
+    async with harness.create_client(corpus) as client:
+        task = await anext(client.iter_tasks(10))
+        delta = harness.compute_delta(await harness.train_task(task))
+        harness.cluster.network.filter_frame = lambda source, destination, frame: b"RegisterTags" not in frame
+        client._engine._registrar._is_short_of_records = lambda: True
+        await harness.wait_until(lambda: client.get_statistics().outage, 30)
+        client.stop()
+        tagged_count = client.get_statistics().record_count
+        request_count = len(harness.list_requests(client, RegisterTags))
+        await train._wait_for_training(client, asyncio.create_task(submit_task()))
+        assert client.get_statistics().accepted_update_count == 1
+        assert client.get_statistics().record_count <= tagged_count + 1000
+        assert len(harness.list_requests(client, RegisterTags)) == request_count
+
+
+@simulate(node_count=1)
+async def test_a_stopped_client_still_tags_for_a_count_of_its_records(harness):
+    corpus = MemoryCorpus(TEXTS, window_size=20, window_seconds=1.0)
+    corpus.count_distinct_records = lambda: len(TEXTS)
+    async with harness.create_client(corpus) as client:
+        client.stop()
+        assert await client.count_distinct_records() == client.get_statistics().record_count

@@ -210,7 +210,10 @@ class Task(_BaseTask):
         return self._call_on_loop(self._state.load_model(as_reference))
 
     def wait_for_lease(self) -> bool:
-        """Return whether the lease is valid, waiting while that is unknown. `stop` does not end the wait."""
+        """Return whether the lease is valid, waiting while that is unknown.
+
+        If the client is stopped, 5 s of an outage end the wait, and the task's records are given up.
+        """
         return self.is_lease_valid or self._call_on_loop(self._state.wait_for_lease())
 
     def iter_batches(
@@ -253,6 +256,8 @@ class Task(_BaseTask):
         batches it contains. Correct that and submit again. After a verdict, another call returns that
         verdict and ignores its delta. A `mean` run's refusal of an outlier is a verdict that is raised as
         InputError; a later task gets its records.
+
+        After `Client.stop`, 30 s of an outage raise OutcomeUnknownError.
 
         The arrays must not change until the verdict. `buffer_names` are the tensors that are statistics
         rather than trained weights. The initial model must declare them, unless they are named like

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from bodega.protocol.bulk_messages import IssueBulkTicket
+from bodega.protocol.cache_messages import GetCacheKeys
 from bodega.protocol.errors import (
     BodegaError,
     InputError,
@@ -27,7 +28,7 @@ from bodega.protocol.request import GroupRequest, Request, ResponseT
 from bodega.protocol.shard_messages import ShardRequest
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 from bodega.runtime.environment import Runtime
-from bodega.transport.bulk.channels import BulkChannel
+from bodega.transport.bulk.channels import TRANSFER_TYPES, BulkChannel
 from bodega.transport.channel import Channel, FutureCall
 from bodega.transport.framing import (
     MIN_PROGRESS_INTERVAL_SECONDS,
@@ -44,6 +45,8 @@ if TYPE_CHECKING:
 
 _DIRECT_ROLES = (ProcessRole.KEY_SERVICE, ProcessRole.AGGREGATOR)
 _BULK_SILENCE_SECONDS = 0.5
+_TRANSFER_STALL_SECONDS = 5.0
+_TRANSFER_RETRY_SECONDS = 15.0  # A transfer that is still needed fails again within this time.
 
 
 def _is_large(request: Request[Any]) -> bool:
@@ -61,6 +64,40 @@ class MemberRouter(Router):
         self._retry_budget = RetryBudget()
         self._has_received_response = False
         self._cache_reader: CacheReader | None = None
+        # The times of the first and the last failed call of a transfer since one succeeded.
+        self._transfer_failure_times: tuple[float, float] | None = None
+
+    @property
+    def has_stalled_transfers(self) -> bool:
+        """Whether downloads and uploads keep failing. Neither a slow link nor a store's queue counts."""
+        if self._transfer_failure_times is None:
+            return False
+        now, (first_time, last_time) = asyncio.get_running_loop().time(), self._transfer_failure_times
+        stalled_seconds = now - max(first_time, self._get_link_transfer_time())
+        return stalled_seconds >= _TRANSFER_STALL_SECONDS and now - last_time < _TRANSFER_RETRY_SECONDS
+
+    def start_call(
+        self,
+        process_name: str,
+        request: Request[ResponseT],
+        timeout_seconds: float,
+        *,
+        slack_seconds: float = 0.0,
+    ) -> asyncio.Future[ResponseT]:
+        call = super().start_call(process_name, request, timeout_seconds, slack_seconds=slack_seconds)
+        if type(request) in TRANSFER_TYPES or isinstance(request, GetCacheKeys):
+            call.add_done_callback(self._record_transfer_outcome)
+        return call
+
+    def _record_transfer_outcome(self, call: asyncio.Future[Any]) -> None:
+        if call.cancelled():
+            return
+        now, times = call.get_loop().time(), self._transfer_failure_times
+        if not isinstance(call.exception(), RetryableError):
+            self._transfer_failure_times = None
+        else:
+            is_retry = times is not None and now - times[1] < _TRANSFER_RETRY_SECONDS
+            self._transfer_failure_times = (times[0] if times and is_retry else now, now)
 
     def get_cache_reader(self) -> "CacheReader | None":
         if self._cache_reader is None and self.runtime.model_cache_url and not self._is_closed:

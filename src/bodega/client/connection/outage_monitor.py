@@ -28,9 +28,9 @@ class OutageMonitor:
         self._tagger = tagger
         self._describe_effect = describe_effect
 
-    def ignore_key_service(self) -> None:
-        """For a caller that needs no more tags."""
-        self._tagger = None
+    def reset_for_stop(self) -> None:
+        """Forget the failures of the calls that a stop has cancelled, and those of the key service."""
+        self._tagger = self.outage = self._router.last_error = None
 
     async def run(self) -> None:
         check_count = 0

@@ -51,6 +51,7 @@ logger = logging.getLogger(__name__)
 ResultT = TypeVar("ResultT")
 
 _SAVE_POLL_SECONDS = 5.0
+_OUTAGE_POLL_SECONDS = 1.0
 # A claim ends only with its session (P5), and each new session is announced to every shard. So a session that
 # has other work keeps declined records for this many leases (journal/declined-records.md).
 _DECLINED_HOLD_LEASE_COUNT = 10
@@ -109,6 +110,8 @@ class Engine:
         self._unblocked_time = asyncio.get_running_loop().time()
 
         self.is_stopping = False
+        self._stoppable_tasks: list[asyncio.Task[None]] = []
+        self._needs_all_tags = False
         self.excluded_entries = decode_entries(b"")
         self.unproductive_task_count = 0  # The latest tasks in a row that trained and declined nothing.
         self._tasks: list[TaskClaims] = []
@@ -140,7 +143,7 @@ class Engine:
     def is_blocked_by_outage(self) -> bool:
         """Whether a stopping client waits in vain: for a verdict during an outage, or for a download.
 
-        It trains nothing on that download, and silent stores do not show as an outage.
+        It trains nothing on that download.
         """
         return bool(self._outage_monitor.outage if self._submissions else self._service_calls)
 
@@ -153,6 +156,8 @@ class Engine:
         await self._raise_source_error()
 
     async def wait_until_tagged(self) -> None:
+        self._needs_all_tags = True
+        self.changed.notify_waiters()
         await self.wait_until(lambda: not self._backlog.is_tagging)
         await self._raise_source_error()
         if self._quota_error:
@@ -180,6 +185,14 @@ class Engine:
     async def wait_until(self, predicate: Callable[[], object], timeout_seconds: float | None = None) -> None:
         await self.changed.wait_until(lambda: not self.is_running or predicate(), timeout_seconds)
         await self.check_running()
+
+    async def wait_for_stop_in_outage(self, outage_seconds: float) -> None:
+        """Return once the client has been stopping for `outage_seconds` of one outage."""
+        await self.changed.wait_until(lambda: self.is_stopping)
+        elapsed_seconds = 0.0
+        while elapsed_seconds < outage_seconds:
+            await asyncio.sleep(_OUTAGE_POLL_SECONDS)
+            elapsed_seconds = elapsed_seconds + _OUTAGE_POLL_SECONDS if self._outage_monitor.outage else 0.0
 
     async def call_service(self, call: Coroutine[Any, Any, ResultT]) -> ResultT | None:
         """Await a call that retries for ever, unless the client fails or closes first.
@@ -234,9 +247,22 @@ class Engine:
             self._router.start_background_task(send_report())
 
     def request_stop(self) -> None:
+        """End the search for work, which would compete with the last submission and look like its outage."""
+        if not self.models.is_stopping:
+            self._outage_monitor.reset_for_stop()
         self.is_stopping = self.models.is_stopping = True
-        self._outage_monitor.ignore_key_service()
+        for task in self._stoppable_tasks:
+            task.cancel()
         self.set_demand(0)
+
+    def _start_until_stop(
+        self, tasks: asyncio.TaskGroup, stage: Coroutine[Any, Any, None]
+    ) -> asyncio.Task[None]:
+        self._stoppable_tasks.append(task := tasks.create_task(stage))
+        task.add_done_callback(self._stoppable_tasks.remove)
+        if self.is_stopping:
+            task.cancel()
+        return task
 
     def has_pending_records(self) -> bool:
         """Whether more records may be won soon, without waiting for another client or an outage."""
@@ -396,8 +422,8 @@ class Engine:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._read_tags())
-                tasks.create_task(self._watcher.run())
-                tasks.create_task(self._lift_watcher.run())
+                self._start_until_stop(tasks, self._watcher.run())
+                self._start_until_stop(tasks, self._lift_watcher.run())
                 tasks.create_task(self._run_sessions())
                 tasks.create_task(self.history.run())
                 tasks.create_task(self.directives.run())
@@ -406,7 +432,7 @@ class Engine:
                 tasks.create_task(self._outage_monitor.run())
                 # Opening a session proves that the tags are this run's, and not those of an earlier one.
                 await self.changed.wait_until(lambda: self._session_count)
-                tasks.create_task(self._registrar.run())
+                self._start_until_stop(tasks, self._registrar.run())
         except (Exception, SystemExit) as error:  # A `record_filter` may call `sys.exit`.
             self._error = self._error or list_leaf_errors(error)[0]
             for task in self._tasks:
@@ -433,6 +459,7 @@ class Engine:
                 try:
                     async for tags in windows:
                         await self._add_tags(tags, is_last=False)
+                        await self.changed.wait_until(lambda: not self.is_stopping or self._needs_all_tags)
                 except QuotaExceededError as error:
                     self._quota_error = error
             await self._add_tags(decode_tags(b""), is_last=True)
@@ -475,8 +502,8 @@ class Engine:
                 self.set_demand(self._max_update_records)
                 await recover_tasks(self._list_open_tasks(), claimer, self.changed)
                 async with asyncio.TaskGroup() as tasks:
-                    claiming = tasks.create_task(claimer.run())
-                    checking = tasks.create_task(check.run())
+                    claiming = self._start_until_stop(tasks, claimer.run())
+                    checking = self._start_until_stop(tasks, check.run())
                     cause = await self._wait_for_session_end(claimer, check)
                     claiming.cancel()
                     checking.cancel()
@@ -541,7 +568,9 @@ class Engine:
             return None if self._session_count and self._is_settled() else "cannot open a session"
         if not claimer.session.is_lease_valid and not claimer.session.lacks_progress:
             return "cannot renew the lease"
-        if self.directives.delays_claims:
+        if (self._submissions or self._service_calls) and self._router.has_stalled_transfers:
+            return "no transfer with the stores succeeds"
+        if self.directives.delays_claims or self.is_stopping:
             return None
         stalled_count = max(claimer.calls.stalled_shard_count, self._registrar.calls.stalled_shard_count)
         return f"no answer from {stalled_count} of {self.shard_count} shards" if stalled_count else None

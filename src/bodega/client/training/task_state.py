@@ -40,6 +40,9 @@ _GROWTH_POLL_SECONDS = 1.0
 _SLACK_FRACTION = 0.1  # Of the duration of a task, for its submission.
 _MIN_SLACK_TASK_SECONDS = 2.0
 _MAX_TRIMMED_NORM_FRACTION = 0.5  # From this fraction, an update's total norm limits it nearly as well.
+# How long a stopping client waits in an outage. A verdict gets longer, since its task is complete.
+_STOP_LEASE_TIMEOUT_SECONDS = 5.0
+_STOP_VERDICT_TIMEOUT_SECONDS = 30.0
 _EXPIRED_VERDICT = Verdict(accepted=False, rejection=Rejection.SESSION_EXPIRED)
 
 
@@ -196,10 +199,22 @@ class TaskState:
         return submission
 
     async def wait_for_result(self, submission: asyncio.Task[SubmitResult]) -> SubmitResult:
-        await asyncio.wait([submission])
+        if not await self._wait_unless_stopped(submission, _STOP_VERDICT_TIMEOUT_SECONDS):
+            raise OutcomeUnknownError(
+                f"the client was stopped during an outage, before the verdict on update {self.update_id}"
+            )
         if not submission.cancelled() and submission.exception():
             await self._engine.check_running()
         return self._get_result(submission)
+
+    async def _wait_unless_stopped(self, task: asyncio.Task[Any], outage_seconds: float) -> bool:
+        """Return whether `task` has finished. It is not cancelled."""
+        timeout = asyncio.create_task(self._engine.wait_for_stop_in_outage(outage_seconds))
+        try:
+            await asyncio.wait([task, timeout], return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            timeout.cancel()
+        return task.done()
 
     def get_final_result(self) -> SubmitResult | None:
         """Call once the client's event loop is closed. Return None if nothing was submitted."""
@@ -220,7 +235,18 @@ class TaskState:
         return self.is_stopped or self.records.is_sealed or engine.is_stopping or not engine.is_running
 
     async def wait_for_lease(self) -> bool:
-        await self._engine.wait_until(lambda: self.session.is_lease_valid or self._has_lost_claims())
+        decision = asyncio.create_task(
+            self._engine.changed.wait_until(
+                lambda: self.session.is_lease_valid or self._has_lost_claims() or not self._engine.is_running
+            )
+        )
+        try:
+            if not await self._wait_unless_stopped(decision, _STOP_LEASE_TIMEOUT_SECONDS):
+                self._claims.is_lost = True
+                await self.session.close()
+        finally:
+            decision.cancel()
+        await self._engine.check_running()
         return not self.session.has_ended
 
     def _has_lost_claims(self) -> bool:
