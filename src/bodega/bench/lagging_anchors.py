@@ -6,7 +6,7 @@ zeros, which takes the same arithmetic, verification and write as any other.
 """
 
 import functools
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Callable
 
 import numpy as np
 
@@ -36,11 +36,13 @@ class LaggingAnchorCache(AnchorCache):
     async def follow_anchors(self) -> None:
         """Each download already includes a step."""
 
-    def _plan_slices(self, anchor: Anchor, buffer: memoryview) -> list[SlicePlan]:
+    def _plan_slices(
+        self, anchor: Anchor, buffer: memoryview, record_progress: Callable[[], None]
+    ) -> list[SlicePlan]:
         return [
             plan._replace(steps=[substitute]) if plan.steps == [] else plan
             for plan, substitute in zip(
-                super()._plan_slices(anchor, buffer), self._substitute_ranges, strict=True
+                super()._plan_slices(anchor, buffer, record_progress), self._substitute_ranges, strict=True
             )
         ]
 

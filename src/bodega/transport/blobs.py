@@ -6,7 +6,7 @@ import contextlib
 import io
 import logging
 import weakref
-from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Iterator, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -15,6 +15,7 @@ from bodega.protocol.blobs import BlobLocation
 from bodega.protocol.buffers import BlobData
 from bodega.protocol.digests import BlobHasher, hash_blob
 from bodega.protocol.errors import (
+    BodegaError,
     CorruptionError,
     NotFoundError,
     RetryableError,
@@ -248,6 +249,7 @@ class BlobReader:
         while True:
             topology = self._router.topology
             absent_stores = {self._excluded_store}
+            errors: dict[str, BodegaError] = {}  # Of the stores that may have the blob.
             stores = rank_by_distance(
                 self._router, random.sample(receipt_stores, len(receipt_stores)), self._node
             )
@@ -256,18 +258,24 @@ class BlobReader:
                     source, chunk = await self._request_chunk(store, request, receipt_stores)
                 except NotFoundError:
                     absent_stores.add(store)
-                except RetryableError:
-                    pass
+                except RetryableError as error:
+                    errors[store] = error
                 else:
                     sources[:] = [source]
                     return chunk
             await self._router.refresh_topology()
             replicas = topology.get_blob_stores(name, receipt_stores)
-            if len(absent_stores.intersection(replicas)) > len(replicas) // 2:
+            if (absent_count := len(absent_stores.intersection(replicas))) > len(replicas) // 2:
                 if topology is self._router.topology:
                     raise NotFoundError(f"no reachable store has blob {name} with digest {digest.hex()}")
             else:
+                await self._handle_failed_round(byte_range, errors, absent_count > 0)
                 await asyncio.sleep(_MAX_BACKOFF_SECONDS * random.uniform(0.2, 1.0))
+
+    async def _handle_failed_round(
+        self, byte_range: ByteRange, errors: Mapping[str, BodegaError], has_absent_replica: bool
+    ) -> None:
+        """Called before a read is repeated at all stores. A subclass may end it with NotFoundError."""
 
     async def _request_chunk(
         self, store: str, request: ReadChunk | ReadRange, receipt_stores: tuple[str, ...]

@@ -9,7 +9,7 @@ import aiohttp
 
 from bodega.protocol.cache_messages import CACHE_PATH_PREFIX, STORE_HEADER, CacheKeys, GetCacheKeys
 from bodega.protocol.errors import CorruptionError
-from bodega.protocol.limits import DOWNLOAD_TIMEOUT_SECONDS, MAX_BLOB_CHUNK_BYTES
+from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.store_messages import BlobChunk, ReadChunk
 from bodega.transport.cache_objects import MAX_OBJECT_BYTES, decrypt_chunk
 
@@ -20,7 +20,7 @@ logger = logging.getLogger(__name__)
 
 _SILENCE_TIMEOUT_SECONDS = 10.0  # Above a gateway's timeout for a store.
 _RETRY_SECONDS = 30.0
-_KEY_REUSE_SECONDS = DOWNLOAD_TIMEOUT_SECONDS / 3  # Asking again keeps a superseded version in the stores.
+_KEY_REUSE_SECONDS = 10.0
 
 
 class CacheReader:

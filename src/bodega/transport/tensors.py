@@ -21,6 +21,7 @@ from bodega.runtime.disk import Disk
 from bodega.runtime.tasks import run_blocking
 from bodega.transport.blobs import BlobReader, ByteRange, copy_verified_blob, download_with_cache_fallback
 from bodega.transport.router import Router
+from bodega.transport.version_reader import VersionReader
 
 _HEADER_MARGIN_BYTES = 2**12
 _MAX_CACHED_HEADERS = 8192
@@ -113,11 +114,18 @@ async def download_model(router: Router, version: ModelVersion, is_exact: bool =
 
 
 async def download_model_file(
-    router: Router, version: ModelVersion, descriptor: int, is_exact: bool = True
+    router: Router, version: ModelVersion, descriptor: int, is_exact: bool = True, *, can_restart: bool = True
 ) -> None:
-    """Like `download_model`, into a file that is not longer than the model. It is not synced."""
+    """Like `download_model`, into a file that is not longer than the model. It is not synced.
+
+    See VersionReader for `can_restart`.
+    """
     await _copy_model(
-        router, version, is_exact, lambda offset, data, _: Disk().write_at(descriptor, data, offset)
+        router,
+        version,
+        is_exact,
+        lambda offset, data, _: Disk().write_at(descriptor, data, offset),
+        can_restart,
     )
 
 
@@ -126,31 +134,33 @@ async def _copy_model(
     version: ModelVersion,
     is_exact: bool,
     write_bytes: Callable[[int, bytes | memoryview, int], None],
+    can_restart: bool = True,
 ) -> None:
     """`write_bytes` gets the offset in the file, the bytes and the size of the file."""
-    if version.slices:
-        await download_with_cache_fallback(
-            router, lambda: _copy_slices(router, version, is_exact, write_bytes)
-        )
-    else:  # Format 1 does not record the size, so an HTTP cache could make the download endless.
-        await BlobReader(router, uses_http_cache=False).copy_blob(
-            version.weight_locations[0],
-            lambda offset, chunk: write_bytes(offset, chunk.data, chunk.byte_count),
-        )
+    locations = (not is_exact and version.rounded_locations) or version.weight_locations
+    # Format 1 does not record the size, so an HTTP cache could make the download endless.
+    has_sizes = bool(version.slices)
+    async with VersionReader(router, locations, can_restart=can_restart, uses_http_cache=has_sizes) as reader:
+        if has_sizes:
+            await download_with_cache_fallback(
+                router, lambda: _copy_slices(reader, version, locations, is_exact, write_bytes)
+            )
+        else:
+            await reader.copy_blob(
+                locations[0], lambda offset, chunk: write_bytes(offset, chunk.data, chunk.byte_count)
+            )
 
 
 async def _copy_slices(
-    router: Router,
+    reader: BlobReader,
     version: ModelVersion,
+    locations: list[BlobLocation],
     is_exact: bool,
     write_bytes: Callable[[int, bytes | memoryview, int], None],
 ) -> None:
-    reader = BlobReader(router)
-    locations = version.weight_locations
     byte_count = sum(part.byte_count for part in version.slices)
     rounded_slices = [] if is_exact else [part.rounded for part in version.slices if part.rounded]
     byte_counts = [part.byte_count for part in rounded_slices] or [part.byte_count for part in version.slices]
-    locations = version.rounded_locations if rounded_slices else locations
     rounded_data = np.empty(max(byte_counts) if rounded_slices else 0, np.uint8).data
     file_offset = 0
 

@@ -18,15 +18,15 @@ import numpy as np
 from bodega.client.models.anchor_file import AnchorFile
 from bodega.codec.differences import apply_step, decode_version
 from bodega.protocol.anchors import Anchor, StoredSlice
-from bodega.protocol.blobs import BlobKind, parse_blob_name
+from bodega.protocol.blobs import BlobKind
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.ledger_messages import GetModelVersion, ModelVersion
-from bodega.protocol.limits import DOWNLOAD_TIMEOUT_SECONDS
 from bodega.protocol.store_messages import BlobChunk
 from bodega.runtime.tasks import cancel_futures, run_blocking, wait_uninterrupted
-from bodega.transport.blobs import BlobReader, ByteRange, copy_verified_blob, download_with_cache_fallback
+from bodega.transport.blobs import ByteRange, copy_verified_blob, download_with_cache_fallback
 from bodega.transport.router import Router
+from bodega.transport.version_reader import VersionReader
 
 logger = logging.getLogger(__name__)
 
@@ -36,8 +36,6 @@ _CONCURRENT_SLICE_COUNT = 3  # One arrives while worker threads decode the other
 _MIN_POLL_SECONDS = 2.0
 _MAX_POLL_SECONDS = 300.0
 _POLL_GROWTH_FACTOR = 1.5
-_FIRST_RENEWAL_SECONDS = 1.0  # By default, a store keeps a superseded blob that nobody has read for 5 s.
-_RENEWAL_INTERVAL_SECONDS = DOWNLOAD_TIMEOUT_SECONDS / 5
 
 
 class _CachedSlice(NamedTuple):
@@ -115,7 +113,9 @@ class AnchorCache:
         differences: list[ByteRange],
         decode_slice: Callable[[int, memoryview, memoryview], None],
     ) -> int:
-        reader, max_byte_count = BlobReader(self._router), max(part.byte_count for part in anchor.slices)
+        locations = itertools.chain([part.location for part in differences], *anchor.list_location_groups())
+        reader = VersionReader(self._router, locations, can_restart=True)
+        max_byte_count = max(part.byte_count for part in anchor.slices)
         buffers = [_allocate_buffer(max_byte_count) for _ in range(_CONCURRENT_SLICE_COUNT)]
 
         async def finish_slice(
@@ -137,15 +137,15 @@ class AnchorCache:
                     await _take_blob(whole_chunks, plan.whole, data)
                 await run_blocking(decode_from_anchor, True)
 
-        async with self._lock:
-            plans = await run_blocking(self._plan_slices, anchor, buffers[0])
+        async with reader, self._lock:
+            plans = await run_blocking(self._plan_slices, anchor, buffers[0], reader.record_progress)
             plans = [plan for plan in plans if differences or plan.list_ranges()]
             ranges = [
                 byte_range
                 for index, plan in enumerate(plans)
                 for byte_range in (*plan.list_ranges(), *differences[index : index + 1])
             ]
-            renewal = asyncio.create_task(_renew_retention(reader, ranges))
+            reader.set_held_blobs(byte_range.location for byte_range in ranges)
             tasks: collections.deque[asyncio.Task[None]] = collections.deque()
             try:
                 async with contextlib.aclosing(reader.iter_chunks(ranges)) as chunks:
@@ -161,11 +161,13 @@ class AnchorCache:
                         tasks.append(asyncio.create_task(finish_slice(plan, data, steps, difference)))
                 await asyncio.gather(*tasks)
             finally:  # No thread may still write when the caller closes its file.
-                cancel_futures([renewal, *tasks])
-                await wait_uninterrupted(asyncio.gather(renewal, *tasks, return_exceptions=True))
+                cancel_futures(tasks)
+                await wait_uninterrupted(asyncio.gather(*tasks, return_exceptions=True))
             return sum(byte_range.stop for byte_range in ranges)
 
-    def _plan_slices(self, anchor: Anchor, buffer: memoryview) -> list[SlicePlan]:
+    def _plan_slices(
+        self, anchor: Anchor, buffer: memoryview, record_progress: Callable[[], None]
+    ) -> list[SlicePlan]:
         plans = []
         offsets = [0, *itertools.accumulate(part.byte_count for part in anchor.slices)]
         paths = [None, *self._file.list_sibling_paths()]
@@ -177,6 +179,7 @@ class AnchorCache:
                 data = buffer[: part.byte_count]
                 if cached.digest not in first_steps and self._file.read_slice(data, offsets[index], path):
                     cached = _CachedSlice(hash_blob(data), path)
+                    record_progress()
             steps = None
             if cached.digest in first_steps:
                 self._slices[index] = cached
@@ -209,15 +212,6 @@ class AnchorCache:
     def _save_slice(self, plan: SlicePlan, data: memoryview) -> None:
         if self._file.write_slice(data, plan.file_offset):
             self._slices[plan.slice_index] = _CachedSlice(plan.whole.location.digest)
-
-
-async def _renew_retention(reader: BlobReader, ranges: list[ByteRange]) -> None:
-    """Read one byte of each kind and version in `ranges` at intervals, so that the stores keep them."""
-    locations = {parse_blob_name(*location.key).download_name: location for location, _, _ in ranges}
-    await asyncio.sleep(_FIRST_RENEWAL_SECONDS)
-    while True:
-        reads = (reader.read_prefix(location, 1) for location in locations.values())
-        await asyncio.gather(asyncio.sleep(_RENEWAL_INTERVAL_SECONDS), *reads, return_exceptions=True)
 
 
 def _create_range(part: StoredSlice, version: int, kind: BlobKind) -> ByteRange:

@@ -151,7 +151,9 @@ async def fetch_version(
             return await _download_version(
                 router, newest, directory, is_exact or is_substituted, anchors, files
             )
-        except NotFoundError:  # Collected after a newer version was published.
+        except NotFoundError as error:  # Collected after a newer version was published.
+            if missing_version not in (None, newest.version):
+                logger.warning("the model's download starts again with a newer version: %s", error)
             missing_version = newest.version
             later_version = await router.call_leader(GetModelVersion())
             newest = later_version or newest

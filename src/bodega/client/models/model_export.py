@@ -61,10 +61,10 @@ async def export_model(
         skipped_count = sum(number <= model.last_update_number for number in state.skipped_update_numbers)
         if not metadata:
             with open_output_file(path) as descriptor:
-                await download_model_file(router, model, descriptor)
+                await download_model_file(router, model, descriptor, can_restart=version is None)
             return
         with tempfile.TemporaryFile(dir=path.parent) as file:
-            await download_model_file(router, model, file.fileno())
+            await download_model_file(router, model, file.fileno(), can_restart=version is None)
             data = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
             await run_blocking(write_exported_model, path, view_tensors(data), metadata)
 

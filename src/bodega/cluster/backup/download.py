@@ -20,6 +20,7 @@ from bodega.runtime.tasks import run_blocking, unwrap_exception_group
 from bodega.transport.accepted_updates import LIST_PAGE_UPDATES
 from bodega.transport.blobs import BlobReader
 from bodega.transport.router import Router
+from bodega.transport.version_reader import VersionReader
 
 DEFAULT_SCAN_RATE = 200_000  # Tags per second and server. journal/backups.md has its effect on claims.
 _MAX_CONCURRENT_SHARD_COUNT = 4
@@ -39,20 +40,22 @@ async def gather_results(coroutines: Iterable[Coroutine[Any, Any, ResultT]]) -> 
 async def download_model_blobs(
     router: Router, repository: BackupRepository, model: ModelVersion, stored_blobs: list[BackupObject]
 ) -> list[BackupObject]:
-    """The stores keep each kind of a superseded version's blobs while it is read, so all start at once."""
+    """All kinds start at once, because the stores do not keep the small blobs of a superseded version."""
     stored_by_digest = {item.digest: item for item in stored_blobs}
 
     async def download_blobs(locations: Iterable[BlobLocation]) -> list[BackupObject]:
-        reader, items = BlobReader(router), []
+        items = []
         for location in locations:
             item = stored_by_digest.get(location.digest)
             damage = await run_blocking(repository.find_damage, [item] if item else [])
             if item is None or damage:
                 item = await _download_blob(reader, repository, location)
             items.append(item)
+            reader.record_progress()
         return items
 
-    groups = await gather_results(map(download_blobs, model.location_groups))
+    async with VersionReader(router, model.blob_locations, can_restart=False) as reader:
+        groups = await gather_results(map(download_blobs, model.location_groups))
     return [item for items in groups for item in items]
 
 
