@@ -61,3 +61,14 @@ def test_a_chat_that_the_template_of_a_processor_omits_is_refused(cluster, tmp_p
             processing_class=processor,
         )
     assert result.accepted
+
+
+def test_an_empty_chat_is_declined_and_empty_tools_are_ignored(cluster, tmp_path):
+    rows = [{"messages": []}, {"messages": [{"role": "assistant", "content": "No tools."}], "tools": ""}]
+    model, args = create_lora_model(), create_config(tmp_path)
+    with bodega.Client(cluster.credentials, rows, tmp_path / "state", text_field="messages") as client:
+        results = [
+            train_task(task, model, args, processing_class=create_tokenizer()) for task in client.iter_tasks()
+        ]
+        assert client.get_statistics().declined_record_count == 1
+    assert sum(result.record_count for result in results) == 1

@@ -127,3 +127,14 @@ def test_plain_text_is_trained_under_any_recipe(tmp_path):
     (path := tmp_path / "a.txt").write_text("a\n")
     for source in (path, Texts(["a"])):
         assert read_identities(source, recipe=CHAT_RECIPE) == [b"a"]
+
+
+@pytest.mark.parametrize("identity_version", [3, IDENTITY_VERSION])
+@pytest.mark.parametrize("value", [CHATS[1], [{"from": "human", "value": "Hi"}], {"messages": CHATS[1]}])
+def test_a_query_refuses_a_serialized_chat_that_the_recipe_cannot_train(
+    create_source, value, identity_version
+):
+    source = create_source([{"messages": CHATS[0]}, {"messages": json.dumps(value)}])
+    with pytest.raises(InputError, match=r":2: .*messages as a string"):
+        read_identities(source, identity_version, text_field="messages", recipe=RecipeFields(("messages",)))
+    assert read_identities(create_source([{"text": json.dumps(value)}]), recipe=RecipeFields(("text",)))

@@ -69,7 +69,11 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
                         "'text', 'messages', or 'prompt' and 'completion'"
                     )
             return [
-                [] if example is None or (args.assistant_only_loss and _lacks_answer(example)) else [example]
+                []
+                if example is None
+                or _is_empty_chat(example)
+                or (args.assistant_only_loss and _lacks_answer(example))
+                else [example]
                 for example in examples
             ]
 
@@ -110,6 +114,8 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
                 row[name] = json.loads(json.dumps(value))
         if "chat_template_kwargs" in row:  # TRL does not accept the null of a row that lacks them.
             row["chat_template_kwargs"] = row["chat_template_kwargs"] or {}
+        if isinstance(row.get("tools"), str):  # TRL parses the empty string as JSON.
+            row["tools"] = row["tools"] or None
         return row
 
     def _prepare_dataset(
@@ -204,6 +210,11 @@ def _collate_without_truncation(collate_examples: Collator, max_length: int, exa
 
 def _has_recipe(task: AnyTask) -> bool:
     return as_distributed_task(task).call_task(lambda task: bool(find_pinned_recipe(task.model_metadata)))
+
+
+def _is_empty_chat(example: Mapping[str, Any]) -> bool:
+    values = [value for name, value in example.items() if name in _FORM_COLUMNS and value is not None]
+    return bool(values) and all(isinstance(value, list) and not value for value in values)
 
 
 def _lacks_answer(example: Mapping[str, Any]) -> bool:

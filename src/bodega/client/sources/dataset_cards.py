@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from bodega.protocol.errors import InputError
-from bodega.runtime.paths import is_regular_file
+from bodega.runtime.paths import is_regular_file, match_paths
 
 _FRONT_MATTER = re.compile(r"\s*---[ \t]*\n(.*?)\n---", re.DOTALL)
 _DECLARATION_KEY = re.compile(r"\b(configs|data_files|dataset_info)[\"']?\s*:")
@@ -43,8 +43,8 @@ def read_dataset_card(directory: str) -> DatasetCard:
             pattern = posixpath.normpath(posixpath.join(data_directory, pattern))
             card.patterns.setdefault(name, []).append(pattern if glob.has_magic(pattern) else f"{pattern}/**")
     if not card.patterns:  # `push_to_hub` used to declare only the splits, and to name its shards like this.
-        patterns = {name: f"data/{glob.escape(name)}-[0-9]*-of-[0-9]*" for name in card.splits}
-        if any(glob.glob(pattern, root_dir=directory) for pattern in patterns.values()):
+        patterns = {name: f"data/{name}-*-of-*" for name in card.splits}
+        if any(match_paths(Path(directory), pattern) for pattern in patterns.values()):
             card.patterns = {name: [pattern] for name, pattern in patterns.items()}
     card.splits.update(filter(None, card.patterns))
     card.splits.update(name for name, _ in _list_data_files(document.get("data_files")) if name)

@@ -1,6 +1,7 @@
 """A row in a run with a recipe: its template variables, and the fields that may replace the recipe's."""
 
 import json
+import re
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -16,6 +17,25 @@ from bodega.protocol.manifest import Normalization
 TEMPLATE_FIELDS = ("chat_template_kwargs", "tools")
 # TRL's names imply the form.
 _IS_CHAT_BY_FIELD: dict[tuple[str, ...], bool] = {(DEFAULT_TEXT_FIELD,): False, ("messages",): True}
+_OBJECT_LIST = re.compile(r"""\s*(\{\s*["']\w+["']\s*:\s*)?\[\s*\{.*\}\s*\]\s*(?(1)\}\s*)""", re.DOTALL)
+_MESSAGE_KEY = re.compile(r"""["'](role|content|from|value)["']\s*:""")
+
+
+def is_serialized_chat(text: str) -> bool:
+    """Whether `text` is a list of messages, or an object that has only one, in JSON or in Python's syntax."""
+    keys = set(_MESSAGE_KEY.findall(text)) if _OBJECT_LIST.fullmatch(text) else set()
+    return keys >= {"role", "content"} or keys >= {"from", "value"}
+
+
+def check_not_serialized(values: Sequence[Any], paths: Sequence[str], recipe_paths: Sequence[str]) -> None:
+    """In a recipe for plain texts, a string of messages may be a record of source code."""
+    if tuple(recipe_paths) != (DEFAULT_TEXT_FIELD,) and all(
+        isinstance(value, str) and is_serialized_chat(value) for value in values
+    ):
+        raise InvalidRecordError(
+            f"{list(paths)} holds messages as a string, which is another record than the chat; store them as "
+            "a list, in JSON Lines or Parquet"
+        )
 
 
 def is_chat(value: object) -> bool:

@@ -6,10 +6,11 @@ from typing import Any
 import msgspec
 
 from bodega.client.sources.byte_order_marks import BYTE_ORDER_MARK, IGNORED_MARK_IDENTITY_VERSION
-from bodega.client.sources.identity import STRUCTURE_PREFIX, InvalidRecordError, encode_row
+from bodega.client.sources.identity import STRUCTURE_PREFIX, InvalidRecordError, encode_row, select_values
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.recipe_rows import (
     TEMPLATE_FIELDS,
+    check_not_serialized,
     check_renamed_fields,
     has_chats,
     read_template_variables,
@@ -38,8 +39,11 @@ class RunIdentityRules:
             identities = list(map(self._remove_leading_marks, identities))
         if self._recipe is None or rows is None:
             return identities
-        if self._recipe.is_training and self._paths != self._recipe.field_paths:
-            for row in (rows := list(rows)):
+        for row in (rows := list(rows)):
+            values = select_values(row, self._paths)
+            texts = [value.decode() if isinstance(value, bytes) else value for value in values]
+            check_not_serialized(texts, self._paths, self._recipe.field_paths)
+            if self._recipe.is_training and self._paths != self._recipe.field_paths:
                 check_renamed_fields(row, self._paths, self._recipe.field_paths, self._normalization)
         return list(map(self._add_template_variables, identities, rows))
 

@@ -16,6 +16,7 @@ from bodega.client.sources.options import (
     SourceOptions,
 )
 from bodega.client.sources.payloads import BLOCK_BYTES
+from bodega.client.sources.recipe_rows import is_serialized_chat
 from bodega.client.sources.records import RecordBlock
 from bodega.client.sources.streams import NUL_REASON, InvalidFileError
 from bodega.protocol.errors import InputError
@@ -41,9 +42,6 @@ _MARKUP = re.compile(
     re.IGNORECASE,
 )
 _JSON_START = re.compile(r'\s*(?P<array>\[\s*)?\{\s*"[^"\r\n]*"\s*:')
-_SERIALIZED_CHAT = re.compile(
-    r"""\s*\[\s*\{(?=.*["']role["']\s*:)(?=.*["']content["']\s*:).*\}\s*\]\s*""", re.DOTALL
-)
 _LINE_END = re.compile("\r\n?|\n")
 
 
@@ -134,11 +132,6 @@ def check_declared_encoding(stream: BinaryIO, options: SourceOptions) -> None:
             "command without --encoding. If it does have that encoding, first convert it, as with "
             f"`iconv -f {options.encoding} -t utf-8`",
         )
-
-
-def is_serialized_chat(text: str) -> bool:
-    """Whether `text` is a list of messages in JSON or in Python's syntax."""
-    return bool(_SERIALIZED_CHAT.fullmatch(text))
 
 
 def check_first_records(block: RecordBlock, source_file: SourceFile, options: SourceOptions) -> None:

@@ -14,9 +14,8 @@ from typing import Any, TypeAlias
 
 from bodega.client.recipe import Recipe
 from bodega.client.sources.identity import InvalidRecordError, convert_to_tagged_value, select_values
-from bodega.client.sources.options import DEFAULT_TEXT_FIELD, SourceOptions
-from bodega.client.sources.recipe_rows import is_chat, read_template_variables
-from bodega.client.sources.validation import is_serialized_chat
+from bodega.client.sources.options import SourceOptions
+from bodega.client.sources.recipe_rows import check_not_serialized, is_chat, read_template_variables
 from bodega.integrations.batch_fields import IGNORED_LABEL
 from bodega.integrations.recipes.text_checks import check_messages_rendered, check_text_encoded
 from bodega.integrations.task_dataset import TAGGED_FIELD_PATHS
@@ -84,12 +83,7 @@ def encode_record(
     """Return the record's windows that have a label, or raise InvalidRecordError."""
     values = list(select_example(row, field_paths).values())
     if isinstance(values[0], str):
-        # In a recipe for plain texts, such a string may be a record of source code.
-        if recipe.field_paths != (DEFAULT_TEXT_FIELD,) and all(map(is_serialized_chat, values)):
-            raise InvalidRecordError(
-                f"{list(field_paths)} holds messages as a string, which would be trained as raw text under "
-                "another tag; store them as a list, in JSON Lines or Parquet"
-            )
+        check_not_serialized(values, field_paths, recipe.field_paths)
         ids, mask = _encode_texts(tokenizer, values)
     else:
         variables = _read_checked_variables(row, tokenizer)
