@@ -126,7 +126,7 @@ def test_restore_of_a_copy_whose_servers_were_all_removed_needs_the_override(sta
     start_cluster(cluster)
     wait_until(lambda: asyncio.run(plan_readmission(cluster)))
     run_command("node", "force-recovery", cluster.path, "--accept-data-loss")
-    run_command("up", cluster.path, "--detach", "--timeout-seconds", 60)
+    start_restored_cluster(cluster)
     run_command("status", cluster.path)
     train_texts(cluster, "second", TEXTS[50:])
     check_model(cluster, TEXTS)
