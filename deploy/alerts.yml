@@ -48,8 +48,9 @@ groups:
         annotations:
           summary: "{{ $labels.job }}: {{ $labels.group }} has no leader. Run `bodega status`."
 
+      # A follower that is cut off learns of no new version, so its lag grows.
       - alert: BodegaAggregatorLate
-        expr: max by (job) (bodega_group_aggregation_lag_seconds) > 120
+        expr: max by (job) (bodega_group_aggregation_lag_seconds and bodega_group_raft_is_leader == 1) > 120
         for: 2m
         labels:
           severity: warning

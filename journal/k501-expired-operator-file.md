@@ -6,8 +6,10 @@
 
 **Fix.** It does before it connects, and the error names the file and the remedy.
 
-**Still open.** `status` can advise removing a server whose network is only loaded.
+**Loaded servers.** In the [rehearsal](rehearsal.md), `status` advised removing a server whose link was only saturated. A count of
+retransmissions cannot tell load from a fault, so it now names both causes and advises no removal. A slow disk is to be removed only if it is slow
+while idle. The remedies for a hung disk and an unreachable retained version no longer offer to give up data without a condition.
 
-**Tests.** `test_status_names_an_expired_file_instead_of_lost_machines`.
+**Tests.** `test_status_names_an_expired_file_instead_of_lost_machines`, `test_retransmissions_are_no_reason_to_remove_a_server`.
 
 **Cost.** None.

@@ -15,7 +15,7 @@ EXPORTER = 'up{instance="bodega-exporter"}'
 EAST_1, EAST_2 = 'up{instance="e1",zone="east"}', 'up{instance="e2",zone="east"}'
 WITHOUT_ZONE = 'up{instance="key-1"}'
 LEADER = 'bodega_group_raft_is_leader{instance="e1",group="ledger"}'
-LAG = 'bodega_group_aggregation_lag_seconds{instance="e1"}'
+LAG = 'bodega_group_aggregation_lag_seconds{instance="e1",group="ledger"}'
 RESTORE_POINT = 'bodega_group_restore_point_timestamp_seconds{instance="e1"}'
 FREE_BYTES = 'bodega_free_disk_bytes{instance="e1",node="e"}'
 EXPIRY = 'bodega_certificate_expiry_unix_time{instance="e1"}'
@@ -39,6 +39,7 @@ SCENARIOS = {
     "no_targets": (dict.fromkeys(HEALTHY_SERIES, "_"), "BodegaExporterDown"),
     "leader": ({LEADER: OUTAGE}, "BodegaGroupWithoutLeader"),
     "aggregator": ({LAG: "0x170 0+60x10"}, "BodegaAggregatorLate"),
+    "partitioned_follower": ({LAG.replace("e1", "e2"): "0x160 0+60x20"}, None),
     "no_backup": ({RESTORE_POINT: "-1e9x180"}, "BodegaRestorePointTooOld"),
     "disk_full_in_21_hours": ({FREE_BYTES: "1e12-7e8x180"}, "BodegaDiskFillsWithinADay"),
     "disk_full_in_30_hours": ({FREE_BYTES: "1e12-5e8x180"}, None),

@@ -76,6 +76,16 @@ def test_removal_is_advised_only_for_a_minority_of_servers(create_cluster, slow_
     assert ["node remove" in problem.action for problem in problems] == expected_removals
 
 
+def test_retransmissions_are_no_reason_to_remove_a_server(create_cluster):
+    cluster = create_cluster(shard_count=1)
+    topology = cluster.read_topology()
+    poll = build_poll(topology, node_metrics={"server-2": {"tcp_retransmitted_fraction": 0.16}})
+    problems = Diagnosis(cluster, topology, poll, topology.processes).list_problems(None, None)
+    [action] = [problem.action for problem in problems if "retransmits" in problem.description]
+    assert "bandwidth" in action
+    assert "node remove" not in action
+
+
 def test_a_leader_that_answers_late_is_not_reported_as_missing(describe_problems):
     assert describe_problems(silent_names=[LEADER]) == [
         f"Running but not responding (starting, paused or overloaded): {LEADER}."

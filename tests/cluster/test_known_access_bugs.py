@@ -1,19 +1,9 @@
-"""Open bugs of the next run and alerts; see docs/known-bugs.md."""
+"""Open bugs of the next run; see docs/known-bugs.md."""
 
 import pytest
 
 from bodega.cluster.directory import ClusterDirectory
-from tests.cluster import test_alerts
 from tests.cluster.test_next_run_settings import edit_settings, read_node_configs
-from tests.programs import require_program
-
-
-@require_program("promtool")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K508: the rule includes followers")
-def test_lag_of_a_partitioned_follower_raises_no_aggregator_alert(monkeypatch, tmp_path):
-    follower_lag = {test_alerts.LAG.replace("e1", "e2"): "0x160 0+60x20"}
-    monkeypatch.setitem(test_alerts.SCENARIOS, "partitioned_follower", (follower_lag, None))
-    test_alerts.test_only_the_expected_alert_fires("partitioned_follower", tmp_path)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K474: only nodes on this host are read")

@@ -100,4 +100,4 @@ def test_late_drain_request_is_ignored(requests, expected_calls):
     server = mock.Mock(_drain_sequence=0)
     for arguments in requests:
         asyncio.run(ServerProcess._set_drained(server, OPERATOR, SetDrained(*arguments)))
-    assert server.context.router.health.set_drained.mock_calls == list(map(mock.call, expected_calls))
+    assert [call.args[1] for call in server.context.router.health.report_defect.mock_calls] == expected_calls

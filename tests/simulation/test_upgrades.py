@@ -6,8 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from bodega.cluster.operations.drain import cancel_drain, drain_nodes, wait_until_safe_to_stop
+from bodega.cluster.planning.machines import create_local_machines
+from bodega.node.server import ServerProcess
 from bodega.protocol.errors import ConflictError, InputError
 from bodega.protocol.ledger_messages import GetLedgerSummary, RaiseClusterVersion
+from bodega.protocol.topology import ProcessRole
 from bodega.simulation.deterministic.cluster import ClusterShape
 from bodega.simulation.deterministic.faults import choose_shape, run_random_scenario
 from bodega.simulation.deterministic.processes import ClientProfile
@@ -114,3 +117,40 @@ def test_two_nodes_of_three_are_never_both_drained():
         await cluster.wait_until(lambda: nodes[1] in list_leading_nodes(cluster))
 
     assert run_scenario(drain_concurrently, 0, ClusterShape()).failures == []
+
+
+def test_drain_skips_a_gateway_of_an_earlier_release(monkeypatch):
+    get_status = ServerProcess.get_status
+    monkeypatch.setattr(
+        ServerProcess, "get_status", lambda *args: replace(get_status(*args), drain_sequence=None)
+    )
+
+    async def drain_server(cluster):
+        cluster.clear_faults()
+        names = await drain_nodes(cluster.router, ["server-1"], TIMEOUT_SECONDS)
+        assert sorted(names) == ["server-1-registry-1", "server-1-store"]
+
+    assert run_scenario(drain_server, 0, ClusterShape()).failures == []
+
+
+def test_two_gateway_machines_of_two_are_never_both_drained(monkeypatch):
+    *servers, aggregator = create_local_machines(3, 1, 0)
+    gateways = [replace(aggregator, name=f"gateway-{n}", roles=[ProcessRole.GATEWAY]) for n in (1, 2)]
+    servers = [replace(server, roles=[ProcessRole.REGISTRY, ProcessRole.STORE]) for server in servers]
+    monkeypatch.setattr(
+        "bodega.simulation.deterministic.cluster.create_local_machines",
+        lambda *_: [*servers, *gateways, aggregator],
+    )
+
+    async def drain_gateways(cluster):
+        cluster.clear_faults()
+        await wait_until_safe_to_stop(cluster.router, ["gateway-2"], TIMEOUT_SECONDS)
+        await drain_nodes(cluster.router, ["gateway-1"], TIMEOUT_SECONDS)
+        [gateway] = cluster.get_node_servers("gateway-1")
+        assert gateway.server.get_status().metrics["defect_count"] == 0  # Its members stay until SIGTERM.
+        with pytest.raises(ConflictError, match="no other gateway"):
+            await drain_nodes(cluster.router, ["gateway-2"], 5.0)
+        await cancel_drain(cluster.router, ["gateway-1"])
+        await drain_nodes(cluster.router, ["gateway-2"], 5.0)
+
+    assert run_scenario(drain_gateways, 0, ClusterShape()).failures == []

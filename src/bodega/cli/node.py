@@ -131,8 +131,13 @@ def drain_nodes(
                 await drain.cancel_drain(router, node_names)
                 print_progress(f"Ended the drain of {', '.join(node_names)}.")
                 return
-            if not await drain.drain_nodes(router, node_names, timeout_seconds):
-                print_progress("Nothing was drained: gateways and processes of 0.4.0 hand over at SIGTERM.")
+            process_names = await drain.drain_nodes(router, node_names, timeout_seconds)
+            drained_nodes = {router.topology.processes[name].node for name in process_names}
+            if names := sorted(set(node_names) - drained_nodes):
+                print_progress(
+                    f"No drain is recorded on {', '.join(names)} (down, or an earlier release). "
+                    "Restart them before you drain another node."
+                )
             print_progress(f"It is safe to stop {', '.join(node_names)}.")
 
     cluster.check_started()

@@ -19,6 +19,7 @@ from bodega.protocol.process_messages import (
     GetTopology,
     OfferTopology,
     PinClusterVersion,
+    SetDrained,
 )
 from bodega.protocol.timeouts import PROBE_TIMEOUT_SECONDS
 from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole, parse_shard_group
@@ -50,6 +51,7 @@ class GatewayService:
             OfferTopology,
             GetProcessStatus,
             PinClusterVersion,
+            SetDrained,
             Ping,
         ]
         self.forwarder = Forwarder(

@@ -20,7 +20,7 @@ from bodega.node.start_refusals import ReportedRefusals, clear_refusal
 from bodega.protocol.bulk_messages import BulkTicket, IssueBulkTicket
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InputError
-from bodega.protocol.health_messages import FindLeaders, GetSyncSeconds, HealthReport
+from bodega.protocol.health_messages import Defect, FindLeaders, GetSyncSeconds, HealthReport
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.process_messages import (
     MIN_PARTITION_SECONDS,
@@ -98,6 +98,7 @@ class ServerProcess:
             router, self._control_path, control, self._apply_control_state
         )
         self._parameter_check = check = ParameterCheck(self.context, info.role)
+        self._is_drained = False
         self._drain_sequence = 0
         self._refusals = ReportedRefusals(router)
         self.service: Service = pkgutil.resolve_name(_SERVICE_CLASSES[info.role])(self.context)
@@ -181,7 +182,7 @@ class ServerProcess:
             release=RELEASE,
             max_cluster_version=LATEST_CLUSTER_VERSION,
             cluster_version=self.context.cluster_version,
-            is_drained=self.context.router.health.is_drained,
+            is_drained=self._is_drained,
             drain_sequence=self._drain_sequence,
             replacement_delays=self.registry.topology_controller.compute_replacement_delays()
             if self.registry
@@ -214,7 +215,9 @@ class ServerProcess:
         # Of two requests with one sequence number, the end of the drain is the later one.
         if not request.sequence or request.sequence >= self._drain_sequence + request.is_drained:
             self._drain_sequence = request.sequence or self._drain_sequence + 1
-            self.context.router.health.set_drained(request.is_drained)
+            self._is_drained = request.is_drained
+            if self.info.role != ProcessRole.GATEWAY:  # Its members stay until it stops.
+                self.context.router.health.report_defect(Defect.NO_ROUTE, request.is_drained)
 
     async def _pin_cluster_version(self, peer: Peer, request: PinClusterVersion) -> None:
         await self._control_follower.pin_version(request.version)

@@ -54,7 +54,7 @@ class ProcessStatus(msgspec.Struct):
     max_cluster_version: int = CLUSTER_VERSION_4  # The latest that its release can run.
     cluster_version: int = CLUSTER_VERSION_4  # The latest that it has learned from the ledger.
     is_drained: bool = False
-    drain_sequence: int = 0  # Of the last SetDrained.
+    drain_sequence: int | None = None  # Of the last SetDrained. None from release 0.5.0 and earlier.
     # From the ledger's leader, by failed process: the seconds until a spare gets its data.
     replacement_delays: dict[str, float] = {}
 
@@ -76,7 +76,7 @@ class PinClusterVersion(Request[None]):
 class SetDrained(Request[None]):
     """A drained process is used only if no other can do its work. A restart ends the drain.
 
-    Gateways do not take this request.
+    A gateway only records it, so that no later drain counts on that gateway.
     """
 
     roles = OPERATORS

@@ -27,7 +27,6 @@ class HealthTable:
     def __init__(self, get_process: Callable[[str], ProcessInfo | None]) -> None:
         self.changed = ChangeSignal()  # Notified when `is_suspect` or `own_report` may have changed.
         self.own_report = HealthReport()
-        self.is_drained = False
         self.local_delay_seconds = 0.0  # How much of a peer's silence the event loop's lag explains.
         self._loop_lag_seconds = 0.0
         self._get_process = get_process
@@ -78,10 +77,6 @@ class HealthTable:
         ) != self._gateway_suspects:
             self._gateway_suspects = suspects
             self.changed.notify_waiters()
-
-    def set_drained(self, is_drained: bool) -> None:
-        self.is_drained = is_drained
-        self.report_defect(Defect.NO_ROUTE, is_drained)
 
     def report_defect(self, defect: Defect, is_present: bool) -> None:
         """Add `defect` to this process's own report, or remove it."""

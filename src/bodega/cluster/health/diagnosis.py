@@ -23,10 +23,23 @@ _LOW_DISK_BYTES = 2**30
 _MAX_AGGREGATION_LAG_SECONDS = 30
 _RENEWAL_NOTICE = datetime.timedelta(days=60)
 _MAX_LISTED_NAME_COUNT = 8
-# Metric -> the least value that is a problem, its least ratio to the other nodes' median, and its text.
+# Metric -> the least value that is a problem, its least ratio to the other nodes' median, and its texts.
+# Load alone raises both metrics, and removing a node would add to the others' load.
 _SLOW_NODE_METRICS = {
-    "disk_sync_seconds": (0.08, 4.0, "has a slow disk: a sync takes {:.2f} s"),
-    "tcp_retransmitted_fraction": (0.05, 2.0, "loses packets: it retransmits {:.0%} of its TCP segments"),
+    "disk_sync_seconds": (
+        0.08,
+        4.0,
+        "has a slow disk: a sync takes {:.2f} s",
+        "Check what else writes to that disk. If it is also slow while idle, repair the machine, or take it "
+        "out with `bodega node remove {path} {node}`.",
+    ),
+    "tcp_retransmitted_fraction": (
+        0.05,
+        2.0,
+        "loses packets: it retransmits {:.0%} of its TCP segments",
+        "Compare its traffic with its link's bandwidth: a saturated link also loses packets. "
+        "If the link is not saturated, check its cable, interface and switch.",
+    ),
 }
 _STATEFUL_ROLES = (ProcessRole.REGISTRY, ProcessRole.STORE)
 _ROLE_OUTAGES = {
@@ -51,10 +64,14 @@ UNREACHABLE_MODEL_PROBLEM = Problem(
     "Bring the other stores back with their disks. If those are lost, start them empty and ask again.",
 )
 
+_DISK_REMEDY = (
+    "Read the kernel's log on those machines, and check the disk's load. If you replace the disk, keep "
+    "data/: it may have the only copy of an update."
+)
 _SERVICE_PROBLEMS = {  # By the metric that is not 0 while the problem lasts.
     "is_disk_failing": Problem(
         "Unable to save data, because syncs to the disk fail or hang",
-        "Read the kernel's log on those machines. Repair or replace the disk.",
+        _DISK_REMEDY,
     ),
     "awaits_run_parameters": Problem(
         "Waiting for the ledger's hosts to confirm the configuration",
@@ -63,7 +80,7 @@ _SERVICE_PROBLEMS = {  # By the metric that is not 0 while the problem lasts.
     ),
     "has_hung_reads": Problem(
         "Unable to serve blobs, because reads from the disk hang",
-        "Read the kernel's log on those machines. Repair or replace the disk.",
+        _DISK_REMEDY,
     ),
     "unreadable_file_count": Problem(
         "Unable to read a file that may hold a needed copy",
@@ -79,7 +96,8 @@ _SERVICE_PROBLEMS = {  # By the metric that is not 0 while the problem lasts.
     ),
     "lost_version_count": Problem(
         "Unable to restore a retained model version, which no store that responds has",
-        "`bodega model list` names it. Bring its stores back with their disks, or run `bodega model forget`.",
+        "`bodega model list` names it. Bring its stores back with their disks. Only if those are lost, run "
+        "`bodega model forget`.",
     ),
     "is_blocked": Problem(
         "No store that responds has the next accepted update, so the model waits",
@@ -439,7 +457,7 @@ class Diagnosis:
     def _check_slow_nodes(self) -> Iterator[Problem]:
         """Compare each node with the servers: the other nodes sync too rarely to be a baseline."""
         servers = {p.node for p in self._topology.processes.values() if p.role in _STATEFUL_ROLES}
-        for metric_name, (min_value, min_ratio, description) in _SLOW_NODE_METRICS.items():
+        for metric_name, (min_value, min_ratio, description, remedy) in _SLOW_NODE_METRICS.items():
             values: dict[str, float] = {}
             for name, process in self._topology.processes.items():
                 if (status := self._poll.statuses.get(name)) and metric_name in status.metrics:
@@ -453,7 +471,7 @@ class Diagnosis:
                 ):
                     slow_nodes.append(node)
             for node in slow_nodes:
-                action = f"Repair the machine, or take it out with `bodega node remove {self._path} {node}`."
+                action = remedy.format(path=self._path, node=node)
                 if 2 * len(servers.intersection(slow_nodes)) >= len(servers):
                     action = "Half of the servers or more are affected: check their shared disk or network."
                 yield Problem(f"{node} {description.format(values[node])}.", action)

@@ -1,6 +1,6 @@
 """Prepares nodes for a planned stop: waits until it is safe, and moves leaders and uploads away.
 
-Gateways are not drained. Their members wait less if they move when the connection closes; see
+A gateway only records its drain. Its members wait less if they move when the connection closes; see
 journal/rolling-upgrades.md.
 """
 
@@ -67,17 +67,17 @@ async def cancel_drain(router: Router, nodes: Collection[str]) -> None:
 async def _set_drained(
     router: Router, poll: StatusPoll, nodes: Collection[str], is_drained: bool
 ) -> list[str]:
-    """Return the processes that were told. Those of release 0.4.0 lack the request."""
+    """Return the processes that were told. Those of release 0.4.0 and gateways of 0.5.0 refuse it."""
     _check_node_names(router.topology, nodes)
     names = [
         name
         for name, process in router.topology.processes.items()
         if process.node in nodes
-        and process.role != ProcessRole.GATEWAY
         and name in poll.statuses
         and poll.statuses[name].max_cluster_version >= CLUSTER_VERSION_5
+        and (process.role != ProcessRole.GATEWAY or poll.statuses[name].drain_sequence is not None)
     ]
-    requests = {name: SetDrained(is_drained, poll.statuses[name].drain_sequence + 1) for name in names}
+    requests = {name: SetDrained(is_drained, (poll.statuses[name].drain_sequence or 0) + 1) for name in names}
     await asyncio.gather(*(router.call_process(name, request) for name, request in requests.items()))
     return names
 

@@ -156,6 +156,9 @@ async def remove_nodes(
     await retire_nodes(cluster, nodes)
     await _wait_for_move(cluster, have_left, timeout_seconds)
     cluster.check_started()  # After `down`, an audit may have finished the move in its temporary copy.
+    for node in nodes:
+        for process in list_started_processes(cluster.get_node_directory(node)):
+            process.read_local_pid()  # It must raise before archiving, or a repeat would find no pid file.
     archived = [_archive_node_directory(cluster, node) for node in nodes]
     terminate_node_processes(filter(None, archived))
 
