@@ -1,6 +1,5 @@
 """Open bugs of a member's client; see docs/known-bugs.md."""
 
-import os
 import subprocess
 import sys
 
@@ -8,21 +7,6 @@ import pytest
 
 from bodega.client.models.file_pool import ModelFilePool
 from bodega.runtime.subprocesses import start_module
-
-CLOSED_PIPE_SOURCE = """
-import logging, sys
-from bodega.cli.training_progress import TrainingProgress, _ConsoleHandler
-sys.stdin.read()
-_ConsoleHandler(TrainingProgress(None)._console).handle(logging.makeLogRecord({"msg": "stopping"}))
-"""
-
-
-@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="K481: Rich exits")
-def test_closed_log_pipe_does_not_end_the_process():
-    read_descriptor, write_descriptor = os.pipe()
-    os.close(read_descriptor)
-    with open(write_descriptor, "wb") as pipe:
-        subprocess.run([sys.executable, "-c", CLOSED_PIPE_SOURCE], input=b"", stderr=pipe, check=True)
 
 
 @pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="K488: the directory is assumed to exist")

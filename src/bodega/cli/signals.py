@@ -18,10 +18,12 @@ from multiprocessing import resource_tracker
 from multiprocessing.pool import ThreadPool
 from multiprocessing.process import BaseProcess
 from types import FrameType
-from typing import Any, TypeVar
+from typing import Any, Self, TypeVar
 
 import click
 import psutil
+
+from bodega.client.stopping import WARNING_SIGNAL
 
 logger = logging.getLogger(__name__)
 
@@ -87,13 +89,45 @@ def isolate_forked_processes() -> Iterator[None]:
 
 @contextlib.contextmanager
 def block_interrupts() -> Iterator[None]:
-    """Keep Ctrl-C from the processes that this thread starts. Unlike a handler, the mask survives `exec`."""
-    resource_tracker.ensure_running()  # Its start unblocks SIGINT, so it must not happen later.
-    previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
+    """Keep Ctrl-C and a scheduler's warning from the processes that this thread starts.
+
+    Unlike a handler, the mask survives `exec`.
+    """
+    previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [WARNING_SIGNAL])
     try:
+        resource_tracker.ensure_running()  # Its start unblocks SIGINT, so it must not happen later.
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
         yield
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
+
+
+class DeferredSignal:
+    """Within its block, records a signal that would end the process, until an event loop handles it."""
+
+    def __init__(self, signal_number: int) -> None:
+        self._signal_number = signal_number
+        self._has_arrived = False
+        self._previous_handler = signal.getsignal(signal_number)
+
+    def __enter__(self) -> Self:
+        if self._previous_handler == signal.SIG_DFL:
+            signal.signal(self._signal_number, self._record_signal)
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        if signal.getsignal(self._signal_number) == self._record_signal:
+            signal.signal(self._signal_number, signal.SIG_DFL)
+
+    def add_loop_handler(self, handler: Callable[[], None]) -> None:
+        """A handler that other code has installed meanwhile stays."""
+        if signal.getsignal(self._signal_number) == self._record_signal:
+            asyncio.get_running_loop().add_signal_handler(self._signal_number, handler)
+        if self._has_arrived:
+            handler()
+
+    def _record_signal(self, *_: object) -> None:
+        self._has_arrived = True
 
 
 def exit_with_children(signal_number: int, _: object) -> None:
@@ -138,9 +172,10 @@ def exit_on_worker_deadlock(is_stopping: Callable[[], bool]) -> Iterator[None]:
 
     command = [sys.executable, "-ISc", "import sys; sys.stdin.read()"]
     initial_usage = _get_reaped_usage()
-    sentinel = subprocess.Popen(
-        command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
-    )
+    with block_interrupts():
+        sentinel = subprocess.Popen(
+            command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+        )
     sentinel_process = psutil.Process(sentinel.pid)  # Unlike `Popen.kill`, its `kill` does not reap.
     threading.Thread(target=watch_calls, daemon=True).start()
     try:

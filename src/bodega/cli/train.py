@@ -16,10 +16,12 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 import click
 import msgspec
 
+from bodega.cli.log_pipe import ignore_broken_log_pipe
 from bodega.cli.member_options import add_source_options, credentials_option, print_fields
 from bodega.cli.options import json_option
 from bodega.cli.recipes import base_model_option, require_huggingface_extra
 from bodega.cli.signals import (
+    DeferredSignal,
     block_interrupts,
     exit_on_worker_deadlock,
     exit_with_children,
@@ -52,6 +54,7 @@ Trainer: TypeAlias = Callable[[Tensors, Iterator[Batch]], Delta | None]
 
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 _STOP_OUTAGE_SECONDS = 5
+_REPEATED_SIGNAL_SECONDS = 0.5  # GNU `timeout` sends its one signal to the command and then to its group.
 
 
 def _parse_deadline(_context: click.Context, _option: click.Parameter, text: str | None) -> Deadline | None:
@@ -138,7 +141,7 @@ def train_records(
     """
     if trainer_name and delay_seconds_per_record:
         raise click.UsageError("--delay-seconds-per-record applies only to the fake trainer")
-    with redirect_stdout_to_stderr():
+    with ignore_broken_log_pipe(), redirect_stdout_to_stderr(), DeferredSignal(WARNING_SIGNAL) as warning:
         record_filter = load_function("--record-filter", filter_name, "row") if filter_name else None
         settings = ClientSettings(report_metrics=report_loss)
         client = AsyncClient(
@@ -189,8 +192,13 @@ def train_records(
         watchdog = (
             exit_on_worker_deadlock(lambda: client.is_stopping) if trainer else contextlib.nullcontext()
         )
+
+        async def run_client() -> dict[str, Any]:
+            warning.add_loop_handler(client.stop)  # A SIGTERM may follow, and counts as the first.
+            return await _run_client(client, train, get_step_statistics)
+
         with watchdog, isolate_forked_processes():
-            summary = asyncio.run(_run_client(client, train, get_step_statistics))
+            summary = asyncio.run(run_client())
     click.echo(json.dumps(summary) if as_json else _format_summary(summary))
     if unconfirmed_count := summary["unconfirmed_update_count"]:
         click.echo(f"{unconfirmed_count} more updates got no verdict, and may have been accepted.", err=True)
@@ -282,17 +290,24 @@ async def _run_client(
 ) -> dict[str, Any]:
     loop = asyncio.get_running_loop()
 
+    has_signal = False
+
     def stop_training() -> None:
-        client.stop()
+        nonlocal has_signal
+        if not has_signal:
+            has_signal = True
+            client.stop()
+            loop.call_later(_REPEATED_SIGNAL_SECONDS, allow_immediate_exit)
+            logger.warning("stopping after the current batch")
+
+    def allow_immediate_exit() -> None:
         for number in _STOP_SIGNALS:
             loop.remove_signal_handler(number)
             signal.signal(number, exit_with_children)
-        logger.warning("stopping after the current batch; press Ctrl-C again to exit without submitting")
+        logger.warning("press Ctrl-C again to exit without submitting")
 
     for number in _STOP_SIGNALS:
         loop.add_signal_handler(number, stop_training)
-    if signal.getsignal(WARNING_SIGNAL) == signal.SIG_DFL:  # Otherwise the trainer's module handles it.
-        loop.add_signal_handler(WARNING_SIGNAL, client.stop)  # A SIGTERM may follow, and counts as the first.
     progress = asyncio.create_task(TrainingProgress(client.get_statistics, get_step_statistics).run())
     try:
         async with client:
