@@ -1,6 +1,7 @@
-"""The lease subprocess reconnects with its parent's renewed certificate, over TLS on loopback."""
+"""The lease subprocess reconnects with its parent's renewed certificate and topology, over loopback TLS."""
 
 import asyncio
+import contextlib
 import datetime
 
 from bodega.client.connection.renewal_process import RenewalProcess
@@ -19,7 +20,7 @@ def test_the_lease_subprocess_uses_the_renewed_certificate_without_a_restart():
     gateway, certificates = describe_process("gateway", ProcessRole.GATEWAY), [tls.certificate]
     topology = Topology(1, {gateway.name: gateway}, {LEDGER_GROUP: []})
     lease = Lease(session_id=1, lease_seconds=1.0, progress_timeout_seconds=600.0, ledger_time_ms=0)
-    process = RenewalProcess(tls, topology, lambda: certificates[-1])
+    process = RenewalProcess(tls, lambda: topology, lambda: certificates[-1])
 
     async def run_scenario():
         expiry_times = asyncio.Queue()
@@ -52,3 +53,28 @@ def test_the_lease_subprocess_uses_the_renewed_certificate_without_a_restart():
         asyncio.run(run_scenario())
     finally:
         process.close()
+
+
+def test_the_lease_subprocess_renews_through_a_gateway_that_was_added_after_its_start():
+    tls, gateway = issue_identity(AUTHORITY, MEMBER), describe_process("added", ProcessRole.GATEWAY)
+    removed_gateway = describe_process("removed", ProcessRole.GATEWAY)
+    topologies = [Topology(1, {removed_gateway.name: removed_gateway}, {LEDGER_GROUP: []})]
+    process = RenewalProcess(tls, lambda: topologies[-1], lambda: tls.certificate)
+
+    async def run_scenario():
+        has_renewed, lease = asyncio.Event(), Lease(session_id=1, lease_seconds=1.0)
+
+        async def renew_session(peer, request):
+            has_renewed.set()
+            return lease
+
+        async with serve_handlers(gateway, {RenewSession: renew_session}, Role.GATEWAY), asyncio.timeout(20):
+            await process.start()
+            supervision = asyncio.create_task(process.supervise())
+            topologies.append(Topology(2, {gateway.name: gateway}, {LEDGER_GROUP: []}))
+            process.lease.start_lease(lease, process.lease.get_time())
+            await has_renewed.wait()
+            await cancel_tasks([supervision])
+
+    with contextlib.closing(process):
+        asyncio.run(run_scenario())

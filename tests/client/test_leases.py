@@ -5,15 +5,17 @@ import itertools
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from bodega import AccessDeniedError, OutcomeUnknownError
 from bodega.client.connection import renewal_process
 from bodega.client.connection.lease import LeaseState, renew_lease
 from bodega.protocol.errors import SessionExpiredError
-from bodega.protocol.ledger_messages import Lease, RevokeMember
+from bodega.protocol.ledger_messages import Lease, RevokeMember, SetTopology
 from bodega.protocol.shard_messages import TagState
 from bodega.protocol.topology import LEDGER_GROUP
 from tests.client.simulated import LEASE_SECONDS, create_texts, simulate
+from tests.simulation.test_old_topologies import fetch_topology
 
 TEXTS = create_texts(200)
 
@@ -189,7 +191,7 @@ def test_pause_during_the_start_of_the_renewal_process_is_no_timeout(create_clus
         renewal_process, "time", SimpleNamespace(monotonic=itertools.count(step=125).__next__)
     )
     process = renewal_process.RenewalProcess(
-        credentials.tls, credentials.topology, lambda: credentials.tls.certificate
+        credentials.tls, lambda: credentials.topology, lambda: credentials.tls.certificate
     )
     try:
         asyncio.run(process.start())
@@ -227,3 +229,13 @@ def test_a_backdated_lease_counts_from_its_real_start():
     send_time_ms = lease.bound_ledger_time_ms(clock.seconds)
     lease.confirm_renewal(clock.seconds, send_time_ms, ledger_time_ms=send_time_ms + 20_000)
     assert lease.age_seconds == pytest.approx(20)
+
+
+@simulate(node_count=1)
+async def test_member_in_its_last_task_learns_a_new_topology(harness):
+    async with harness.create_client(create_texts(10)) as client:
+        await harness.train_task(await anext(client.iter_tasks(10)))
+        await asyncio.sleep(30)  # Its last poll for notices ends.
+        version = (topology := await fetch_topology(harness.cluster)).version + 1
+        await harness.cluster.router.call_leader(SetTopology(replace(topology, version=version)))
+        await harness.wait_until(lambda: client._engine._router.topology.version == version, 10)

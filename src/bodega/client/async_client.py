@@ -226,6 +226,7 @@ class AsyncClient:
                 self._engine = engine = await self._create_engine(self._resources)
                 self._resources.push_async_callback(engine.close)
                 engine.excluded_entries = self._excluded_entries
+                engine.deadline_time = self._deadline_time
                 engine.start()
                 if self._deadline_time is not None:
                     timer = asyncio.get_running_loop().call_later(
@@ -324,7 +325,7 @@ class AsyncClient:
         if self._thread is None:
             engine.request_stop()
         elif not self._thread.loop.is_closed():
-            engine.is_stopping = True  # The trainer's thread sees this at once.
+            engine.is_stop_requested = True  # The trainer's thread sees this at once.
             self._thread.loop.call_soon_threadsafe(engine.request_stop)
 
     def _is_blocked_by_outage(self) -> bool:

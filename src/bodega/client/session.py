@@ -76,7 +76,7 @@ class Session:
         self._describe_backlog = describe_backlog
         self._observe_directive = observe_directive
         self._process = (
-            RenewalProcess(renewal_identity, router.topology, router.runtime.network.get_certificate)
+            RenewalProcess(renewal_identity, lambda: router.topology, router.runtime.network.get_certificate)
             if renewal_identity
             else None
         )
@@ -107,6 +107,11 @@ class Session:
     def is_lease_valid(self) -> bool:
         """Whether the local deadline has not passed. Safe on any thread."""
         return not self._ended.is_set() and self._lease.age_seconds < self._lease.lease_seconds
+
+    @property
+    def has_current_directive(self) -> bool:
+        """False from the end of a step that has blocked the event loop until that has renewed again."""
+        return self._lease.has_current_reply
 
     @property
     def lacks_progress(self) -> bool:
@@ -260,6 +265,7 @@ class Session:
                 self._on_change,
                 self._observe_lease,
                 self._describe_backlog,
+                needs_replies=True,
             )
         )
 

@@ -137,6 +137,7 @@ class _BaseTask:
     @property
     def is_over(self) -> bool:
         """For a trainer that prefetches: whether the task was stopped or submitted, or its client stopped."""
+        self._state.loop_delays.pause_trainer()  # Such a trainer asks this between its steps.
         return self._state.is_over()
 
     def mark_trained(self, task_indexes: Iterable[int], token_count: int | None = None) -> None:
@@ -237,6 +238,7 @@ class Task(_BaseTask):
             yield batch
             if auto_mark:
                 state.records.finish_batch(batch)
+            state.loop_delays.pause_trainer()
 
     def submit(
         self,
@@ -317,7 +319,7 @@ class AsyncTask(_BaseTask):
             yield batch
             if auto_mark:
                 state.records.finish_batch(batch)
-            await asyncio.sleep(0)
+            await asyncio.sleep(state.loop_delays.take_pause_seconds())
             if loop.time() - start_time > _SLOW_STEP_SECONDS:
                 await asyncio.sleep(_SLOW_STEP_PAUSE_SECONDS)
 

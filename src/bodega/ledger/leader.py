@@ -580,6 +580,7 @@ class LedgerLeader:
         lease: messages.Lease = _raise_if_error(await self._enqueue_lease_request(request))
         lease.progress_timeout_seconds = self._state.get_progress_timeout_seconds(lease.session_id)
         lease.required_features = self._features.list_committed()
+        lease.topology_version = self._router.topology.version
         lease.directive = self._create_directive()
         self._client_releases.record_report(lease.session_id, release)
         return lease

@@ -81,6 +81,7 @@ class Lease(msgspec.Struct):
     required_features: tuple[str, ...] = ()  # See features.py.
     progress_timeout_seconds: float = 0.0  # 0 from release 0.4.0, which uses the manifest's.
     directive: Directive | None = None  # None until a schedule, a pause or a waiting exclusion.
+    topology_version: int = 0  # 0 up to release 0.5.0.
 
 
 class OpenSession(LedgerRequest[Lease]):

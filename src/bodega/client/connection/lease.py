@@ -36,10 +36,11 @@ class LeaseState:
         self.get_time = get_time
         view = memoryview(bytearray(LEASE_STATE_BYTES) if buffer is None else buffer)
         self._fields = view[:LEASE_STATE_BYTES].cast("d")
+        self._own_send_time = -math.inf  # Of the newest request whose reply this process has received.
 
     def start_lease(self, lease: Lease, send_time: float) -> None:
         self._fields[_LEDGER_OFFSET_MS] = lease.ledger_time_ms - send_time * _MAX_LEDGER_MS_PER_SECOND
-        self._fields[_CONFIRMED_SEND_TIME] = send_time
+        self._fields[_CONFIRMED_SEND_TIME] = self._own_send_time = send_time
         self._fields[_LEASE_SECONDS] = lease.lease_seconds
         self.adopt_progress_timeout(lease)
         self._fields[_SESSION_ID] = lease.session_id
@@ -68,6 +69,19 @@ class LeaseState:
     def age_seconds(self) -> float:
         """An upper bound of the time since the last confirmed lease began."""
         return self.get_time() - self._fields[_CONFIRMED_SEND_TIME]
+
+    @property
+    def reply_age_seconds(self) -> float:
+        """An upper bound of the age of the newest reply that this process has received."""
+        return self.get_time() - self._own_send_time
+
+    @property
+    def has_current_reply(self) -> bool:
+        """False if only the other process has renewed lately, so that this one has missed a directive."""
+        return (
+            self._own_send_time >= self._fields[_CONFIRMED_SEND_TIME]
+            or self.reply_age_seconds < PROCESS_RENEWAL_FRACTION * self.lease_seconds
+        )
 
     @property
     def lacks_progress(self) -> bool:
@@ -102,6 +116,7 @@ class LeaseState:
         # A race between the two processes can only store the earlier time, which shortens the lease.
         self._fields[_CONFIRMED_SEND_TIME] = max(previous_start_time, start_time)
         self._fields[_LACKS_PROGRESS] = 0
+        self._own_send_time = max(self._own_send_time, send_time)
 
 
 async def renew_lease(
@@ -112,12 +127,14 @@ async def renew_lease(
     on_change: Callable[[], None],
     observe_reply: Callable[[Lease], None] = lambda _: None,
     describe_backlog: Callable[[], BacklogReport | None] = lambda: None,
+    needs_replies: bool = False,
 ) -> BodegaError:
     """Renew until the ledger refuses permanently, and return that refusal.
 
     A renewal is due at `renewal_fraction` of the lease, and is skipped if `prepare_renewal` returns
     False. Unanswered attempts overlap instead of timing out early, so that neither a lost message nor a
-    slow ledger costs the lease. `on_change` is called whenever the deadline may have moved.
+    slow ledger costs the lease. `on_change` is called whenever the deadline may have moved. With
+    `needs_replies`, the other process's renewals do not postpone this one's.
     """
     loop = asyncio.get_running_loop()
     lease_seconds = lease.lease_seconds
@@ -131,6 +148,8 @@ async def renew_lease(
             with contextlib.suppress(OutcomeUnknownError):
                 reply = await router.call_leader(request, lease_seconds, slack_seconds=slack_seconds)
                 observe_reply(reply)
+                if reply.topology_version and reply.topology_version > router.topology.version:
+                    router.schedule_topology_refresh()
                 lease.adopt_progress_timeout(reply)
                 lease.confirm_renewal(send_time, send_time_ms, reply.ledger_time_ms)
                 on_change()
@@ -143,7 +162,8 @@ async def renew_lease(
     async with asyncio.TaskGroup() as attempts:
         running_attempts: dict[asyncio.Task[None], float] = {}  # With their start times.
         while not refusal.done():
-            delay_seconds = renewal_fraction * lease_seconds - lease.age_seconds
+            age_seconds = max(lease.age_seconds, lease.reply_age_seconds if needs_replies else 0.0)
+            delay_seconds = renewal_fraction * lease_seconds - age_seconds
             if delay_seconds < 0.001:
                 is_on_time = -delay_seconds < _RETRY_FRACTION * lease_seconds
                 slack_seconds = _SLACK_FRACTION * lease_seconds if is_on_time else 0.0

@@ -1,8 +1,8 @@
 """A subprocess that renews the lease while a training step holds the GIL or blocks the event loop.
 
-It shares one unlinked file with its parent: the LeaseState, a ready flag, its configuration, and each renewed
-certificate followed by a zero byte. It does not renew while the parent is stopped, and exits when the parent
-has exited or called `exec`. This module must not import NumPy.
+It shares one unlinked file with its parent: the LeaseState, a ready flag, its configuration, and a line of
+JSON for each change of the certificate or the topology. It does not renew while the parent is stopped, and
+exits when the parent has exited or called `exec`. This module must not import NumPy.
 """
 
 import asyncio
@@ -60,6 +60,11 @@ class _RenewalConfig(msgspec.Struct):
     topology: Topology
 
 
+class _ConfigChange(msgspec.Struct):
+    certificate: str
+    topology: Topology
+
+
 class RenewalProcess:
     """The parent's handle on the process that renews one session's lease.
 
@@ -67,10 +72,13 @@ class RenewalProcess:
     while the parent is blocked.
     """
 
-    def __init__(self, tls: TlsIdentity, topology: Topology, get_certificate: Callable[[], str]) -> None:
+    def __init__(
+        self, tls: TlsIdentity, get_topology: Callable[[], Topology], get_certificate: Callable[[], str]
+    ) -> None:
         self._get_certificate, self._certificate = get_certificate, get_certificate()
+        self._get_topology, self._topology = get_topology, get_topology()
         tls = msgspec.structs.replace(tls, certificate=self._certificate)
-        config = msgspec.msgpack.encode(_RenewalConfig(os.getpid(), tls, topology))
+        config = msgspec.msgpack.encode(_RenewalConfig(os.getpid(), tls, self._topology))
         with explain_temporary_file_errors():
             self._file = tempfile.TemporaryFile()  # noqa: SIM115 - closed by `close`.
             self._file.write(bytes(_LENGTH_OFFSET) + len(config).to_bytes(_LENGTH_BYTES) + config)
@@ -79,6 +87,7 @@ class RenewalProcess:
         self._shared_memory = mmap.mmap(self._file.fileno(), 0)
         self.lease = LeaseState(_get_boot_time, self._shared_memory)
         self._process: subprocess.Popen[bytes] | None = None
+        self._unwritten = bytearray()
 
     async def start(self) -> None:
         """Return once the process is able to renew."""
@@ -99,11 +108,13 @@ class RenewalProcess:
         """Restart the process whenever it exits. The event loop renews alone in the meantime."""
         while self._process is not None:
             await asyncio.sleep(_LIVENESS_POLL_SECONDS)
-            if (certificate := self._get_certificate()) != self._certificate:
-                self._file.write(certificate.encode() + b"\0")
-                self._certificate = certificate
+            certificate, topology = self._get_certificate(), self._get_topology()
             with contextlib.suppress(OSError):  # On a full disk, the next iteration writes the rest.
-                self._file.flush()
+                if certificate != self._certificate or topology.version != self._topology.version:
+                    self._certificate, self._topology = certificate, topology
+                    self._unwritten += msgspec.json.encode(_ConfigChange(certificate, topology)) + b"\n"
+                if self._unwritten:
+                    del self._unwritten[: os.write(self._file.fileno(), self._unwritten)]
             if (exit_code := self._process.poll()) is not None:
                 logger.warning("the lease renewal process exited with code %d; restarting it", exit_code)
                 try:
@@ -151,9 +162,12 @@ async def _renew_for_parent(shared_memory: mmap.mmap) -> None:
         renewal = tasks.create_task(renew_session())
         while _is_client_alive():
             appended = os.pread(sys.stdin.fileno(), shared_memory.size() - read_offset, read_offset)
-            for certificate in appended.split(b"\0")[:-1]:
-                router.runtime.network.load_certificate(certificate.decode())
-                read_offset += len(certificate) + 1
+            for line in appended.split(b"\n")[:-1]:
+                change = msgspec.json.decode(line, type=_ConfigChange)
+                if change.certificate != router.runtime.network.get_certificate():
+                    router.runtime.network.load_certificate(change.certificate)
+                router.update_topology(change.topology)
+                read_offset += len(line) + 1
             await asyncio.sleep(_LIVENESS_POLL_SECONDS)
         renewal.cancel()
     await router.close()

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import time
 from collections.abc import AsyncGenerator, Callable, Coroutine, Iterable
 from pathlib import Path
 from typing import Any, TypeVar, cast
@@ -28,6 +29,7 @@ from bodega.client.pipeline.watcher import ClaimWatcher
 from bodega.client.session import Session
 from bodega.client.settings import ClientSettings
 from bodega.client.statistics import Statistics
+from bodega.client.training.loop_delays import LoopDelays
 from bodega.client.training.record_filter import RecordFilter, match_entries, match_records
 from bodega.protocol.backlog_reports import BacklogReport
 from bodega.protocol.config import Credentials
@@ -109,7 +111,9 @@ class Engine:
         self._is_trainer_waiting = False
         self._unblocked_time = asyncio.get_running_loop().time()
 
-        self.is_stopping = False
+        self.is_stop_requested = False
+        self.deadline_time: float | None = None  # A Unix time. The client calls `request_stop` then.
+        self.loop_delays = LoopDelays()
         self._stoppable_tasks: list[asyncio.Task[None]] = []
         self._needs_all_tags = False
         self.excluded_entries = decode_entries(b"")
@@ -138,6 +142,13 @@ class Engine:
     @property
     def is_running(self) -> bool:
         return self._pipeline is not None and not self._pipeline.done() and self._shutdown is None
+
+    @property
+    def is_stopping(self) -> bool:
+        """Safe on any thread, and current even while a step blocks the event loop."""
+        return self.is_stop_requested or (
+            self.deadline_time is not None and time.time() >= self.deadline_time
+        )
 
     @property
     def is_blocked_by_outage(self) -> bool:
@@ -250,7 +261,7 @@ class Engine:
         """End the search for work, which would compete with the last submission and look like its outage."""
         if not self.models.is_stopping:
             self._outage_monitor.reset_for_stop()
-        self.is_stopping = self.models.is_stopping = True
+        self.is_stop_requested = self.models.is_stopping = True
         for task in self._stoppable_tasks:
             task.cancel()
         self.set_demand(0)
@@ -277,6 +288,7 @@ class Engine:
                 claimer
                 and claimer.hot_queue
                 and claimer.session.is_lease_valid
+                and claimer.session.has_current_directive
                 and not self._is_session_closing
                 and self._exclusion_check
                 and self._exclusion_check.allows_task
@@ -430,6 +442,8 @@ class Engine:
                 if self._states:
                     tasks.create_task(self._states.run())
                 tasks.create_task(self._outage_monitor.run())
+                if self._renewal_identity:  # Otherwise nothing may block the event loop.
+                    tasks.create_task(self.loop_delays.run())
                 # Opening a session proves that the tags are this run's, and not those of an earlier one.
                 await self.changed.wait_until(lambda: self._session_count)
                 self._start_until_stop(tasks, self._registrar.run())

@@ -76,6 +76,7 @@ class TaskState:
         self.records = self._claims.records
         self.manifest = engine.manifest
         self.field_paths = engine.field_paths
+        self.loop_delays = engine.loop_delays
         self.model: Model | None = None
         self.records.learning_rate = engine.directives.current.learning_rate
         self.is_stopped = False

@@ -1,0 +1,14 @@
+# K483: steps that hold the GIL delayed takeovers, deadlines and pauses
+
+**Found by** models testing the client and steering. Beside native steps of 6 to 10 s, a takeover took 41 to 46 s, up to nine steps began after the deadline, and a task began in a pause.
+
+**Causes.** The event loop got about one iteration per step. The deadline was one of its timers. The renewal process kept the lease valid, but dropped the directive of each reply.
+
+**Fix.** When the loop has not run for 0.5 s, the trainer sleeps for 5% of that delay, at most 1 s, before its next step (`client/training/loop_delays.py`). The trainer's thread compares the deadline itself.
+The event loop renews by the age of its own last reply, and no task starts while only the renewal process has a recent one.
+
+**Tests.** `tests/client/test_blocked_event_loop.py`.
+
+**Cost.** Up to 5% of such a trainer's time.
+
+**Still open.** No Python code runs during such a step, so one that lasts 30 s misses P4 by itself. A notice that needs a new poll can take a second step.
