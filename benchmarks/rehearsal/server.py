@@ -38,6 +38,8 @@ class _Node:
             await asyncio.sleep(POLL_SECONDS)
         for name in ("data", "run"):
             await asyncio.to_thread(shutil.rmtree, self.directory / name)
+        for path in self.directory.glob("*.has-usage"):  # The runbook's step for a key node's lost counts.
+            path.unlink()
 
 
 async def run_node(context: Context, index: int) -> None:
