@@ -1,16 +1,24 @@
 """Directories and buckets, concurrent commands, and the schedule."""
 
 import asyncio
+import datetime
+import errno
+import os
+import socket
+from pathlib import Path
 from unittest import mock
 
 import msgspec
 import pytest
 
+from bodega.cluster.backup.creation import reclaim_space_on_failure
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import BackupObject
 from bodega.cluster.backup.schedule import repeat_backup
+from bodega.cluster.backup.storage import BackupStorage
 from bodega.cluster.directory import ClusterDirectory
 from bodega.protocol.errors import ConflictError, InputError, OutcomeUnknownError
+from bodega.runtime.disk import Disk
 from tests.cluster.backups import Member, back_up_cluster, create_texts, export_keys
 from tests.cluster.commands import run_command
 from tests.cluster.s3_mock import serve_bucket
@@ -128,3 +136,117 @@ def test_the_schedule_continues_after_an_outage_and_ends_on_bad_input():
     with mock.patch("asyncio.sleep") as sleep, pytest.raises(InputError, match="replaced"):
         asyncio.run(repeat_backup(run_backup, 3600))
     assert [call.args[0] for call in sleep.call_args_list] == pytest.approx([3600, 300, 300], abs=60)
+
+
+def test_pruning_works_on_a_full_volume(monkeypatch, tmp_path):
+    def refuse_new_file(*_, **__):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    monkeypatch.setattr("bodega.cluster.backup.repository.RestorePoint", SmallPoint)
+    for data in (b"older", b"newer"):
+        repository = BackupRepository(tmp_path / "backup")
+        repository.start_point()
+        repository.write_point(SmallPoint(repository.next_number, [repository.write_parts([data])]))
+    monkeypatch.setattr("bodega.cluster.backup.storage.open_output_file", refuse_new_file)
+    assert repository.prune_points(1) == [1]
+
+
+def test_schedule_continues_after_an_outage_of_the_volume(monkeypatch, tmp_path):
+    def fail_mkdir(*_, **__):
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    async def run_backup():
+        nonlocal attempt_count
+        attempt_count += 1
+        if attempt_count == 3:
+            raise asyncio.CancelledError
+        with monkeypatch.context() as patch:
+            if attempt_count == 2:
+                patch.setattr(Path, "mkdir", fail_mkdir)
+            BackupRepository(tmp_path / "backup").start_point()
+
+    attempt_count = 0
+    with pytest.raises(asyncio.CancelledError):
+        asyncio.run(repeat_backup(run_backup, interval_seconds=0))
+
+
+def test_existing_backup_directory_needs_no_readable_parent(monkeypatch, tmp_path):
+    def refuse_parent(_, path):
+        if path == tmp_path.resolve():  # Mode 0711 would have no effect for root.
+            raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), str(path))
+
+    (backup_path := tmp_path / "backup").mkdir()
+    monkeypatch.setattr(Disk, "sync_directory", refuse_parent)
+    BackupStorage(backup_path).create_directories("objects")
+    assert (backup_path / "objects").is_dir()
+
+
+@pytest.mark.parametrize("has_earlier_point", [False, True])
+@pytest.mark.parametrize("leftover_count", [0, 2])
+def test_backup_reclaims_the_space_of_killed_backups(
+    monkeypatch, tmp_path, has_earlier_point, leftover_count
+):
+    """The volume has room for no file beside `capacity` objects, except for restore points."""
+
+    def write_limited_file(storage, name, content, **options):
+        is_point = name.startswith("restore-points") and content.getvalue() != b"pruned\n"
+        if not is_point and len(os.listdir(tmp_path / "objects")) >= capacity:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        write_file(storage, name, content, **options)
+
+    async def add_point():
+        shared_items = previous.items if (previous := repository.start_point()) else []
+        items = [repository.write_parts([b"%d %d" % (repository.next_number, index)]) for index in range(2)]
+        repository.write_point(point := SmallPoint(repository.next_number, shared_items + items))
+        return point
+
+    monkeypatch.setattr("bodega.cluster.backup.repository.RestorePoint", SmallPoint)
+    repository, paused_repository = BackupRepository(tmp_path), BackupRepository(tmp_path)
+    if has_earlier_point:
+        asyncio.run(add_point())
+    paused_repository.start_point()
+    leftovers = [paused_repository.write_parts([bytes(index)]) for index in range(leftover_count)]
+    capacity, write_file = 2 * has_earlier_point + max(1, leftover_count), BackupStorage.write_file
+    monkeypatch.setattr(BackupStorage, "write_file", write_limited_file)
+    if leftover_count:
+        point = asyncio.run(reclaim_space_on_failure(repository, add_point))
+        assert len(point.items) == capacity
+        with pytest.raises(ConflictError):
+            paused_repository.write_point(SmallPoint(paused_repository.next_number, leftovers))
+    else:  # The volume is too small.
+        with pytest.raises(OSError, match="No space"):
+            asyncio.run(reclaim_space_on_failure(repository, add_point))
+        assert len(os.listdir(tmp_path / "objects")) == 2 * has_earlier_point
+    assert len(repository.list_numbers()) == has_earlier_point + bool(leftover_count)
+    assert not repository.list_numbers() or not any(repository.verify_points().values())
+
+
+def test_repeated_write_of_a_restore_point_is_no_conflict(start_backup, monkeypatch):
+    def write_twice(name, content, **options):
+        for _ in range(2):
+            content.seek(0)
+            write_file(name, content, **options)
+
+    repository, point = start_backup(b"first")
+    write_file = repository._storage.write_file
+    monkeypatch.setattr(repository._storage, "write_file", write_twice)
+    finish_backup(repository, point)
+
+
+def test_silent_bucket_is_an_outage_and_no_damage(bucket_files, monkeypatch):
+    monkeypatch.setattr("bodega.cluster.backup.storage._RETRY_TIMEOUT", datetime.timedelta(0))
+    monkeypatch.setenv("AWS_TIMEOUT", "50ms")
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{server.getsockname()[1]}")
+        with pytest.raises(ConnectionError) as failure:
+            BackupRepository(URL).find_damage([BackupObject(bytes(16), 1, 1)])
+    assert "retries" not in str(failure.value)
+
+
+def test_schedule_ends_if_its_output_is_unusable_from_the_start(tmp_path):
+    async def run_backup():
+        BackupRepository(tmp_path / "file" / "backup").start_point()
+
+    (tmp_path / "file").touch()
+    with pytest.raises(InputError, match="cannot create"):
+        asyncio.run(repeat_backup(run_backup, interval_seconds=0))

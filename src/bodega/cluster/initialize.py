@@ -438,7 +438,8 @@ def write_cluster(
         cluster.write_roster(roster)
         write_data()
         write_config_file(cluster.config_path, config)  # Last: it marks the directory as complete.
-        Disk().sync_directory(cluster.path.parent)
+        if not did_exist:  # The user may lack the permission to list the parent.
+            Disk().sync_directory(cluster.path.parent)
     except BaseException:
         shutil.rmtree(nodes_directory)
         for path in cluster.path.iterdir():

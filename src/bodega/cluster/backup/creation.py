@@ -1,6 +1,7 @@
 """Adds a restore point of a running cluster to a backup."""
 
 import logging
+from collections.abc import Awaitable, Callable
 
 from bodega.cluster.access.roster_exchange import pull_roster
 from bodega.cluster.backup.cut import STALL_TIMEOUT_SECONDS, Cut, fetch_cut
@@ -8,6 +9,7 @@ from bodega.cluster.backup.download import DEFAULT_SCAN_RATE, HistoryDownload, d
 from bodega.cluster.backup.lineage import RunLineage
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import BackupObject, RestorePoint
+from bodega.cluster.backup.storage import is_volume_full
 from bodega.cluster.backup.successors import add_backup_location, read_predecessors
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
 from bodega.cluster.exclusions.snapshot import fetch_exclusions, merge_exclusions
@@ -37,7 +39,27 @@ async def create_backup(
     async with cluster.connect_as_operator() as router:
         if problem := await compare_cluster_file(cluster, router, await poll_cluster(router)):
             raise InputError(f"{problem.description} {problem.action}")
-        return await add_restore_point(cluster, router, repository, keep_count, reads_history, scan_rate)
+        return await reclaim_space_on_failure(
+            repository,
+            lambda: add_restore_point(cluster, router, repository, keep_count, reads_history, scan_rate),
+        )
+
+
+async def reclaim_space_on_failure(
+    repository: BackupRepository, add_point: Callable[[], Awaitable[RestorePoint]], may_retry: bool = True
+) -> RestorePoint:
+    """If the volume is full, delete the files of unfinished backups, and call `add_point` once more.
+
+    They are otherwise kept, because a backup that is still running cannot be told from one that was killed.
+    """
+    try:
+        return await add_point()
+    except OSError as error:
+        has_freed_space = is_volume_full(error) and await run_blocking(repository.discard_unfinished_points)
+        if not (has_freed_space and may_retry):
+            raise
+    logger.warning("%s is full; starting again without the files of unfinished backups", repository.location)
+    return await reclaim_space_on_failure(repository, add_point, may_retry=False)
 
 
 async def add_restore_point(

@@ -2,11 +2,12 @@
 
 restore-points/NUMBER   A checked file with a RestorePoint. It is created exclusively, after its objects.
                         Pruning replaces it with a tombstone, so that no command can create it again.
+                        A tombstone also cancels the unfinished backups of that number on a full volume.
 objects/NUMBER-DIGEST   An immutable file, written for that restore point. Later ones may name it too.
 restored-run-RUN_ID     That run was restored from here. The file lists the ids of the runs that it replaces.
 
-Concurrent commands need no lock. Restore point N names only its own objects and those of N - 1, and pruning
-deletes neither kind until some command has created N, after which no other command can.
+Concurrent commands need no lock. Restore point N names only its own objects and those of the newest one
+before it. Pruning deletes neither kind until some command has created N, after which no other command can.
 """
 
 import contextlib
@@ -91,12 +92,11 @@ class BackupRepository:
         """Prepare to write the next restore point. Return the newest one, whose objects it may share."""
         self._storage.create_directories(_POINTS_DIRECTORY, _OBJECTS_DIRECTORY)
         sizes = self._list_point_sizes()
-        number = max(sizes, default=0)
-        self.next_number = number + 1
-        if not number or sizes[number] == len(_TOMBSTONE):  # The operator has moved the newest one away.
+        self.next_number = max(sizes, default=0) + 1
+        if not (numbers := _select_point_numbers(sizes)):
             return None
         try:
-            return self.read_point(number)
+            return self.read_point(numbers[-1])
         except InputError:  # It has been pruned since the listing.
             raise self._create_conflict_error() from None
 
@@ -107,7 +107,7 @@ class BackupRepository:
         return f"{self.location}/{_OBJECTS_DIRECTORY}/{item.name}"
 
     def list_numbers(self) -> list[int]:
-        return sorted(number for number, size in self._list_point_sizes().items() if size != len(_TOMBSTONE))
+        return _select_point_numbers(self._list_point_sizes())
 
     def _list_point_sizes(self) -> dict[int, int]:
         """Return the byte count of each restore point and tombstone, by number."""
@@ -129,7 +129,7 @@ class BackupRepository:
         path = self.get_point_location(number)
         try:
             data = self._storage.read_file(_format_point_name(number))
-            if data == _TOMBSTONE:
+            if len(data) == len(_TOMBSTONE):
                 raise FileNotFoundError(path)
             point = decode_checked_value(data, RestorePoint, FORMAT_VERSION, path)
         except FileNotFoundError:
@@ -149,13 +149,23 @@ class BackupRepository:
 
     def write_point(self, point: RestorePoint) -> None:
         """Raise ConflictError if a concurrent backup has added a restore point since `start_point`."""
-        content = io.BytesIO(encode_checked_value(point, FORMAT_VERSION))
+        name, data = _format_point_name(point.number), encode_checked_value(point, FORMAT_VERSION)
         is_complete = not self.find_missing_objects(point.list_objects())
-        with contextlib.suppress(FileExistsError):
-            if is_complete and max(self.list_numbers(), default=0) < point.number:
-                self._storage.write_file(_format_point_name(point.number), content, may_replace=False)
-                return
-        raise self._create_conflict_error()
+        if not is_complete or max(self.list_numbers(), default=0) >= point.number:
+            raise self._create_conflict_error()
+        try:
+            self._storage.write_file(name, io.BytesIO(data), may_replace=False)
+        except FileExistsError:  # A request that is repeated after a lost reply finds its own file.
+            if self._storage.read_file(name) != data:
+                raise self._create_conflict_error() from None
+
+    def discard_unfinished_points(self) -> bool:
+        """Delete the objects of all unfinished backups, which then fail. Return whether any was deleted."""
+        number = max(self._list_point_sizes(), default=0) + 1
+        if any(name.startswith(f"{number:08d}-") for name in self._storage.list_sizes(_OBJECTS_DIRECTORY)):
+            with contextlib.suppress(FileExistsError):
+                self._storage.write_marker(_format_point_name(number), _TOMBSTONE, may_replace=False)
+        return self._delete_unused_objects()
 
     def _create_conflict_error(self) -> ConflictError:
         return ConflictError(f"another command has changed {self.location} during this backup; repeat it")
@@ -192,6 +202,8 @@ class BackupRepository:
                 pending, byte_count = pending + data, byte_count + len(data)
         except FileNotFoundError:
             raise CorruptionError(f"{location} is missing") from None
+        except ConnectionError:  # An unreachable bucket is no damage.
+            raise
         except OSError as error:
             raise CorruptionError(f"cannot read {location}: {error}") from error
         if byte_count != item.byte_count:
@@ -250,18 +262,30 @@ class BackupRepository:
         numbers = self._require_numbers()
         deleted_numbers = numbers[:-keep_count] if keep_count else []
         for number in deleted_numbers:
-            self._storage.write_file(_format_point_name(number), io.BytesIO(_TOMBSTONE))
+            self._storage.write_marker(_format_point_name(number), _TOMBSTONE)
+        self._delete_unused_objects()
+        return deleted_numbers
+
+    def _delete_unused_objects(self) -> bool:
+        """Return whether any was deleted."""
+        sizes = self._list_point_sizes()
         names = set(self._storage.list_sizes(_OBJECTS_DIRECTORY))
-        unread_numbers = set(numbers[len(deleted_numbers) :])
-        for point in self.iter_points():
+        unread_numbers = set(_select_point_numbers(sizes))
+        # A listing is not atomic, so it can miss a point that was created while the previous one was pruned.
+        for point in self.iter_points() if self.list_numbers() else ():
             names.difference_update(item.name for item in point.list_objects())
             unread_numbers.discard(point.number)
-        if not unread_numbers:
-            # An object with a higher number may belong to a backup that is still running.
-            matches = filter(None, map(_match_object_name, sorted(names)))
-            unused_names = [match.string for match in matches if int(match[1]) <= numbers[-1]]
-            self._storage.delete_files(_OBJECTS_DIRECTORY, unused_names)
-        return deleted_numbers
+        if unread_numbers:
+            return False
+        # An object with a higher number may belong to a backup that is still running.
+        matches, last_number = filter(None, map(_match_object_name, sorted(names))), max(sizes, default=0)
+        unused_names = [match.string for match in matches if int(match[1]) <= last_number]
+        self._storage.delete_files(_OBJECTS_DIRECTORY, unused_names)
+        return bool(unused_names)
+
+
+def _select_point_numbers(sizes: dict[int, int]) -> list[int]:
+    return sorted(number for number, size in sizes.items() if size != len(_TOMBSTONE))
 
 
 def _format_point_name(number: int) -> str:

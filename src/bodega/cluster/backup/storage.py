@@ -1,6 +1,9 @@
 """The files of a backup, in a directory or a bucket. Every method blocks, and raises OSError on a failure."""
 
 import contextlib
+import datetime
+import errno
+import io
 import os
 import shutil
 from collections.abc import Iterator
@@ -14,6 +17,11 @@ from bodega.runtime.temporary_files import open_output_file
 
 _URL_PREFIXES = ("s3://", "gs://", "az://")
 _PART_BYTES = 16 * 2**20  # A smaller file is read or written in one piece.
+_RETRY_TIMEOUT = datetime.timedelta(seconds=45)  # A silent bucket gets two of obstore's timeouts of 30 s.
+
+
+def is_volume_full(error: OSError) -> bool:
+    return error.errno in (errno.ENOSPC, errno.EDQUOT)
 
 
 class BackupStorage:
@@ -31,6 +39,8 @@ class BackupStorage:
         """A bucket has no directories, and must exist."""
         for path in [self._directory / name for name in ("", *names)] if self._directory else ():
             try:
+                if path == self._directory and is_directory(path):
+                    continue  # Syncing its parent would need the permission to list that.
                 path.mkdir(mode=0o700, parents=True, exist_ok=True)
             except OSError as error:
                 raise InputError(f"cannot create {path}: {error.strerror}") from error
@@ -65,6 +75,19 @@ class BackupStorage:
         ):
             shutil.copyfileobj(content, file, 2**20)
 
+    def write_marker(self, name: str, content: bytes, *, may_replace: bool = True) -> None:
+        """Like `write_file`. On a full volume, only truncate the file to the size of `content`."""
+        try:
+            self.write_file(name, io.BytesIO(content), may_replace=may_replace)
+        except OSError as error:
+            if self._directory is None or not is_volume_full(error):
+                raise
+            path, flags = self._directory / name, 0 if may_replace else os.O_CREAT | os.O_EXCL
+            with io.FileIO(os.open(path, os.O_WRONLY | flags, 0o600), "w") as file:
+                file.truncate(len(content))
+                Disk().sync_file(file.fileno())
+            Disk().sync_directory(path.parent)
+
     def delete_files(self, directory: str, names: list[str]) -> None:
         """Delete durably. A concurrent command may have deleted some of them."""
         for name in names:
@@ -78,14 +101,19 @@ class BackupStorage:
         import obstore  # Only the commands that use a backup load the library.
 
         if self._directory is not None and not is_directory(self._directory):
-            raise InputError(f"{self.location} is not a backup: there is no such directory")
+            message = f"{self.location} is not a backup: there is no such directory"
+            raise InputError(message) from FileNotFoundError(self.location)
         try:
             if self._store is None and self._directory is not None:
                 self._store = obstore.store.LocalStore(self._directory)
             elif self._store is None:
-                self._store = obstore.store.from_url(self.location)
+                self._store = obstore.store.from_url(
+                    self.location, retry_config={"retry_timeout": _RETRY_TIMEOUT}
+                )
             yield self._store
         except obstore.exceptions.AlreadyExistsError as error:
             raise FileExistsError(self.location) from error
         except obstore.exceptions.BaseError as error:
-            raise OSError(f"{self.location}: {str(error).splitlines()[0]}") from error
+            is_outage = self._directory is None and isinstance(error, obstore.exceptions.GenericError)
+            error_type = ConnectionError if is_outage else OSError
+            raise error_type(f"{self.location}: {str(error).splitlines()[0]}") from error

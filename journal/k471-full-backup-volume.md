@@ -1,0 +1,17 @@
+# K471, K475: a full, absent or silent destination of a backup
+
+Models testing backups and reviewing the assumptions about libraries found these.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After one killed backup, all later ones failed with ENOSPC. | Only a successful backup deleted unused objects. | A backup that finds the volume full writes a tombstone for its number, deletes that number's objects, and starts again once. |
+| `prune` failed on a full volume. | A tombstone needed a new file. | After ENOSPC the file is truncated to a tombstone's size, which alone identifies one. |
+| A volume's outage ended the schedule. | Every `InputError` was final. | One that an `OSError` caused is final only in the first attempt. |
+| A silent bucket blocked a backup for 3 minutes per request. | obstore's retries; each unreadable object also counted as damaged, so the next was tried. | Retries end after 45 s, and a bucket's outage ends the command. |
+| A lost reply read as a conflict. | The repeated conditional write found its own file. | A file with the same bytes is a success. |
+| `backup` and `init` needed a listable parent. | They synced it without having changed it. | They sync it only after creating the directory. |
+
+**Rejected.** Deleting the leftovers at every start would cancel a running backup, so overlapping cron jobs would never finish one.
+Deleting them without a tombstone races with a backup that has just checked its objects. No timeout can end a system call on a hung mount.
+
+The tests are in `tests/cluster/test_backup_repository.py`.
