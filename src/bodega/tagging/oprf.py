@@ -5,6 +5,7 @@ A batch is a concatenation of 32-byte values, and is not empty.
 
 import functools
 import importlib
+import os
 import threading
 from collections.abc import Callable
 from typing import NamedTuple, Protocol, cast
@@ -16,6 +17,10 @@ RECORD_KEY_BYTES = 16
 GROUP_ORDER = 2**252 + 27742317777372353535851937790883648493  # Of both suites' prime-order group.
 
 _LOAD_LOCK = threading.Lock()
+# A child has no thread that could finish a load, or release the locks of its imports.
+os.register_at_fork(
+    before=_LOAD_LOCK.acquire, after_in_parent=_LOAD_LOCK.release, after_in_child=_LOAD_LOCK.release
+)
 
 
 class BlindedBatch(NamedTuple):
