@@ -114,3 +114,24 @@ def test_second_client_starts_after_the_first_ones_lock_file_was_deleted(tmp_pat
         (tmp_path / "state/client.lock").unlink()
         with open_slot(tmp_path, FakeTagger()) as corpus:
             check_corpus(corpus, TEXTS)
+
+
+def test_a_slow_client_that_is_alive_keeps_its_chunks(tmp_path):
+    class DelayedTagger(FakeTagger):
+        async def compute_record_keys(self, texts):
+            is_tagging.set()
+            await asyncio.sleep(2.5)  # Over twice the peer's timeout.
+            return await super().compute_record_keys(texts)
+
+    write_json_lines(tmp_path / "a.jsonl", texts := TEXTS[:3])
+    is_tagging, tagger = threading.Event(), FakeTagger()
+    with (
+        open_slot(tmp_path, DelayedTagger(), 1.0) as holder,
+        open_slot(tmp_path, tagger, 1.0) as waiter,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        future = executor.submit(check_corpus, holder, texts)
+        assert is_tagging.wait(60)
+        check_corpus(waiter, texts)
+        future.result()
+    assert tagger.text_count == 0

@@ -191,22 +191,29 @@ class CachedCorpus:
         """Put every chunk's keys into the key store. Return the chunks that no other client supplied."""
         missing_digests = list(hashes_by_digest)
         tagged_digests: set[bytes] = set()
-        attempt, waited_seconds = 0, 0.0
+        attempt, waited_seconds, timeout_seconds = 0, 0.0, self._settings.peer_timeout_seconds
+        heartbeats: list[bytes] = []
         while missing_digests:
             locked_digests = self._peer_keys.lock_chunks(missing_digests, attempt)
+            sender = asyncio.create_task(
+                self._peer_keys.send_heartbeats(locked_digests, attempt, timeout_seconds / 4)
+            )
             try:
                 # After locking, since a client stores a chunk's keys before it unlocks the chunk.
                 copied_digests = await run_blocking(self._peer_keys.copy_keys, missing_digests)
                 if own_digests := [digest for digest in locked_digests if digest not in copied_digests]:
                     await self._tag_chunks({digest: hashes_by_digest[digest] for digest in own_digests})
             finally:
+                sender.cancel()
                 self._peer_keys.unlock_chunks(locked_digests, attempt)
             tagged_digests.update(own_digests)
             stored_digests = copied_digests | tagged_digests
             if missing_digests := [digest for digest in missing_digests if digest not in stored_digests]:
                 await asyncio.sleep(_PEER_POLL_SECONDS)
                 waited_seconds += _PEER_POLL_SECONDS
-                if waited_seconds >= self._settings.peer_timeout_seconds * 2**attempt:
+                if heartbeats != (heartbeats := self._peer_keys.read_heartbeats(missing_digests, attempt)):
+                    waited_seconds = 0.0
+                if waited_seconds >= timeout_seconds * 2**attempt:
                     attempt, waited_seconds = attempt + 1, 0.0
         return tagged_digests
 

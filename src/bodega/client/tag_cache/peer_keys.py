@@ -3,8 +3,10 @@
 Each client writes only its own key file, and reads the others'. It locks a chunk before it tags it, so the
 others wait for those keys instead of spending the member's quota again. The locks only save work: the kernel
 releases those of a client that dies, and the waiting clients move on to another lock if it is paused.
+A holder's heartbeat lengthens the range of its lock, which the others can read.
 """
 
+import asyncio
 import contextlib
 import errno
 import fcntl
@@ -20,8 +22,9 @@ from bodega.client.state_directory import list_slot_directories
 from bodega.client.tag_cache.frame_log import open_private_file
 from bodega.client.tag_cache.key_store import KeyReader, KeyStore
 
-_LOCK_FILE_NAME = "tagging.lock"  # Empty. A chunk's lock is a byte that its digest selects.
+_LOCK_FILE_NAME = "tagging.lock"  # Empty. A chunk's lock starts at a byte that its digest selects.
 _FLOCK = struct.Struct("hhqqi0q")  # Linux's struct flock: type, whence, start, length, pid.
+_MAX_HEARTBEAT_COUNT = 360  # A holder that is alive may still be unable to reach the key service.
 
 _lock_files: weakref.WeakSet[io.FileIO] = weakref.WeakSet()
 
@@ -46,9 +49,9 @@ class PeerKeys:
         self._lock_file = io.FileIO(open_private_file(root / _LOCK_FILE_NAME), "r+b")
         _lock_files.add(self._lock_file)
 
-    def _set_lock(self, lock_type: int, digest: bytes, attempt: int) -> None:
+    def _set_lock(self, lock_type: int, digest: bytes, attempt: int, length: int = 1) -> None:
         """The lock belongs to the open file. That of `lockf` would be shared by all clients of a process."""
-        request = _FLOCK.pack(lock_type, os.SEEK_SET, _get_offset(digest, attempt), 1, 0)
+        request = _FLOCK.pack(lock_type, os.SEEK_SET, _get_offset(digest, attempt), length, 0)
         fcntl.fcntl(self._lock_file, fcntl.F_OFD_SETLK, request)
 
     def lock_chunks(self, digests: Iterable[bytes], attempt: int) -> list[bytes]:
@@ -66,7 +69,22 @@ class PeerKeys:
 
     def unlock_chunks(self, digests: Iterable[bytes], attempt: int) -> None:
         for digest in digests:
-            self._set_lock(fcntl.F_UNLCK, digest, attempt)
+            self._set_lock(fcntl.F_UNLCK, digest, attempt, 1 + _MAX_HEARTBEAT_COUNT)
+
+    async def send_heartbeats(self, digests: list[bytes], attempt: int, interval_seconds: float) -> None:
+        """Cancel this before `unlock_chunks`."""
+        for count in range(1, 1 + _MAX_HEARTBEAT_COUNT):
+            await asyncio.sleep(interval_seconds)
+            for digest in digests:
+                with contextlib.suppress(OSError):  # The locks only save work.
+                    self._set_lock(fcntl.F_WRLCK, digest, attempt, 1 + count)
+
+    def read_heartbeats(self, digests: Iterable[bytes], attempt: int) -> list[bytes]:
+        """Return a value that changes with each heartbeat of the clients that have locked `digests`."""
+        queries = (
+            _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, _get_offset(item, attempt), 1, 0) for item in digests
+        )
+        return [fcntl.fcntl(self._lock_file, fcntl.F_OFD_GETLK, query) for query in queries]
 
     def copy_keys(self, digests: Iterable[bytes]) -> set[bytes]:
         """Copy the chunks that another client has tagged into this client's file. Return their digests."""
@@ -96,4 +114,4 @@ class PeerKeys:
 
 
 def _get_offset(digest: bytes, attempt: int) -> int:
-    return int.from_bytes(digest[:7]) + attempt
+    return int.from_bytes(digest[:7]) + (attempt << 56)

@@ -13,7 +13,8 @@ class TagCacheSettings(msgspec.Struct, frozen=True):
     max_window_records: int = 32_768
     max_window_bytes: int = 8 * 2**20
     max_concurrent_windows: int = 4
-    # Another client's lock on a chunk is passed over after this time, which doubles with each attempt.
+    # Another client's lock on a chunk is passed over after this time without a heartbeat.
+    # It doubles with each attempt.
     peer_timeout_seconds: float = 20.0
     max_resident_entries: int = 2**21  # 32 bytes each.
     distinct_count_partition_records: int = 2**20
