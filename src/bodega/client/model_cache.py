@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import math
 from collections.abc import Iterator
 from pathlib import Path
@@ -9,12 +10,14 @@ from pathlib import Path
 from bodega.client.models.anchor_cache import AnchorCache
 from bodega.client.models.file_pool import ModelFilePool
 from bodega.client.models.model_copy import Model, fetch_version, wait_for_base_version
-from bodega.protocol.errors import BodegaError, NotFoundError
+from bodega.protocol.errors import BodegaError, InputError, NotFoundError
 from bodega.protocol.ledger_messages import GetModelVersion, GetRebaseVersion, ModelVersion, Verdict
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.weights import MAX_CONCURRENT_SHARE
 from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS
 from bodega.transport.router import Router
+
+logger = logging.getLogger(__name__)
 
 _MIN_OVERLAPPED_SECONDS = 0.03  # A shorter download is not worth starting from an older version.
 # If tasks are long, a download starts this long, plus the duration of the last, before the next is expected.
@@ -131,7 +134,13 @@ class ModelCache:
             version = await self._router.call_leader(request)
         except BodegaError:
             return None  # Release 0.4.0 lacks this request. The submission reports any other final error.
-        return await self._fetch_version(version) if version else None
+        if version is None:
+            return None
+        try:
+            return await self._fetch_version(version)
+        except InputError as error:  # The task is trained, and a full disk must not discard it.
+            logger.warning("%s; downloading it into memory", error)
+            return await fetch_version(self._router, None, version, anchors=self._anchors, is_in_memory=True)
 
     def record_submission(self, size: int) -> None:
         """Predict the update's share from its `size`, since the next task may start before its verdict."""

@@ -6,8 +6,10 @@ import hashlib
 import itertools
 import logging
 import os
+import tempfile
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import IO
 
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError
@@ -48,6 +50,13 @@ def lock_state_directory(root: Path, source: object) -> Iterator[Path]:
                 "%s serves another client, so this one shares its tags and keeps its state in %s", root, slot
             )
         yield slot
+
+
+def open_unlinked_file(slot: Path | None) -> IO[bytes]:
+    """Create `slot` again if it was deleted. Without one, use the temporary directory."""
+    if slot is not None:
+        slot.mkdir(mode=0o700, parents=True, exist_ok=True)
+    return tempfile.TemporaryFile(buffering=0, dir=slot)
 
 
 def compute_slot_id(slot: Path) -> int:

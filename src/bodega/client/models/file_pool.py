@@ -3,10 +3,10 @@
 import collections
 import mmap
 import os
-import tempfile
 import weakref
 from pathlib import Path
-from typing import IO
+
+from bodega.client.state_directory import open_unlinked_file
 
 
 class _Mapping(mmap.mmap):
@@ -15,7 +15,7 @@ class _Mapping(mmap.mmap):
 
 class _PooledFile:
     def __init__(self, directory: Path | None) -> None:
-        self.file: IO[bytes] = tempfile.TemporaryFile(dir=directory)  # noqa: SIM115
+        self.file = open_unlinked_file(directory)
         weakref.finalize(self, self.file.close)
         _unshared_files.add(self)
 

@@ -127,11 +127,13 @@ async def fetch_version(
     is_exact: bool = False,
     anchors: AnchorCache | None = None,
     files: ModelFilePool | None = None,
+    is_in_memory: bool = False,
 ) -> Model:
     """Return version `newest` or a later one.
 
-    Outages are retried for ever. A large model is written to an unlinked file in `directory`. Without
-    `is_exact`, the values are those that tasks start from: rounded, or decoded from a difference.
+    Outages are retried for ever. A large model is written to an unlinked file in `directory`, unless
+    `is_in_memory`. Without `is_exact`, the values are those that tasks start from: rounded, or decoded
+    from a difference.
     """
     anchors, files = anchors or AnchorCache(router, None), files or ModelFilePool(directory)
     missing_version, is_substituted = None, False
@@ -149,7 +151,12 @@ async def fetch_version(
         )
         try:
             return await _download_version(
-                router, newest, directory, is_exact or is_substituted, anchors, files
+                router,
+                newest,
+                directory,
+                is_exact or is_substituted,
+                anchors,
+                None if is_in_memory else files,
             )
         except NotFoundError as error:  # Collected after a newer version was published.
             if missing_version not in (None, newest.version):
@@ -165,11 +172,12 @@ async def _download_version(
     directory: Path | None,
     is_exact: bool,
     anchors: AnchorCache,
-    files: ModelFilePool,
+    files: ModelFilePool | None,
 ) -> Model:
     anchor = None if is_exact else version.anchor
     version = msgspec.structs.replace(version, anchor=anchor)  # For `Model.has_anchor`.
-    if (byte_count := sum(part.byte_count for part in version.slices)) <= MAX_COPIED_BYTES:
+    byte_count = sum(part.byte_count for part in version.slices)
+    if files is None or byte_count <= MAX_COPIED_BYTES:
         if anchor is None:
             return Model(version, await download_model(router, version, is_exact))
         data = memoryview(bytearray(byte_count))

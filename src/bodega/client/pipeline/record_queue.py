@@ -7,15 +7,14 @@ code costs at least the switch interval of 5 ms.
 import collections
 import itertools
 import mmap
-import os
 import random
-import tempfile
 from pathlib import Path
-from typing import IO, TypeAlias, TypeVar
+from typing import TypeAlias, TypeVar
 
 import numpy as np
 import numpy.typing as npt
 
+from bodega.client.pipeline.spill_file import SpillFile
 from bodega.protocol.tags import TAG_BYTES, TagArray
 
 # One record in a queue. `offset` is meaningful only while a session holds the tag.
@@ -45,7 +44,7 @@ def append_shuffled(items: collections.deque[ItemT], item: ItemT, generator: ran
 
 
 class BlockStore:
-    """Keeps blocks in memory up to `max_memory_bytes`, and the rest in an unlinked file.
+    """Keeps blocks in memory up to `max_memory_bytes`, and the rest in an unlinked file if that is writable.
 
     The file is never synced, so a block is one short copy to or from the page cache.
     """
@@ -53,22 +52,21 @@ class BlockStore:
     def __init__(self, directory: Path | None, max_memory_bytes: int) -> None:
         self.directory = directory
         self._free_memory_bytes = max_memory_bytes
-        self._file: IO[bytes] | None = None
+        self._file = SpillFile(directory)
         self._mapping: mmap.mmap | None = None
         self._mapped_block_count = 0
         self._free_positions: list[int] = []
 
     def store_block(self, data: bytearray) -> StoredBlock:
-        if self._free_memory_bytes >= BLOCK_BYTES:
-            self._free_memory_bytes -= BLOCK_BYTES
-            return data
-        if self._free_positions:
-            position = self._free_positions.pop()
-            self._map_block(position)[position : position + BLOCK_BYTES] = data
-        else:  # Not through the mapping, where a full disk would raise SIGBUS.
-            position = self._get_file().seek(0, os.SEEK_END)
-            self._get_file().write(data)
-        return position
+        if self._free_memory_bytes < BLOCK_BYTES:
+            if self._free_positions:
+                position = self._free_positions.pop()
+                self._map_block(position)[position : position + BLOCK_BYTES] = data
+                return position
+            if (offset := self._file.append_bytes(data)) is not None:
+                return offset
+        self._free_memory_bytes -= BLOCK_BYTES
+        return data
 
     def read_block(self, block: StoredBlock) -> bytes | bytearray:
         if isinstance(block, bytearray):
@@ -111,17 +109,11 @@ class BlockStore:
     def _map_block(self, position: int) -> mmap.mmap:
         """Return a mapping of the file that includes the block at `position`."""
         if self._mapping is None or position >= len(self._mapping):
-            self._get_file().flush()
-            self._mapping = mmap.mmap(self._get_file().fileno(), 0)
+            self._mapping = self._file.create_mapping()
         self._mapped_block_count += 1
         if self._mapped_block_count % _MAX_MAPPED_BLOCK_COUNT == 0:
             self._mapping.madvise(mmap.MADV_DONTNEED)  # The page cache keeps what was written.
         return self._mapping
-
-    def _get_file(self) -> IO[bytes]:
-        if self._file is None:
-            self._file = tempfile.TemporaryFile(buffering=BLOCK_BYTES, dir=self.directory)  # noqa: SIM115
-        return self._file
 
 
 class RecordQueue:
