@@ -26,3 +26,6 @@ and each client transfers up to 4 MiB per shard, plus its matching tags. False p
 
 **Replaced.** Those searches took time in proportion to the queue: two or three passes, each of 6 to 10 s for 42 million records.
 An [index by fingerprint](takeover-index.md) has replaced them, with their delay and pauses.
+
+**Still open.** Beside a trainer that runs Python code, each overflowed shard's filter takes about 5 s to receive. `test_takeover_after_overflows_meets_its_deadline_beside_a_python_trainer` models that rate
+in virtual time: two shards meet the 30 s, and eight do not.

@@ -1,8 +1,10 @@
 """One stop signal never costs `bodega train` its running task."""
 
+import contextlib
 import os
 import signal
 import subprocess
+import sys
 
 import pytest
 
@@ -63,3 +65,60 @@ def test_task_is_submitted_after_the_reader_of_the_log_has_exited(create_member)
 def test_warning_signal_stops_a_command_that_is_loading(create_member):
     result = run_trainer(create_member, on_import=f"signal.raise_signal({signal.SIGUSR1.value})")
     assert (result.returncode, "trained 0 in 0 updates" in result.stdout) == (1, True)
+
+
+# The worker ignores the SIGTERM, and an unrelated child exits while the trainer waits for it.
+SURVIVING_WORKER_SOURCE = """
+import multiprocessing, os, signal, subprocess, sys, time
+from bodega.cli import signals
+
+def compute_result(results=None):
+    time.sleep(2)
+    return results and results.put(None)
+
+def wait_until_sampled():
+    count = len(sample_times)
+    while len(sample_times) <= count + signals._USAGE_SAMPLE_COUNT:
+        time.sleep(0.01)
+
+sample_times, get_usage = [], signals._get_reaped_usage
+signals._get_reaped_usage = lambda: sample_times.append(time.time()) or get_usage()
+signals._WORKER_WAIT_TIMEOUT_SECONDS = 0.2
+context = multiprocessing.get_context("fork")
+with signals.exit_on_worker_deadlock(lambda: True):
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    if sys.argv[1] == "pool":
+        pool = context.Pool(1)
+        wait_for_result = lambda: pool.apply(compute_result)
+    else:
+        results = context.Queue()
+        context.Process(target=compute_result, args=[results]).start()
+        wait_for_result = results.get
+    wait_until_sampled()
+    os.killpg(0, signal.SIGTERM)
+    subprocess.run(["true"])
+    wait_for_result()
+    os._exit(0)
+"""
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "pool",
+        pytest.param(
+            "queue",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="K142: a queue names no worker"
+            ),
+        ),
+    ],
+)
+def test_trainer_goes_on_if_the_workers_that_it_waits_for_survive_sigterm(source):
+    command = [sys.executable, "-c", SURVIVING_WORKER_SOURCE, source]
+    with subprocess.Popen(command, start_new_session=True) as process:
+        try:
+            assert process.wait(60) == 0
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)

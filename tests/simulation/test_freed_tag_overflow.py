@@ -2,10 +2,13 @@
 
 import asyncio
 
+import pytest
+
 from bodega.client.pipeline import overflow_lookups
 from bodega.protocol.shard_messages import LookUpTags, ReadOverflowFilter, TagState
 from bodega.simulation.deterministic.processes import ClientProfile
 from bodega.transport.member_router import MemberRouter
+from tests.client.simulated import simulate
 from tests.simulation.scripting import ScriptedMember, create_texts
 from tests.simulation.test_consensus_scenarios import check_scenario
 
@@ -58,3 +61,48 @@ def test_takeover_after_an_overflow_meets_its_deadline_with_hundreds_of_lookups(
     monkeypatch.setattr(overflow_lookups, "MAX_CLAIM_TAGS", 1)
     monkeypatch.setattr(MemberRouter, "call_leader", call_slowly)
     assert TagState.UNCLAIMED not in get_states_after_overflow(30, 5.0)
+
+
+@pytest.mark.parametrize(
+    "shard_count",
+    [
+        2,
+        pytest.param(
+            8, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K83: a filter per shard")
+        ),
+    ],
+)
+def test_takeover_after_overflows_meets_its_deadline_beside_a_python_trainer(monkeypatch, shard_count):
+    """Beside such a trainer, the event loop was measured to receive one filter in 5 s."""
+    call_leader, receive_lock = MemberRouter.call_leader, asyncio.Lock()
+
+    async def call_slowly(router, request, *arguments, **options):
+        if isinstance(request, ReadOverflowFilter):
+            async with receive_lock:
+                await asyncio.sleep(5.0 / overflow_lookups.FILTER_PAGE_COUNT)
+        return await call_leader(router, request, *arguments, **options)
+
+    @simulate(node_count=1, shard_count=shard_count, settings={"shard": {"max_retained_freed_tags": 1}})
+    async def run_scenario(harness):
+        texts = create_texts("shared", 200)
+        holders = [harness.create_client(texts), harness.create_client(create_texts("other", len(texts)))]
+        for holder in holders:
+            await harness.train_task(await anext(holder.iter_tasks(len(texts))))
+        async with harness.create_client(create_texts("own", 5000) + texts) as survivor:
+            await anext(survivor.iter_tasks(10))
+            await harness.wait_until(lambda: survivor.get_statistics().shared_record_count == len(texts))
+            harness.cluster.network.filter_frame = lambda source, destination, frame: (
+                b"ListFreedTags" not in frame
+            )
+            await asyncio.sleep(10)  # The gateway's pending poll ends.
+            for holder in holders:
+                await holder.close()
+                await asyncio.sleep(0.5)
+            harness.reconnect_all()
+            await asyncio.sleep(29)
+            assert harness.list_requests(survivor, ReadOverflowFilter)
+            assert survivor.get_statistics().shared_record_count == 0
+
+    monkeypatch.setattr(overflow_lookups, "_MAX_UNFILTERED_RECORD_COUNT", 0)
+    monkeypatch.setattr(MemberRouter, "call_leader", call_slowly)
+    run_scenario()

@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from bodega.protocol.ledger_messages import GetLedgerSummary, OpenSession, RenewSession
 from bodega.simulation.deterministic.network import Endpoint
 from bodega.transport.member_router import MemberRouter
@@ -147,3 +149,13 @@ def test_members_that_reconnect_at_one_per_second_keep_their_leases():
 
 def test_members_that_choose_to_renew_late_do_not_delay_an_expiry():
     assert count_leases_lost_beside_late_renewals([16] * 40, 31) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K85: the clock runs on after 1.5 s")
+def test_members_that_reconnect_at_one_per_three_seconds_keep_their_leases():
+    assert count_leases_lost_beside_late_renewals(range(22, 40, 3), 45) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K85: late renewals look like a queue")
+def test_members_that_choose_to_renew_just_before_their_expiry_do_not_delay_another():
+    assert count_leases_lost_beside_late_renewals([29] * 40, 31) == 1

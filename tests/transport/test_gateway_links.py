@@ -191,7 +191,17 @@ def test_member_behind_a_load_balancer_leaves_a_cut_off_gateway(backend_indexes,
 
 @pytest.mark.parametrize(
     ("other_connection_counts", "max_seconds"),
-    [((0, 2, 0), 140), ((0, 2, 2), 140), ((0, 9, 9), 140), ((0, 60, 60), 700)],
+    [
+        ((0, 2, 0), 140),
+        ((0, 2, 2), 140),
+        ((0, 9, 9), 140),
+        ((0, 60, 60), 700),
+        pytest.param(
+            (0, 80, 80),
+            1400,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K98: at most 64 connections"),
+        ),
+    ],
 )
 def test_member_behind_a_least_connections_balancer_leaves_a_cut_off_gateway(
     other_connection_counts, max_seconds

@@ -15,7 +15,7 @@ import time
 import traceback
 from collections.abc import Callable, Coroutine, Iterator
 from multiprocessing import resource_tracker
-from multiprocessing.pool import ThreadPool
+from multiprocessing.pool import Pool, ThreadPool
 from multiprocessing.process import BaseProcess
 from types import FrameType
 from typing import Any, Self, TypeVar
@@ -147,21 +147,22 @@ def exit_on_worker_deadlock(is_stopping: Callable[[], bool]) -> Iterator[None]:
 
     def watch_calls() -> None:
         # `Pool` may reap a dead worker before the sentinel has died, hence several samples.
-        samples = collections.deque([initial_usage], maxlen=_USAGE_SAMPLE_COUNT)
+        samples = collections.deque([initial_sample], maxlen=_USAGE_SAMPLE_COUNT)
         # Reaping the sentinel would change the usage, so after SIGTERM it stays a zombie.
         while not (status := os.waitid(os.P_PID, sentinel.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)):
-            samples.append(_get_reaped_usage())
+            samples.append((_get_reaped_usage(), _list_workers()))
             time.sleep(_USAGE_SAMPLE_SECONDS)
         if status.si_status != signal.SIGTERM:
             sentinel.communicate()
             return
+        usage, earlier_workers = samples[0]
         previous_frames: set[FrameType] = set()
-        while not ((frames := _list_multiprocessing_frames()) & previous_frames and is_stopping()):
+        while not (
+            (frames := _list_multiprocessing_frames(earlier_workers)) & previous_frames and is_stopping()
+        ):
             previous_frames = frames
             time.sleep(_WORKER_WAIT_TIMEOUT_SECONDS)
-        # `active_children` would remove processes from this set, which races with the trainer's `join`.
-        workers = list(multiprocessing.process._children)  # type: ignore[attr-defined]
-        if _get_reaped_usage() == samples[0] and not any(map(_has_exited, workers)):
+        if _get_reaped_usage() == usage and not any(map(_has_exited, _list_workers())):
             return
         logger.error(
             "SIGTERM also ended the trainer's workers, for which multiprocessing still waits; exiting. "
@@ -171,7 +172,7 @@ def exit_on_worker_deadlock(is_stopping: Callable[[], bool]) -> Iterator[None]:
         os._exit(1)
 
     command = [sys.executable, "-ISc", "import sys; sys.stdin.read()"]
-    initial_usage = _get_reaped_usage()
+    initial_sample = _get_reaped_usage(), _list_workers()
     with block_interrupts():
         sentinel = subprocess.Popen(
             command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
@@ -190,6 +191,17 @@ def _get_reaped_usage() -> resource.struct_rusage:
     return resource.getrusage(resource.RUSAGE_CHILDREN)
 
 
+def _list_workers() -> set[BaseProcess]:
+    """`active_children` would remove processes from this set, which races with the trainer's `join`."""
+    return set(multiprocessing.process._children)  # type: ignore[attr-defined]
+
+
+def _is_intact_pool(pool: object, earlier_workers: set[BaseProcess]) -> bool:
+    """Whether `pool` is a Pool that has lost no worker since `earlier_workers` were listed."""
+    workers = set(pool._pool) if isinstance(pool, Pool) else set()  # type: ignore[attr-defined]
+    return bool(workers) and workers <= earlier_workers and not any(map(_has_exited, workers))
+
+
 def _has_exited(worker: BaseProcess) -> bool:
     try:
         return worker.exitcode is not None
@@ -197,7 +209,7 @@ def _has_exited(worker: BaseProcess) -> bool:
         return False
 
 
-def _list_multiprocessing_frames() -> set[FrameType]:
+def _list_multiprocessing_frames(earlier_workers: set[BaseProcess]) -> set[FrameType]:
     """Return each thread's innermost one. Daemon threads are left out, since those of a pool always wait."""
     current_frames, frames = sys._current_frames(), set()
     for thread in threading.enumerate():
@@ -207,7 +219,8 @@ def _list_multiprocessing_frames() -> set[FrameType]:
             if frame.f_globals.get("__package__") == "multiprocessing":
                 # A result that a ThreadPool owes depends on no process.
                 owner = frame.f_locals.get("self")
-                if ThreadPool not in (type(owner), type(getattr(owner, "_pool", None))):
+                pool = owner if isinstance(owner, Pool) else getattr(owner, "_pool", None)
+                if type(pool) is not ThreadPool and not _is_intact_pool(pool, earlier_workers):
                     frames.add(frame)
                 break
     return frames
