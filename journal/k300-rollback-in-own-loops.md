@@ -19,6 +19,10 @@ Each block of a tensor has its own multiplier, because changes of one unit in th
 | It writes a checkpoint of another attempt | The process keeps the hashes of 16,384 loaded or stepped states. |
 | `iter_steps` trains a copy and the loaded model | It is refused if only the latter's own steps have changed it. |
 
+On five models (F32, a rate of 1e-8, BF16, FP16, sparse embedding) with four seeds, all 60 tasks with a rollback or a checkpoint were found, and none of 180 correct ones.
+
+**A failed attempt.** Weak references to the loaded parameters made `Module.to` fail for FSDP2, because `swap_tensors` refuses them. They are now kept by model and id.
+
 **Cost.** Two checksums per step and one per load; see [K430](k430-rollback-in-connectors.md). A loop whose rounding or mask
 through `.data` reverts a whole step is now refused, like any other rollback.
 

@@ -20,6 +20,10 @@ remembered per model. If its scale has fallen below 1 before any step was applie
 **Records without a target.** Their gradient is NaN beside other records, but 0 in a batch of their own, so the first fix applied that step and made them done.
 In the separate steps, the connectors now read the loss, and make the gradients NaN if it is not finite.
 
+**K526, a regression.** A model testing the client found that a task which diverged in FP16 declined all its remaining records: earlier steps were taken as
+proof of a sound model. A skipped step changes no weight, so the proof is now an applied step after the record's failure. If over three records, and most skipped ones,
+lack it, the task raises and declines none. A single record is declined without that proof, because one may be the last of its task.
+
 **Remaining.** A stopped task runs no separate steps. If every task is stopped early, the record stays untrained and the scale stays at 1.
 `iter_steps` may not know the loss, so there a record without a target is done, as it is in F32.
 

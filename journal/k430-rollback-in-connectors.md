@@ -21,6 +21,9 @@ step that follows it; without the one after it, the rollback of one step looks l
 
 The first version summed into int64, for which PyTorch copies each tensor on a CPU. Nothing was measured on a GPU.
 
+**K527.** A model testing the client found two accepted restores: in Lightning's `optimizer_step`, and beside an unrelated `edit_weights`. The checksum is now
+taken directly after the optimizer's own step, and at both ends of `edit_weights`.
+
 **Remaining.** A restore through `.data` that is partial, rounded or scaled equals no earlier state, and counts as an edit.
 
 **Tests.** `tests/integrations/test_rollback_check.py`.

@@ -50,8 +50,8 @@ def train_ten_records(task, model, optimizer=None):
         batch.mark_trained()
 
 
-def train_dataset(task, model, step_count=None):
-    optimizer = torch.optim.SGD(model.parameters(), lr=1)
+def train_dataset(task, model, step_count=None, local_parameters=()):
+    optimizer = torch.optim.SGD([*model.parameters(), *local_parameters], lr=1)
     steps = iter_steps(TaskDataset(task, lambda row: row["id"]), optimizer, batch_size=5)
     for (ids,) in itertools.islice(steps, step_count):
         model(ids)["loss"].backward()
@@ -201,6 +201,23 @@ def test_checkpoint_of_an_earlier_task_is_refused_in_a_write_through_data(counti
         train_dataset(task, model)
         with pytest.raises(bodega.InputError, match="checkpoint of another task"):
             submit_weights(task, model)
+
+
+def test_copy_that_shares_a_local_parameter_with_the_model_is_refused(task, model):
+    local_parameters = [torch.nn.Parameter(torch.ones(()))]
+    for trained_model in (copy.deepcopy(model), model):
+        train_dataset(task, trained_model, 2, local_parameters)
+    with pytest.raises(bodega.InputError, match="another model object"):
+        submit_weights(task, model)
+
+
+def test_new_model_may_not_repeat_the_task_from_a_checkpoint(task, model):
+    train_dataset(task, model, step_count=2)
+    load_weights(task, new_model := CountingModel())
+    new_model.counts.data.copy_(model.counts)
+    train_dataset(task, new_model)
+    with pytest.raises(bodega.InputError, match="checkpoint of another task"):
+        submit_weights(task, new_model)
 
 
 def test_each_attempt_may_repeat_an_edit_of_the_loaded_weights(task, model):

@@ -84,6 +84,31 @@ def test_rollback_is_refused_and_a_temporary_swap_is_not(
     assert counting_run.fetch_counts() == ONCE_EACH
 
 
+def test_rollback_in_lightnings_optimizer_step_is_refused(counting_run, tmp_path):
+    class GuardedModule(CountingModule):
+        def optimizer_step(self, epoch, batch_index, *arguments, **options):
+            counts = self.counts.detach().clone()
+            super().optimizer_step(epoch, batch_index, *arguments, **options)
+            if batch_index == 2:
+                self.counts.data.copy_(counts)
+
+    with counting_run.create_client() as client, pytest.raises(bodega.InputError, match="earlier values"):
+        run_fit_task(next(client.iter_tasks()), GuardedModule(), lambda: None, tmp_path)
+
+
+@pytest.mark.parametrize("is_edit_first", [False, True])
+def test_edit_weights_allows_no_rollback_outside_its_context(counting_run, tmp_path, is_edit_first):
+    def edit_and_restore():
+        snapshots.append(model.counts.detach().clone())
+        for is_edit in (is_edit_first, not is_edit_first):
+            with edit_weights(task, model) if is_edit else contextlib.nullcontext():
+                model.counts.data.copy_(model.counts if is_edit else snapshots[0])
+
+    model, snapshots = CountingModel(), []
+    with counting_run.create_client() as client, pytest.raises(bodega.InputError, match="earlier values"):
+        run_train_model(task := next(client.iter_tasks()), model, edit_and_restore, tmp_path)
+
+
 def test_checkpoint_of_an_abandoned_attempt_is_refused(counting_run):
     def save_checkpoint_and_fail(_):
         checkpoints.append(model.counts.detach().clone())

@@ -219,6 +219,20 @@ def test_record_without_a_finite_gradient_does_not_block_its_batch_if_every_task
     assert client.get_statistics().trained_record_count > 0
 
 
+def test_diverged_task_declines_no_record(counting_run, client):
+    def compute_diverging_loss(model, ids):
+        return compute_loss(model, ids) * (torch.nan if model.counts.sum() > initial_sum else 1)
+
+    model, scaler = CountingModel(), torch.GradScaler("cpu", init_scale=2)
+    load_weights(task := next(client.iter_tasks()), model)
+    initial_sum = model.counts.sum().item()
+    with pytest.raises(bodega.InputError, match="probably diverged"):
+        train_counters(task, model, compute_loss=compute_diverging_loss, scaler=scaler, batch_size=5)
+    assert scaler.get_scale() == 2
+    assert train_counters(task, model, scaler=scaler).record_count == RECORD_COUNT
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
 def test_record_without_a_target_is_declined(counting_run, client):
     def compute_mean_loss(model, ids):
         if ids.tolist() == [7]:  # The mean of no values is NaN, and has a gradient of 0.

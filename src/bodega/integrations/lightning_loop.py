@@ -289,11 +289,17 @@ class _TaskOptimization(_AutomaticOptimization):
             self.recorder.start_optimizer_step()
             step_count += 1
 
+        def run_step(step: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
+            result = step(*arguments, **options)
+            self.recorder.finish_optimizer_step()  # The module's `optimizer_step` may go on to write weights.
+            return result
+
+        precision.optimizer_step = functools.partial(run_step, precision.optimizer_step)
         precision._after_closure = functools.partial(prepare_step, precision._after_closure)
         try:
             super()._optimizer_step(batch_idx, train_step_and_backward_closure)
         finally:
-            del precision._after_closure
+            del precision._after_closure, precision.optimizer_step
         if step_count != 1 or not self._has_run_batch:
             raise InputError(
                 "optimizer_step must call optimizer.step(closure=optimizer_closure) exactly once"

@@ -37,6 +37,7 @@ _logger = logging.getLogger(__name__)
 Plan: TypeAlias = list[PlannedStep]
 
 MAX_PASS_ATTEMPTS = 32  # Each step that overflows halves the loss scale, from 2**16.
+_MAX_LATE_FAILURE_COUNT = 3  # So many faulty records may be the last ones of a pass by chance.
 
 _LOADER_OPTION_NAMES = inspect.signature(DataLoader.__init__).parameters.keys() - {
     "self", "dataset", "batch_size", "shuffle", "sampler", "batch_sampler", "collate_fn", "drop_last"
@@ -76,6 +77,8 @@ class StepLoader:
 
     _skipped_indexes: tuple[int, ...] = ()  # Of the steps that a GradScaler has skipped.
     _is_repeating_separately = False
+    # The records that have failed at weights at which a later step was applied, so the fault is theirs.
+    _faulty_record_ids: frozenset[int] = frozenset()
 
     def __init__(
         self,
@@ -195,7 +198,7 @@ class StepLoader:
         for pass_plan in self.iter_passes(plan, repeats_skipped_plan=repeats_skipped_plan):
             self._skipped_indexes = ()
             yield pass_plan
-            self._update_skipped_indexes()
+            self._update_skipped_indexes(pass_plan)
             if self._skipped_indexes and self._ranks.call_on_first(lambda: _has_min_scale(get_scaler())):
                 break
         else:
@@ -205,8 +208,10 @@ class StepLoader:
             trained_count, plan = dataset.trained_item_count, self._plan_skipped_records()
             self._skipped_indexes = ()
             yield plan
-            self._update_skipped_indexes()
+            self._update_skipped_indexes(plan)
             attempt_count = 0 if dataset.trained_item_count > trained_count else attempt_count + 1
+            if attempt_count > 1 and dataset.trained_item_count:
+                self._check_divergence(get_scaler())
         self._is_repeating_separately = False
         if attempt_count == MAX_PASS_ATTEMPTS:
             self._decline_skipped_items()
@@ -230,13 +235,38 @@ class StepLoader:
                 if parameter.grad is not None:
                     parameter.grad.mul_(torch.nan)
 
-    def _update_skipped_indexes(self) -> None:
+    def _update_skipped_indexes(self, plan: Plan) -> None:
         """A pass that is interrupted repeats the skipped items of split records, and may train them."""
         self.read_step_flags()
         states, indexes = self._dataset.states, dict.fromkeys(self._skipped_indexes)
         self._skipped_indexes = tuple(
             index for index in indexes if states.get_state(index) is State.UNTRAINED
         )
+        applied_steps = list(plan)
+        while applied_steps and State.TRAINED not in map(states.get_state, applied_steps[-1].list_indexes()):
+            applied_steps.pop()
+        if applied_steps:
+            earlier_indexes = {index for step in applied_steps for index in step.list_indexes()}
+            self._faulty_record_ids = self._get_record_ids(
+                earlier_indexes.intersection(self._skipped_indexes)
+            )
+
+    def _get_record_ids(self, indexes: Iterable[int]) -> frozenset[int]:
+        return frozenset(self._dataset.record_ids[index] for index in indexes)
+
+    def _check_divergence(self, scaler: Any) -> None:
+        """Raise InputError if most skipped records have failed only after the last applied step."""
+        record_ids = self._get_record_ids(self._skipped_indexes)
+        if (late_count := len(record_ids - self._faulty_record_ids)) > max(
+            _MAX_LATE_FAILURE_COUNT, len(record_ids) // 2
+        ):
+            scaler.update(float(scaler._init_scale))
+            raise InputError(
+                f"since the last applied step of task {self._dataset.task.update_id}, the gradients of all "
+                f"{late_count} further records are not finite at the minimum loss scale, so the training has "
+                "probably diverged. The task's records stay untrained; lower the learning rate and train "
+                f"again. The last record is {self._dataset.describe_item(self._skipped_indexes[-1])}"
+            )
 
     def _plan_skipped_records(self) -> Plan:
         """Plan the skipped items so that no step has two records."""
@@ -254,12 +284,14 @@ class StepLoader:
                 f"{dataset.task.update_id}: their gradients are not finite at the minimum loss scale, even "
                 f"with one record per step. The first is {dataset.describe_item(indexes[0])}"
             )
-        for index in indexes:
+        record_ids = self._get_record_ids(indexes)
+        if len(record_ids - self._faulty_record_ids) > 1:  # A later task tests those at other weights.
+            record_ids &= self._faulty_record_ids
+        for index in (index for index in indexes if dataset.record_ids[index] in record_ids):
             _logger.warning(
                 "declined a record whose gradient is not finite at the minimum loss scale: %s",
                 dataset.describe_item(index),
             )
-        record_ids = {dataset.record_ids[index] for index in indexes}
         all_indexes = (index for index, record_id in enumerate(dataset.record_ids) if record_id in record_ids)
         dataset.set_states(all_indexes, State.DECLINED)
 

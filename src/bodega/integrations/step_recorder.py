@@ -48,6 +48,7 @@ class StepRecorder:
         self._step_loss = torch.zeros(())  # The sum over `_batches`.
         self._applied: Any = True
         self._are_shards_intact: Any = True
+        self._is_in_optimizer_step = False
 
     @contextlib.contextmanager
     def train_batch(self, batch: CollatedBatch) -> Iterator[None]:
@@ -97,9 +98,15 @@ class StepRecorder:
         elif not are_gradients_kept:
             self.discard_unfinished_step()
 
+    def finish_optimizer_step(self) -> None:
+        """Call it before a member's code can run after the optimizer's step. `finish_step` implies it."""
+        if self._is_in_optimizer_step:
+            self._rollback_check.record_checksums(self._parameters, is_after_step=True)
+        self._is_in_optimizer_step = False
+
     def finish_step(self) -> None:
         """Call it after the optimizer's step and the GradScaler's update."""
-        self._rollback_check.record_checksums(self._parameters, is_after_step=True)
+        self.finish_optimizer_step()
         applied: StepFlag = self._applied
         if self._scaler is not None:
             applied = finish_scaler_step(self._scaler, self._scale) & applied
@@ -128,6 +135,7 @@ class StepRecorder:
 
     def start_optimizer_step(self) -> None:
         self._rollback_check.record_checksums(self._parameters)
+        self._is_in_optimizer_step = True
         if self._scaler is not None:
             self._scale = read_scale(self._scaler, self._device)
 

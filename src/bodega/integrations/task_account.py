@@ -74,6 +74,8 @@ class TaskAccount:
     def __init__(self, records: TaskRecords | None) -> None:
         self.dataset_number = 0  # Of the only dataset that may still be used.
         self.edit_count = 0  # Of the `edit_weights` contexts that have ended.
+        # A weak reference to a method that is called directly before and at the end of each such context.
+        self.get_edit_observer: Callable[[], Callable[[], None] | None] = lambda: None
         self.loop_finalizers = records.loop_finalizers if records else []
         self.step_losses = collections.defaultdict[int, StepLosses](
             StepLosses
@@ -256,13 +258,18 @@ class TaskAccount:
         # Under Flower, or after `task.load_model`, no model was loaded by `load_weights`.
         load = self._get_load(model) if self._loads else _Load(0, weakref.ref(model))
         steps = records.steps if (records := self._get_records()) else None
+        observe_edit = self.get_edit_observer() or (lambda: None)
+        observe_edit()
         was_being_edited, load.is_being_edited = load.is_being_edited, True
         try:
             with steps.allow_writes() if steps else contextlib.nullcontext():
                 yield
         finally:
-            load.is_being_edited = was_being_edited
             self.edit_count += 1
+            try:
+                observe_edit()
+            finally:
+                load.is_being_edited = was_being_edited
 
     def check_model(self, model: torch.nn.Module) -> None:
         """Raise InputError unless `model` belongs to the current attempt."""
@@ -288,7 +295,9 @@ class TaskAccount:
             records = get_records(task)
             is_after_load = any(load.mark_count == records.mark_count for load in self._loads.values())
             if is_after_load and self._rows and records.has_marks and not records.is_sealed:
+                loaded_checksums = records.steps.loaded_checksums
                 records.restart_attempt()
+                records.steps.loaded_checksums = loaded_checksums
             return records.attempt_number
 
         self._resume_for_new_loop()

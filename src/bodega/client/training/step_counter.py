@@ -194,6 +194,14 @@ class StepCounter:
             self._check_versions(_list_parameters(optimizer))
         for sample in (samples := self._list_samples(optimizer)):
             sample.start_step(self._is_write_allowed)
+        # A sample of another model may share a local parameter with this optimizer.
+        loaded_ids = (
+            self.loaded_checksums.get_checksums().keys() & map(id, _list_parameters(optimizer))
+            if samples
+            else ()
+        )
+        if loaded_ids and all(sample.list_parameter_ids().isdisjoint(loaded_ids) for sample in samples):
+            samples = []
         needs_sample = self.samples_parameters and not samples and len(self._samples) < _MAX_SAMPLE_COUNT
         if needs_sample and is_own_step and (parameters := select_parameters(_list_parameters(optimizer))):
             self._samples.append(ParameterSample(parameters, self.loaded_checksums, self.has_allowed_writes))
