@@ -18,7 +18,9 @@ The first version refused gpt-oss chats, whose template drops the content beside
 
 **Reasoning and parts.** The last message's reasoning gets a marker of its own, and a list of parts must not appear in the result as its serialization. `train_task` checks every chat that TRL is about to render, after the `transform`, with the template that TRL uses.
 
-Two published templates lose text in ordinary chats, so those chats are refused. SmolLM3's never renders `tool_calls`, and would train an empty answer. DeepSeek-R1-Distill's removes every `<think>` block, the last one too.
+Two published templates lose text in ordinary chats. SmolLM3's never renders `tool_calls`, and DeepSeek-R1-Distill's removes every `<think>` block, the last one too.
+Refusing all such chats failed the list of correct uses, which has a `<think>` block before an answer, and a call without arguments whose name is among the rendered tools.
+Those two forms are accepted although the template omits them, and have an expected failure. SmolLM3's other tool calls are refused.
 
 **Not covered.** `train_task` does not check chats that a collator renders: those of a dataset with images, or with `skip_prepare_dataset`.
 

@@ -114,7 +114,7 @@ def test_a_template_may_trim_and_escape_text_and_drop_earlier_reasoning():
 @pytest.mark.parametrize(
     ("members", "expression"),
     [
-        ({"content": "<think>Look</think>Noon"}, ""),
+        ({"content": "<think>Look</think>"}, ""),
         ({"content": "Noon", "reasoning_content": "Look"}, "m.reasoning_content"),
         ({"content": "Noon", "thinking": "Look", "reasoning": "Look"}, "m.thinking"),
     ],
@@ -127,6 +127,21 @@ def test_a_template_must_keep_the_reasoning_of_the_last_message(members, express
     assert render_record(chat, template).count("Look") == 1
     assert "Look" not in render_record([*chat, QUESTION])
     assert render_record([QUESTION, {"role": "assistant", "content": "<think>\n</think>Noon"}])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K426: the template's omission is accepted")
+@pytest.mark.parametrize(
+    ("members", "expected_text"),
+    [
+        ({"content": "<think>Look</think>Noon"}, "Look"),
+        ({"content": "", "tool_calls": [{"function": {"name": "get_time", "arguments": {}}}]}, "get_time"),
+    ],
+)
+def test_last_answer_is_trained_whole_or_refused(members, expected_text):
+    chat, tools = [QUESTION, {"role": "assistant", **members}], [{"name": "get_time"}]
+    with contextlib.suppress(InvalidRecordError):
+        text = render_record(chat, "{{ tools | tojson }}" + STRICT_TEMPLATE, tools=tools)
+        assert expected_text in text.partition("<assistant>")[2]
 
 
 @pytest.mark.parametrize("expression", ["m.content", "m.content | tojson"])

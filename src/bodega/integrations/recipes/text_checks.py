@@ -51,6 +51,13 @@ def check_messages_rendered(
         expected_markers[marker] = index, description
         return _append_marker(value, marker) if _has_text(value) else _replace_numbers(value, int(marker))
 
+    def is_rendered_name(item: Any) -> bool:
+        """The only text of a tool call without arguments is its name, which the tools' list has too."""
+        function = item.get("function") if isinstance(item, dict) else None
+        if not isinstance(function, dict) or function.get("arguments"):
+            return False
+        return isinstance(name := function.get("name"), str) and name in render_chat(messages)
+
     marked_messages = []
     for index, message in enumerate(messages):
         description = f"message {index}, with role={message['role']!r:.40} and the keys {list(message)}"
@@ -65,7 +72,7 @@ def check_messages_rendered(
             value, location = message[key], f"the {key} ({type(message[key]).__name__}) of {description}"
             is_list = isinstance(value, list)
             marked[key] = (
-                [mark_value(item, index, location) for item in value]
+                [item if is_rendered_name(item) else mark_value(item, index, location) for item in value]
                 if is_list
                 else mark_value(value, index, location)
             )
@@ -119,7 +126,8 @@ def _check_last_reasoning(messages: list[dict[str, Any]], render_chat: Callable[
     }
     if isinstance(content := message.get("content"), str):
         reasoning, end_tag, answer = content.partition("</think>")
-        if end_tag and reasoning.rpartition("<think>")[2].strip():
+        # Before an answer, a template may remove it by design, as DeepSeek-R1's does.
+        if end_tag and not answer.strip() and reasoning.rpartition("<think>")[2].strip():
             marked["content"] = reasoning + _REASONING_MARKER + end_tag + answer
     if marked and _REASONING_MARKER not in render_chat([*messages[:-1], message | marked]):
         raise InvalidRecordError(
