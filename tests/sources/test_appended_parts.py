@@ -8,7 +8,7 @@ import pytest
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.records import ScanProgress, SourcePosition
 from bodega.client.sources.source import open_source
-from bodega.client.sources.whole_source import read_rows_and_texts
+from bodega.client.sources.whole_source import read_rows
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import Normalization
 from tests.sources.test_formats import read_texts
@@ -45,7 +45,7 @@ def test_a_utf8_part_is_refused_in_another_encoding(tmp_path, name):
 def test_a_mark_inside_a_value_is_text(tmp_path):
     data = 'text,id\n"\ufeffa\n\ufeffb",1\nc\ufeffd,2\n'.encode()
     assert read_texts(tmp_path / "a.csv", data) == ["a\n\ufeffb", "c\ufeffd"]
-    assert read_rows_and_texts(tmp_path / "a.csv", SourceOptions())[1][0] == "\ufeffa\n\ufeffb"
+    assert read_rows(tmp_path / "a.csv", SourceOptions())[0]["text"] == "\ufeffa\n\ufeffb"
 
 
 def read_texts_of_earlier_run(path, content, **options):

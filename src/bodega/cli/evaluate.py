@@ -13,7 +13,7 @@ from bodega.cli.user_functions import load_function, redirect_stdout_to_stderr
 from bodega.client.evaluation import EvaluationResult, iter_evaluations
 from bodega.client.opening import load_credentials
 from bodega.client.recipe import create_source_options, find_pinned_recipe
-from bodega.client.sources.whole_source import read_rows_and_texts
+from bodega.client.sources.whole_source import read_rows
 from bodega.client.training.metrics import MIN_LOSS_RECORD_COUNT
 from bodega.protocol.curves import is_valid_loss
 from bodega.protocol.errors import InputError
@@ -71,10 +71,11 @@ def evaluate_versions(
         raise click.UsageError("this run has no recipe, so pass --scorer MODULE:FUNCTION")
     options = create_source_options(text_field, member.manifest, **format_options)
     print_fields(options.field_paths)
-    rows, texts = read_rows_and_texts(list(data), options)
+    distinct_texts: set[str] = set()
+    rows = read_rows(list(data), options, distinct_texts.update)
     if not rows:
         raise InputError(f"{', '.join(data)} has no record")
-    if report and (distinct_count := len(set(texts))) < MIN_LOSS_RECORD_COUNT:
+    if report and (distinct_count := len(distinct_texts)) < MIN_LOSS_RECORD_COUNT:
         report = False
         print_progress(
             f"The loss is not reported: that of fewer than {MIN_LOSS_RECORD_COUNT} distinct records could "

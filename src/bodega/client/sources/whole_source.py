@@ -2,6 +2,7 @@
 
 import contextlib
 import tempfile
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -12,10 +13,11 @@ from bodega.client.sources.source import Source, open_source
 from bodega.protocol.manifest import Normalization
 
 
-def read_rows_and_texts(source: Source, options: SourceOptions) -> tuple[list[dict[str, Any]], list[str]]:
-    """Return each valid record as `Batch.rows` and `Batch.texts` would, in the source's order."""
+def read_rows(
+    source: Source, options: SourceOptions, add_texts: Callable[[list[str]], None] = lambda texts: None
+) -> list[dict[str, Any]]:
+    """Return each valid record as `Batch.rows` would, in the source's order. `add_texts` gets their texts."""
     rows: list[dict[str, Any]] = []
-    texts: list[str] = []
     with contextlib.closing(open_source(source, options, Normalization.EXACT)) as records:
         for block in filter(len, records.iter_blocks(SourcePosition(), ScanProgress())):
             entries, lengths = block.entries.copy(), np.array(list(map(len, block.spooled_payloads)))
@@ -25,5 +27,5 @@ def read_rows_and_texts(source: Source, options: SourceOptions) -> tuple[list[di
                 spool.flush()
                 batch = records.read_batch(entries, spool.fileno(), np.zeros_like(lengths))
                 rows += batch.rows
-                texts += batch.texts
-    return rows, texts
+                add_texts(batch.texts)
+    return rows
