@@ -1,5 +1,7 @@
 # The dashboard's time left
 
+[K503](k503-time-left-as-a-range.md) replaced the single estimate below with a range.
+
 **Problem.** A model testing the dashboard saw 165 s when 364 s remained, with files of 24,000, 8,000 and 8,000 records. The page divided all remaining
 records by the sum of all rates, as if any member could train any record. One slow joiner also made both figures unknown, and an outage lowered the rate for a minute afterwards.
 

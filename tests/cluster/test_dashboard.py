@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 import shutil
 import signal
 import socket
@@ -14,11 +15,14 @@ import pytest
 from bodega.client.session import Session
 from bodega.cluster.access.members import MemberReport, MemberState
 from bodega.cluster.access.roster import Member, Roster
+from bodega.cluster.curves import RunCurves, list_training_points
 from bodega.cluster.dashboard import server, takeovers
 from bodega.cluster.launcher import stop_cluster
 from bodega.node.supervisor import terminate_pids
+from bodega.protocol.curves import CurveHistory, CurvePoint
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import OpenSession
+from bodega.protocol.manifest import WorkUnit
 from bodega.protocol.shard_messages import ClaimTags
 from bodega.protocol.takeover_messages import TakeoverCounts
 from bodega.transport.member_router import MemberRouter
@@ -51,6 +55,15 @@ def make_aggregator_unreachable(cluster):
     shutil.rmtree(cluster.get_node_directory(process.node))
     with socket.create_server(split_address(process.address)):
         yield
+
+
+async def serve_page(cluster, tmp_path, check_page):
+    urls = asyncio.Queue()
+    async with asyncio.TaskGroup() as tasks:
+        serving = tasks.create_task(server.serve_dashboard(cluster, 0, urls.put_nowait))
+        async with open_page(await urls.get(), tmp_path / "browser") as page:
+            await check_page(page)
+        serving.cancel()
 
 
 def create_router(credentials):
@@ -167,15 +180,49 @@ def test_member_list_on_a_narrow_screen(create_cluster, tmp_path, monkeypatch):
         await page.evaluate("document.querySelector('#member-order').value = 'trained_record_count'")
         await page.wait_for_text("#members td", "W199$")
 
-    async def serve_page():
-        urls = asyncio.Queue()
-        async with asyncio.TaskGroup() as tasks:
-            serving = tasks.create_task(server.serve_dashboard(cluster, 0, urls.put_nowait))
-            async with open_page(await urls.get(), tmp_path / "browser") as page:
-                await check_page(page)
-            serving.cancel()
+    asyncio.run(serve_page(cluster, tmp_path, check_page))
 
-    asyncio.run(serve_page())
+
+def create_curves(losses):
+    points = [
+        CurvePoint(5000 * number, 5 * number, work=100 * number, loss=loss, loss_member_count=3 * bool(loss))
+        for number, loss in enumerate(losses, 1)
+    ]
+    return RunCurves(WorkUnit.RECORDS, list_training_points(CurveHistory(points)), [], [], 0)
+
+
+@pytest.mark.skipif(not shutil.which("chromium"), reason="needs chromium")
+def test_curves_show_every_value_and_their_age(create_cluster, tmp_path, monkeypatch):
+    cluster, next_cluster = (create_cluster(tag_scheme="shared-key", node_count=1) for _ in range(2))
+    fetch_curves = mock.AsyncMock(return_value=None)
+    monkeypatch.setattr(server, "_fetch_curves", fetch_curves)
+    monkeypatch.setattr(server, "_SAMPLE_INTERVAL_SECONDS", 0.1)
+    card = "#curves section"
+
+    async def check_page(page):
+        for losses, expected_text in [
+            ([7, 5, 3, 2, *[0.15] * 508, 0.125], "0.125 median of 3"),
+            ([*[0.2] * 20, 30, 500], "500 median of 3"),
+            ([0.00301, 0.00302, 0.00304, None], "not reported"),
+        ]:
+            fetch_curves.return_value = create_curves(losses)
+            await page.wait_for_text(card, expected_text, timeout_seconds=30)
+            path = await page.evaluate(f"document.querySelector('{card} .series').getAttribute('d')")
+            heights = set(map(float, re.findall(r",([\d.]+)", path)))
+            assert len(heights) == len(set(filter(None, losses)))
+            assert 8 <= min(heights) < max(heights) <= 112
+            labels = await page.evaluate(
+                f"[...document.querySelectorAll('{card} text')].map(t => t.textContent)"
+            )
+            assert len(set(labels[:3])) == 3
+
+        fetch_curves.return_value = None
+        await page.wait_for_text("#curves-notice", "These curves are from", timeout_seconds=30)
+        shutil.copytree(next_cluster.path, cluster.path, dirs_exist_ok=True)
+        await page.wait_for_text("#run", next_cluster.read_config().plan.manifest.run_id, timeout_seconds=30)
+        assert "Training loss" not in await page.read_text("#curves")
+
+    asyncio.run(serve_page(cluster, tmp_path, check_page))
 
 
 def test_a_busy_port_logs_no_traceback_if_closing_the_router_suspends(create_cluster, monkeypatch, caplog):

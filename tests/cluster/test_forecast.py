@@ -3,11 +3,14 @@
 import asyncio
 import math
 import random
+from unittest import mock
 
 import pytest
 
 from bodega.cluster.dashboard.forecast import Forecast, RunState, compute_forecast
 from bodega.cluster.dashboard.member_progress import MemberProgress, ProgressTracker
+from bodega.cluster.dashboard.timeline import Timeline
+from bodega.cluster.health.status import Observation
 from bodega.protocol.backlog_reports import BacklogReport, SessionBacklog
 from bodega.protocol.contributions import MemberTotals
 from bodega.protocol.ledger_messages import LedgerSummary, SessionSummary
@@ -25,9 +28,20 @@ def summarize_run(members, time):
 
 
 def forecast_run(tracker, time, summary, registered_count=10**8):
+    members = tracker.add_summary(time, summary)
     return compute_forecast(
-        tracker.add_summary(time, summary), registered_count, summary.accepted_record_count
+        members, registered_count, summary.accepted_record_count, 0, tracker.abandoned_record_count
     )
+
+
+def get_time_range(forecast):
+    """Without the tolerance for the rates."""
+    max_seconds = forecast.max_remaining_seconds
+    return round(forecast.min_remaining_seconds / 0.9), max_seconds and round(max_seconds / 1.1)
+
+
+def get_stranded_range(forecast):
+    return forecast.min_stranded_record_count, forecast.max_stranded_record_count
 
 
 @pytest.mark.parametrize("interval_seconds", [0.3, 3, 31, 600])
@@ -45,7 +59,7 @@ def test_rate_and_progress_are_within_a_fifth_at_any_update_interval(interval_se
             assert time < 30 + 2.5 * interval_seconds
         else:
             assert forecast.records_per_second == pytest.approx(expected_rate, rel=0.2)
-            trained_count = 10**8 - forecast.remaining_seconds * forecast.records_per_second
+            trained_count = 10**8 - forecast.min_remaining_seconds / 0.9 * forecast.records_per_second
             assert trained_count == pytest.approx(sum(r * (time - start) for r, _, start in members), rel=0.2)
 
 
@@ -107,30 +121,95 @@ def test_a_backlog_outlasts_a_change_of_leader_and_shrinks_with_later_updates():
 
 
 @pytest.mark.parametrize(
-    ("members", "remaining_count", "expected_seconds", "expected_unavailable_count"),
+    ("members", "remaining_count", "expected_seconds", "expected_stranded_count"),
     [
-        pytest.param([(10, 2400, 2400), (10, 800, 800), (10, 800, 800)], 4000, 240, 0, id="uneven"),
-        pytest.param([(10, 0, 4000), (30, 0, 4000)], 4000, 100, 0, id="shared"),
-        pytest.param([(10, 0, 4000), (10, 0, 4000), (1000, 0, 1000)], 4000, 150, 0, id="partly shared"),
-        pytest.param([(10, 0, math.inf), (10, 800, 800)], 4000, 320, 0, id="unreported"),
-        pytest.param([(10, 800, 800)], 4000, 80, 3200, id="departed"),
-        pytest.param([(10, 8000, 8000)], 4000, 400, 0, id="local duplicates"),
-        pytest.param([(10, 0, 4000), (None, 1000, 1000)], 4000, 300, 0, id="unmeasured"),
+        pytest.param([(10, 2400, 2400), (10, 800, 800), (10, 800, 800)], 4000, (240, 240), 0, id="uneven"),
+        pytest.param([(10, 0, 4000), (30, 0, 4000)], 4000, (100, 400), 0, id="shared"),
+        pytest.param(
+            [(10, 0, 4000), (10, 0, 4000), (1000, 0, 1000)], 4000, (150, 400), 0, id="partly shared"
+        ),
+        pytest.param(2 * [(200, 0, 20_000), (10, 0, 4000)], 24_000, (57, 400), 0, id="two pairs, 200 s"),
+        pytest.param([(10, 0, math.inf), (10, 800, 800)], 4000, (320, None), 0, id="tagging"),
+        pytest.param([(10, 800, 800)], 4000, (80, 80), 3200, id="departed"),
+        pytest.param([(10, 8000, 8000)], 4000, (400, 400), 0, id="local duplicates"),
+        pytest.param(
+            [(10, 8000, 8000), *2 * [(100, 0, 9000)]], 13_000, (400, 800), 0, id="duplicates and shared"
+        ),
+        pytest.param([(10, 0, 6000), (None, 1000, 1000)], 4000, (300, None), 0, id="unmeasured"),
     ],
 )
 def test_each_member_trains_only_its_own_records(
-    members, remaining_count, expected_seconds, expected_unavailable_count
+    members, remaining_count, expected_seconds, expected_stranded_count
 ):
     members = [MemberProgress(rate, 0, *bounds, has_reported=True) for rate, *bounds in members]
     forecast = compute_forecast(members, remaining_count + 7, 7)
-    assert forecast.remaining_seconds == expected_seconds
-    assert forecast.unavailable_record_count == expected_unavailable_count
+    assert get_time_range(forecast) == expected_seconds
+    assert forecast.min_stranded_record_count == expected_stranded_count
+
+
+def test_member_without_a_report_may_hold_every_record():
+    members = [MemberProgress(rate, 0, 0, math.inf, has_reported=False) for rate in (10, 30)]
+    assert get_time_range(compute_forecast(members, 4000, 0)) == (100, 400)
+
+
+def test_one_members_exclusions_do_not_shorten_anothers_time():
+    members = [MemberProgress(100, 0, 50_000, 50_000, True), MemberProgress(10, 0, 3000, 3000, True)]
+    forecast = compute_forecast(members, 4000, 0, excluded_count=49_000)
+    assert forecast.min_remaining_seconds <= 3000 / 10 <= forecast.max_remaining_seconds
+
+
+def summarize_sessions(sessions, time):
+    """Each session is its member number, rate, and initial exclusive and shared counts, by session id."""
+    summaries, totals = [], {number: MemberTotals() for number, *_ in sessions.values()}
+    for session_id, (number, rate, exclusive_count, shared_count) in sessions.items():
+        totals[number].record_count += (count := rate * time)
+        report = BacklogReport(max(0, exclusive_count - count), max(0, shared_count - count), 0, False)
+        summaries.append(
+            SessionSummary(session_id, number, "", count, 30.0, None, SessionBacklog(report, count))
+        )
+    return LedgerSummary(0, 0, sum(t.record_count for t in totals.values()), 0, None, summaries, totals)
+
+
+@pytest.mark.parametrize(
+    ("sessions", "registered_count", "end_time"),
+    [
+        pytest.param({1: (7, 10, 4000, 0), 2: (7, 10, 4000, 0)}, 4000, 200, id="one file"),
+        pytest.param({1: (7, 100, 5000, 0), 2: (7, 10, 4000, 0)}, 9000, 400, id="two files"),
+    ],
+)
+def test_range_contains_the_time_left_of_a_member_with_two_processes(sessions, registered_count, end_time):
+    tracker = ProgressTracker()
+    for time in range(0, 42, 2):
+        forecast = forecast_run(tracker, time, summarize_sessions(sessions, time), registered_count)
+    assert forecast.min_remaining_seconds <= end_time - time <= forecast.max_remaining_seconds
+    assert get_stranded_range(forecast) == (0, 0)
+
+
+def test_replaced_session_strands_no_record():
+    tracker = ProgressTracker()
+    for time in range(0, 42, 2):
+        sessions = {1: (1, 10, 0, 2000), 2 + (time > 10): (2, 10, 0, 2000)}
+        forecast = forecast_run(tracker, time, summarize_sessions(sessions, time), 2000)
+    assert get_stranded_range(forecast) == (0, 0)
+
+
+@pytest.mark.parametrize(("first_time", "expected_min_seconds"), [(0, 50), (14, 0)])
+def test_ranges_contain_the_truth_after_a_member_has_left(first_time, expected_min_seconds):
+    tracker, pair = ProgressTracker(), {1: (1, 10, 0, 2000), 2: (2, 10, 0, 2000)}
+    for time in range(first_time, 52, 2):
+        summary = summarize_sessions(pair | ({3: (3, 0, 9000, 0)} if time < 12 else {}), time)
+        summary.members[3] = MemberTotals()
+        forecast = forecast_run(tracker, time, summary, 11_000)
+    assert get_time_range(forecast) == (expected_min_seconds, 150)  # 50 s remain.
+    assert forecast.min_stranded_record_count <= 9000 <= forecast.max_stranded_record_count
 
 
 def test_a_run_without_work_is_empty_waiting_or_finished():
     idle, tagging = (MemberProgress(None, 0, 0, max_count, True) for max_count in (0, math.inf))
     assert compute_forecast([], 0, 0) == Forecast(RunState.EMPTY)
-    assert compute_forecast([idle], 10, 7) == Forecast(RunState.WAITING, unavailable_record_count=3)
+    assert compute_forecast([idle], 10, 7) == Forecast(
+        RunState.WAITING, min_stranded_record_count=3, max_stranded_record_count=3
+    )
     assert compute_forecast([idle], 10, 10) == Forecast(RunState.FINISHED)
     assert compute_forecast([tagging], 10, 10).state == RunState.TRAINING
 
@@ -149,14 +228,19 @@ async def test_clients_reports_give_the_time_left_before_the_slowest_has_submitt
         time = harness.get_time() - start_time
         forecast = forecast_run(tracker, time, await harness.fetch_summary(), 3200)
         if time > 30 and forecast.state != RunState.FINISHED:
-            end_times.append(time + forecast.remaining_seconds)
+            end_times.append([time + seconds for seconds in get_time_range(forecast)])
     assert len(end_times) > 20
-    assert end_times == pytest.approx([harness.get_time() - start_time] * len(end_times), rel=0.1)
+    end_time = harness.get_time() - start_time
+    for earliest_time, latest_time in end_times:  # The 400 shared records take one member 20 s.
+        assert 0.9 * end_time - 20 <= earliest_time <= end_time + 2
+        assert end_time - 2 <= latest_time <= 1.1 * end_time + 20
     assert forecast_run(tracker, time + 2, await harness.fetch_summary(), 3200).state == RunState.FINISHED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K503: fast members get the slow ones' records")
-def test_time_left_follows_a_slow_pair_with_its_own_shared_records():
-    fast, slow = MemberProgress(200, 0, 0, 20_000, True), MemberProgress(10, 0, 0, 4000, True)
-    forecast = compute_forecast([fast, fast, slow, slow], 24_000, 0)
-    assert forecast.remaining_seconds in (None, pytest.approx(4000 / 20, rel=0.2))
+@pytest.mark.parametrize(("accepted_count", "expected_state"), [(6, RunState.PAUSED), (7, RunState.FINISHED)])
+def test_run_can_finish_during_a_pause(accepted_count, expected_state):
+    metrics = {"registered_tag_count": 10, "excluded_registered_tag_count": 3}
+    poll = mock.Mock(statuses={}, sum_current_metric=lambda _, name: metrics.get(name))
+    ledger = LedgerSummary(0, 0, accepted_count, 0, None, [])
+    progress = Timeline().add_observation(0, Observation(mock.Mock(groups=[], is_paused=True), poll, ledger))
+    assert (progress.forecast.state, progress.excluded_tag_count) == (expected_state, 3)

@@ -114,10 +114,9 @@ def test_page_plots_the_curves_on_a_narrow_screen(cluster, tmp_path):
             await page.evaluate(
                 "import('./static/plots.js').then(plots => document.querySelector('header').append("
                 "plots.createPlot('', [[0, 3], [1, 1e9], [2, 2]], "
-                "{computeRange: plots.computeFittedRange, clipsOutliers: true, formatX: String})))"
+                "{computeRange: plots.computeFittedRange, allowsLogScale: true, formatX: String})))"
             )
-            await page.wait_for_text("header", r"\s2\s+2.6\s+3.2\s")
-            assert await page.evaluate("document.querySelectorAll('header .clipped').length") == 1
+            await page.wait_for_text("header", r"(?s)\s1\s+31.62K\s+1B\s.*log scale")
 
     with run_dashboard(cluster) as (_, url):
         asyncio.run(check_page(url))

@@ -1,10 +1,13 @@
-"""Predicts when the live members will have trained the registered records that they hold."""
+"""Bounds the time until the live members have trained the registered records that they hold."""
 
 import enum
+import math
 
 import msgspec
 
 from bodega.cluster.dashboard.member_progress import MemberProgress
+
+_RATE_TOLERANCE = 0.1  # The relative error of a measured rate; see training_rate.py.
 
 
 class RunState(enum.StrEnum):
@@ -16,46 +19,71 @@ class RunState(enum.StrEnum):
 
 
 class Forecast(msgspec.Struct):
+    """The reports do not say which members share which records, so the figures are bounds."""
+
     state: RunState
-    records_per_second: float | None = 0.0  # None if no member's rate has been measured.
-    remaining_seconds: float | None = None
-    unmeasured_member_count: int = 0  # Both figures leave them out.
-    unreported_member_count: int = 0  # They are assumed to hold every record that is not another's alone.
-    unavailable_record_count: int = 0  # A lower bound of the remaining records that no live member holds.
+    records_per_second: float | None = 0.0  # None if no member's rate has been measured, or in a pause.
+    min_remaining_seconds: float = 0.0
+    max_remaining_seconds: float | None = None  # None while a member is tagging or has no measured rate.
+    unmeasured_member_count: int = 0
+    # Of the remaining records that no live member holds.
+    min_stranded_record_count: int = 0
+    max_stranded_record_count: int = 0
 
 
-def compute_forecast(members: list[MemberProgress], registered_count: int, accepted_count: int) -> Forecast:
+def compute_forecast(
+    members: list[MemberProgress],
+    registered_count: int,
+    accepted_count: int,
+    excluded_count: int = 0,
+    abandoned_count: float = 0.0,
+) -> Forecast:
+    """`registered_count` lacks the excluded records. Ended sessions left at most `abandoned_count`."""
     remaining_count = max(0, registered_count - accepted_count)
     members = [member for member in members if member.max_record_count]
     if not members:
         if remaining_count:
-            return Forecast(RunState.WAITING, unavailable_record_count=remaining_count)
+            return Forecast(
+                RunState.WAITING,
+                min_stranded_record_count=remaining_count,
+                max_stranded_record_count=remaining_count,
+            )
         return Forecast(RunState.FINISHED if accepted_count else RunState.EMPTY)
-    available_count = round(min(remaining_count, sum(member.max_record_count for member in members)))
+    sessions = [session for member in members for session in member.sessions or (member,)]
+    max_held_count = min(remaining_count, sum(member.max_record_count for member in members))
+    # Unless a holder has left, at least two sessions report each shared record.
+    reported_count = sum(session.min_record_count + session.max_record_count for session in sessions) / 2
+    # Any member's count may include local duplicates, and records that are excluded or not registered yet.
+    known_abandoned_count = abandoned_count if math.isfinite(abandoned_count) else 0
+    excess_count = max(excluded_count, reported_count + known_abandoned_count - remaining_count)
+    exclusive_count = sum(member.min_record_count for member in members)
+    min_held_count = min(
+        max_held_count,
+        max(0, exclusive_count - excess_count, min(reported_count, remaining_count - abandoned_count)),
+    )
     rates = [member.records_per_second for member in members if member.records_per_second]
     return Forecast(
         RunState.TRAINING,
         records_per_second=sum(rates) if rates else None,
-        remaining_seconds=_estimate_remaining_seconds(members, available_count) if rates else None,
+        min_remaining_seconds=_compute_min_seconds(members, min_held_count, excess_count),
+        max_remaining_seconds=_compute_max_seconds(sessions, max_held_count),
         unmeasured_member_count=len(members) - len(rates),
-        unreported_member_count=sum(not member.has_reported for member in members),
-        unavailable_record_count=remaining_count - available_count,
+        min_stranded_record_count=round(remaining_count - max_held_count),
+        max_stranded_record_count=round(remaining_count - min_held_count),
     )
 
 
-def _estimate_remaining_seconds(members: list[MemberProgress], record_count: float) -> float:
+def _compute_min_seconds(members: list[MemberProgress], record_count: float, excess_count: float) -> float:
     """Return the least time in which the members train `record_count` records, each within its bounds."""
-    # The reported counts include local duplicates and records that are not registered yet.
-    scale = min(1.0, record_count / max(1, sum(member.min_record_count for member in members)))
     seconds = 0.0
     limits: list[tuple[float, float]] = []  # When a member has no records left, and its rate until then.
     for member in members:
         if not (rate := member.records_per_second):
-            record_count -= scale * member.min_record_count
+            record_count -= member.max_record_count  # It may have any rate.
             continue
         trained_count = min(member.unsubmitted_record_count, member.max_record_count)
         record_count -= trained_count
-        seconds = max(seconds, (scale * member.min_record_count - trained_count) / rate)
+        seconds = max(seconds, (member.min_record_count - excess_count - trained_count) / rate)
         limits.append(((member.max_record_count - trained_count) / rate, rate))
     total_rate = sum(rate for _, rate in limits)
     for limit_seconds, rate in sorted(limits):
@@ -64,4 +92,17 @@ def _estimate_remaining_seconds(members: list[MemberProgress], record_count: flo
             break
         record_count -= rate * limit_seconds
         total_rate -= rate
-    return seconds
+    return (1 - _RATE_TOLERANCE) * seconds
+
+
+def _compute_max_seconds(sessions: list[MemberProgress], record_count: float) -> float | None:
+    """Return the longest time that a session needs if it trains all of its shared records itself."""
+    seconds = 0.0
+    for session in sessions:
+        if not session.max_record_count:
+            continue
+        if not session.records_per_second or session.is_tagging:
+            return None
+        untrained_count = min(session.max_record_count, record_count) - session.unsubmitted_record_count
+        seconds = max(seconds, untrained_count / session.records_per_second)
+    return (1 + _RATE_TOLERANCE) * seconds

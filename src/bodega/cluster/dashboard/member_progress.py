@@ -17,9 +17,16 @@ class MemberProgress(NamedTuple):
     min_record_count: int  # No other member will train these.
     max_record_count: float  # Infinite while the member is tagging, or if it has not reported its backlog.
     has_reported: bool
+    sessions: tuple["MemberProgress", ...] = ()  # The progress of each, if the member has several.
+
+    @property
+    def is_tagging(self) -> bool:
+        return self.has_reported and self.max_record_count == math.inf
 
 
-class _MemberTracker:
+class _SessionsTracker:
+    """Follows the sum over some sessions of one member."""
+
     def __init__(self) -> None:
         self._accepted_rate = StepRate()
         self._reported_rate = StepRate()  # Of the trained records. It is known before the first update.
@@ -39,7 +46,7 @@ class _MemberTracker:
             self._backlogs[session.session_id], report = backlog, backlog.report
             newly_accepted_count = session.accepted_record_count - backlog.accepted_record_count
             exclusive_count = report.exclusive_record_count - newly_accepted_count
-            min_count += max(0, exclusive_count)
+            min_count = max(min_count, exclusive_count)  # A member's sessions may have the same records.
             max_count += (
                 math.inf if report.is_tagging else max(0, exclusive_count + report.shared_record_count)
             )
@@ -58,7 +65,11 @@ class _MemberTracker:
 
 class ProgressTracker:
     def __init__(self) -> None:
-        self._members: dict[int, _MemberTracker] = {}  # Of the members with a session.
+        self.abandoned_record_count = 0.0  # An upper bound of the records that ended sessions have left.
+        self._members: dict[int, _SessionsTracker] = {}  # Of the members with a session.
+        self._sessions: dict[int, _SessionsTracker] = {}
+        self._session_progress: dict[int, MemberProgress] = {}  # These two are by session id.
+        self._previous_ledger: LedgerSummary | None = None
         self._serving_seconds = 0.0
         self._previous_time: float | None = None  # None during an outage.
 
@@ -70,12 +81,52 @@ class ProgressTracker:
         if self._previous_time is not None:
             self._serving_seconds += time - self._previous_time
         self._previous_time, now = time, SampleTime(time, self._serving_seconds)
+        self.abandoned_record_count += self._count_newly_abandoned_records(ledger)
+        self._previous_ledger = ledger
         sessions = collections.defaultdict(list)
+        previous_trackers, self._sessions, self._session_progress = self._sessions, {}, {}
         for session in ledger.sessions:
             sessions[session.member_number].append(session)
-        self._members = {number: self._members.get(number) or _MemberTracker() for number in sessions}
-        record_counts = {number: totals.record_count for number, totals in ledger.members.items()}
-        return [
-            member.add_sample(now, record_counts.get(number, 0), sessions[number])
-            for number, member in self._members.items()
-        ]
+            key = session.session_id
+            tracker = self._sessions[key] = previous_trackers.get(key) or _SessionsTracker()
+            self._session_progress[key] = tracker.add_sample(now, session.accepted_record_count, [session])
+        self._members = {number: self._members.get(number) or _SessionsTracker() for number in sessions}
+        members = []
+        for number, tracker in self._members.items():
+            member = tracker.add_sample(now, _get_record_count(ledger, number), sessions[number])
+            parts = tuple(self._session_progress[session.session_id] for session in sessions[number])
+            members.append(member._replace(sessions=parts) if len(parts) > 1 else member)
+        return members
+
+    def _count_newly_abandoned_records(self, ledger: LedgerSummary) -> float:
+        """Return an upper bound, which is infinite if a session has ended that no summary listed."""
+        previous = self._previous_ledger
+        connected_numbers = {session.member_number for session in ledger.sessions}
+        if (
+            ledger.members.keys()
+            - connected_numbers
+            - self._members.keys()
+            - set(previous.members if previous else ())
+        ):
+            return math.inf
+        if previous is None:
+            return math.inf if ledger.timed_out_session_count else 0
+        open_ids = {session.session_id for session in ledger.sessions}
+        counts: dict[int, float] = collections.defaultdict(float)  # By member number.
+        # A client replaces its session to release declined or excluded records, and keeps the others.
+        opened_counts = collections.Counter(
+            session.member_number for session in ledger.sessions if session.session_id not in self._sessions
+        )
+        ended_sessions = [session for session in previous.sessions if session.session_id not in open_ids]
+        ended_counts = collections.Counter(session.member_number for session in ended_sessions)
+        for session in ended_sessions:
+            if ended_counts[session.member_number] > opened_counts[session.member_number]:
+                counts[session.member_number] += self._session_progress[session.session_id].max_record_count
+        return sum(
+            max(0, count - _get_record_count(ledger, number) + _get_record_count(previous, number))
+            for number, count in counts.items()
+        )
+
+
+def _get_record_count(ledger: LedgerSummary, member_number: int) -> int:
+    return ledger.members[member_number].record_count if member_number in ledger.members else 0

@@ -34,6 +34,25 @@ class _Reply(msgspec.Struct):
     error: str  # Why the last attempt to take one failed, if it did.
 
 
+class _RunHistory:
+    def __init__(self, run_id: str) -> None:
+        self.run_id = run_id
+        self._timeline, self._takeovers = Timeline(), TakeoverTable()
+        self._curves: RunCurves | None = None  # The last that the ledger has sent.
+        self._curves_time: float | None = None
+
+    async def build_snapshot(self, cluster: ClusterDirectory, observation: Observation) -> Snapshot:
+        members = build_member_reports(cluster.read_roster(), observation.ledger)
+        for member in members:
+            member.name = escape_name(member.name)
+        lost_leases = await self._takeovers.list_lost_leases(cluster, observation)
+        progress = self._timeline.add_observation(time.time(), observation)
+        if curves := await _fetch_curves(cluster, observation):
+            self._curves, self._curves_time = curves, time.time()
+        stale_time = None if curves else self._curves_time
+        return Snapshot(observation.status, progress, members, lost_leases, self._curves, stale_time)
+
+
 def choose_default_port(cluster: ClusterDirectory) -> int:
     """Return the same port for a run every time, so that an open page finds a restarted command."""
     return _DEFAULT_PORTS[int(cluster.read_config().plan.manifest.run_id, 16) % len(_DEFAULT_PORTS)]
@@ -41,21 +60,16 @@ def choose_default_port(cluster: ClusterDirectory) -> int:
 
 async def serve_dashboard(cluster: ClusterDirectory, port: int, announce_url: Callable[[str], None]) -> None:
     """Serve until cancelled. Port 0 picks a free one."""
-    timeline, takeovers = Timeline(), TakeoverTable()
     observations = iter_observations(cluster)
-    curves: RunCurves | None = None  # The last that the ledger has sent.
+    history: _RunHistory | None = None
 
     async def take_snapshot() -> tuple[msgspec.Raw, float]:
-        nonlocal curves
+        nonlocal history
         start_time = time.monotonic()
         observation = await anext(observations)
-        members = build_member_reports(cluster.read_roster(), observation.ledger)
-        for member in members:
-            member.name = escape_name(member.name)
-        lost_leases = await takeovers.list_lost_leases(cluster, observation)
-        progress = timeline.add_observation(time.time(), observation)
-        curves = await _fetch_curves(cluster, observation) or curves
-        snapshot = Snapshot(observation.status, progress, members, lost_leases, curves)
+        if history is None or history.run_id != observation.status.run_id:  # `init` may reuse the directory.
+            history = _RunHistory(observation.status.run_id)
+        snapshot = await history.build_snapshot(cluster, observation)
         return msgspec.Raw(msgspec.json.encode(snapshot)), start_time
 
     async def send_page(request: web.Request) -> web.FileResponse:

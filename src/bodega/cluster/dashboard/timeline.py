@@ -26,7 +26,8 @@ class Sample(msgspec.Struct):
 
 
 class Progress(msgspec.Struct):
-    registered_tag_count: int | None
+    registered_tag_count: int | None  # Without the excluded ones.
+    excluded_tag_count: int  # Of the registered records.
     forecast: Forecast | None  # None during an outage.
     samples: list[Sample]
 
@@ -39,6 +40,7 @@ class Snapshot(msgspec.Struct):
     members: list[MemberReport]
     lost_leases: list[LostLeaseRow] | None
     curves: RunCurves | None
+    stale_curves_time: float | None  # Unix time of `curves`, if the ledger has not sent them this time.
 
 
 class Timeline:
@@ -55,17 +57,30 @@ class Timeline:
         status, poll, ledger, _ = observation
         groups = [group.name for group in status.groups]
         registered_count = poll.sum_current_metric(groups, "registered_tag_count")
+        excluded_count = poll.sum_current_metric(groups, "excluded_registered_tag_count") or 0
         if registered_count is not None:
-            registered_count -= poll.sum_current_metric(groups, "excluded_registered_tag_count") or 0
-        forecast = None
+            registered_count -= excluded_count
+        forecast, tracker = None, self._tracker
         if status.is_paused:
-            self._tracker.record_outage()  # A pause must not lower the rates either.
-            forecast = Forecast(RunState.PAUSED)
+            tracker.record_outage()  # A pause must not lower the rates either.
+            is_finished = (
+                ledger is not None
+                and registered_count is not None
+                and 0 < registered_count <= ledger.accepted_record_count
+                and not any(s.backlog and s.backlog.report.is_tagging for s in ledger.sessions)
+            )
+            forecast = Forecast(RunState.FINISHED) if is_finished else Forecast(RunState.PAUSED, None)
         elif ledger and status.is_serving and registered_count is not None:
-            members = self._tracker.add_summary(time, ledger)
-            forecast = compute_forecast(members, registered_count, ledger.accepted_record_count)
+            members = tracker.add_summary(time, ledger)
+            forecast = compute_forecast(
+                members,
+                registered_count,
+                ledger.accepted_record_count,
+                excluded_count,
+                tracker.abandoned_record_count,
+            )
         else:
-            self._tracker.record_outage()
+            tracker.record_outage()
         sample = Sample(
             time=time,
             done_tag_count=status.done_tag_count,
@@ -76,7 +91,7 @@ class Timeline:
         )
         samples = [*self._samples, sample]
         self._retain_sample(sample)
-        return Progress(registered_count, forecast, samples)
+        return Progress(registered_count, excluded_count, forecast, samples)
 
     def _retain_sample(self, sample: Sample) -> None:
         if self._observation_count % self._stride == 0:

@@ -19,10 +19,19 @@ const RUN_STATES = { empty: "no records", waiting: "waiting", paused: "paused", 
 const formatRate = (rate) => rate?.toLocaleString("en", { maximumSignificantDigits: 3 }) ?? "unknown";
 
 function formatDuration(seconds) {
-  if (seconds === null) return "unknown";
   const units = [[86400, "days"], [3600, "h"], [60, "min"]];
   const [size, name] = units.find(([size]) => seconds >= 3 * size) ?? [1, "s"];
-  return `${Math.round(seconds / size)} ${name}`;
+  return `${Math.round(seconds / size)}\u00a0${name}`;
+}
+
+function formatTimeLeft({ state, min_remaining_seconds, max_remaining_seconds }) {
+  if (state in RUN_STATES) return RUN_STATES[state];
+  const hasMinimum = min_remaining_seconds >= 1;
+  const minimum = formatDuration(min_remaining_seconds);
+  if (max_remaining_seconds === null) return hasMinimum ? `over ${minimum}` : "unknown";
+  const maximum = formatDuration(Math.max(1, max_remaining_seconds));
+  if (!hasMinimum) return `up to ${maximum}`;
+  return minimum === maximum ? minimum : `${minimum} to ${maximum}`;
 }
 
 const createCard = (title, content) => createElement("section", "card", createElement("h2", "", title), content);
@@ -59,36 +68,42 @@ function renderLostLeases(lostLeases, members) {
   renderTable("lost-leases", ["Member", "Time", "Records taken over"], rows ?? [["unknown", "", ""]]);
 }
 
-function renderProgress(doneCount, registeredCount) {
+function renderProgress(doneCount, registeredCount, excludedCount) {
   const isKnown = doneCount !== null && registeredCount !== null;
   const totalCount = Math.max(registeredCount, doneCount);
-  const text = `${formatCount(doneCount)} records done, of about ${formatCount(totalCount)} distinct records registered so far`;
+  const exclusions = excludedCount ? `, not counting ${formatQuantity(excludedCount, "excluded record")}` : "";
+  const text = `${formatCount(doneCount)} records done, of about ${formatCount(totalCount)} distinct records registered so far${exclusions}`;
   setChildren("progress-text", isKnown ? text : "The progress is unknown, because some shard does not answer or is starting");
   Object.assign(getElement("progress"), { max: totalCount || 1, value: doneCount ?? 0, hidden: !isKnown });
 }
 
-function describeForecast({ state, unavailable_record_count, unmeasured_member_count, unreported_member_count }) {
+function describeStrandedRecords({ state, min_stranded_record_count: minCount, max_stranded_record_count: maxCount }) {
+  const outlook = state === "waiting" ? "waits" : minCount ? "will then wait" : "may then wait";
+  const prefix = minCount === maxCount ? "" : minCount ? `${formatCount(minCount)} to ` : "up to ";
+  return `The run ${outlook} for members that have left: there is no live member for ${prefix}${formatQuantity(maxCount, "registered record")}, counting any that were declined or removed from a source.`;
+}
+
+function describeForecast(forecast) {
+  const { state, max_stranded_record_count, unmeasured_member_count } = forecast;
   const notes = [
     state === "paused" && "The run is paused: members submit the work in flight, and then wait for bodega resume.",
     state === "finished" && "Every registered record is done. A member can still add more.",
-    unavailable_record_count &&
-      `The run ${state === "waiting" ? "waits" : "will then wait"} for members that have left: no live member will train ${formatQuantity(unavailable_record_count, "registered record")}, counting any that were declined or removed from a source.`,
-    unmeasured_member_count && `The rate and the time left leave out ${formatQuantity(unmeasured_member_count, "member")} whose rate is not measured yet.`,
-    unreported_member_count && `The time left may be too short: the remaining records of ${formatQuantity(unreported_member_count, "member")} are not reported.`,
+    max_stranded_record_count && describeStrandedRecords(forecast),
+    unmeasured_member_count && `The rate leaves out ${formatQuantity(unmeasured_member_count, "member")} whose rate is not measured yet.`,
   ];
   return notes.filter(Boolean).join(" ");
 }
 
-function renderSnapshot({ status, progress, members, lost_leases, curves }) {
+function renderSnapshot({ status, progress, members, lost_leases, curves, stale_curves_time }) {
   const { samples, forecast } = progress;
   setChildren("run", `run ${status.run_id}, model version ${formatCount(status.model_version)}`);
   const createProblem = ({ description, action }) =>
     createElement("li", "", createElement("p", "", description), createElement("p", "muted", action));
   setChildren("problems", ...status.problems.map(createProblem));
-  renderProgress(status.done_tag_count, progress.registered_tag_count);
+  renderProgress(status.done_tag_count, progress.registered_tag_count, progress.excluded_tag_count);
   const figures = {
     "Records per second": formatRate(samples.at(-1).done_tags_per_second),
-    "Time left": RUN_STATES[forecast?.state] ?? formatDuration(forecast?.remaining_seconds ?? null),
+    "Time left": forecast ? formatTimeLeft(forecast) : "unknown",
     "Live members": formatCount(samples.at(-1).live_member_count),
     "Leases lost": formatCount(status.timed_out_session_count),
     "Updates accepted": formatCount(status.accepted_update_count),
@@ -97,7 +112,7 @@ function renderSnapshot({ status, progress, members, lost_leases, curves }) {
   setChildren("figures", ...Object.entries(figures).map(([title, text]) => createCard(title, createElement("p", "figure", text))));
   const exclusionNote = status.awaited_excluder_count ? "Training waits for the members' exclusions; see bodega exclusions list. " : "";
   setChildren("forecast-notes", exclusionNote + (forecast ? describeForecast(forecast) : ""));
-  renderCurves(curves);
+  renderCurves(curves, stale_curves_time);
   const listPoints = (field) => samples.map((sample) => [sample.time, sample[field]]);
   setChildren("plots", ...Object.entries(SERIES).map(([field, title]) => createCard(title, createPlot(title, listPoints(field)))));
   renderNodes(status.processes);

@@ -9,6 +9,7 @@ const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 let members = [];
 let sortField = "";
 let sortValues = new Map(); // By member number, as of the choice of `sortField`.
+let sortTime = 0;
 let pageIndex = 0;
 
 const collator = new Intl.Collator("en", { sensitivity: "base" });
@@ -35,6 +36,7 @@ export function renderMembers(newMembers = members) {
   const selectedField = getElement("member-order").value;
   if (selectedField !== sortField && members.some((member) => member[selectedField] !== null)) {
     sortField = selectedField;
+    sortTime = Date.now() / 1000;
     sortValues = new Map(members.map((member) => [member.number, member[sortField]]));
   }
   const query = foldText(getElement("member-search").value);
@@ -48,7 +50,8 @@ export function renderMembers(newMembers = members) {
   const page = matches.slice(start, start + PAGE_ROW_COUNT);
   renderTable("members", HEADINGS, page.map(formatRow));
   const range = `${formatCount(start + 1)} to ${formatCount(start + page.length)} of ${formatCount(matches.length)}`;
-  setChildren("member-range", page.length ? range : "No member");
+  const orderNote = sortField ? `, in the order of ${formatTime(sortTime)}` : "";
+  setChildren("member-range", page.length ? range + orderNote : "No member");
   getElement("previous-page").disabled = pageIndex === 0;
   getElement("next-page").disabled = pageIndex === lastPageIndex;
 }
