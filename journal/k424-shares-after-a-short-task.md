@@ -6,7 +6,7 @@
 
 **Fix.** Both are corrected in `weight_rule.py`, so no replayed result changes. The other tasks count as at least their reports, up to the size of the update itself, unless their limit is *confirmed*: their session has had two updates, and the task has not outgrown them.
 
-No history tells two stops from a recurring limit; only the third task does. So a client repeats its report with `has_grown` once a task has trained twice its largest update. The leader logs that as a count above the largest valid one, which replicas of 0.5.0 store like any other. No cluster version is needed, and a server of 0.5.0 ignores the field.
+No history tells two stops from a recurring limit; only the third task does. So a client repeats its report with `has_grown` once a task has trained twice the larger of its last two updates. The leader logs that as a count above the largest valid one, which replicas of 0.5.0 store like any other. No cluster version is needed, and a server of 0.5.0 ignores the field.
 
 **Attempts that failed.** Ignoring the limits only when the update had exceeded its own left shares of 0.5 and 0.99 for two equal tasks, if only the other member had stopped. Ignoring them only in a session's first task gave a joiner 0.95 beside seven members that had stopped once; a model testing the fix found that. Remembering the raised estimate caused [K514](k514-shares-beside-time-limits.md).
 

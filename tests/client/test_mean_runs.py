@@ -165,3 +165,18 @@ async def test_task_that_outgrows_two_short_ones_counts_for_a_joining_member(har
         await training
     [update] = await harness.cluster.router.call_leader(ListUpdates(2))
     assert update.weight.share == 0.5
+
+
+@simulate(aggregation=Aggregation.MEAN, node_count=1)
+async def test_recurring_limit_counts_although_the_member_once_finished_a_full_task(harness):
+    async with harness.create_client(create_texts(400, "limited")) as limited_client:
+        tasks = limited_client.iter_tasks(50)
+        for record_count in (50, 2, 2):
+            task = await anext(tasks)
+            await task.submit(await train_records(task, record_count, 0.5))
+        await train_records(await anext(tasks), 2, 0.5)
+        async with harness.create_client(create_texts(50)) as client:
+            task = await anext(client.iter_tasks(50))
+            await task.submit(await train_records(task, 50, 0.5))
+    [update] = await harness.cluster.router.call_leader(ListUpdates(3))
+    assert update.weight.share == pytest.approx(50 / 52)

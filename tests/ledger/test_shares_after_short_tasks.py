@@ -103,7 +103,7 @@ class RandomRun:
         self.ledger, self.generator = ledger, random.Random(seed)
         self.members = list(range(1, self.generator.choice([2, 3, 5, 8, 20, 40, 64]) + 1))
         self.tokens_per_record = self.generator.choice([0, 100])
-        self.max_counts = {}  # By member: the records of its client's largest update.
+        self.recent_counts = {}  # By member: the records of its client's last two updates.
         ledger.open_sessions(len(self.members))
 
     def choose_members(self):
@@ -113,17 +113,20 @@ class RandomRun:
     def restart_clients(self, members):
         for member in members:
             self.ledger.live.weighting.end_session(member)
-            self.max_counts.pop(member, None)
+            self.recent_counts.pop(member, None)
 
     def run_round(self, record_counts):
         """Return each update's share over its part of the round's records."""
         ledger, ratios = self.ledger, []
-        ledger.start_tasks(record_counts, TASK_RECORD_COUNT)
+        for member in record_counts:
+            counts = self.recent_counts.get(member, [])
+            is_limited = len(counts) == 2 and 2 * max(counts) < TASK_RECORD_COUNT
+            ledger.start_tasks([member], max(counts) if is_limited else TASK_RECORD_COUNT)
         for member, count in record_counts.items():
-            if count > 2 * self.max_counts.get(member, count):
+            if count > 2 * max(self.recent_counts.get(member, [count])):
                 ledger.report_growth(member, TASK_RECORD_COUNT)
         for member, count in self.generator.sample(list(record_counts.items()), len(record_counts)):
-            self.max_counts[member] = max(self.max_counts.get(member, 0), count)
+            self.recent_counts[member] = [*self.recent_counts.get(member, [])[-1:], count]
             work, version = count * self.tokens_per_record, ledger.live.model.version
             share = ledger.submit_update(member, count, base_version=version, work=work).share
             ratios.append(share * sum(record_counts.values()) / count)
@@ -159,3 +162,12 @@ def test_shares_follow_recurring_time_limits_from_the_third_task(random_run):
     for index in range(5):
         ratios = random_run.run_round(counts)
         assert index < 2 or ratios == pytest.approx([1] * len(ratios), rel=max_error)
+
+
+def test_shares_follow_limits_that_begin_after_a_full_task(random_run):
+    counts = dict.fromkeys(random_run.members, TASK_RECORD_COUNT)
+    random_run.run_round(counts)
+    counts |= dict.fromkeys(random_run.choose_members(), 128)
+    for _ in range(6):  # Two tasks confirm the limit, and a session remembers its concurrency for three.
+        ratios = random_run.run_round(counts)
+    assert ratios == pytest.approx([1] * len(ratios), rel=0.01)

@@ -1,6 +1,7 @@
 """Runs the pipeline (tag, register, claim, watch) across sessions, and knows when every record is done."""
 
 import asyncio
+import collections
 import contextlib
 import itertools
 import logging
@@ -125,7 +126,7 @@ class Engine:
         self._shutdown: asyncio.Task[None] | None = None
         self._submissions: list[asyncio.Task[Any]] = []
         self.task_numbers = itertools.count(1)
-        self.max_submitted_count = 0  # The records of the largest update.
+        self.submitted_counts = collections.deque[int](maxlen=2)  # The records of the last updates.
         self._service_calls: list[asyncio.Task[Any]] = []
         self._source_error: Exception | None = None
         self._quota_error: QuotaExceededError | None = None  # Raised once the tagged records are done.

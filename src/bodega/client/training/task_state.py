@@ -96,7 +96,12 @@ class TaskState:
         self._start_time = asyncio.get_running_loop().time()
         self._task_number = next(engine.task_numbers)
         engine.add_task(self._claims)
-        engine.report_task(self.session, update_id, self._task_number, max_records)
+        # The ledger knows only the member's largest update, which may be from before a recurring limit.
+        counts = engine.submitted_counts
+        is_limited = len(counts) == counts.maxlen and 0 < _REPORTED_GROWTH_FACTOR * max(counts) < max_records
+        engine.report_task(
+            self.session, update_id, self._task_number, max(counts) if is_limited else max_records
+        )
         if self.manifest.aggregation == Aggregation.MEAN:
             self._report_growth()
 
@@ -186,9 +191,7 @@ class TaskState:
                 )
             self.records.is_sealed = True
             self.time_limit.record_end(self.records.trained_count + self.records.declined_count)
-            self._engine.max_submitted_count = max(
-                self._engine.max_submitted_count, self.records.trained_count
-            )
+            self._engine.submitted_counts.append(self.records.trained_count)
             self._is_encoded = False
             self._engine.models.record_submission(self._compute_size())
             self._engine.models.is_upload_overlapped = change.may_change
@@ -261,7 +264,8 @@ class TaskState:
 
     def _report_growth(self) -> None:
         """Poll until the task has outgrown the earlier ones, from which the ledger has predicted its size."""
-        engine, min_count = self._engine, _REPORTED_GROWTH_FACTOR * self._engine.max_submitted_count
+        engine = self._engine
+        min_count = _REPORTED_GROWTH_FACTOR * max(engine.submitted_counts, default=0)
         if not 0 < min_count < self.max_records or self.is_over():
             return
         if self.records.trained_count > min_count:
