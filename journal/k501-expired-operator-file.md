@@ -10,6 +10,9 @@
 retransmissions cannot tell load from a fault, so it now names both causes and advises no removal. A slow disk is to be removed only if it is slow
 while idle. The remedies for a hung disk and an unreachable retained version no longer offer to give up data without a condition.
 
+**Other advice.** A review of the remedies found three that said to empty or delete data that may be the last record of another history. They now say to move it away.
+`node remove` said to erase a directory that a restore of earlier disks needs, and now states that condition. Only the wording changed, and no test pins it.
+
 **Tests.** `test_status_names_an_expired_file_instead_of_lost_machines`, `test_retransmissions_are_no_reason_to_remove_a_server`.
 
 **Cost.** None.

@@ -18,6 +18,7 @@
 | Most of one member's 80,000 records are excluded | 41 s | 82 s | 56 to 104 s |
 | A pair shares 16,000 records, and a third member is killed | 40 s | 45 s | 40 to 136 s |
 | One member has two processes on one file | 40 s | 44 s | 38 to 96 s |
+| Members with 9,000 and 3,000 records, the first of 0.4.0 | 40 s | 53 s | 47 to 57 s |
 
 **A failed attempt.** The first version took every ended session for a departure. A client replaces its session after an exclusion, so the page warned of stranded records. A session that is replaced within one sample no longer counts.
 

@@ -244,3 +244,10 @@ def test_run_can_finish_during_a_pause(accepted_count, expected_state):
     ledger = LedgerSummary(0, 0, accepted_count, 0, None, [])
     progress = Timeline().add_observation(0, Observation(mock.Mock(groups=[], is_paused=True), poll, ledger))
     assert (progress.forecast.state, progress.excluded_tag_count) == (expected_state, 3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K503: stranded records hide local duplicates")
+def test_range_contains_the_time_left_with_duplicates_and_an_unseen_departure():
+    member = MemberProgress(10, 0, 8000, 8000, True)  # It has 4,000 distinct records.
+    forecast = compute_forecast([member], 4000 + 5000, 0, abandoned_count=math.inf)
+    assert forecast.min_remaining_seconds <= 4000 / 10

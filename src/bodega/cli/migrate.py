@@ -64,8 +64,8 @@ def migrate_data(
     )
     for node in lost_nodes:
         print_progress(
-            f"{node} was left out. Start it with an empty data/, or else run `bodega node force-recovery` "
-            "if `bodega status` shows that groups wait for it."
+            f"{node} was left out. Move its data/ away and start it, or else run "
+            "`bodega node force-recovery` if `bodega status` shows that groups wait for it."
         )
     if groups := result.groups_without_majority:
         print_progress(

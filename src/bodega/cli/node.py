@@ -67,7 +67,8 @@ def remove_nodes(cluster: ClusterDirectory, node_names: tuple[str, ...], timeout
     """Move the data off nodes, running or dead, and take them out. Safe to interrupt and repeat."""
     print_progress("Moving data off the nodes...")
     asyncio.run(nodes.remove_nodes(cluster, node_names, timeout_seconds, print_progress))
-    print_progress(f"Removed {', '.join(node_names)}. Stop `bodega serve` there, and erase the directories.")
+    print_progress(f"Removed {', '.join(node_names)}. Stop `bodega serve` there.")
+    print_progress("Erase their directories once you will not restore an earlier copy of the servers' disks.")
     print_progress("A member that knows only removed machines needs a file from `bodega member renew`.")
 
 

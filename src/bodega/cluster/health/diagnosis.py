@@ -188,7 +188,7 @@ class Diagnosis:
         if control is not None and is_topology_lost(self._topology, control.topology):
             yield Problem(
                 f"The ledger was restored from a copy that lacks topology version {self._topology.version}.",
-                "Start the servers that were added since the copy, with data/ empty to keep the restore, "
+                "To keep the restore, move data/ away on the servers added since the copy, start them, "
                 f"and run `bodega up {self._path} --detach`. If they are gone and this remains, run "
                 f"`bodega node force-recovery {self._path}`.",
             )

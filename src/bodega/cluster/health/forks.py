@@ -40,7 +40,8 @@ def describe_forks(topology: Topology, poll: StatusPoll) -> Iterator[tuple[str, 
         yield (
             f"Moved aside a log that diverged from its group's later history: {', '.join(names)}. If they "
             "served from an old disk, the updates accepted there are not in the model.",
-            "Restart the members that ran meanwhile. Then delete data/PROCESS/groups/*.diverged-* there.",
+            "Restart the members that ran meanwhile. Then move data/PROCESS/groups/*.diverged-* out of "
+            "data/ there: it may be the only record of those updates.",
         )
 
 
