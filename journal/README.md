@@ -422,25 +422,29 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K264: a second disk error just after a repair deleted acknowledged entries](k264-second-disk-error-after-recovery.md)
 - [K265: `node remove` could leave active stores in one of three zones](k265-removal-leaves-one-active-zone.md)
 - [K266: a correct upgrade waits for a server that is down](k266-upgrade-waits-for-the-third-server.md)
-- [A claim was delayed while the trainer waited for it](claims-for-an-incomplete-batch.md)
-- [Contradictions in the documents of 0.3.0](contradictions.md)
-- [What the fixes of 0.4.0 cost](cost-of-the-fixes.md)
-- [A ping's reply overwrote a newer defect report](ping-overwrites-defect-report.md)
 - [K267: the checker counted a learner as a voter](k267-learner-counted-as-voter.md)
+- [K300: a member's own loop discarded steps, and their records were done](k300-rollback-in-own-loops.md)
 - [K310: After a hedge, a server retried without a backoff](k310-retries-without-backoff.md)
+- [K336: the simulator's history lacked duplicated claims](k336-duplicated-forwarded-claim.md)
 - [K401: a read-only mount was taken for damage](k401-read-only-mount.md)
 - [K402: a damaged snapshot replaced intact state](k402-unverified-snapshot.md)
 - [K403: a newer Python took an unreadable log for an empty one](k403-suppressed-file-errors.md)
 - [K404: `node remove` finished without the round state](k404-removal-skips-round-state.md)
 - [K405: a large acceptance stopped every registry](k405-large-acceptance.md)
 - [K406: first copies left no room for second copies](k406-first-copies-deadlock.md)
+- [K407: uploads stayed queued at a hung disk](k407-uploads-queued-at-hung-disk.md)
+- [K408: a late request overrode a later command](k408-late-changes.md)
+- [K409: one member could overload the ledger](k409-one-member-overloads-ledger.md)
 - [K410: each renewal scanned all revocation ids](k410-revocation-scan.md)
 - [K411: many excluding members delayed the start](k411-many-excluders.md)
 - [K412: a repeated opening overstated its lease](k412-repeated-opening.md)
+- [K413: a follower gave up intact data, and then waited for a dead peer](k413-snapshot-space-with-dead-peer.md)
 - [K414: nothing read an idle shard's checkpoint](k414-unread-shard-checkpoint.md)
+- [K415: direct reads used up the kernel's AIO contexts](k415-aio-contexts.md)
 - [K416: SQLite 3.26 could not export the ledger](k416-old-sqlite-export.md)
 - [K417: a shard stayed paused after `resume`](k417-shard-stays-paused.md)
 - [K418: an aggregator could not parse its own state](k418-large-state-header.md)
+- [K419: the second upgraded registry waited after a restart](k419-second-upgraded-registry.md)
 - [K420: two disk errors ended the process at every start](k420-disk-errors-end-process.md)
 - [K421: refused uploads stayed in memory](k421-refused-uploads-in-memory.md)
 - [K422: pending updates exceeded `max_pending_bytes`](k422-pending-bytes.md)
@@ -457,33 +461,87 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K433: SFTTrainer trained only the first 1,024 tokens of a done record](k433-split-long-examples.md)
 - [K434: a second attempt got the rows that `split_row` had changed](k434-copy-rows-for-split-row.md)
 - [K435: with `schedule_free_radam`, each task's first four steps trained nothing](k435-schedule-free-optimizers.md)
+- [K436: a recipe's task of one record could double the held-out loss](k436-task-of-one-record.md)
 - [K437: `train_model` weighted a classifier's batches by their input length](k437-labels-of-any-shape.md)
+- [K438: packed records attended to each other](k438-packed-items.md)
 - [K439: with FSDP2, an evaluation in `training_context` left the root's parameters untrained](k439-reshard-before-create-optimizer.md)
+- [K440: another `lora_alpha` was accepted if a module contained the PEFT model](k440-inner-adapters.md)
 - [K441: prompts entered the loss](k441-prompts-in-loss.md)
 - [K442: a recipe dropped `chat_template_kwargs`, and does not tag `tools`](k442-template-arguments.md)
 - [K443: an export kept another model's configuration](k443-stale-configuration.md)
+- [K444: an undeclared constant buffer arrived with noise](k444-noisy-constant-buffer.md)
+- [K445: the loss of a few records could confirm a guessed text](k445-loss-of-few-records.md)
+- [K446: a small first update was overweighted, and a restarted member underweighted](k446-small-first-update.md)
+- [K447: unaveraged weights of a long task, and a start without a pending update](k447-long-and-pending-updates.md)
 - [K448: with `max_steps`, the warmup outlasted every task](k448-warmup-within-task.md)
 - [K449: a boolean tensor crashed every PyTorch submission](k449-boolean-tensors.md)
 - [K450: `fit_task` crashed if `val_check_interval` was a duration](k450-timed-validation.md)
+- [K451: on several ranks, views exhausted memory and a filler made the weights NaN](k451-views-and-fillers.md)
+- [K452: three kinds of model were refused only after the run or a task had begun](k452-late-refusals.md)
+- [K453: a second loop with one optimizer, and Flower's clipping mod, were refused](k453-second-loop-and-clipping-mod.md)
+- [K454, K468: restores disagreed on which run came last](k454-which-run-came-last.md)
 - [K455: an unreadable ledger counted as one without exclusions](k455-unknown-policies.md)
 - [K456: a stopped cluster was read from the wrong replicas](k456-stopped-cluster-voters.md)
 - [K457: the wait for repeated exclusions ended at a count](k457-wait-ends-at-count.md)
+- [K458: a revocation during a restore was lost](k458-revocation-during-a-restore.md)
 - [K459: a retired setting made every backup unrestorable](k459-retired-setting.md)
 - [K460: a replaced cluster accepted exclusions again](k460-replaced-cluster-accepts-exclusions.md)
+- [K461: revoked operators and keys were admitted again](k461-revoked-keys-return.md)
+- [K462: an upload of a leaked key was accepted after `reissue` had returned](k462-revoked-key-in-flight.md)
+- [K463, K466 and K474: what the next run starts with](k463-next-run-settings.md)
+- [K464: a key node with an empty `data/` counted from zero](k464-lost-key-counts.md)
 - [K465: a read-only operator could set the healing timers](k465-healing-timers.md)
+- [K467, K472, K477, K505 and K506: commands trusted their files over the ledger](k472-stale-files.md)
+- [K469: a restore forgot a skipped update](k469-restore-forgets-skipped-update.md)
+- [K470, K478, K479: downloads that lost their version](k478-version-holds.md)
+- [K471, K475: a full, absent or silent destination of a backup](k471-full-backup-volume.md)
+- [K473: after a lift, a client of 0.4.0 finished without the lifted records](k473-lift-and-earlier-clients.md)
+- [K476: four faults in uses of `restore`](k476-valid-restores-fail.md)
 - [K480: a malformed record cancelled the upload of a trained task](k480-source-error-cancels-upload.md)
+- [K481: one signal discarded the running task](k481-one-signal-discards-task.md)
+- [K482: a stop did not end three waits](k482-stop-ends-every-wait.md)
+- [K483: steps that hold the GIL delayed takeovers, deadlines and pauses](k483-steps-that-hold-the-gil.md)
+- [K484: a member in its last task did not learn of replaced machines](k484-topology-in-renewals.md)
+- [K485: under a claim quota, a failed recovery held claims for ever](k485-claim-quota-after-recovery.md)
 - [K486: a revoked decline stayed in force after a lost lease](k486-revoked-decline.md)
+- [K487: later tasks trained records that had been excluded](k487-excluded-claims.md)
+- [K488: a full or deleted state directory ended the running task](k488-failing-state-directory.md)
+- [K489: concurrent jobs on a slow link tagged records twice](k489-slow-peers-and-quota.md)
+- [K490: a fork during the start, and a project's `types.py`](k490-forks-and-shadowed-modules.md)
 - [K491: conversations in a CSV file were trained as their source text](k491-conversations-in-a-table.md)
+- [K492: a repository's held-out split and undeclared files were trained](k492-dataset-repositories.md)
+- [K493: a leading U+FEFF gave a text another tag in a table's first column](k493-leading-mark.md)
 - [K494: JSON Lines were trained as raw text](k494-json-lines-as-text.md)
 - [K495: one conversation per line was cut into messages](k495-conversation-per-line.md)
 - [K496: a table with a zero-filled range was trained](k496-zero-filled-table.md)
+- [K497: ordinary tables were refused](k497-ordinary-tables.md)
+- [K498: a concatenated names file put a byte-order mark into a name](k498-names-file.md)
 - [K499: `audit` reported healthy ledger replicas as divergent](k499-digest-of-later-entries.md)
 - [K500: `check-stop` approved the stop of the stores with the only model](k500-stop-of-retiring-stores.md)
 - [K501: `status` advised replacing healthy machines](k501-expired-operator-file.md)
 - [K502: `down` killed unrelated processes](k502-pids-of-a-container.md)
+- [K503: the dashboard's time left was wrong severalfold](k503-time-left-as-a-range.md)
+- [K504: the dashboard flattened curves, and showed old values as current](k504-dashboard-curves.md)
 - [K507: `lookup --attestation` called an absent record unlisted](k507-absent-record-unlisted.md)
+- [K508: a follower that was cut off raised `BodegaAggregatorLate`](k508-lag-of-a-follower.md)
 - [K509: the advised `--encoding` garbled the UTF-8 files of a source](k509-utf8-under-a-legacy-encoding.md)
 - [K510: a VARIANT column was trained as its encoding](k510-parquet-variant.md)
+- [K511: a restore trusted a rolled-back cluster](k511-rolled-back-cluster-is-trusted.md)
+- [K512: a bad sector in `format` kept a store from loading](k512-unreadable-format-file.md)
+- [K513: a process could not start on a full disk](k513-start-on-full-disk.md)
 - [K514: a fast member is underweighted beside time-limited ones](k514-shares-beside-time-limits.md)
+- [K515: an audit's copy accepted a revocation](k515-revocation-in-an-audit-copy.md)
 - [K516: a second identity field took the text out of TRL's loss](k516-second-field-masks-text.md)
 - [K517: packet loss can delay an update by over 3 s](k517-packet-loss-tail.md)
+- [K518: `train_task` changed a chat's values before TRL rendered it](k518-values-changed-for-trl.md)
+- [K519: a chat was done without its numeric content](k519-numeric-content.md)
+- [K520: TRL failed if only some rows had `chat_template_kwargs`](k520-optional-template-arguments.md)
+- [K521: JSON with a zero-filled block was trained](k521-zero-filled-json.md)
+- [K523: an interrupted move of a replica's data left it waiting for the override](k523-interrupted-quarantine.md)
+- [K524: a volume's `lost+found` kept `bodega up` from starting](k524-lost-and-found.md)
+- [K525: one server's failed disk blocked the operator's commands](k525-failed-disk-blocks-commands.md)
+- [K528: an exclusion of serialized chats blocked nothing](k528-exclusion-of-serialized-chats.md)
+- [A claim was delayed while the trainer waited for it](claims-for-an-incomplete-batch.md)
+- [Contradictions in the documents of 0.3.0](contradictions.md)
+- [What the fixes of 0.4.0 cost](cost-of-the-fixes.md)
+- [A ping's reply overwrote a newer defect report](ping-overwrites-defect-report.md)

@@ -6,7 +6,7 @@ entry, file or message of a version before the cluster has reached it.
 
 from bodega.protocol.errors import UpgradeNotFinalizedError
 
-RELEASE = "0.5.0"
+RELEASE = "0.6.0"
 UNREPORTED_RELEASE = "0.4.0"  # The only release of wire version 4 that does not state its name.
 
 CLUSTER_VERSION_4 = 4  # The behavior and the formats of release 0.4.0.
