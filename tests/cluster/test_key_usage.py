@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import random
 import shutil
 from unittest import mock
 
@@ -15,12 +16,22 @@ from bodega.cluster.launcher import launch_cluster
 from bodega.cluster.operations.nodes import replace_node
 from bodega.cluster.planning.ports import reserve_port_range
 from bodega.node import layout
+from bodega.node.server import ServerProcess
 from bodega.protocol.errors import InputError
 from bodega.protocol.identity import Peer, Role
+from bodega.protocol.key_messages import GetRemainingQuota
+from bodega.protocol.run_settings import apply_changes, get_initial_settings
 from bodega.runtime.config_file import write_config_file
 from bodega.runtime.disk import Disk
+from bodega.runtime.environment import Runtime
 from bodega.tagging.key_service import KeyService
-from bodega.tagging.quota import QUOTA_FILE_NAME, MemberUsage, list_key_processes, write_usage
+from bodega.tagging.quota import (
+    IMPORT_MARKER_FILE_NAME,
+    QUOTA_FILE_NAME,
+    MemberUsage,
+    list_key_processes,
+    write_usage,
+)
 from bodega.transport.service import ServiceContext
 from tests.cluster.commands import run_command
 from tests.cluster.test_init import MACHINES
@@ -169,3 +180,27 @@ def test_added_key_node_starts_from_the_usage_of_a_running_one(create_cluster, m
         run_command("key", "import-usage", old_node, node)
     assert create_key_service(node).get_metrics()["quota_used_evaluations"] == 123
     assert get_usage(node)["max_total_evaluations"] == 3000
+
+
+@pytest.mark.parametrize("is_replacement", [False, True])
+@pytest.mark.parametrize(("ledger_limit", "expected_count"), [(40, 40), (9000, 70), (0, 70)])
+def test_new_key_node_applies_the_ledger_limit_before_it_reaches_the_ledger(
+    create_cluster, is_replacement, ledger_limit, expected_count
+):
+    async def get_remaining_count():
+        config = read_key_node_config(node)
+        runtime = Runtime(None, Disk(), random.Random(0))
+        server = ServerProcess(node, config, list_key_processes(config)[0], runtime)
+        handler = KeyService(server.context).get_handlers()[GetRemainingQuota]
+        return await handler(Peer(Role.MEMBER, "archive", 7), GetRemainingQuota())
+
+    cluster = create_cluster(node_count=1, settings={"key_service": {"max_evaluations_per_member": 70}})
+    settings = get_initial_settings(cluster.read_config().plan.manifest)
+    cluster.save_run_settings(apply_changes(settings, {"max_evaluations_per_member": ledger_limit}))
+    if is_replacement:
+        asyncio.run(replace_node(cluster, "key-1"))
+    else:
+        cluster = create_cluster(previous_run_path=cluster.path)
+    node = cluster.get_node_directory("key-1")
+    (node / IMPORT_MARKER_FILE_NAME).unlink(missing_ok=True)
+    assert asyncio.run(get_remaining_count()) == expected_count

@@ -70,7 +70,7 @@ def evaluate_versions(
     if not (scorer_name or find_pinned_recipe(member.manifest.model_metadata)):
         raise click.UsageError("this run has no recipe, so pass --scorer MODULE:FUNCTION")
     options = create_source_options(text_field, member.manifest, **format_options)
-    print_fields(options.field_paths)
+    print_fields(options, member.manifest.tags)
     distinct_texts: set[str] = set()
     rows = read_rows(list(data), options, distinct_texts.update)
     if not rows:

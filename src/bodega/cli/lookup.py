@@ -95,7 +95,7 @@ def look_up_records(
     answers = iter(asyncio.run(_fetch_states(member, list(chain.from_iterable(groups)), attestation)))
     states = [min(islice(answers, len(group)), key=_STATE_ORDER.index) for group in groups]
     if field_paths:
-        print_fields(field_paths)
+        print_fields(create_source_options(field_paths, member.manifest), tag_manifest)
     if as_json:
         rows = [{"text": text, "state": state} for text, state in zip(records, states, strict=True)]
         click.echo(json.dumps(rows))

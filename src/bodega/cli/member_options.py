@@ -7,7 +7,9 @@ from typing import Any, TypeVar
 import click
 
 from bodega.cli.options import PATH, print_progress
-from bodega.client.sources.options import SourceFormat
+from bodega.client.sources.options import SourceFormat, SourceOptions
+from bodega.client.sources.recipe_rows import TEMPLATE_FIELDS
+from bodega.protocol.manifest import TEMPLATE_VARIABLES_IDENTITY_VERSION, TagManifest
 
 CommandT = TypeVar("CommandT", bound=Callable[..., Any])
 
@@ -76,6 +78,8 @@ def _apply_decorators(command: CommandT, decorators: Sequence[Callable[..., Any]
     return command
 
 
-def print_fields(field_paths: Sequence[str]) -> None:
+def print_fields(options: SourceOptions, tag_manifest: TagManifest) -> None:
     """A report with the wrong fields looks like any other."""
-    print_progress(f"Records are selected by the fields {list(field_paths)}.")
+    print_progress(f"Records are selected by the fields {list(options.field_paths)}.")
+    if options.recipe and tag_manifest.identity_version >= TEMPLATE_VARIABLES_IDENTITY_VERSION:
+        print_progress(f"A chat matches only chats that also have its values of {list(TEMPLATE_FIELDS)}.")

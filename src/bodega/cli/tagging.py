@@ -35,7 +35,7 @@ async def open_tagged_corpus(
     path, credentials = get_credentials_path(credentials), load_credentials(credentials)
     check_query_fields(text_field, credentials.manifest, allow_other_fields)
     options = create_source_options(text_field, credentials.manifest, **format_options)
-    print_fields(options.field_paths)
+    print_fields(options, credentials.manifest.tags)
     async with (
         open_member_corpus(
             credentials, list(data), options, state_directory, tagging_worker_count, path

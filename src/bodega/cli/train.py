@@ -148,7 +148,7 @@ def train_records(
             source=list(data), record_filter=record_filter, settings=settings, **client_options
         )
         client._needs_thread = False  # No step blocks this command's event loop.
-        print_fields(client._field_paths)
+        print_fields(client._source_options, client.credentials.manifest.tags)
         pinned = find_pinned_recipe(client.credentials.manifest.model_metadata)
         if pinned and (trainer_name or delay_seconds_per_record or allow_unchanged):
             raise click.UsageError(

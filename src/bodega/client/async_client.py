@@ -99,7 +99,7 @@ class AsyncClient:
             format=format,
             skip_invalid=skip_invalid,
         )
-        self._field_paths = options.field_paths
+        self._source_options = options
 
         async def create_engine(resources: contextlib.AsyncExitStack) -> Engine:
             member = await resources.enter_async_context(

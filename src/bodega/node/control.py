@@ -34,16 +34,19 @@ class SavedControlState(ControlState, frozen=True):
     pinned_version: int = CLUSTER_VERSION_4  # At least `cluster_version`. See PinClusterVersion.
 
 
-def load_control_state(path: Path, configured_topology: Topology, run_id: str = "") -> SavedControlState:
+def load_control_state(
+    path: Path, configured_topology: Topology, run_id: str = "", initial_limits: dict[str, int] | None = None
+) -> SavedControlState:
     """The saved state counts only if it is from `run_id`, except that revocations count in every run."""
+    initial = SavedControlState(configured_topology, [], run_id, limits=initial_limits or {})
     try:
         saved = read_checked_file(path, SavedControlState, LATEST_CLUSTER_VERSION, CONTROL_FORMAT_VERSION)
     except (OSError, CorruptionError) as error:
         if not isinstance(error, FileNotFoundError) and not is_damage_error(error):
             raise
-        return SavedControlState(configured_topology, [], run_id)
+        return initial
     if saved.run_id != run_id:
-        return SavedControlState(configured_topology, saved.revoked_members, run_id)
+        return replace(initial, revoked_members=saved.revoked_members)
     is_current = saved.topology.version >= configured_topology.version
     return saved if is_current else replace(saved, topology=configured_topology)
 

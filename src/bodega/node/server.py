@@ -81,7 +81,7 @@ class ServerProcess:
             runtime.disk.sync_directory(directory.parent)
 
         self._run_id = config.manifest.run_id if config.requires_run_id else ""
-        control = load_control_state(self._control_path, config.topology, self._run_id)
+        control = load_control_state(self._control_path, config.topology, self._run_id, config.initial_limits)
         router = Router(runtime, control.topology, is_server=True)
         self.context = ServiceContext(
             process_name,

@@ -68,6 +68,7 @@ class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True):
     requires_run_id: bool = False  # False for a run from a release whose files did not name their run.
     exclusion_policies: tuple[ExclusionPolicy, ...] = ()  # The ledger's first leader proposes them.
     initial_commands: tuple[bytes, ...] = ()  # Likewise: the inherited members, operators and limits.
+    initial_limits: dict[str, int] = {}  # The ledger's, for a key node until it has a control state.
     machines: tuple[dict[str, Any], ...] = ()  # Only on nodes with a registry; see ClusterDescription.
 
     def __repr__(self) -> str:

@@ -11,6 +11,7 @@ from bodega.protocol.versions import CLUSTER_VERSION_4
 # Version 3 removes the byte-order marks of appended parts.
 # Version 4 ignores a field's leading U+FEFF, and covers a chat's template variables in a run with a recipe.
 IDENTITY_VERSION = 4
+TEMPLATE_VARIABLES_IDENTITY_VERSION = 4
 _IDENTITY_SEPARATOR = "+identity."
 
 DEFAULT_LEASE_SECONDS = 30.0

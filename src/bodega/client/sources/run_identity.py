@@ -15,10 +15,9 @@ from bodega.client.sources.recipe_rows import (
     has_chats,
     read_template_variables,
 )
-from bodega.protocol.manifest import Normalization
+from bodega.protocol.manifest import TEMPLATE_VARIABLES_IDENTITY_VERSION, Normalization
 from bodega.tagging.normalization import normalize_text
 
-_TEMPLATE_VARIABLES_IDENTITY_VERSION = 4
 _ENCODED_MARK = BYTE_ORDER_MARK.encode()
 
 
@@ -65,7 +64,7 @@ class RunIdentityRules:
         return text
 
     def _add_template_variables(self, identity: bytes, row: Mapping[str, Any]) -> bytes:
-        is_tagged = self._identity_version >= _TEMPLATE_VARIABLES_IDENTITY_VERSION
+        is_tagged = self._identity_version >= TEMPLATE_VARIABLES_IDENTITY_VERSION
         if not (
             (is_tagged or (self._recipe and self._recipe.is_training))
             and any(name in row for name in TEMPLATE_FIELDS)
@@ -80,8 +79,8 @@ class RunIdentityRules:
             return identity + suffix
         if self._variable_hashes.setdefault(hash(identity), hash(suffix)) != hash(suffix):
             raise InvalidRecordError(
-                "an earlier record has the same messages with other tools or chat_template_kwargs, which the "
-                "release that created this run did not tag, so this one would be skipped as a duplicate; "
-                "train such records in a new run"
+                "an earlier record has the same messages with other tools or chat_template_kwargs, which "
+                "this run does not tag, so this one would be skipped as a duplicate; train such records in "
+                f"a run of identity version {TEMPLATE_VARIABLES_IDENTITY_VERSION} (docs/exclusions.md)"
             )
         return identity

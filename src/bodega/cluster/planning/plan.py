@@ -89,6 +89,7 @@ def has_gateway(topology: Topology, node: str) -> bool:
 def plan_node_config(plan: ClusterPlan, machine: Machine, tls: TlsIdentity, tag_key: bytes) -> NodeConfig:
     """Give `machine` only the secrets that its roles need."""
     roles = set(machine.roles)
+    limits = plan.run_settings.get_limits() if plan.run_settings else {}
     return NodeConfig(
         plan.config_format_version,
         machine.name,
@@ -102,6 +103,7 @@ def plan_node_config(plan: ClusterPlan, machine: Machine, tls: TlsIdentity, tag_
         settings=plan.settings,
         requires_run_id=plan.requires_run_id,
         exclusion_policies=plan.exclusion_policies if ProcessRole.REGISTRY in roles else (),
+        initial_limits=limits if ProcessRole.KEY_SERVICE in roles else {},
     )
 
 
