@@ -23,6 +23,8 @@ On five models (F32, a rate of 1e-8, BF16, FP16, sparse embedding) with four see
 
 **A failed attempt.** Weak references to the loaded parameters made `Module.to` fail for FSDP2, because `swap_tensors` refuses them. They are now kept by model and id.
 
+A model testing the fix clamped a scalar that had its own optimizer. It equalled a value that an earlier task had loaded, and the task was refused. A checkpoint of another attempt now needs 32 values, as a rollback does.
+
 **Cost.** Two checksums per step and one per load; see [K430](k430-rollback-in-connectors.md). A loop whose rounding or mask
 through `.data` reverts a whole step is now refused, like any other rollback.
 

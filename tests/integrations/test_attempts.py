@@ -17,6 +17,7 @@ require_modules("torch")
 import torch
 
 import bodega
+from bodega.client.training.checksums import ChecksumLog, LoadedChecksums, Observation, compute_checksums
 from bodega.integrations.pytorch import (
     TaskDataset,
     iter_steps,
@@ -313,3 +314,14 @@ def test_model_from_a_torchscript_file_is_trained(task_and_blocks, tmp_path):
     for _ in task.iter_batches(1):
         run_step(optimizer, model)
     assert submit_weights(task, model).record_count == 4
+
+
+def test_scalar_that_is_clamped_to_an_earlier_loaded_value_is_no_checkpoint():
+    model, scalar = torch.nn.Module(), torch.nn.Parameter(torch.zeros(()))
+    for loaded_value in (0.0, 0.5):
+        scalar.data.fill_(loaded_value)
+        (loaded := LoadedChecksums()).record_checksums(model, [scalar], compute_checksums([scalar]))
+        log = ChecksumLog([scalar], loaded)
+        for value, step_number in ((loaded_value, None), (-1.0, 1), (0.0, None)):
+            log.observations.append(Observation(compute_checksums([torch.tensor(value)]), step_number, False))
+        assert not log.has_foreign_checkpoint(log.read_states(), False)

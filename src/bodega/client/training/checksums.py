@@ -13,6 +13,7 @@ from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 
+MIN_VALUE_COUNT = 32  # Fewer values may equal an earlier state by chance, as after clamping or rounding.
 _MAX_BLOCK_COUNT = 4096  # Per tensor. Each block's sum has its own multiplier, so positions matter.
 _MAX_KNOWN_STATE_COUNT = 2**14
 _MAX_UNREAD_LOG_COUNT = 8
@@ -87,6 +88,7 @@ class ChecksumLog:
         self._loaded_checksums = {
             index: checksums[key] for index, key in enumerate(map(id, parameters)) if key in checksums
         }
+        self._loaded_value_count = sum(parameters[index].numel() for index in self._loaded_checksums)
         self.observations: list[Observation] = []
         with _lock:
             _unread_logs.append(self)
@@ -100,7 +102,7 @@ class ChecksumLog:
 
     def has_foreign_checkpoint(self, states: Sequence[State], may_replace_loaded_weights: bool) -> bool:
         """Return whether an undeclared write has given the loaded parameters a state of another attempt."""
-        if not (states and self._loaded_checksums):
+        if not states or self._loaded_value_count < MIN_VALUE_COUNT:
             return False
         with _lock:
             other_logs = [log for log in _unread_logs if log is not self]

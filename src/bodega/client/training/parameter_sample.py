@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from bodega.client.training.checksums import (
+    MIN_VALUE_COUNT,
     ChecksumLog,
     LoadedChecksums,
     Observation,
@@ -25,7 +26,6 @@ from bodega.client.training.checksums import (
 
 _SAMPLED_PARAMETER_COUNT = 4
 _MAX_VALUE_COUNT = 2**16  # Of all sampled parameters.
-_MIN_VALUE_COUNT = 32  # Fewer values may equal an earlier state by chance, as after clamping or rounding.
 
 
 class SubmittedTensor(NamedTuple):
@@ -146,7 +146,7 @@ class ParameterSample:
                 else:
                     edit_count += 1
             earlier_states.add(states[index])
-        if edit_count and sum(np.prod(self._shapes[index]) for index in indexes) < _MIN_VALUE_COUNT:
+        if edit_count and sum(np.prod(self._shapes[index]) for index in indexes) < MIN_VALUE_COUNT:
             rollback_indexes.clear()
         # A loop that merges branches has a rollback for each merge. One that clamps or decays has more edits.
         may_merge = edit_count <= len(rollback_indexes)
@@ -189,7 +189,7 @@ class ParameterSample:
                     )
                     deltas.setdefault(position, {})[int(compute_checksums([delta]))] = delta
         is_complete = list(self._strides.values()) == [1] * len(self._shapes)
-        is_complete &= sum(map(len, self._changes)) >= _MIN_VALUE_COUNT
+        is_complete &= sum(map(len, self._changes)) >= MIN_VALUE_COUNT
         for index in reversed(range(len(states) if deltas else 0)):
             checksums = self._change_checksums[index].tolist()
             if all(checksums[position] in deltas[position] for position in deltas):
@@ -198,7 +198,7 @@ class ParameterSample:
                 nonzero_count = sum(int(delta.count_nonzero()) for delta, _ in pairs)
                 if not missing_count:
                     return states[-1]
-                if min(missing_count, nonzero_count) >= (1 if is_complete else _MIN_VALUE_COUNT):
+                if min(missing_count, nonzero_count) >= (1 if is_complete else MIN_VALUE_COUNT):
                     return states[index]
         return None
 
