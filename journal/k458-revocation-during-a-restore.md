@@ -13,3 +13,5 @@ Found by a model testing backups.
 **Cost.** One more request per revocation. After a killed restore, revocations need `--this-run-only` until `exclusions allow`. A ledger below cluster version 5 cannot be suspended.
 
 **Test.** `test_revocation_during_a_restore_is_reported_and_a_failed_restore_changes_nothing`.
+
+A member's `replace-key` in a suspended run also reported success, while the successor accepted the old key. The ledger now revokes the key and then answers with an error that advises `bodega refresh`. It does so only if the request changed something, because `refresh` repeats that request (`test_key_replacement_in_a_suspended_run_is_reported`).

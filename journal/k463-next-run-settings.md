@@ -8,10 +8,12 @@
 
 A member quota below two updates of the new model is dropped with a warning, and refused in a machines file. `key import-usage` copies the effective limits, including defaults and `ledger_may_raise_quota`.
 
-A new node gets the settings of the node with its name, or else those on which the nodes with its roles agree (`cluster/node_settings.py`).
+A new node gets the settings of the node with its name, or else those on which the nodes with its roles agree (`cluster/node_settings.py`). A restore point records the settings of the nodes on the directory's host, and `restore` prefers the files of `--previous-run` to them.
 
-**What remains.** `init` and `node add` cannot read a `node.toml` on another machine, so there the same edit belongs in `cluster.toml` (K474). A next run that 0.5.0 created keeps the inherited limits as node settings.
+Reading the code showed two more gaps, which tests then reproduced. `init` took the ledger's settings and features from `cluster.toml`, which lacks a named operator's changes; it now reads the ledger or its stopped replicas (`cluster/ledger_settings.py`). A member that was added between `init` and the first start was missing from `initial_commands`; `member add` now rewrites them in the node directories that are still present.
 
-**Tests.** `tests/cluster/test_next_run_settings.py`.
+**What remains.** `init`, `backup` and `node add` cannot read a `node.toml` on another machine, so there the same edit belongs in `cluster.toml` (K474). A next run that 0.5.0 created keeps the inherited limits as node settings.
+
+**Tests.** `tests/cluster/test_next_run_settings.py` and `test_replaced_runs.py`.
 
 **Cost.** A registry's `node.toml` grows with the inherited roster. The first leader commits one entry per 512 members.

@@ -15,6 +15,8 @@ busy stores would otherwise restart every large download in a join storm. A back
 
 After those 30 s, or an hour in one local step, the reader logs the cause and stops renewing. A shorter limit for a local step would bring K470 back on a slow link.
 
-**Cost.** A download of over 1 s reads one byte per kind of blob every 6 s. Aggregators read through the plain `BlobReader`, as before.
+**Cost.** A download of over 1 s reads one byte per kind of blob every 6 s.
+
+An aggregator had the same endless read: once another one had published, it waited for a deleted update while two of that blob's stores were down, and never stood by. After each failed round, `BaseVersionReader` asks the ledger whether the base is still the newest version (`test_superseded_aggregator_stands_by_while_two_stores_are_down`).
 
 `tests/client/test_version_holds.py` shows each case.

@@ -74,7 +74,8 @@ A rule without a clock would need each key to name its run, and would still miss
 
 Ranges of a name also refused new members with that name (K335):
 
-- An offline `member add` lacked a named operator's reissue. It now reads the stopped ledger's replicas, as `member revoke` does. Replicas on other hosts cannot be read (K334).
+- An offline `member add` lacked a named operator's reissue. It now reads the stopped ledger's replicas, as `member revoke` does. Replicas on other hosts cannot be read (K334), so there a listed name is refused if a named operator can revoke.
+  A key of the present epoch would work, but a fast clock would let it outlast a later revocation. An unlisted name is not refused, since adding members during an outage is correct use.
 - After a restore, the `refresh` of a lost member revoked a newer one. It now revokes ranges of its own number, and the earlier generations of its name.
 
 Ranges of the number for a reissue too would have fixed both, but a reissue would then miss a lost re-addition, which has another number.

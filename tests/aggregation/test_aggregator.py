@@ -2,13 +2,16 @@
 
 import asyncio
 import random
+from unittest import mock
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from bodega.protocol.aggregator_messages import CheckActivity
 from bodega.protocol.tensors import encode_update
 from bodega.transport.accepted_updates import list_updates
+from bodega.transport.blobs import BlobReader
 from bodega.transport.uploads import upload_blob
 from tests.store.store_cluster import both_sizes, create_chunk, run_scenario, send_chunks
 from tests.waiting import wait_until
@@ -131,6 +134,33 @@ def test_aggregator_waits_for_a_missing_update_instead_of_skipping_it(tmp_path):
         assert np.array_equal(await cluster.fetch_final_weights(), expected)
 
     run_scenario(tmp_path, scenario)
+
+
+def test_superseded_aggregator_stands_by_while_two_stores_are_down(tmp_path):
+    async def scenario(cluster):
+        cluster.start_aggregator()
+        await submit_updates(cluster, "a", 1)
+        await cluster.fetch_final_weights()
+        for name in cluster.node.topology.get_process_names("store")[:2]:
+            await cluster.stop_process(name)
+        cluster.ledger.accept_update("deleted", create_chunk("update.1.deleted", b"x").digest)
+        await wait_until(lambda: failed_read.called)
+        assert cluster.get_metric("aggregator", "is_active")
+        assert not cluster.get_metric("aggregator", "is_blocked")  # The other stores may have the update.
+        model = cluster.ledger.model
+        cluster.ledger.versions.append(replace(model, version=model.version + 1, last_update_number=2))
+        await wait_until(lambda: not cluster.get_metric("aggregator", "is_active"), 10)
+
+    original = BlobReader._iter_sources
+
+    def record_read(reader, location, stores):
+        if "deleted" in location.name:
+            failed_read()
+        return original(reader, location, stores)
+
+    with mock.patch.object(BlobReader, "_iter_sources", record_read):
+        failed_read = mock.Mock()
+        run_scenario(tmp_path, scenario)
 
 
 def test_model_stays_exact_while_aggregators_and_stores_restart(tmp_path):

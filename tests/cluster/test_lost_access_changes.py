@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.launcher import stop_cluster
 from bodega.node.supervisor import update_node_config
+from bodega.protocol.access_messages import AccessRecords, OperatorRecord
 from bodega.protocol.identity import Role
 from tests.cluster.commands import get_status, run_command
 from tests.cluster.test_operators import read_json, read_refusal
@@ -127,10 +128,7 @@ def test_an_offline_revocation_covers_a_lost_key_although_the_clock_is_behind(
     assert "revoked" in read_refusal("refresh", "--credentials", lost_path)
 
 
-@pytest.mark.parametrize(
-    "is_local",
-    [True, pytest.param(False, marks=pytest.mark.xfail(reason="K334", raises=AssertionError, strict=True))],
-)
+@pytest.mark.parametrize("is_local", [True, False])
 def test_a_member_that_is_added_offline_after_a_named_operators_reissue_is_admitted(
     start_new_cluster, add_holder, tmp_path, is_local
 ):
@@ -143,6 +141,12 @@ def test_a_member_that_is_added_offline_after_a_named_operators_reissue_is_admit
     directory = cluster.path
     if not is_local:
         directory = shutil.copytree(directory, tmp_path / "copy", ignore=shutil.ignore_patterns("nodes"))
+        refused_path = tmp_path / "refused.toml"
+        assert "named operator" in read_refusal(
+            "member", "add", directory, "library", "--output", refused_path
+        )
+        assert not refused_path.exists()
+        run_command("up", cluster.path, "--detach")
     new_path = add_holder("member", directory, "library")
     run_command("up", cluster.path, "--detach")
     run_command("refresh", "--credentials", new_path)
@@ -236,3 +240,20 @@ def test_a_reissue_that_the_ledger_cannot_sign_revokes_nothing(create_cluster, a
     run_command("member", "list", cluster.path)  # It merges the ledger's revocation ids.
     assert cluster.read_roster().list_revocation_ids() == []
     run_command("member", "reissue", cluster.path, "library", "--output", tmp_path / "a")
+
+
+@pytest.mark.parametrize("is_read_only", [False, True])
+def test_offline_renewal_needs_a_confirmation_only_if_a_named_operator_can_revoke(
+    create_cluster, add_holder, monkeypatch, tmp_path, is_read_only
+):
+    cluster = create_cluster(**OPTIONS)
+    records = AccessRecords((OperatorRecord("admin", is_read_only, 0),))
+    cluster.update_roster(lambda roster: roster.merge_access(records))
+    monkeypatch.setattr(ClusterDirectory, "is_local", lambda *_: False)
+    monkeypatch.setattr("bodega.cli.member._ADMISSION_TIMEOUT_SECONDS", 0.01)
+    add_holder("member", cluster.path, "library")  # A new name needs none.
+    arguments = ["member", "renew", cluster.path, "library", "--output", tmp_path / "renewed.toml"]
+    if not is_read_only:
+        assert "--trust-members-file" in read_refusal(*arguments)
+        arguments.append("--trust-members-file")
+    run_command(*arguments)

@@ -9,6 +9,8 @@ from msgspec.structs import replace
 from safetensors.numpy import save_file
 
 from bodega.cluster.access.key_usage import import_usage, read_limits
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.launcher import stop_cluster
 from bodega.cluster.operations.nodes import replace_node
 from bodega.cluster.planning.plan import OPERATOR
 from bodega.node import layout
@@ -20,13 +22,16 @@ from bodega.protocol.access_messages import (
     TokenRecord,
 )
 from bodega.protocol.config import NodeConfig
+from bodega.protocol.encodings import get_download_option
 from bodega.protocol.enrollment_messages import CertifyMember, EnrollMember
 from bodega.protocol.errors import AccessDeniedError, InputError
+from bodega.protocol.features import DIFFERENCE_DOWNLOADS
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.member_messages import ListMemberNames
 from bodega.protocol.run_settings import ChangeRunSettings, check_member_quota, get_initial_settings
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.transport.certificates import encode_public_key, generate_key
+from tests.cluster.commands import run_command
 from tests.ledger.test_cluster_version import FINALIZATION
 from tests.ledger.test_ledger import NODE, run_ledger
 
@@ -142,3 +147,34 @@ def test_token_of_the_previous_run_is_not_recorded_as_used(tmp_path):
 
     applicant = Peer(Role.APPLICANT, "archive", 9)
     assert [token.is_used for token in asyncio.run(try_enrollment()).tokens] == [False]
+
+
+def test_next_run_keeps_the_settings_and_features_of_a_named_operator(
+    start_new_cluster, create_cluster, add_holder, tmp_path
+):
+    save_file({"weight": np.ones(4096, np.float32)}, model_path := tmp_path / "model.safetensors")
+    previous_run = start_new_cluster(
+        node_count=1, shard_count=1, tag_scheme="shared-key", model_path=model_path, download_encoding="bf16"
+    )
+    operator_path = add_holder("operator", previous_run.path, "admin")
+    run_command("settings", operator_path, "--lease-seconds", 47, "--max-sessions-per-member", 7)
+    run_command("feature", "enable", operator_path, DIFFERENCE_DOWNLOADS)
+    for _ in ("serving", "stopped"):
+        plan = create_cluster(previous_run_path=previous_run.path, model_path=model_path).read_config().plan
+        assert plan.manifest.lease_seconds == 47
+        assert plan.run_settings.get_limits() == {"max_sessions_per_member": 7}
+        assert get_download_option(plan.manifest) == "differences"
+        stop_cluster(previous_run)
+
+
+def test_ledger_on_other_machines_starts_with_a_member_that_was_added_after_init(
+    create_cluster, add_holder, monkeypatch, tmp_path
+):
+    previous_run = create_cluster(node_count=1, tag_scheme="shared-key")
+    records = AccessRecords((OperatorRecord("admin", False, 0),))
+    previous_run.update_roster(lambda roster: roster.merge_access(records))
+    next_run = create_cluster(previous_run_path=previous_run.path)
+    monkeypatch.setattr(ClusterDirectory, "is_local", lambda *_: False)
+    monkeypatch.setattr("bodega.cli.member._ADMISSION_TIMEOUT_SECONDS", 0.01)
+    add_holder("member", next_run.path, "archive")
+    assert list(call_new_ledger(next_run, tmp_path, ListMemberNames()).values()) == ["archive"]

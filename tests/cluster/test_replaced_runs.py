@@ -17,6 +17,8 @@ from bodega.protocol.tags import TAG_BYTES
 from tests.cluster.backups import Member, back_up_cluster, export_keys
 from tests.cluster.commands import get_status, run_command
 from tests.cluster.test_exclusions import exclude_texts
+from tests.cluster.test_next_run_settings import edit_settings, read_node_configs
+from tests.cluster.test_operators import read_refusal
 from tests.cluster.test_restores import start_restored_cluster
 
 
@@ -157,3 +159,31 @@ def test_restore_keeps_an_update_that_was_skipped_after_the_cut(cluster, restore
         back_up_cluster(cluster, tmp_path / "backup")
     run_command("up", (restored := restore_backup("restored")).path, "--detach")
     assert get_status(restored).skipped_update_count == 1
+
+
+def test_key_replacement_in_a_suspended_run_is_reported(cluster, restore_backup, tmp_path):
+    path, old_path = tmp_path / "press.toml", tmp_path / "old.toml"
+    run_command("replace-key", "--credentials", path)
+    restore_backup("restored")
+    shutil.copy(path, old_path)
+    run_command("refresh", "--credentials", path)  # The restored run has the first replacement.
+    result = run_command("replace-key", "--credentials", path, expected_exit_code=1)
+    assert "accepts the old key until" in result.stderr
+    assert "replaced or revoked" in read_refusal("refresh", "--credentials", old_path)
+    run_command("refresh", "--credentials", path)
+
+
+def test_restore_keeps_the_settings_that_were_edited_in_node_toml(
+    cluster, restore_backup, add_holder, tmp_path
+):
+    def list_settings(restored):
+        return [
+            config.settings for config in read_node_configs(restored).values() if config.name == "server-1"
+        ]
+
+    edit_settings(cluster.get_node_directory("server-1"), saved := {"store": {"max_pending_bytes": 10**9}})
+    back_up_cluster(cluster, tmp_path / "backup")
+    run_command("backup", add_holder("operator", cluster.path, "admin"), "--output", tmp_path / "backup")
+    edit_settings(cluster.get_node_directory("server-1"), newer := {"ledger": {"tick_seconds": 0.3}})
+    assert list_settings(restore_backup("first", "--trial")) == [saved]
+    assert list_settings(restore_backup("second", "--previous-run", cluster.path)) == [newer]

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from bodega.aggregation.anchor_writer import AnchorWriter
+from bodega.aggregation.base_reader import BaseVersionReader, current_base
 from bodega.aggregation.folding import UpdateAccumulator, list_weights
 from bodega.aggregation.memory_budget import plan_memory
 from bodega.aggregation.progress_reporter import ProgressReporter
@@ -54,7 +55,7 @@ class SliceWorker:
     def __init__(self, context: ServiceContext) -> None:
         self.layout = ModelLayout(context.config.model_schema)
         self._router = context.router
-        self._reader = TensorReader(context.router, context.config.name)
+        self._reader = TensorReader(context.router, context.config.name, BaseVersionReader)
         self._budget = plan_memory(self.layout)
         self._anchors = AnchorWriter(
             self._reader.blob_reader, self.layout, context.config.manifest, self._budget.anchor_cache_bytes
@@ -73,6 +74,7 @@ class SliceWorker:
 
     async def fold_slice(self, request: FoldSlice) -> FoldedSlice:
         base, index = request.base, request.slice_index
+        current_base.set(base)
         if self._progress is None or self._progress.base != base:
             self._progress = ProgressReporter(self._router, base)
             self._reader.clear_headers()  # Each update belongs to one version.

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import shlex
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import click
@@ -14,6 +14,7 @@ from bodega.cli.options import PATH, json_option, output_option, print_json, pri
 from bodega.client.sources.byte_order_marks import BYTE_ORDER_MARK, describe_inner_mark
 from bodega.cluster.access import invitations, operators, revocation
 from bodega.cluster.access.members import escape_name, fetch_member_reports
+from bodega.cluster.access.roster import Roster
 from bodega.cluster.access.roster_exchange import (
     LEDGER_TIMEOUT_SECONDS,
     LEDGER_UNAVAILABLE_ERRORS,
@@ -27,6 +28,7 @@ from bodega.cluster.health.history_check import check_ledger_history
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import ConflictError, InputError
 from bodega.protocol.exclusions import DEFAULT_EXCLUSION_QUOTA, MAX_EXCLUSION_QUOTA
+from bodega.protocol.revocations import normalize_member_name
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.protocol.versions import CLUSTER_VERSION_5, check_cluster_version
 from bodega.runtime.config_file import read_config_file
@@ -42,8 +44,13 @@ def manage_members() -> None:
 
 
 @contextlib.contextmanager
-def _exchange_roster_if_serving(cluster: ClusterDirectory, output_path: Path) -> Iterator[None]:
-    """Learn the ledger's members before the block writes `output_path`, and then give it the new ones."""
+def _exchange_roster_if_serving(
+    cluster: ClusterDirectory, output_path: Path, checked_names: Sequence[str] = ()
+) -> Iterator[None]:
+    """Learn the ledger's members before the block writes `output_path`, and then give it the new ones.
+
+    Without the ledger, refuse those of `checked_names` whose keys a named operator may have revoked.
+    """
     operators.check_output_path(output_path)
     timeout_seconds = _ADMISSION_TIMEOUT_SECONDS if cluster.is_directory else COMMAND_TIMEOUT_SECONDS
     try:
@@ -52,7 +59,15 @@ def _exchange_roster_if_serving(cluster: ClusterDirectory, output_path: Path) ->
     except get_tolerated_errors(cluster):
         asyncio.run(revocation.merge_stopped_ledger(cluster))
         is_serving = False
+    needs_ledger = (
+        not is_serving and not cluster.is_stopped() and bool(cluster.read_roster().access.operators)
+    )
+    if needs_ledger:
+        _check_unlisted_names(cluster.read_roster(), checked_names)
     yield
+    if needs_ledger:
+        with contextlib.suppress(InputError):  # The block has succeeded, and the files may be unused copies.
+            revocation.write_roster_to_nodes(cluster)
     if is_serving:
         try:
             asyncio.run(exchange_roster(cluster, timeout_seconds))
@@ -62,6 +77,23 @@ def _exchange_roster_if_serving(cluster: ClusterDirectory, output_path: Path) ->
             )
 
 
+def _check_unlisted_names(roster: Roster, names: Sequence[str]) -> None:
+    if all(record.is_read_only for record in roster.access.operators):
+        return
+    listed_names = {normalize_member_name(member.name) for member in roster.members}
+    if name := next((name for name in names if normalize_member_name(name) in listed_names), None):
+        raise InputError(
+            f"the ledger does not answer, and a new key of {name!r} would be refused if a named operator has "
+            "reissued or revoked that name since this directory last read the ledger; nothing was written. "
+            "Repeat this command while the cluster serves, or pass --trust-members-file if none has"
+        )
+
+
+_trust_members_file_option = click.option(
+    "--trust-members-file",
+    is_flag=True,
+    help="Confirm that no named operator has reissued or revoked the name, if the ledger does not answer.",
+)
 _may_exclude_option = click.option(
     "--may-exclude", is_flag=True, help="Permit `bodega exclude`, which keeps records out of all training."
 )
@@ -106,12 +138,18 @@ def _permit_exclusions(
 @output_option
 @_may_exclude_option
 @_exclusion_quota_option
+@_trust_members_file_option
 def add_member(
-    cluster: ClusterDirectory, name: str, output_path: Path, may_exclude: bool, exclusion_quota: int | None
+    cluster: ClusterDirectory,
+    name: str,
+    output_path: Path,
+    may_exclude: bool,
+    exclusion_quota: int | None,
+    trust_members_file: bool,
 ) -> None:
     """Write the credentials file of a new member. The cluster need not be running."""
     with (
-        _exchange_roster_if_serving(cluster, output_path),
+        _exchange_roster_if_serving(cluster, output_path, [] if trust_members_file else [name]),
         _permit_exclusions(cluster, [name], may_exclude, exclusion_quota),
     ):
         cluster.add_member(name, output_path)
@@ -127,6 +165,7 @@ def add_member(
 @output_option
 @_may_exclude_option
 @_exclusion_quota_option
+@_trust_members_file_option
 def invite_members(
     cluster: ClusterDirectory,
     names: tuple[str, ...],
@@ -134,6 +173,7 @@ def invite_members(
     output_path: Path,
     may_exclude: bool,
     exclusion_quota: int | None,
+    trust_members_file: bool,
 ) -> None:
     """Add members, and write a CSV file with a single-use token for each one's `bodega enroll`."""
     try:
@@ -148,7 +188,7 @@ def invite_members(
     if not all_names:
         raise InputError("give at least one NAME, or a --names-file with one")
     with (
-        _exchange_roster_if_serving(cluster, output_path),
+        _exchange_roster_if_serving(cluster, output_path, [] if trust_members_file else all_names),
         _permit_exclusions(cluster, all_names, may_exclude, exclusion_quota),
     ):
         invitations.invite_members(cluster, all_names, output_path)
@@ -162,9 +202,10 @@ def invite_members(
 @cluster_argument
 @click.argument("name")
 @output_option
-def renew_member(cluster: ClusterDirectory, name: str, output_path: Path) -> None:
+@_trust_members_file_option
+def renew_member(cluster: ClusterDirectory, name: str, output_path: Path, trust_members_file: bool) -> None:
     """Write credentials with a new certificate and the current addresses. The old ones stay valid."""
-    with _exchange_roster_if_serving(cluster, output_path):
+    with _exchange_roster_if_serving(cluster, output_path, [] if trust_members_file else [name]):
         cluster.renew_member(name, output_path)
     print_progress(f"Wrote {output_path}.")
 

@@ -23,7 +23,8 @@ from bodega.cluster.backup.handover import Handover
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
 from bodega.cluster.directory_view import DirectoryView
 from bodega.cluster.exclusions.inheritance import collect_directory_exclusions, plan_next_policies
-from bodega.cluster.node_settings import read_node_settings, write_node_settings
+from bodega.cluster.ledger_settings import pull_ledger_settings
+from bodega.cluster.node_settings import inherit_node_settings, read_local_settings
 from bodega.cluster.planning import machines as machine_model
 from bodega.cluster.planning.initial_commands import plan_initial_commands
 from bodega.cluster.planning.initial_model import load_initial_model
@@ -128,6 +129,7 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
     previous_run = DirectoryView(options.previous_run_path) if options.previous_run_path else None
     if previous_run is not None:  # This also fetches the topology, which the plan needs.
         _read_previous_roster(previous_run, options)
+        asyncio.run(pull_ledger_settings(previous_run))
     previous = previous_run.read_config() if previous_run else None
     given_settings = options.settings
     if previous is not None:
@@ -190,9 +192,7 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
 
     def inherit_node_state() -> None:
         if previous_run is not None:
-            for machine in machines:
-                settings = read_node_settings(previous_run, machine)
-                write_node_settings(cluster.get_node_directory(machine.name), settings, given_settings)
+            inherit_node_settings(cluster, machines, read_local_settings(previous_run), given_settings)
             inherit_usage(previous_run, cluster, plan)
 
     roster = Roster(members=[])

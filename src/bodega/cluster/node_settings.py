@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Any, TypeAlias
 
+import msgspec
 from msgspec.structs import replace
 
 from bodega.cluster.directory import ClusterDirectory
@@ -12,24 +13,47 @@ from bodega.cluster.planning.machines import Machine
 from bodega.node import layout
 from bodega.protocol.config import NodeConfig, remove_retired_settings
 from bodega.protocol.errors import InputError
+from bodega.protocol.topology import ProcessRole
 from bodega.runtime.config_file import read_config_file, write_config_file
 
 Settings: TypeAlias = dict[str, dict[str, Any]]
 
 
-def read_node_settings(cluster: ClusterDirectory, machine: Machine) -> dict[str, list[Settings]]:
-    """Return, by file name, the settings of the node `machine.name`, or else of all nodes with its roles.
-
-    Only nodes on this host count, since the directory of any other is an outdated copy.
-    """
-    processes = cluster.list_local_processes()
-    roles = {process.node: {p.role for p in processes if p.node == process.node} for process in processes}
-    peers = [node for node in roles if roles[node] == set(machine.roles)]
-    return _read_files(cluster, peers) | _read_files(cluster, roles.keys() & {machine.name})
+class NodeSettings(msgspec.Struct, frozen=True):
+    roles: frozenset[ProcessRole]
+    files: dict[str, Settings]  # By file name.
 
 
-def write_node_settings(directory: Path, sources: dict[str, list[Settings]], overrides: Settings) -> None:
-    """`sources` are from `read_node_settings`. Where they disagree, `directory` keeps its own value."""
+def read_local_settings(cluster: ClusterDirectory) -> dict[str, NodeSettings]:
+    """Return them by node. The directory of a node on another host is an outdated copy, and is omitted."""
+    processes, result = cluster.list_local_processes(), {}
+    for node in sorted({process.node for process in processes}):
+        files = {}
+        with contextlib.suppress(OSError):  # A lost or damaged file is a reason to replace or restore a node.
+            for path in layout.list_config_paths(cluster.get_node_directory(node)):
+                with contextlib.suppress(InputError):
+                    files[path.name] = read_config_file(path, NodeConfig).settings
+        if files:
+            result[node] = NodeSettings(frozenset(p.role for p in processes if p.node == node), files)
+    return result
+
+
+def inherit_node_settings(
+    cluster: ClusterDirectory,
+    machines: Iterable[Machine],
+    nodes: dict[str, NodeSettings],
+    overrides: Settings,
+) -> None:
+    """Give each machine the settings of the node with its name, or else of all `nodes` with its roles."""
+    for machine in machines:
+        peers = [node for node in nodes.values() if node.roles == set(machine.roles)]
+        namesakes = [nodes[machine.name]] if machine.name in nodes else []
+        sources = _group_by_file(peers) | _group_by_file(namesakes)
+        _write_settings(cluster.get_node_directory(machine.name), sources, overrides)
+
+
+def _write_settings(directory: Path, sources: dict[str, list[Settings]], overrides: Settings) -> None:
+    """Where the `sources` of a file disagree, `directory` keeps its own value."""
     for path in layout.list_config_paths(directory):
         if path.name not in sources:
             continue
@@ -49,11 +73,9 @@ def _list_keys(settings: Settings) -> list[tuple[str, str]]:
     return [(section, name) for section, values in settings.items() for name in values]
 
 
-def _read_files(cluster: ClusterDirectory, nodes: Iterable[str]) -> dict[str, list[Settings]]:
+def _group_by_file(nodes: list[NodeSettings]) -> dict[str, list[Settings]]:
     result: dict[str, list[Settings]] = {}
     for node in nodes:
-        for path in layout.list_config_paths(cluster.get_node_directory(node)):
-            with contextlib.suppress(InputError):  # A lost or damaged file is a reason to replace a node.
-                settings = remove_retired_settings(read_config_file(path, NodeConfig).settings)
-                result.setdefault(path.name, []).append(settings)
+        for name, settings in node.files.items():
+            result.setdefault(name, []).append(remove_retired_settings(settings))
     return result

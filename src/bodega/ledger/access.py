@@ -17,7 +17,7 @@ from bodega.protocol import access_messages as messages
 from bodega.protocol import revocations
 from bodega.protocol.access_messages import AccessRecords, OperatorRecord
 from bodega.protocol.enrollment_messages import EARLIER_RUN_MESSAGE, CertifyMember, EnrollMember
-from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError
+from bodega.protocol.errors import AccessDeniedError, BodegaError, ConflictError, InputError
 from bodega.protocol.identity import DIRECTORY_OPERATOR_NAME, SERVER_ROLES, KeyBinding, LedgerKeys, Peer, Role
 from bodega.protocol.limits import MAX_MEMBER_NAME_LENGTH
 from bodega.protocol.request import GroupRequest
@@ -201,8 +201,16 @@ class AccessControl:
 
     async def revoke_old_keys(self, peer: Peer, request: messages.RevokeOldKeys) -> None:
         self._network.check_certificate(request.certificate, peer)
+        # `bodega refresh` repeats an earlier replacement, which usually changes nothing.
+        is_change = revocations.find_current_key(peer, self._revocation_ids).key_version < peer.key_version
         with attribute_change(peer, type(request).__name__, f"key_version={peer.key_version}"):
             await self._revoke_earlier_keys(peer)
+        if is_change and self._live.exclusions.is_suspended:
+            raise ConflictError(
+                "the credentials file has a new key, and this run refuses the old one. A restored or next "
+                "run has copied this run's members, and accepts the old key until you run `bodega refresh` "
+                "with this file; do so as soon as that run serves"
+            )
 
     async def revoke_member_keys(self, peer: Peer, request: messages.RevokeMemberKeys) -> None:
         if peer.name != DIRECTORY_OPERATOR_NAME:  # It needs the ledger's signature for the new key.

@@ -193,8 +193,8 @@ async def _copy_slices(
 class TensorReader:
     """Reads a slice of an update or a model, with memory in proportion to the slice."""
 
-    def __init__(self, router: Router, node: str) -> None:
-        self.blob_reader = BlobReader(router, node=node)
+    def __init__(self, router: Router, node: str, reader_type: type[BlobReader] = BlobReader) -> None:
+        self.blob_reader = reader_type(router, node=node)
         self._prefix_bytes = _HEADER_MARGIN_BYTES  # Enough for a header like the previous one.
         self._headers: collections.OrderedDict[BlobKey, Header] = collections.OrderedDict()
         self._last_entries: dict[str, HeaderEntry] = {}

@@ -19,6 +19,7 @@ from bodega.cluster.access.roster_exchange import (
 )
 from bodega.cluster.access.stored_ledger import StoredLedger, is_ledger_complete, read_stored_ledgers
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.planning.initial_commands import plan_initial_commands
 from bodega.node.control import load_control_state
 from bodega.node.layout import get_config_path, get_control_path
 from bodega.node.status_poll import StatusPoll
@@ -33,7 +34,7 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.identity import Role
 from bodega.protocol.versions import CLUSTER_VERSION_5
-from bodega.runtime.config_file import read_config_file
+from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.transport.key_bindings import read_member_number
 
 
@@ -159,6 +160,15 @@ async def _merge_stored_ledgers(cluster: ClusterDirectory) -> list[StoredLedger]
 
 def _is_finalized(cluster: ClusterDirectory) -> bool:
     return cluster.read_config().plan.known_cluster_version >= CLUSTER_VERSION_5
+
+
+def write_roster_to_nodes(cluster: ClusterDirectory) -> None:
+    """Update the commands with which the ledger starts. They have no effect if it has started before."""
+    with cluster.lock_files():
+        commands = plan_initial_commands(cluster.read_config().plan, cluster.read_roster())
+        for path in map(get_config_path, cluster.list_node_directories()):
+            if (config := read_config_file(path, NodeConfig)).initial_commands not in ((), commands):
+                write_config_file(path, msgspec.structs.replace(config, initial_commands=commands))
 
 
 def write_revocations_to_nodes(cluster: ClusterDirectory, directories: list[Path] | None = None) -> None:

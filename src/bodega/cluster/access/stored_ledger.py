@@ -39,6 +39,8 @@ class StoredLedger(NamedTuple):
     is_suspended: bool
     backup_record: BackupRecord
     timeline_ends: dict[int, int]  # The last log index of each timeline, the current one included.
+    setting_changes: dict[str, int | float]  # To the manifest's RunSettings.
+    enabled_features: set[str]
 
     def contains_mark(self, mark: HistoryMark) -> bool:
         return mark.log_index <= self.timeline_ends.get(mark.timeline_id, -1)
@@ -82,6 +84,8 @@ async def _read_replica(process_name: str, directory: ReplicaDirectory) -> Store
     revocation_ids: list[int] = []
     options: RunOptions = {}
     policies: dict[int, ExclusionPolicy] = {}
+    setting_changes: dict[str, int | float] = {}
+    features: set[str] = set()
     access, steering, applied_index, summary = AccessRecords(), Steering(), 0, None
     is_suspended, record, timeline_id, timeline_ends = False, BackupRecord(), 0, {0: 0}
     try:
@@ -90,6 +94,8 @@ async def _read_replica(process_name: str, directory: ReplicaDirectory) -> Store
                 names, access = live.member_names, live.access_records
                 steering, applied_index = live.steering or steering, live.applied_index
                 options = get_state_options(live)
+                setting_changes = asdict(live.settings) if live.settings else {}
+                features.update(live.enabled_features)
                 policies |= live.exclusions.by_member
                 is_suspended, record = live.exclusions.is_suspended, live.backup_record
                 timeline_id = live.timeline_id
@@ -120,6 +126,10 @@ async def _read_replica(process_name: str, directory: ReplicaDirectory) -> Store
                     is_suspended = command.is_suspended
                 case commands.BackupRecordCommand():
                     record = record.merge_change(command.change)
+                case commands.SettingsCommand() if index > applied_index:
+                    setting_changes |= command.changes
+                case commands.FeatureCommand():
+                    features.add(command.name)
                 case commands.RevokeCommand():
                     revocation_ids.append(command.member_number)
                 case commands.RevokeIdsCommand():
@@ -142,4 +152,6 @@ async def _read_replica(process_name: str, directory: ReplicaDirectory) -> Store
         is_suspended,
         record,
         timeline_ends,
+        setting_changes,
+        features,
     )

@@ -15,6 +15,7 @@ from bodega.cluster.directory import ClusterConfig, ClusterDirectory
 from bodega.cluster.exclusions.snapshot import fetch_exclusions, merge_exclusions
 from bodega.cluster.health.history_check import check_ledger_history
 from bodega.cluster.health.status import poll_cluster
+from bodega.cluster.node_settings import read_local_settings
 from bodega.cluster.planning.run_parameters import compare_cluster_file
 from bodega.protocol.backup_messages import BackupRecord, ChangeBackupRecord
 from bodega.protocol.errors import CorruptionError, InputError
@@ -90,12 +91,15 @@ async def add_restore_point(
     exclusions_object = None
     if exclusions or (previous and previous.exclusions):
         exclusions_object = await run_blocking(_write_exclusions, repository, exclusions, previous)
+    # A named operator's file has no node directories.
+    earlier_settings = previous.node_settings if previous and previous.manifest.run_id == run_id else {}
     point = RestorePoint(
         number=repository.next_number,
         unix_time=unix_time,
         manifest=config.plan.manifest,
         model_schema=config.plan.model_schema,
         settings=config.plan.settings,
+        node_settings=read_local_settings(cluster) or earlier_settings,
         topology=cut.state.get_topology(config.plan.topology),
         machines=cluster.read_config().machines,
         authority_certificate=config.authority.certificate,

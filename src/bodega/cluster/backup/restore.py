@@ -35,6 +35,7 @@ from bodega.cluster.directory import ClusterConfig, ClusterDirectory
 from bodega.cluster.directory_view import DirectoryView
 from bodega.cluster.exclusions.initial_quotas import write_initial_policies
 from bodega.cluster.initialize import ClusterOptions
+from bodega.cluster.node_settings import inherit_node_settings, read_local_settings
 from bodega.cluster.planning.machines import Machine
 from bodega.cluster.planning.plan import OPERATOR, ClusterPlan
 from bodega.cluster.run_options import get_state_options, list_reverted_options
@@ -122,6 +123,8 @@ def restore_cluster(
         )
         if not options.is_trial:
             write_predecessors(cluster, lineage.list_run_ids())
+        node_settings = newest.node_settings | (read_local_settings(previous_run) if previous_run else {})
+        inherit_node_settings(cluster, config.machines.values(), node_settings, options.settings)
         if previous_run and previous_run.is_stopped():
             _inherit_readable_usage(previous_run, cluster, config.plan)
 

@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 
 from bodega.cluster.access.roster import Roster
+from bodega.cluster.node_settings import NodeSettings
 from bodega.cluster.planning.machines import Machine
 from bodega.protocol.backup_messages import DONE_ENTRY_BYTES
 from bodega.protocol.history import HistoryMark
@@ -47,6 +48,7 @@ class RestorePoint(msgspec.Struct, frozen=True, kw_only=True):
     manifest: RunManifest
     model_schema: dict[str, TensorSpec]
     settings: dict[str, dict[str, Any]]
+    node_settings: dict[str, NodeSettings] = {}  # Of the nodes on the directory's host.
     topology: Topology
     machines: dict[str, Machine]
     authority_certificate: str

@@ -15,7 +15,7 @@ from bodega.cluster.access.tag_keys import find_tag_key
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.status import poll_cluster
 from bodega.cluster.initialize import write_node_directory
-from bodega.cluster.node_settings import read_node_settings, write_node_settings
+from bodega.cluster.node_settings import inherit_node_settings, read_local_settings
 from bodega.cluster.operations.lost_updates import find_lost_updates
 from bodega.cluster.operations.recovery import reconcile_topology
 from bodega.cluster.planning import machines as machine_model
@@ -234,10 +234,10 @@ def _write_empty_node(cluster: ClusterDirectory, machine: Machine) -> Path | Non
         with contextlib.suppress(NotFoundError):  # Then its operator installs it.
             tag_key = find_tag_key(cluster).tag_key
     with cluster.lock_files():
-        settings = read_node_settings(cluster, machine)
+        settings = read_local_settings(cluster)
         old_directory = _archive_node_directory(cluster, machine.name)
         write_node_directory(cluster, cluster.read_config(), machine, tag_key)
-        write_node_settings(cluster.get_node_directory(machine.name), settings, {})
+        inherit_node_settings(cluster, [machine], settings, {})
     if cluster.read_roster().list_revocation_ids():
         write_revocations_to_nodes(cluster, [cluster.get_node_directory(machine.name)])
     return old_directory

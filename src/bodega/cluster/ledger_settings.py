@@ -1,0 +1,34 @@
+"""Copies the ledger's run settings and features into cluster.toml, which lacks a named operator's changes."""
+
+import contextlib
+from collections.abc import Iterable
+
+from bodega.cluster.access.roster_exchange import LEDGER_TIMEOUT_SECONDS, LEDGER_UNAVAILABLE_ERRORS
+from bodega.cluster.access.stored_ledger import find_newest_replica, is_ledger_complete, read_stored_ledgers
+from bodega.cluster.directory import ClusterDirectory
+from bodega.protocol.ledger_messages import WatchControlState
+from bodega.protocol.run_settings import ChangeRunSettings, RunSettings, apply_changes, get_initial_settings
+from bodega.protocol.versions import CLUSTER_VERSION_5
+
+
+async def pull_ledger_settings(cluster: ClusterDirectory) -> None:
+    """Change nothing if neither the ledger nor a majority of its stopped replicas can be read."""
+    with contextlib.suppress(*LEDGER_UNAVAILABLE_ERRORS):
+        cluster.check_started()
+        async with cluster.connect_as_operator() as router:
+            control = await router.call_leader(WatchControlState(-1), LEDGER_TIMEOUT_SECONDS)
+            if control is not None and control.cluster_version >= CLUSTER_VERSION_5:
+                settings = await router.call_leader(ChangeRunSettings({}), LEDGER_TIMEOUT_SECONDS)
+                _save_settings(cluster, settings, control.enabled_features)
+        return
+    replicas = await read_stored_ledgers(cluster)
+    if is_ledger_complete(cluster, replicas) and (replica := find_newest_replica(replicas)):
+        plan = cluster.read_config().plan  # A ledger that has never started lacks the inherited limits.
+        settings = plan.run_settings or get_initial_settings(plan.manifest)
+        _save_settings(cluster, apply_changes(settings, replica.setting_changes), replica.enabled_features)
+
+
+def _save_settings(cluster: ClusterDirectory, settings: RunSettings, features: Iterable[str]) -> None:
+    cluster.save_run_settings(settings)
+    for name in features:
+        cluster.save_enabled_feature(name)
