@@ -9,3 +9,5 @@
 **Tests.** `tests/sources/test_dataset_repositories.py`.
 
 **Cost.** A dependency, which is imported only for a README with declarations, and one `stat` per directory. A file that a member adds to a repository must be named.
+
+A model testing training then passed a repository's `data` directory, and trained its held-out split: the shards' names were matched without that directory, and no README above the source was read. Shard names are now matched in the full path, and an enclosing README refuses files of several splits, but hides no file (`tests/sources/test_globs.py`).

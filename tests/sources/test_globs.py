@@ -98,3 +98,24 @@ def test_a_cached_dataset_may_be_named_like_a_temporary_file(tmp_path, name):
     }
     write_tree(tmp_path, files)
     assert list(iter_texts(tmp_path)) == list(iter_texts(tmp_path / "*")) == ["a"]
+
+
+@pytest.mark.parametrize("pattern", ["data", "data/*.txt"])
+@pytest.mark.parametrize(
+    ("names", "readme"),
+    [
+        (["train-00000-of-00001", "extra-00000-of-00001"], b""),
+        (
+            ["a", "b"],
+            b"---\nconfigs:\n- data_files:\n    train: data/a.txt\n    extra: data/b.txt\n---",
+        ),
+    ],
+)
+def test_data_directory_of_a_repository_with_several_splits_is_refused(tmp_path, pattern, names, readme):
+    (tmp_path / "data").mkdir()
+    (tmp_path / "README.md").write_bytes(readme)
+    for name in names:
+        (tmp_path / "data" / f"{name}.txt").write_text(f"{name}\n")
+    with pytest.raises(InputError, match="holds the splits extra, train"):
+        list(iter_texts([tmp_path / pattern]))
+    assert list(iter_texts([tmp_path / "data" / f"{name}*" for name in names])) == names

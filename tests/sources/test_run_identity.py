@@ -1,5 +1,6 @@
 """The rules of a record's identity that depend on the run's identity version and recipe."""
 
+import datetime
 import json
 
 import numpy as np
@@ -75,6 +76,24 @@ def test_template_variables_are_tagged_in_any_representation(create_source, tmp_
     table = pyarrow.table({"messages": CHATS[:1], "tools": [[{"name": "find", "strict": None}]]})
     pyarrow.parquet.write_table(table, path := tmp_path / "a.parquet")
     assert read_identities(path, text_field="messages", recipe=CHAT_RECIPE) == [identities[4]]
+
+
+def test_template_variables_in_parquet_are_converted_and_checked_like_selected_fields(tmp_path):
+    options, path = {"text_field": "messages", "recipe": CHAT_RECIPE}, tmp_path / "a.parquet"
+    map_type = pyarrow.list_(pyarrow.map_(pyarrow.string(), pyarrow.string()))
+    tools = pyarrow.array([[[("name", "find")]]], map_type)
+    pyarrow.parquet.write_table(pyarrow.table({"messages": CHATS[:1], "tools": tools}), path)
+    expected = read_identities([{"messages": CHATS[0], "tools": [{"name": "find"}]}], **options)
+    assert read_identities(path, **options) == expected
+
+    variables = [{"today": datetime.datetime(2031, 5, 6)}]
+    table = pyarrow.table({"messages": CHATS[:1], "note": ["a"], "chat_template_kwargs": variables})
+    pyarrow.parquet.write_table(table, path)
+    with pytest.raises(InputError, match=r"timestamp.*chat_template_kwargs"):
+        read_identities(path, **options)
+    assert read_identities(path, 3, **options)  # The variables are not tagged in any of these three cases.
+    assert read_identities(path, text_field="messages")
+    assert read_identities(path, text_field="note", recipe=RecipeFields(("note",))) == [b"a"]
 
 
 def test_a_batch_has_the_selected_text_without_its_tools():

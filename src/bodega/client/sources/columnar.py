@@ -17,6 +17,7 @@ from bodega.client.sources.identity import InvalidRecordError, LostSpellingError
 from bodega.client.sources.json_columns import decode_json_values, has_json_type
 from bodega.client.sources.options import SourceFormat, SourceOptions
 from bodega.client.sources.payloads import BLOCK_BYTES, PayloadBlock
+from bodega.client.sources.recipe_rows import TEMPLATE_FIELDS, has_tagged_variables
 from bodega.client.sources.spellings import SpellingCheck
 from bodega.client.sources.streams import InvalidFileError, RowEncoder, rename_repeated_columns
 from bodega.protocol.manifest import Normalization
@@ -63,6 +64,8 @@ class _ColumnarReader:
         self._file = content.file
         self._identity_version = identity_version
         self._paths = options.field_paths
+        self._template_fields = TEMPLATE_FIELDS if options.recipe else ()
+        self._has_tagged_variables = has_tagged_variables(options, identity_version)
         self._slice_row_count = 1
         self._fraction_read: float | None = None
         self._names: list[str] = []
@@ -151,7 +154,7 @@ class _ColumnarReader:
 
     def _adopt_schema(self, schema: Any) -> None:
         self._names, self._selected_indexes = schema.names, set()
-        for path in self._paths:
+        for path in [*self._paths, *(name for name in self._template_fields if name in self._names)]:
             name, rest = find_field(schema.names, path)
             self._selected_indexes.add(index := schema.names.index(name))
             if _has_variant_type(schema.types[index], rest):
@@ -172,7 +175,7 @@ class _ColumnarReader:
         }
         if not self._content.source_file.is_dialect_declared:
             self._spelling_check = SpellingCheck(
-                dict(zip(self._names, schema.types, strict=True)), self._paths
+                dict(zip(self._names, schema.types, strict=True)), self._paths, self._has_tagged_variables
             )
 
     def encode_slices(self, slices: Iterator[Any]) -> Iterator[PayloadBlock]:

@@ -52,8 +52,9 @@ class _DatasetMetadata(msgspec.Struct):
     dataset_name: str | None = None
 
 
-def check_split_names(directory: str, relative_paths: Sequence[str]) -> None:
-    """Refuse a directory that has both training and held-out files."""
+def check_split_names(directory: str, root: str, full_paths: Sequence[str]) -> None:
+    """Refuse a directory that has both training and held-out files below `root`."""
+    relative_paths = [path[len(root) :] for path in full_paths]
     paths = [_CASELESS_NAME.sub(lambda match: match[0].lower(), path) for path in relative_paths]
     if any(split.startswith("train") for split in _find_splits(_SPLIT_IN_PATH, relative_paths)):
         paths = list(map(str.lower, paths))  # Beside a conventional training split, no word is a title.
@@ -62,7 +63,7 @@ def check_split_names(directory: str, relative_paths: Sequence[str]) -> None:
     for splits in (
         _find_splits(_SPLIT_IN_PATH, paths),
         _find_splits(_SPLIT_IN_PATH, directories),
-        _find_splits(_SPLIT_IN_SHARD_NAME, relative_paths),
+        _find_splits(_SPLIT_IN_SHARD_NAME, full_paths),
         *_group_sibling_splits(relative_paths),
     ):
         if len({split.startswith("train") for split in splits}) > 1:
@@ -134,10 +135,27 @@ def select_declared_paths(pattern: str, root: str, paths: list[str], warnings: l
                 f"ignoring {len(ignored_paths)} files in {directory} that README.md does not declare, such "
                 f"as {os.path.relpath(ignored_paths[0], directory)}; name a file to read it"
             )
-        named_splits = [names for names in splits.values() if names - {None}]
-        if named_splits and not set.intersection(*named_splits):
-            _check_single_split(pattern, sorted(filter(None, set.union(*named_splits))), _GLOB_REMEDY)
+        _check_common_split(pattern, splits.values())
     return [path for path in paths if path not in undeclared_paths]
+
+
+def check_enclosing_repositories(pattern: str, root: str, paths: Sequence[str]) -> None:
+    """Refuse files that a README above `root` assigns to several splits."""
+    for directory in map(str, Path(root).parents if len(paths) > 1 else ()):
+        try:
+            card = read_dataset_card(directory)
+        except (OSError, InputError):  # The directory is no part of the source, and may be another user's.
+            continue
+        if card.patterns:
+            _check_common_split(
+                pattern, (card.find_splits(os.path.relpath(path, directory)) for path in paths)
+            )
+
+
+def _check_common_split(pattern: str, file_splits: Iterable[set[str | None]]) -> None:
+    named_splits = [names for names in file_splits if names - {None}]
+    if named_splits and not set.intersection(*named_splits):
+        _check_single_split(pattern, sorted(filter(None, set.union(*named_splits))), _GLOB_REMEDY)
 
 
 def check_declared_splits(pattern: str, root: str, paths: Iterable[str]) -> None:

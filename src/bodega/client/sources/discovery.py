@@ -15,6 +15,7 @@ from bodega.client.sources.compression import COMPRESSIONS
 from bodega.client.sources.directory_layouts import (
     check_cached_revisions,
     check_declared_splits,
+    check_enclosing_repositories,
     check_split_names,
     check_table_ancestors,
     select_data_names,
@@ -148,7 +149,8 @@ class FileFinder:
         if os.path.isdir(root):  # Any directory below it may be a link into a table.
             check_table_ancestors({root, *map(os.path.dirname, paths)})
         split_paths = list(map(self._get_split_part, paths))
-        check_split_names(root if is_literal else pattern, [path[len(root) :] for path in split_paths])
+        check_split_names(root if is_literal else pattern, root, split_paths)
+        check_enclosing_repositories(pattern, root, paths)
         if not is_literal:
             check_declared_splits(pattern, root, split_paths)
         yield from paths

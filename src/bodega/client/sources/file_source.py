@@ -45,7 +45,7 @@ logger = logging.getLogger(__name__)
 
 MAX_OPEN_FILES = 128  # macOS allows a process 256 descriptors by default.
 # Increment when a file would be read differently. That invalidates the index, but not the keys.
-_PARSER_VERSION = 8
+_PARSER_VERSION = 9
 _FILE_COST_BYTES = 1024  # Bounds the number of files in a block.
 _MAX_PRECHECKED_FILES = 1000  # Their first bytes are checked before any record is trained: about 50 ms.
 

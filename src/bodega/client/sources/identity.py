@@ -39,7 +39,8 @@ class LostSpellingError(InvalidRecordError):
         super().__init__(
             "text_field selects a timestamp, time, duration, decimal or inexact float32 or float16, whose "
             "tag differs from that of the same value in JSON or CSV; if members may hold the record in "
-            "those formats, store the original string or a float64"
+            "those formats, store the original string or a float64 (with a recipe, this includes a chat's "
+            "tools and chat_template_kwargs)"
         )
 
 

@@ -16,6 +16,7 @@ from bodega.client.sources.identity import (
 )
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.payloads import MAX_RECORD_BYTES, OVERSIZED_REASON
+from bodega.client.sources.recipe_rows import TEMPLATE_FIELDS, has_tagged_variables
 from bodega.client.sources.records import (
     INDEX_ENTRY_DTYPE,
     IndexEntries,
@@ -29,6 +30,7 @@ from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import Normalization
 
 _SCAN_ROW_COUNT = 1024
+_EXACT_JSON_IDENTITY_VERSION = 4
 
 
 @dataclass(frozen=True)
@@ -72,14 +74,19 @@ class SequenceSource:
         self._options = options
         self._rules = RunIdentityRules(options, normalization, identity_version)
         self._record_count = self._count_records()
-        self._spelling_check = None
+        self._spelling_check = self._json_columns = None
         # With another format, a dataset's values have their own types, which need not be the schema's.
         if schema and format_name is None:
-            from bodega.client.sources.spellings import SpellingCheck  # It imports pyarrow.
+            from bodega.client.sources.dataset_columns import DatasetJsonColumns  # These import pyarrow.
+            from bodega.client.sources.spellings import SpellingCheck
 
+            has_variables = has_tagged_variables(options, identity_version)
             self._spelling_check = SpellingCheck(
-                dict(zip(schema.names, schema.types, strict=True)), self._paths
+                dict(zip(schema.names, schema.types, strict=True)), self._paths, has_variables
             )
+            if identity_version >= _EXACT_JSON_IDENTITY_VERSION:
+                paths = [*self._paths, *(TEMPLATE_FIELDS if has_variables else ())]
+                self._json_columns = DatasetJsonColumns(records, paths)
 
     def _count_records(self) -> int:
         return len(self._records.texts if isinstance(self._records, Texts) else self._records)
@@ -95,7 +102,10 @@ class SequenceSource:
             if isinstance(self._records, Texts):
                 return [{self._paths[0]: text} for text in _get_elements(self._records.texts, indexes)]
             if hasattr(self._records, "__getitems__"):  # PyTorch's batch protocol, as in `datasets`.
-                return list(self._records.__getitems__(list(indexes))) if indexes else []
+                rows = list(self._records.__getitems__(list(indexes))) if indexes else []
+                if self._json_columns:
+                    self._json_columns.replace_values(rows, indexes)
+                return rows
             return _get_elements(self._records, indexes)
 
     def _encode_rows(self, rows: list[Any]) -> list[bytes]:

@@ -1,7 +1,7 @@
 """Finds records whose identity depends on a spelling that their Arrow type has not kept.
 
 Conversion to Python hides the type: a float32 becomes a float, and a timestamp a string. Each such value is
-replaced with one for which `encode_row` raises LostSpellingError, if `text_field` selects it.
+replaced with one for which `encode_row` raises LostSpellingError, if the tag covers it.
 """
 
 import contextlib
@@ -19,6 +19,7 @@ from bodega.client.sources.identity import (
     encode_row,
     find_field,
 )
+from bodega.client.sources.recipe_rows import TEMPLATE_FIELDS, has_chats, read_template_variables
 from bodega.protocol.manifest import Normalization
 
 _Converter: TypeAlias = Callable[[Any], Any]
@@ -30,10 +31,13 @@ _NARROW_FLOAT_TYPES: dict[int, _Converter] = {
 
 
 class SpellingCheck:
-    def __init__(self, column_types: Mapping[str, Any], paths: Sequence[str]) -> None:
+    def __init__(
+        self, column_types: Mapping[str, Any], paths: Sequence[str], has_tagged_variables: bool
+    ) -> None:
         self._paths = paths
         self._converters: dict[str, _Converter] = {}
-        for path in paths:
+        self._template_fields = [n for n in TEMPLATE_FIELDS if has_tagged_variables and n in column_types]
+        for path in [*paths, *self._template_fields]:
             with contextlib.suppress(InvalidRecordError):  # Validation reports a missing field.
                 name, _ = find_field(column_types, path)
                 if pyarrow.types.is_decimal(column_types[name]):
@@ -42,10 +46,12 @@ class SpellingCheck:
                     self._converters[name] = converter
 
     def find_affected_row(self, rows: Sequence[Any]) -> int | None:
-        """Return the index of the first row in which `paths` select a value without its spelling."""
+        """Return the index of the first row whose tag covers a value without its spelling."""
         for index, row in enumerate(rows if self._converters else ()):
             try:
-                encode_row(_convert_members(row, self._converters), self._paths, Normalization.EXACT)
+                encode_row(row := _convert_members(row, self._converters), self._paths, Normalization.EXACT)
+                if self._template_fields and has_chats(row, self._paths):
+                    read_template_variables(row)
             except LostSpellingError:
                 return index
             except InvalidRecordError:
