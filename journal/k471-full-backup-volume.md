@@ -8,10 +8,13 @@ Models testing backups and reviewing the assumptions about libraries found these
 | `prune` failed on a full volume. | A tombstone needed a new file. | After ENOSPC the file is truncated to a tombstone's size, which alone identifies one. |
 | A volume's outage ended the schedule. | Every `InputError` was final. | One that an `OSError` caused is final only in the first attempt. |
 | A silent bucket blocked a backup for 3 minutes per request. | obstore's retries; each unreadable object also counted as damaged, so the next was tried. | Retries end after 45 s, and a bucket's outage ends the command. |
+| A hung mount blocked a backup for ever. | No timeout ends a system call. | Each call runs in a daemon thread, which is abandoned after a minute without progress. |
 | A lost reply read as a conflict. | The repeated conditional write found its own file. | A file with the same bytes is a success. |
 | `backup` and `init` needed a listable parent. | They synced it without having changed it. | They sync it only after creating the directory. |
 
 **Rejected.** Deleting the leftovers at every start would cancel a running backup, so overlapping cron jobs would never finish one.
-Deleting them without a tombstone races with a backup that has just checked its objects. No timeout can end a system call on a hung mount.
+Deleting them without a tombstone races with a backup that has just checked its objects.
+
+**Cost.** For a directory, a thread per call and a sync per 4 MiB written. Each failed attempt leaves its blocked threads until the volume returns.
 
 The tests are in `tests/cluster/test_backup_repository.py`.

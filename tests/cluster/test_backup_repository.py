@@ -5,6 +5,8 @@ import datetime
 import errno
 import os
 import socket
+import threading
+import time
 from pathlib import Path
 from unittest import mock
 
@@ -241,6 +243,42 @@ def test_silent_bucket_is_an_outage_and_no_damage(bucket_files, monkeypatch):
         with pytest.raises(ConnectionError) as failure:
             BackupRepository(URL).find_damage([BackupObject(bytes(16), 1, 1)])
     assert "retries" not in str(failure.value)
+
+
+@pytest.mark.parametrize("operation", ["read", "write"])
+def test_hung_volume_is_an_outage_and_no_damage(monkeypatch, tmp_path, operation):
+    def release_volume():
+        is_released.set()
+        os.close(os.open(path, os.O_RDWR | os.O_NONBLOCK))
+
+    repository, is_released = BackupRepository(tmp_path), threading.Event()
+    repository.start_point()
+    item = BackupObject(bytes(16), 1, 1)
+    os.mkfifo(path := repository.get_object_location(item))  # obstore's `open` then blocks.
+    monkeypatch.setattr(Disk, "sync_file", lambda *_: is_released.wait())
+    monkeypatch.setattr("bodega.cluster.backup.storage._VOLUME_TIMEOUT_SECONDS", 0.2, raising=False)
+    (timer := threading.Timer(10, release_volume)).start()
+    try:
+        with pytest.raises(ConnectionError, match="has not responded"):
+            repository.find_damage([item]) if operation == "read" else repository.write_parts([b"data"])
+    finally:
+        timer.cancel()
+        release_volume()
+
+
+def test_slow_volume_that_makes_progress_is_no_outage(monkeypatch, tmp_path):
+    def sync_slowly(*_):
+        durations.append(40)
+
+    repository, durations, data = BackupRepository(tmp_path), [], bytes(13 * 2**20)
+    repository.start_point()
+    clock = mock.Mock(monotonic=lambda: time.monotonic() + sum(durations))
+    monkeypatch.setattr("bodega.cluster.backup.storage.time", clock)
+    monkeypatch.setattr(Disk, "sync_file", sync_slowly)
+    join_thread = threading.Thread.join
+    monkeypatch.setattr(threading.Thread, "join", lambda thread, *_: join_thread(thread, 0))
+    assert b"".join(repository.iter_chunks(repository.write_parts([data]))) == data
+    assert len(durations) == 4
 
 
 def test_schedule_ends_if_its_output_is_unusable_from_the_start(tmp_path):

@@ -17,7 +17,7 @@ class DatasetJsonColumns:
         schema, self._types = dataset.features.arrow_schema, {}
         for path in paths:
             with contextlib.suppress(InvalidRecordError):  # Validation reports a missing field.
-                name, _ = find_field(dataset.format["columns"] or schema.names, path)
+                name, _ = find_field(dataset.format.get("columns") or schema.names, path)
                 data_type = schema.field(name).type
                 if has_json_type(data_type) and getattr(dataset.features[name], "decode", True):
                     self._types[name] = data_type

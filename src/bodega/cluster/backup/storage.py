@@ -3,12 +3,15 @@
 import contextlib
 import datetime
 import errno
+import functools
 import io
 import os
-import shutil
-from collections.abc import Iterator
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
 from pathlib import Path
-from typing import IO, Any
+from typing import IO, Any, Concatenate, ParamSpec, TypeVar
 
 from bodega.protocol.errors import InputError
 from bodega.runtime.disk import Disk
@@ -18,10 +21,50 @@ from bodega.runtime.temporary_files import open_output_file
 _URL_PREFIXES = ("s3://", "gs://", "az://")
 _PART_BYTES = 16 * 2**20  # A smaller file is read or written in one piece.
 _RETRY_TIMEOUT = datetime.timedelta(seconds=45)  # A silent bucket gets two of obstore's timeouts of 30 s.
+_VOLUME_TIMEOUT_SECONDS = 60.0
+_SYNC_INTERVAL_BYTES = 4 * 2**20  # A volume must write at least this much within that timeout.
+
+Parameters = ParamSpec("Parameters")
+ResultT = TypeVar("ResultT")
 
 
 def is_volume_full(error: OSError) -> bool:
     return error.errno in (errno.ENOSPC, errno.EDQUOT)
+
+
+def _fail_on_hung_volume(
+    method: Callable[Concatenate["BackupStorage", Parameters], ResultT],
+) -> Callable[Concatenate["BackupStorage", Parameters], ResultT]:
+    """Run a directory's method in a daemon thread, and abandon it after a timeout without progress.
+
+    No timeout ends a system call. If the thread continues later, it acts like a concurrent command.
+    """
+
+    @functools.wraps(method)
+    def call_method(
+        storage: "BackupStorage", /, *arguments: Parameters.args, **options: Parameters.kwargs
+    ) -> ResultT:
+        if storage._directory is None:
+            return method(storage, *arguments, **options)
+        future: Future[ResultT] = Future()
+
+        def run_method() -> None:
+            try:
+                future.set_result(method(storage, *arguments, **options))
+            except BaseException as error:
+                future.set_exception(error)
+
+        storage._progress_time = time.monotonic()
+        (thread := threading.Thread(target=run_method, name="bodega-volume", daemon=True)).start()
+        while not future.done():
+            if (seconds := storage._progress_time + _VOLUME_TIMEOUT_SECONDS - time.monotonic()) <= 0:
+                raise ConnectionError(
+                    f"the volume of {storage.location} has not responded for {_VOLUME_TIMEOUT_SECONDS:g} s"
+                )
+            thread.join(seconds)
+        return future.result()
+
+    return call_method
 
 
 class BackupStorage:
@@ -31,10 +74,19 @@ class BackupStorage:
         location = os.fspath(location)
         if "://" in location and not location.startswith(_URL_PREFIXES):
             raise InputError(f"{location} must be a directory, or start with one of {_URL_PREFIXES}")
-        self._directory = None if "://" in location else Path(location).resolve()
-        self.location = str(self._directory or location.rstrip("/"))
+        self._directory = None if "://" in location else Path(location)
+        self.location = location.rstrip("/")
         self._store: Any = None
+        self._progress_time = 0.0
+        self._resolve_directory()
 
+    @_fail_on_hung_volume
+    def _resolve_directory(self) -> None:
+        if self._directory is not None:
+            self._directory = self._directory.resolve()
+            self.location = str(self._directory)
+
+    @_fail_on_hung_volume
     def create_directories(self, *names: str) -> None:
         """A bucket has no directories, and must exist."""
         for path in [self._directory / name for name in ("", *names)] if self._directory else ():
@@ -46,6 +98,7 @@ class BackupStorage:
                 raise InputError(f"cannot create {path}: {error.strerror}") from error
             Disk().sync_directory(path.parent)
 
+    @_fail_on_hung_volume
     def list_sizes(self, directory: str) -> dict[str, int]:
         """Return the byte count of each file directly in `directory`, by its name there."""
         with self._open_store() as store:
@@ -53,6 +106,15 @@ class BackupStorage:
         return {file["path"].rpartition("/")[2]: file["size"] for file in files}
 
     def iter_chunks(self, name: str, min_chunk_bytes: int = 2**20) -> Iterator[bytes]:
+        chunks = self._iter_chunks(name, min_chunk_bytes)
+        while (chunk := self._read_next_chunk(chunks)) is not None:
+            yield chunk
+
+    @_fail_on_hung_volume
+    def _read_next_chunk(self, chunks: Iterator[bytes]) -> bytes | None:
+        return next(chunks, None)
+
+    def _iter_chunks(self, name: str, min_chunk_bytes: int) -> Iterator[bytes]:
         with self._open_store() as store:
             result = store.get(name)
             is_small = result.meta["size"] <= _PART_BYTES  # Streaming a local file is several times slower.
@@ -61,6 +123,7 @@ class BackupStorage:
     def read_file(self, name: str) -> bytes:
         return b"".join(self.iter_chunks(name))
 
+    @_fail_on_hung_volume
     def write_file(self, name: str, content: IO[bytes], *, may_replace: bool = True) -> None:
         """Write atomically and durably. Without `may_replace`, an existing file raises FileExistsError."""
         if self._directory is None:
@@ -73,8 +136,14 @@ class BackupStorage:
             open_output_file(self._directory / name, may_replace=may_replace) as descriptor,
             open(descriptor, "wb", closefd=False) as file,
         ):
-            shutil.copyfileobj(content, file, 2**20)
+            while data := content.read(_SYNC_INTERVAL_BYTES):
+                if file.tell():  # One sync of a large file on a slow volume would look like a hang.
+                    file.flush()
+                    Disk().sync_file(descriptor)
+                    self._progress_time = time.monotonic()
+                file.write(data)
 
+    @_fail_on_hung_volume
     def write_marker(self, name: str, content: bytes, *, may_replace: bool = True) -> None:
         """Like `write_file`. On a full volume, only truncate the file to the size of `content`."""
         try:
@@ -88,11 +157,13 @@ class BackupStorage:
                 Disk().sync_file(file.fileno())
             Disk().sync_directory(path.parent)
 
+    @_fail_on_hung_volume
     def delete_files(self, directory: str, names: list[str]) -> None:
         """Delete durably. A concurrent command may have deleted some of them."""
         for name in names:
             with contextlib.suppress(FileNotFoundError), self._open_store() as store:
                 store.delete(f"{directory}/{name}")
+            self._progress_time = time.monotonic()
         if self._directory is not None:
             Disk().sync_directory(self._directory / directory)
 
