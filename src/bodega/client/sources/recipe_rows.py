@@ -12,10 +12,9 @@ from bodega.client.sources.identity import (
     select_values,
 )
 from bodega.client.sources.options import DEFAULT_TEXT_FIELD, SourceOptions
-from bodega.protocol.manifest import Normalization
+from bodega.protocol.manifest import TEMPLATE_VARIABLES_IDENTITY_VERSION, Normalization
 
 TEMPLATE_FIELDS = ("chat_template_kwargs", "tools")
-_TEMPLATE_VARIABLES_IDENTITY_VERSION = 4
 # TRL's names imply the form.
 _IS_CHAT_BY_FIELD: dict[tuple[str, ...], bool] = {(DEFAULT_TEXT_FIELD,): False, ("messages",): True}
 _OBJECT_LIST = re.compile(r"""\s*(\{\s*["']\w+["']\s*:\s*)?\[\s*\{.*\}\s*\]\s*(?(1)\}\s*)""", re.DOTALL)
@@ -49,7 +48,7 @@ def has_chats(row: Mapping[str, Any], paths: Sequence[str]) -> bool:
 
 def has_tagged_variables(options: SourceOptions, identity_version: int) -> bool:
     """Whether a chat's tag covers the row's TEMPLATE_FIELDS."""
-    return options.recipe is not None and identity_version >= _TEMPLATE_VARIABLES_IDENTITY_VERSION
+    return options.recipe is not None and identity_version >= TEMPLATE_VARIABLES_IDENTITY_VERSION
 
 
 def read_template_variables(row: Mapping[str, Any]) -> dict[str, Any]:

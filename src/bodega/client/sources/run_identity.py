@@ -13,6 +13,7 @@ from bodega.client.sources.recipe_rows import (
     check_not_serialized,
     check_renamed_fields,
     has_chats,
+    has_tagged_variables,
     read_template_variables,
 )
 from bodega.protocol.manifest import TEMPLATE_VARIABLES_IDENTITY_VERSION, Normalization
@@ -27,6 +28,7 @@ class RunIdentityRules:
         self._recipe = options.recipe
         self._normalization = normalization
         self._identity_version = identity_version
+        self._has_tagged_variables = has_tagged_variables(options, identity_version)
         self._variable_hashes: dict[int, int] = {}  # By the hash of a chat whose tag does not cover them.
 
     def apply_rules(self, identities: list[bytes], rows: Iterable[Any] | None) -> list[bytes]:
@@ -64,7 +66,7 @@ class RunIdentityRules:
         return text
 
     def _add_template_variables(self, identity: bytes, row: Mapping[str, Any]) -> bytes:
-        is_tagged = self._identity_version >= TEMPLATE_VARIABLES_IDENTITY_VERSION
+        is_tagged = self._has_tagged_variables
         if not (
             (is_tagged or (self._recipe and self._recipe.is_training))
             and any(name in row for name in TEMPLATE_FIELDS)
