@@ -356,7 +356,16 @@ def test_an_edited_replica_that_is_elected_grants_no_wrong_lease():
         ([0], False, False),  # The preferred leader.
         ([0], True, False),
         ([2], False, False),
-        pytest.param([0], False, True, marks=pytest.mark.xfail(strict=True, reason="K268: only it can win")),
+        pytest.param(
+            [0],
+            False,
+            True,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.RaisesExc(AssertionError, match="AssertionError: the edited host leads"),
+                reason="K268: only it can win",
+            ),
+        ),
     ],
 )
 def test_an_edited_host_of_the_previous_release_does_not_lead(
@@ -407,7 +416,7 @@ def test_an_edited_host_of_the_previous_release_does_not_lead(
             leader.kill()
             follower.start()
             await asyncio.sleep(20)
-            assert cluster.find_leader(LEDGER_GROUP) not in earlier
+            assert cluster.find_leader(LEDGER_GROUP) not in earlier, "the edited host leads"
             leader.start()
         start_load(cluster, seconds=2)
         await asyncio.sleep(5)
@@ -545,12 +554,16 @@ def test_an_edit_of_cluster_toml_too_is_refused_without_a_local_shard_log(eviden
     check_scenario(edit_during_upgrade, lease_seconds=30.0, cluster_version=4, **shape)
 
 
-@pytest.mark.xfail(strict=True, reason="K268: the norm is not computed again from version 0")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="AssertionError: no server refused the edit"),
+    reason="K268: the norm is not computed again from version 0",
+)
 def test_an_initial_model_norm_that_was_edited_on_all_nodes_at_once_is_refused():
     async def edit_during_upgrade(cluster):
         remove_local_evidence(servers := list(cluster.servers.values()))
         edit = functools.partial(edit_field, path=("manifest", "initial_model_norm"))
-        assert await restart_servers(cluster, servers, edit, 2)
+        assert await restart_servers(cluster, servers, edit, 2), "no server refused the edit"
         await restart_servers(cluster, servers)
 
     check_scenario(edit_during_upgrade, cluster_version=4)
