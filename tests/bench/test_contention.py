@@ -53,6 +53,11 @@ def test_wrong_answer_is_reported(answer, violations):
     assert check_answers([*TAKEOVER, answer]).violations == violations
 
 
+@pytest.mark.parametrize(("send_time", "violations"), [(60.0, {}), (60.5, {"late_takeover": 10})])
+def test_takeover_over_30_seconds_after_the_expiry_is_reported(send_time, violations):
+    assert check_answers([*TAKEOVER[:2], create_answer(Outcome.WON, 2, send_time)]).violations == violations
+
+
 def test_expiry_of_a_healthy_session_is_reported():
     assert check_answers(TAKEOVER, has_expired_while_healthy=True).violations == {
         "healthy_session_expired": 1

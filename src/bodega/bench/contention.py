@@ -13,6 +13,7 @@ import numpy.typing as npt
 from bodega.bench.answers import AnswerLog
 from bodega.bench.workload import compute_tags
 from bodega.protocol.tags import TagArray
+from bodega.simulation.history.tags import TAKEOVER_LIMIT_SECONDS
 
 _FIRST_ROW = 2**63  # Divided by the shard count. Above the ids of the background load.
 _RECORDS_PER_BLOCK = 1000  # Consecutive records of one shard.
@@ -107,6 +108,8 @@ def _check_holders(
                 if answer.reply_time < leases[holder].confirmed_deadline:
                     violations["granted_before_expiry"] += count
                 delay_seconds = answer.reply_time - leases[holder].requested_deadline
+                if delay_seconds > TAKEOVER_LIMIT_SECONDS:
+                    violations["late_takeover"] += count
                 result.takeovers.append((span.start, int(count), delay_seconds))
             holders[span] = answer.session_id
     is_accepted = np.zeros(record_count, np.bool_)
