@@ -1,7 +1,8 @@
 """The mutation run: python -m tests.mutation.run [--jobs N] [PATTERN ...]
 
 It runs each test once to learn which mutants would change it. Then it runs each mutant against those
-tests, fastest first, in a fork. It fails if a mutant survives that harmless.toml does not explain.
+tests, fastest first, in a fork. It fails if a mutant survives that harmless.toml does not explain,
+or if that file names a mutant that does not exist.
 Only tests that run the servers in their own process can see a mutant.
 """
 
@@ -74,6 +75,7 @@ class MutationRun:
             counts[outcome] += 1
         for name in sorted(filter(self._is_selected, harmless.keys() - SWITCH.names)):
             print(f"listed as harmless, but no longer in the code: {name}")
+            self.unexplained_count += 1
         print(f"{len(numbers)} mutants: {dict(counts)}")
         self.unexplained_count += counts["survived"]
         return True

@@ -16,6 +16,7 @@ from bodega.protocol.tags import TAG_BYTES, decode_tags
 from bodega.shard import done_export, leader
 from bodega.shard.claim_kernels import claim_tags
 from bodega.shard.state import ApplyEvents, GrantTags, encode_command
+from bodega.transport.call_times import CallTimes, current_call_times
 from tests.index.index_harness import overwrite_bytes
 from tests.shard.shard_harness import create_tags, run_ready_tasks, run_scenario, wait_until
 
@@ -28,6 +29,24 @@ def test_foreign_tag_or_oversized_request_is_refused(tmp_path, request_type):
         tag_count = max(limits.MAX_CLAIM_TAGS, limits.MAX_REGISTER_TAGS) + 1
         with pytest.raises(errors.InputError, match="exceeds the limit"):
             await harness.send_request(request_type(0, bytes(TAG_BYTES * tag_count)))
+
+    run_scenario(tmp_path, scenario)
+
+
+@pytest.mark.parametrize("operation", ["claim", "register"])
+def test_request_whose_timeout_has_ended_has_no_effect(tmp_path, operation):
+    async def scenario(harness):
+        session_id = await harness.open_session()
+        expected_sharing = await harness.register_tags(2, [2])
+        expiry_time = asyncio.get_running_loop().time() - 1
+        token = current_call_times.set(CallTimes(expiry_time, expiry_time))
+        with pytest.raises(errors.RequestRefusedError, match="timeout ended"):
+            await (
+                harness.claim_tags(session_id, [1]) if operation == "claim" else harness.register_tags(1, [1])
+            )
+        current_call_times.reset(token)
+        assert await harness.lookup_tags([1]) == [TagState.UNCLAIMED]
+        assert await harness.register_tags(2, [1]) == expected_sharing
 
     run_scenario(tmp_path, scenario)
 
