@@ -10,12 +10,15 @@ import msgspec
 from cryptography import x509
 
 from bodega.cluster.access.tag_keys import TagKeyFile
+from bodega.node.layout import get_config_path
 from bodega.node.process_config import read_process_config
 from bodega.node.supervisor import update_node_config
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import AccessDeniedError
+from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import OpenSession
 from bodega.protocol.process_messages import GetTopology
+from bodega.protocol.revocations import describe_revocation
 from bodega.runtime.config_file import read_config_file
 from bodega.transport import certificates
 from bodega.transport.certificates import read_expiry_time
@@ -66,12 +69,20 @@ def read_served_certificate(cluster, process):
 def test_revocation_reaches_every_process_whether_or_not_it_is_running(create_cluster, tmp_path):
     cluster = create_cluster(node_count=1)
     process_count = len(cluster.read_topology().processes)
+    roster = cluster.read_roster()
+    unlisted = cluster.add_member("offline", tmp_path / "unlisted")  # As from another copy of the directory.
+    unlisted_peer = Peer(Role.MEMBER, "offline", cluster.get_member("offline").number)
+    cluster.write_roster(roster)
     offline, online, kept = (
         cluster.add_member(name, tmp_path / name) for name in ("offline", "online", "kept")
     )
     run_command("member", "revoke", cluster.path, "offline")
+    assert cluster.get_member("offline").number != unlisted_peer.member_number
+    for directory in cluster.list_node_directories():  # The refusal must not wait for the ledger's ids.
+        config = read_config_file(get_config_path(directory), NodeConfig)
+        assert describe_revocation(unlisted_peer, config.revoked_members)
     run_command("up", cluster.path, "--detach")
-    assert count_refusals_of(offline) == process_count
+    assert count_refusals_of(unlisted) == count_refusals_of(offline) == process_count
     problems, deadline = describe_problems(cluster), time.monotonic() + 60
     assert "does not yet have the revocation" not in problems
     while "revocation" in problems:  # The processes learn the ids of the revoked name from the ledger.
