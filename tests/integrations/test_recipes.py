@@ -26,6 +26,7 @@ import safetensors.torch  # noqa: E402
 import torch  # noqa: E402
 import transformers  # noqa: E402
 import trl  # noqa: E402
+from torch.optim.optimizer import register_optimizer_step_post_hook  # noqa: E402
 
 from bodega.integrations.huggingface import train_task  # noqa: E402
 from bodega.integrations.pytorch import TaskDataset  # noqa: E402
@@ -258,6 +259,30 @@ def test_diverged_recipe_task_is_refused_with_advice_for_recipes(monkeypatch, re
         assert "allow_rising_loss" not in error
         weights.clear()
         assert train_rows()["trained_record_count"] == record_count
+
+
+@pytest.mark.parametrize(("loss_rise", "is_refused"), [(0.4, False), (1.2, True)])
+def test_one_step_task_is_refused_for_a_moderate_loss_rise(loss_rise, is_refused):
+    """The limit is 0.5 + 3 / label_count nats, and the task has at least 5 labels."""
+    write_chats([f"a rise of {loss_rise}"])
+    steps, vocabulary_size = [], create_chat_model().config.vocab_size
+
+    def raise_loss(module, _, logits):
+        """After the step, move probability to the last token, which is no label."""
+        if steps and isinstance(module, torch.nn.Linear) and module.out_features == vocabulary_size:
+            logits[..., -1] = logits.logsumexp(-1) + np.log(np.expm1(loss_rise))
+
+    with (
+        register_optimizer_step_post_hook(lambda optimizer, *_: steps.append(optimizer)),
+        torch.nn.modules.module.register_module_forward_hook(raise_loss),
+    ):
+        result = train_rows(expected_exit_code=2 if is_refused else 0)
+    assert len(steps) == 1
+    if is_refused:
+        initial_loss, final_loss = re.search(r"rose from (\S+) to (\S+)\. ", result["error"]).groups()
+        assert float(final_loss) - float(initial_loss) == pytest.approx(loss_rise, abs=0.1)
+        result = train_rows()
+    assert result["trained_record_count"] == 1
 
 
 def test_divergence_under_a_schedule_names_the_schedule(cluster, monkeypatch):
