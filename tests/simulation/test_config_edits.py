@@ -135,6 +135,12 @@ def check_scenario(scenario, **shape):
     assert not failures, "\n".join(failures)
 
 
+def expect_failure(reason, message):
+    """`check_scenario` turns every error into an AssertionError, so match the assertion's `message` too."""
+    error = pytest.RaisesExc(AssertionError, match=f"AssertionError: {message}")
+    return pytest.mark.xfail(strict=True, raises=error, reason=reason)
+
+
 def test_the_field_lists_include_nested_fields():
     assert len(PINNED_PATHS) == len(RunManifest.__struct_fields__) + len(TagManifest.__struct_fields__) + 1
     assert ("topology", "replicas") in LOCAL_PATHS
@@ -357,14 +363,10 @@ def test_an_edited_replica_that_is_elected_grants_no_wrong_lease():
         ([0], True, False),
         ([2], False, False),
         pytest.param(
-            [0],
-            False,
-            True,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.RaisesExc(AssertionError, match="AssertionError: the edited host leads"),
-                reason="K268: only it can win",
-            ),
+            [0], False, True, marks=expect_failure("K268: only it can win", "the edited host leads")
+        ),
+        pytest.param(
+            [0, 1], False, False, marks=expect_failure("K268: 0.4.0 is a majority", "no upgraded host leads")
         ),
     ],
 )
@@ -401,7 +403,7 @@ def test_an_edited_host_of_the_previous_release_does_not_lead(
         await cluster.wait_until(lambda: all(host.server.registry.get_ledger() for host in hosts), 20)
         await asyncio.sleep(3)  # Each host polls its peers every 2 s.
         await restart_servers(cluster, earlier[:1], edit_lease(2.0), 15)
-        assert cluster.find_leader(LEDGER_GROUP) in upgraded
+        assert cluster.find_leader(LEDGER_GROUP) in upgraded, "no upgraded host leads"
         if kills_leader:
             (leader := cluster.find_leader(LEDGER_GROUP)).kill()
             await asyncio.sleep(20)
@@ -554,11 +556,7 @@ def test_an_edit_of_cluster_toml_too_is_refused_without_a_local_shard_log(eviden
     check_scenario(edit_during_upgrade, lease_seconds=30.0, cluster_version=4, **shape)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="AssertionError: no server refused the edit"),
-    reason="K268: the norm is not computed again from version 0",
-)
+@expect_failure("K268: the norm is not computed again from version 0", "no server refused the edit")
 def test_an_initial_model_norm_that_was_edited_on_all_nodes_at_once_is_refused():
     async def edit_during_upgrade(cluster):
         remove_local_evidence(servers := list(cluster.servers.values()))
