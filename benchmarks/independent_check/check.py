@@ -12,10 +12,17 @@ import itertools
 import math
 import sys
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
-from exclusion_rules import ExcludableRecords, find_tag_errors, get_exclusion_time, resolve_answers
+from exclusion_rules import (
+    ExcludableRecords,
+    find_notice_time,
+    find_tag_errors,
+    list_excluded_intervals,
+    resolve_answers,
+)
 from history import (
     CLOCK_TOLERANCE_SECONDS,
     CONTESTED,
@@ -70,6 +77,12 @@ def get_last_live_time(session: Session, start_time: float) -> float:
     return min(max(session.confirmations)[1] + session.lease_seconds / 5, session.close_time, *pause_times)
 
 
+def list_majority_faults(history: History, shard: int | str) -> list[tuple[float, float]]:
+    """Return the intervals in which `shard`, a number or "ledger", may have lacked a majority."""
+    group = shard if shard == "ledger" else f"shard-{shard}"
+    return [fault[:2] for fault in history.run.majority_faults if len(fault) == 2 or group in fault[2]]
+
+
 class Checker:
     def __init__(self, history: History) -> None:
         self.history = history
@@ -81,7 +94,7 @@ class Checker:
             for key, times in history.probe_times.items()
         }
         self._excused_outages = {
-            key: intersect_intervals(outages, history.run.majority_faults)
+            key: intersect_intervals(outages, list_majority_faults(history, key[1]))
             for key, outages in self.outages.items()
         }
         self._excludable_records = ExcludableRecords(history)
@@ -427,9 +440,9 @@ class Checker:
             for waiter in self._sessions_by_process[answer.process]:
                 start_time = max(answer.end, grant_time, min(waiter.confirmations)[1])
                 stop_time = min(
-                    takeover_time, get_last_live_time(waiter, start_time), get_exclusion_time(tag, answer)
+                    takeover_time, get_last_live_time(waiter, start_time), find_notice_time(tag, answer)
                 )
-                delay_seconds = self._compute_delay(waiter, tag.shard, renewal_time, start_time, stop_time)
+                delay_seconds = self._compute_delay(waiter, tag, renewal_time, start_time, stop_time)
                 is_in_time = delay_seconds <= TAKEOVER_SECONDS
                 self._require(is_in_time, "P4: late takeover of a registered tag", name, delay_seconds)
                 if start_time < stop_time == takeover_time:
@@ -457,26 +470,41 @@ class Checker:
         if answer.session_id and successors:
             waiter = sessions[answer.session_id]
             stop_time = min(
-                successors[0].end, get_last_live_time(waiter, answer.end), get_exclusion_time(tag, answer)
+                successors[0].end, get_last_live_time(waiter, answer.end), find_notice_time(tag, answer)
             )
-            delay_seconds = self._compute_delay(waiter, tag.shard, renewal_time, answer.end, stop_time)
+            delay_seconds = self._compute_delay(waiter, tag, renewal_time, answer.end, stop_time)
             self._require(delay_seconds <= TAKEOVER_SECONDS, "P4: late takeover", name, delay_seconds)
             if stop_time == successors[0].end:
                 self.takeover_delays["contested"].append(max(delay_seconds, 0.0))
 
     def _compute_delay(
-        self, waiter: Session, shard: int, renewal_time: float, start_time: float, stop_time: float
+        self, waiter: Session, tag: Tag, renewal_time: float, start_time: float, stop_time: float
     ) -> float:
-        """Return the available seconds of a wait that lie after the lease from `renewal_time`."""
-        machine = waiter.machine
+        """Return the available, unexcluded seconds of a wait after the lease from `renewal_time`."""
+        count_seconds = functools.partial(self._count_available_seconds, waiter.machine, tag.shard)
+        excluded_intervals = list_excluded_intervals(tag)
+        # An exclusion does not extend the lease, so only its part after the lease is subtracted.
+        expiry_time = renewal_time + waiter.lease_seconds
+        lease_remainder = waiter.lease_seconds - count_seconds(renewal_time, expiry_time)
         return min(
-            self._count_available_seconds(machine, shard, renewal_time, stop_time) - waiter.lease_seconds,
-            self._count_available_seconds(machine, shard, start_time, stop_time),
+            count_seconds(expiry_time, stop_time, excluded_intervals) - lease_remainder,
+            count_seconds(start_time, stop_time, excluded_intervals),
         )
 
-    def _count_available_seconds(self, machine: str, shard: int | str, start: float, end: float) -> float:
+    def _count_available_seconds(
+        self,
+        machine: str,
+        shard: int | str,
+        start: float,
+        end: float,
+        excluded_intervals: Sequence[tuple[float, float]] = (),
+    ) -> float:
         excused = self._excused_outages
-        outages = excused.get((machine, shard), []) + excused.get((machine, "ledger"), [])
+        outages = [
+            *excused.get((machine, shard), []),
+            *excused.get((machine, "ledger"), []),
+            *excluded_intervals,
+        ]
         return (end - start) - sum(
             max(0.0, min(end, stop) - max(start, begin)) for begin, stop in merge_intervals(outages)
         )

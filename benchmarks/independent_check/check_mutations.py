@@ -242,6 +242,21 @@ def ignore_lifted_tag(history: History) -> None:
     tag.exclusions[Exclusion(win.machine, np.zeros(0, np.uint64), 0.0, None, 1.0, 2.0)] = []
 
 
+def ignore_tag_after_lift(history: History) -> None:
+    """An exclusion during the wait excuses only the time until its lift."""
+    tag, win = find_win(history)
+    ignore_contested_tag(history)
+    exclusion = Exclusion(win.machine, np.zeros(0, np.uint64), win.end + 1, None, win.end + 2, win.end + 3)
+    tag.exclusions[exclusion] = []
+
+
+def add_outage_during_other_fault(history: History) -> None:
+    """A fault that leaves the ledger its majority does not excuse an outage of the ledger."""
+    times = next(times for (_, group), times in history.probe_times.items() if group == "ledger")
+    history.run.majority_faults.append((times[-1], times[-1] + 60, ["shard-0"]))
+    times += [times[-1] + 60]
+
+
 def find_excluded_index(history: History) -> tuple[Exclusion, int]:
     _, exclusion, _ = find_exclusion(history)
     indexes = set(range(len(exclusion.record_ids))) - set(exclusion.report["already_trained_indexes"])
@@ -334,6 +349,8 @@ EXCLUSION_MUTATIONS = {
     "P1: done before its update was sent": partial(ignore_lift, DONE_OR_EXCLUDED),
     "P3: finished with a record that is neither trained nor excluded": skip_lifted_records,
     "P3: not the distinct sum": lambda history: history.exclusions.clear(),
+    "P4: an outage despite a majority": add_outage_during_other_fault,
+    "P4: late takeover": ignore_tag_after_lift,
     "P4: late takeover of a registered tag": ignore_lifted_tag,
     "P4: still claimed": keep_excluded_claim,
     "P5: a claim vanished": end_claim_by_exclusion,

@@ -33,10 +33,15 @@ def is_before_lift(time: float, machine: str, exclusion: Exclusion) -> bool:
     return is_before(time, machine, exclusion.lift_start_time, exclusion.machine)
 
 
-def get_exclusion_time(tag: Tag, answer: Answer) -> float:
-    """Return when an exclusion may have ended the wait that began with `answer`. P4 applies until then."""
-    exclusions = (e for e in tag.exclusions if may_be_excluded(e, answer.start, math.inf, answer.machine))
-    return min((exclusion.start_time for exclusion in exclusions), default=math.inf)
+def find_notice_time(tag: Tag, answer: Answer) -> float:
+    """Return when the answer "excluded" to the same process ended the wait that began with `answer`."""
+    notices = (a for a in tag.answers if a.state == EXCLUDED and a.process == answer.process)
+    return min((notice.end for notice in notices if notice.end >= answer.start), default=math.inf)
+
+
+def list_excluded_intervals(tag: Tag) -> list[tuple[float, float]]:
+    """Return the intervals from an exclusion's start to its lift's end, which P4 does not count."""
+    return [(exclusion.start_time, exclusion.lift_end_time) for exclusion in tag.exclusions]
 
 
 def resolve_answers(tag: Tag, update: Update | None, accepted_win: Answer | None) -> Iterator[Answer]:

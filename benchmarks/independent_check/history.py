@@ -30,7 +30,8 @@ class Run(NamedTuple):
     ledger: dict
     audit: dict
     model: dict[str, np.ndarray]
-    majority_faults: list[tuple[float, float]]  # The intervals in which a group may have lacked a majority.
+    # The start, the end and optionally the groups of each interval in which a majority may have been down.
+    majority_faults: list[tuple]
 
 
 class Answer(NamedTuple):

@@ -15,7 +15,14 @@ import sys
 import time
 from pathlib import Path
 
-from server_faults import corrupt_files, run_command, run_faults, send_signal, wait_for_health
+from server_faults import (
+    corrupt_files,
+    list_groups_without_majority,
+    run_command,
+    run_faults,
+    send_signal,
+    wait_for_health,
+)
 
 ZONES = {f"server-{number}": zone for number, zone in enumerate("abcab", 1)}
 OTHER_ROLES = {"aggregator-1": "aggregator", "aggregator-2": "aggregator", "key-1": "key-service"}
@@ -100,10 +107,11 @@ class Machines:
         yield
         run_ip(f"netns exec {self._namespaces[node]} iptables -F")
 
-    def inject_faults(self, faults: tuple[str, str], generator: random.Random) -> bool:
-        """Return whether a group may have lacked a majority. Leaders' servers are chosen more often."""
+    def inject_faults(self, faults: tuple[str, str], generator: random.Random) -> list[str]:
+        """Return the groups that may have lacked a majority. Leaders' servers are chosen more often."""
         machine_fault, network_fault = faults
-        processes = json.loads(run_command("status", self._cluster, "--json"))["processes"]
+        status = json.loads(run_command("status", self._cluster, "--json"))
+        processes = status["processes"]
         candidates = [*ZONES, *(process["node"] for process in processes for _ in process["leader_of"] * 3)]
         node, network_node = generator.choices(candidates, k=2)
         nodes = {
@@ -143,7 +151,7 @@ class Machines:
             else:
                 self._start_node(name)
         wait_for_health(self._cluster, f"{faults=}", time.monotonic())
-        return len(ZONES.keys() & {*nodes, network_node}) > 1
+        return list_groups_without_majority(status, {*nodes, network_node})
 
 
 def main() -> None:

@@ -1,7 +1,7 @@
 """Injects faults on this host: `server_faults.py CLUSTER_DIRECTORY SEED DURATION_SECONDS RUN_DIRECTORY`.
 
 Each fault ends, and the cluster becomes healthy, before the next begins. majority_faults.json gets the
-intervals in which a group may have lacked a majority.
+intervals in which a group may have lacked a majority, with the names of those groups.
 """
 
 import contextlib
@@ -19,8 +19,7 @@ import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
-MAJORITY_FAULTS = ("kill two", "kill all")
-FAULTS = ("kill", "kill gateway", "pause", "wipe", "corrupt", *MAJORITY_FAULTS)
+FAULTS = ("kill", "kill gateway", "pause", "wipe", "corrupt", "kill two", "kill all")
 FAULT_SECONDS = 8
 HEALTH_TIMEOUT_SECONDS = 120
 
@@ -54,8 +53,19 @@ def send_signal(processes: list[dict], signal_number: int) -> None:
             os.kill(process["pid"], signal_number)
 
 
-def inject_fault(cluster: str, fault: str, generator: random.Random) -> bool:
-    processes = [p for p in json.loads(run_command("status", cluster, "--json"))["processes"] if p["pid"]]
+def list_groups_without_majority(status: dict, faulty_nodes: set[str]) -> list[str]:
+    """`status` is of the healthy cluster, in which the replicas of each group are its voters."""
+    faulty_names = {process["name"] for process in status["processes"] if process["node"] in faulty_nodes}
+    return [
+        group["name"]
+        for group in status["groups"]
+        if 2 * len(faulty_names.intersection(group["replicas"])) >= len(group["replicas"])
+    ]
+
+
+def inject_fault(cluster: str, fault: str, generator: random.Random) -> list[str]:
+    status = json.loads(run_command("status", cluster, "--json"))
+    processes = [process for process in status["processes"] if process["pid"]]
     servers = sorted({process["node"] for process in processes if process["role"] == "registry"})
     nodes = generator.sample(servers, 2 if fault == "kill two" else 1)
     if fault != "kill all":
@@ -77,7 +87,7 @@ def inject_fault(cluster: str, fault: str, generator: random.Random) -> bool:
     start_time = time.monotonic()
     run_command("up", cluster, "--detach")
     wait_for_health(cluster, f"{fault=}", start_time)
-    return fault in MAJORITY_FAULTS
+    return list_groups_without_majority(status, set(servers if fault == "kill all" else nodes))
 
 
 def wait_for_health(cluster: str, cause: str, start_time: float) -> None:
@@ -89,7 +99,7 @@ def wait_for_health(cluster: str, cause: str, start_time: float) -> None:
 
 
 def run_faults(faults: Iterable, inject: Callable, generator: random.Random, arguments: list[str]) -> None:
-    """`inject(fault, generator)` returns whether a group may have lacked a majority."""
+    """`inject(fault, generator)` returns the groups that may have lacked a majority."""
     cluster, _, duration_seconds, run_directory = arguments
     stop_time, intervals = time.monotonic() + float(duration_seconds), []
     threading.Thread(target=evict_index_files, args=[cluster], daemon=True).start()
@@ -98,8 +108,8 @@ def run_faults(faults: Iterable, inject: Callable, generator: random.Random, arg
         if time.monotonic() > stop_time:
             break
         start_time = time.time()
-        if inject(fault, generator):
-            intervals.append((start_time, time.time()))
+        if groups := inject(fault, generator):
+            intervals.append((start_time, time.time(), groups))
     Path(run_directory, "majority_faults.json").write_text(json.dumps(intervals))
 
 
