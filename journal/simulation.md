@@ -120,3 +120,19 @@ leaders would exempt exactly the bugs that P4 should find.
 A run of 400 such seeds ran out of file descriptors. About one seed in three left its whole cluster in memory. The cause was in production
 code: `PendingClaim` was hidden from the garbage collector, and a claim that failed at a change of leader formed a cycle through its
 traceback, which also held the leader of that term.
+
+## Narrower exemptions
+
+A review of the tests that were eased for 0.5.0 found these exemptions wider than the promises. The first three have histories in `tests/simulation/test_checker.py` that the old checker passed.
+
+| Exemption | Before | Now |
+|---|---|---|
+| P1 and P5: "done" without `report_exclusions` may mean "excluded" | From the first request to exclude the tag, even a refused one, for ever | Only while a request that was not refused can be in force. An "excluded" answer outside that time breaks P8. |
+| P4: exclusions | From the first exclusion to the last lift | Only from each exclusion to its lift |
+| P4: the answer "excluded" | Ended every client's wait | Ends that client's wait |
+| P4: a pause of the run | From the start of `pause` to the return of `resume` | Only the part of that time in which the ledger has the run paused |
+
+`LiftExclusions` returns before the shards apply it, so its end is no bound for the first rule. The bound is the shard's first other answer for any tag that it had reported as excluded by that member and generation.
+A lift with an unknown outcome may not have happened, so P4 stays exempt until an attempt succeeds.
+
+`bench` now counts a takeover of over 30 s as the violation `late_takeover`. It only printed the time, so a run of `stranded` with 39 s passed.

@@ -99,6 +99,7 @@ RETRIED_RENEWAL = [
 ]
 NO_TAKEOVER = [claim(1, 1, WON), claim(2, 2, CONTESTED), *(renew(t, 2) for t in range(5, 50, 5))]
 LONG_WAIT = [*NO_TAKEOVER, claim(45, 2, WON)]
+LIFT = [exclude_tag(3, ExclusionStates(bytes([TagState.EXCLUDED]))), lift_exclusion(4)]
 SAVED = create_call(3, shard.WaitUntilSaved(0, 7, 1.0), shard.SavedPosition(7))
 
 CASES = {
@@ -186,6 +187,26 @@ CASES = {
         [*LONG_WAIT, exclude_tag(3), claim(11, 2, TagState.EXCLUDED), lift_exclusion(12)],
         "",
     ),
+    "slow takeover between two exclusions": (
+        [*LONG_WAIT, exclude_tag(3), lift_exclusion(11), exclude_tag(44, generation=1)],
+        "P4",
+    ),
+    "overlapping exclusions count once": (
+        [*LONG_WAIT, exclude_tag(3), exclude_tag(4), exclude_tag(11), lift_exclusion(13)],
+        "P4",
+    ),
+    "another client's excluded answer does not end the wait": (
+        [
+            *(claim(1, 1, WON), *register(2, "other")),
+            *(exclude_tag(3), claim(11, 2, TagState.EXCLUDED), lift_exclusion(12)),
+        ],
+        "P4",
+    ),
+    "done may mean excluded": ([exclude_tag(3, OutcomeUnknownError("")), look_up(4, DONE)], ""),
+    "done after a refused exclusion": ([exclude_tag(3, QuotaExceededError("")), look_up(4, DONE)], "P1"),
+    "done before the shard has applied a lift": ([*LIFT, look_up(5, DONE), look_up(6, UNCLAIMED)], ""),
+    "done after a lift": ([*LIFT, look_up(5, UNCLAIMED), look_up(6, DONE)], "P1"),
+    "excluded after a lift": ([*LIFT, look_up(5, UNCLAIMED), look_up(6, TagState.EXCLUDED)], "P8"),
     "registered tag not taken over": ([claim(1, 1, WON), *register(2, "other")], "P4"),
     "registered tag taken over": ([claim(1, 1, WON), *register(2, "other"), claim(39, 3, WON)], ""),
     "tag registered after the expiry": ([claim(1, 1, WON), *register(11, "other")], ""),

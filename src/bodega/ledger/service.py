@@ -153,6 +153,10 @@ class LedgerService:
     def applied_index(self) -> int:
         return self._state.live.applied_index
 
+    @property
+    def is_paused(self) -> bool:
+        return self._state.live.is_paused
+
     def contains_mark(self, mark: HistoryMark) -> bool:
         return self._state.live.contains_mark(mark)
 

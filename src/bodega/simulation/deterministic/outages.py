@@ -18,7 +18,7 @@ async def record_outages(cluster: SimulatedCluster) -> None:
     """Extend `cluster.outages` until cancelled."""
     detector = OutageDetector(cluster)
     while True:
-        start_time, was_in_outage = cluster.scheduler.now, detector.poll_outage() or cluster.may_be_paused
+        start_time, was_in_outage = cluster.scheduler.now, detector.poll_outage() or _is_run_paused(cluster)
         await asyncio.sleep(_POLL_SECONDS)
         if was_in_outage:
             if cluster.outages and cluster.outages[-1][1] == start_time:
@@ -61,6 +61,18 @@ class OutageDetector:
             self._cluster.network.blocked_links.isdisjoint(itertools.permutations({*source_nodes, *nodes}, 2))
             for nodes in itertools.combinations(self._list_working_nodes(voters), len(voters) // 2 + 1)
         )
+
+
+def _is_run_paused(cluster: SimulatedCluster) -> bool:
+    """Whether the operator has requested a pause, and the most advanced ledger replica has applied it."""
+    if not cluster.may_be_paused:
+        return False
+    ledgers = [
+        ledger
+        for server in cluster.servers.values()
+        if server.server and server.server.registry and (ledger := server.server.registry.get_ledger())
+    ]
+    return not ledgers or max(ledgers, key=lambda ledger: ledger.applied_index).is_paused
 
 
 def _find_raft_voters(cluster: SimulatedCluster) -> dict[str, list[str]]:

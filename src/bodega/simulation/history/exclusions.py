@@ -16,55 +16,96 @@ from bodega.simulation.history.operations import (
     Operations,
     find_group_minimums,
     join_rows,
+    number_groups,
 )
 from bodega.simulation.history.report import Promise
 
 
 class ExclusionChecker:
-    def __init__(self, history: list[Call], operations: Operations, tag_count: int) -> None:
+    def __init__(self, history: list[Call], operations: Operations) -> None:
         lift_starts = _index_lifts(history, lambda call: call.start)
         self._lift_starts = np.array([lift_starts(call) for call in history])  # By index in `history`.
-        is_exclusion = np.array([isinstance(call.request, ExcludeTags) for call in history], np.bool_)
-        requests = operations.select_rows(is_exclusion[operations.call])
-        self._requests = requests.select_rows(np.argsort(requests.tag))
         lift_ends = _index_lifts(history, lambda call: call.effect_deadline)
-        self._lift_ends = np.array([-math.inf if _is_refused(call) else lift_ends(call) for call in history])
-        self._reports = requests.select_rows(requests.state == TagState.EXCLUDED)
+        self._lift_ends = np.array([lift_ends(call) for call in history])
+        may_exclude = np.array(
+            [isinstance(call.request, ExcludeTags) and not _is_refused(call) for call in history], np.bool_
+        )
+        requests = operations.select_rows(may_exclude[operations.call])
+        self._requests = requests.select_rows(np.lexsort((requests.start, requests.tag)))
+        self._reports = self._requests.select_rows(self._requests.state == TagState.EXCLUDED)
+        self._applied_lift_times = self._find_applied_lift_times(history, operations)
         self._answers = operations.select_rows(operations.state == TagState.EXCLUDED)
-        # By tag: the earliest time at which it can have been excluded.
-        self.exclusion_start = find_group_minimums(requests.tag, requests.start, tag_count)
 
         has_flag = np.array([getattr(call.request, "report_exclusions", True) for call in history], np.bool_)
-        may_mean_excluded = (
-            (operations.state == TagState.DONE)
-            & ~has_flag[operations.call]
-            & (operations.end >= self.exclusion_start[operations.tag])
+        may_mean_excluded = (operations.state == TagState.DONE) & ~has_flag[operations.call]
+        may_mean_excluded[may_mean_excluded] = self._may_be_excluded(
+            operations.select_rows(may_mean_excluded)
         )
         is_notice = (may_mean_excluded | (operations.state == TagState.EXCLUDED)) & (operations.session != 0)
         notices = operations.select_rows(is_notice)  # The answers after which a record no longer waits.
         self._notices = notices.select_rows(np.argsort(notices.tag))
+        self._client_numbers = np.unique([call.client for call in history], return_inverse=True)[1]
         # The operations that the checks of the other promises can interpret.
         self.definite_operations = operations.select_rows(
             ~may_mean_excluded & (operations.state != MAYBE_EXCLUDED)
         )
 
-    def find_excluded_intervals(self, tags: Column, min_times: Column) -> tuple[Column, Column]:
-        """Return the start and end of the exclusions that may cover each tag after its `min_times`."""
-        rows, request_rows = join_rows(tags, self._requests.tag)
-        requests = self._requests.select_rows(request_rows)
-        ends = self._lift_ends[requests.call]
-        is_in_force = ends >= np.maximum(min_times[rows], requests.start)
-        return (
-            find_group_minimums(rows[is_in_force], requests.start[is_in_force], len(tags)),
-            -find_group_minimums(rows[is_in_force], -ends[is_in_force], len(tags)),
-        )
+    def _find_applied_lift_times(self, history: list[Call], operations: Operations) -> Column:
+        """Return, for each ExcludeTags call in `history`, by when its shard had applied its lift.
 
-    def find_notice_times(self, tags: Column, min_times: Column) -> Column:
-        """Return when a training client was first answered "excluded" for each tag after its `min_times`."""
-        rows, notice_rows = join_rows(tags, self._notices.tag)
-        ends = self._notices.end[notice_rows]
-        is_later = ends >= min_times[rows]
-        return find_group_minimums(rows[is_later], ends[is_later], len(tags))
+        LiftExclusions returns before the shards apply it. A shard has done so once it gives another answer
+        for any tag that it had reported as excluded by that member and generation.
+        """
+        keys = [
+            (call.request.shard, call.request.policy.member_number, call.request.policy.generation)
+            if isinstance(call.request, ExcludeTags)
+            else (-1, -1, -1)
+            for call in history
+        ]
+        key_numbers, key_count = number_groups(*np.array(keys, np.int64).reshape(-1, 3).T)
+        answers = operations.select_rows(
+            np.isin(operations.state, [TagState.UNCLAIMED, TagState.WON, TagState.CONTESTED])
+        )
+        answer_rows, report_rows = join_rows(answers.tag, self._reports.tag)
+        is_later = answers.start[answer_rows] > self._reports.end[report_rows]
+        times = find_group_minimums(
+            key_numbers[self._reports.call[report_rows[is_later]]],
+            answers.end[answer_rows[is_later]],
+            key_count,
+        )
+        applied_times: Column = np.maximum(times[key_numbers], self._lift_starts)
+        return applied_times
+
+    def _may_be_excluded(self, answers: Operations) -> Column:
+        """Return whether an exclusion of each answer's tag may have been in force during its call."""
+        rows, request_rows = join_rows(answers.tag, self._requests.tag)
+        overlaps = (self._requests.start[request_rows] <= answers.end[rows]) & (
+            answers.start[rows] <= self._applied_lift_times[self._requests.call[request_rows]]
+        )
+        return np.bincount(rows[overlaps], minlength=len(answers.tag)) > 0
+
+    def find_excluded_intervals(self, tags: Column) -> tuple[Column, Column, Column]:
+        """Return an index in `tags`, a start and an end for each interval from an exclusion to its lift.
+
+        The intervals of one index are disjoint.
+        """
+        requests = self._requests.select_rows(np.isin(self._requests.tag, tags))
+        starts, ends = requests.start.copy(), self._lift_ends[requests.call]
+        for row in np.flatnonzero(requests.tag[1:] == requests.tag[:-1]) + 1:
+            starts[row] = max(starts[row], ends[row - 1])
+            ends[row] = max(ends[row], ends[row - 1])
+        is_nonempty = starts < ends
+        rows, request_rows = join_rows(tags, requests.tag[is_nonempty])
+        return rows, starts[is_nonempty][request_rows], ends[is_nonempty][request_rows]
+
+    def find_notice_times(self, waits: Operations, min_times: Column) -> Column:
+        """Return when the client of each wait was first answered "excluded" after its `min_times`."""
+        rows, notice_rows = join_rows(waits.tag, self._notices.tag)
+        notices = self._notices.select_rows(notice_rows)
+        ends_wait = (notices.end >= min_times[rows]) & (
+            self._client_numbers[notices.call] == self._client_numbers[waits.call[rows]]
+        )
+        return find_group_minimums(rows[ends_wait], notices.end[ends_wait], len(waits.tag))
 
     def check_holds(
         self,
@@ -74,8 +115,8 @@ class ExclusionChecker:
     ) -> None:
         """`holds` are sorted by tag. `hold_until` is infinite for one whose update was accepted."""
         answers, reports = self._answers, self._reports
-        is_unrequested = answers.end < self.exclusion_start[answers.tag]
-        add_result(Promise.P8, is_unrequested, answers, "a tag was excluded without a request")
+        description = "a tag was excluded without a request, or after its lift"
+        add_result(Promise.P8, ~self._may_be_excluded(answers), answers, description)
         report_rows, hold_rows = join_rows(reports.tag, holds.tag)
         reports = reports.select_rows(report_rows)
         is_violation = (hold_until[hold_rows] > reports.end) & (

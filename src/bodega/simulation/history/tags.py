@@ -45,7 +45,7 @@ class TagChecker:
             history, _index_registrants(sessions), restored_tags
         )
         report.tag_operation_count = len(operations.tag)
-        self._exclusions = ExclusionChecker(history, operations, self._tag_count)
+        self._exclusions = ExclusionChecker(history, operations)
         operations = self._exclusions.definite_operations
         self._operations = (
             self._check_restored_tags(operations, restored_numbers) if restored_tags else operations
@@ -80,9 +80,6 @@ class TagChecker:
             claim_time >= earliest_expiry[lost_rows]
         )
         takeover_time = find_group_minimums(lost_rows[is_later], win_time[is_later], len(lost.tag))
-        takeover_time = np.minimum(
-            takeover_time, self._exclusions.find_notice_times(lost.tag, earliest_expiry)
-        )
 
         # A client waits for a tag that it found contested, or registered before another client's expiry.
         waits = self._select_sorted(TagState.CONTESTED, NOT_DONE)
@@ -102,12 +99,16 @@ class TagChecker:
         waiter_alive_until = self._map_sessions(waits.session, lambda session: session.last_confirmed_start)
         delay_start = np.maximum(np.maximum(expiry, lost.end)[lost_rows], waits.end[wait_rows])
         delay_end = np.minimum(takeover_time[lost_rows], waiter_alive_until[wait_rows])
-        excluded_start, excluded_end = self._exclusions.find_excluded_intervals(lost.tag, earliest_expiry)
-        delay = _count_available_seconds(delay_start, delay_end, outages) - _count_available_seconds(
-            np.maximum(delay_start, excluded_start[lost_rows]),
-            np.minimum(delay_end, excluded_end[lost_rows]),
-            outages,
+        notice_time = self._exclusions.find_notice_times(
+            waits.select_rows(wait_rows), np.maximum(earliest_expiry[lost_rows], waits.start[wait_rows])
         )
+        delay_end = np.minimum(delay_end, notice_time)
+        rows, excluded_start, excluded_end = self._exclusions.find_excluded_intervals(lost.tag[lost_rows])
+        excluded_seconds = _count_available_seconds(
+            np.maximum(delay_start[rows], excluded_start), np.minimum(delay_end[rows], excluded_end), outages
+        )
+        delay = _count_available_seconds(delay_start, delay_end, outages)
+        delay -= np.bincount(rows, excluded_seconds, minlength=len(delay))
         self._report.takeover_max_seconds = float(delay.max(initial=0))
         description = f"a live client waited over {TAKEOVER_LIMIT_SECONDS:g} s after the holder's expiry"
         self._add_result(Promise.P4, delay > TAKEOVER_LIMIT_SECONDS, lost.select_rows(lost_rows), description)
