@@ -12,6 +12,8 @@ A new node gets the settings of the node with its name, or else those on which t
 
 Reading the code showed two more gaps, which tests then reproduced. `init` took the ledger's settings and features from `cluster.toml`, which lacks a named operator's changes; it now reads the ledger or its stopped replicas (`cluster/ledger_settings.py`). A member that was added between `init` and the first start was missing from `initial_commands`; `member add` now rewrites them in the node directories that are still present.
 
+K532, found by a model testing the servers: that copy skipped the quota check, so a next run with a larger model refused every update. A node's insufficient quota is now dropped with a warning too.
+
 **What remains.** `init`, `backup` and `node add` cannot read a `node.toml` on another machine, so there the same edit belongs in `cluster.toml` (K474). A next run that 0.5.0 created keeps the inherited limits as node settings.
 
 **Tests.** `tests/cluster/test_next_run_settings.py` and `test_replaced_runs.py`.

@@ -178,3 +178,18 @@ def test_ledger_on_other_machines_starts_with_a_member_that_was_added_after_init
     monkeypatch.setattr("bodega.cli.member._ADMISSION_TIMEOUT_SECONDS", 0.01)
     add_holder("member", next_run.path, "archive")
     assert list(call_new_ledger(next_run, tmp_path, ListMemberNames()).values()) == ["archive"]
+
+
+def test_next_run_drops_an_edited_member_quota_that_holds_no_two_updates(create_cluster, tmp_path, caplog):
+    save_file({"weight": np.ones(200_000, np.float32)}, model_path := tmp_path / "model.safetensors")
+    previous_run = create_cluster(node_count=2, tag_scheme="shared-key")
+    for name, quota in {"server-1": 300_000, "server-2": 10**8}.items():
+        settings = {"store": {"member_quota_bytes": quota, "max_pending_update_count": 90}}
+        edit_settings(previous_run.get_node_directory(name), settings)
+    next_run = create_cluster(previous_run_path=previous_run.path, model_path=model_path)
+    configs = [config for config in read_node_configs(next_run).values() if config.name.startswith("server")]
+    assert {config.name: config.settings["store"] for config in configs} == {
+        "server-1": {"max_pending_update_count": 90},
+        "server-2": {"max_pending_update_count": 90, "member_quota_bytes": 10**8},
+    }
+    assert "node server-1: member_quota_bytes=300000 must hold two updates" in caplog.text

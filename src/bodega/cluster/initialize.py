@@ -29,7 +29,12 @@ from bodega.cluster.planning import machines as machine_model
 from bodega.cluster.planning.initial_commands import plan_initial_commands
 from bodega.cluster.planning.initial_model import load_initial_model
 from bodega.cluster.planning.machines import Machine
-from bodega.cluster.planning.next_run import inherit_ledger_limits, plan_next_topology
+from bodega.cluster.planning.next_run import (
+    drop_insufficient_quotas,
+    inherit_ledger_limits,
+    keep_chat_identities,
+    plan_next_topology,
+)
 from bodega.cluster.planning.plan import (
     OPERATOR,
     ClusterPlan,
@@ -192,20 +197,20 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
 
     def inherit_node_state() -> None:
         if previous_run is not None:
-            inherit_node_settings(cluster, machines, read_local_settings(previous_run), given_settings)
+            drop_insufficient_quotas(store_config, node_settings := read_local_settings(previous_run))
+            inherit_node_settings(cluster, machines, node_settings, given_settings)
             inherit_usage(previous_run, cluster, plan)
 
     roster = Roster(members=[])
     with Handover(manifest.run_id) as handover:
-        if previous_run is not None:
+        if previous_run is not None and previous is not None:
             handover.suspend_directory(previous_run)
             roster = _read_previous_roster(previous_run, options)
             policies = plan_next_policies(
                 collect_directory_exclusions(previous_run), options.trusts_members_file
             )
-            config = msgspec.structs.replace(
-                config, plan=msgspec.structs.replace(plan, exclusion_policies=policies)
-            )
+            plan = msgspec.structs.replace(plan, exclusion_policies=policies)
+            config = msgspec.structs.replace(config, plan=keep_chat_identities(plan, previous.plan))
         write_cluster(cluster, config, tag_key, model_data, roster, inherit_node_state)
     return cluster
 

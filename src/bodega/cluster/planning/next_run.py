@@ -1,14 +1,17 @@
-"""The topology and the ledger's limits that a run takes over from its predecessor."""
+"""The topology, the limits and the identity version that a run takes over from its predecessor."""
 
 import logging
 from typing import Any
 
 from msgspec.structs import replace
 
+from bodega.cluster.node_settings import NodeSettings
 from bodega.cluster.planning.plan import ClusterPlan, place_groups
 from bodega.node.topology_changes import add_processes
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InputError
+from bodega.protocol.manifest import TEMPLATE_VARIABLES_IDENTITY_VERSION
+from bodega.protocol.model_metadata import RECIPE_KEY
 from bodega.protocol.run_settings import LIMIT_SECTIONS, RunSettings, check_member_quota, get_initial_settings
 from bodega.protocol.topology import Topology
 
@@ -40,3 +43,35 @@ def inherit_ledger_limits(
         logger.warning("%s, so the nodes' own quota applies; set another with `bodega settings`", error)
         del limits["member_quota_bytes"]
     return replace(get_initial_settings(store_config.manifest), **limits)
+
+
+def drop_insufficient_quotas(store_config: NodeConfig, nodes: dict[str, NodeSettings]) -> None:
+    """Remove from `nodes` each `member_quota_bytes` that cannot hold two updates of the new model."""
+    for name, node in nodes.items():
+        for section in (settings.get("store", {}) for settings in node.files.values()):
+            try:
+                if isinstance(quota := section.get("member_quota_bytes"), int):
+                    check_member_quota(store_config, quota)
+            except InputError as error:
+                logger.warning("node %s: %s, so this run does not inherit it", name, error)
+                del section["member_quota_bytes"]
+
+
+def keep_chat_identities(plan: ClusterPlan, previous: ClusterPlan) -> ClusterPlan:
+    """Leave template variables untagged if `previous` did, and `plan` inherits a permission to exclude.
+
+    Otherwise a repeated list without these fields would no longer match the chats that it has excluded.
+    """
+    if (
+        previous.manifest.tags.identity_version >= TEMPLATE_VARIABLES_IDENTITY_VERSION
+        or RECIPE_KEY not in plan.manifest.model_metadata
+        or not any(policy.quota or policy.awaited_record_count for policy in plan.exclusion_policies)
+    ):
+        return plan
+    tags = plan.manifest.tags.replace_identity_version(TEMPLATE_VARIABLES_IDENTITY_VERSION - 1)
+    logger.warning(
+        "this run has identity version %d and does not tag the tools and chat_template_kwargs of a chat, so "
+        "that the members' exclusion lists match the same chats as in the previous run",
+        tags.identity_version,
+    )
+    return replace(plan, manifest=replace(plan.manifest, tags=tags))
