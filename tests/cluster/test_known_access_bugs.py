@@ -1,9 +1,45 @@
-"""Open bugs of the next run; see docs/known-bugs.md."""
+"""Open bugs of access, restores and the next run; see docs/known-bugs.md."""
+
+import asyncio
+import contextlib
+import shutil
 
 import pytest
+from click.testing import CliRunner
 
+from bodega.cli.main import main
+from bodega.cluster import launcher
 from bodega.cluster.directory import ClusterDirectory
+from bodega.runtime.volatile_memory import delete_orphaned_pages
+from tests.cluster import test_replaced_runs
+from tests.cluster.commands import run_command
+from tests.cluster.test_exclusions import exclude_texts
 from tests.cluster.test_next_run_settings import edit_settings, read_node_configs
+
+cluster, restore_backup = test_replaced_runs.cluster, test_replaced_runs.restore_backup
+
+
+@contextlib.contextmanager
+def roll_back_nodes(cluster, image_path):
+    """Stop the cluster after the block, and return its nodes to their state before it."""
+    launcher.stop_cluster(cluster)
+    shutil.copytree(cluster.nodes_path, image_path)
+    serve_nodes(cluster)
+    yield
+    launcher.stop_cluster(cluster)
+    shutil.rmtree(cluster.nodes_path)
+    delete_orphaned_pages()  # As a reboot does.
+    image_path.rename(cluster.nodes_path)
+
+
+def serve_nodes(cluster):
+    """Start them as `bodega serve` does on several machines. `bodega up` would send members.toml."""
+    launcher.start_cluster(cluster)
+    asyncio.run(launcher.wait_until_serving(cluster))
+
+
+def is_key_refused(path):
+    return "revoked" in CliRunner().invoke(main, ["refresh", "--credentials", str(path)]).stderr
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K474: only nodes on this host are read")
@@ -13,3 +49,33 @@ def test_next_run_keeps_a_setting_that_was_edited_on_another_machine(create_clus
     monkeypatch.setattr(ClusterDirectory, "list_local_processes", lambda _: [])
     next_run = create_cluster(previous_run_path=previous_run.path)
     assert settings in [config.settings for config in read_node_configs(next_run).values()]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K334: the directory has never listed the name")
+def test_new_name_that_is_added_offline_after_a_named_operators_revocation_is_admitted(
+    cluster, add_holder, tmp_path
+):
+    operator_path = add_holder("operator", cluster.path, "admin")
+    run_command("member", "revoke", operator_path, "library", "--unlisted")
+    launcher.stop_cluster(cluster)
+    directory = shutil.copytree(cluster.path, tmp_path / "copy", ignore=shutil.ignore_patterns("nodes"))
+    path = add_holder("member", directory, "library")
+    serve_nodes(cluster)
+    assert not is_key_refused(path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K461: only the directory has the revocation")
+def test_revocation_outlasts_a_rollback_of_several_machines(cluster, tmp_path):
+    with roll_back_nodes(cluster, tmp_path / "image"):
+        run_command("member", "reissue", cluster.path, "press", "--output", tmp_path / "new.toml")
+    serve_nodes(cluster)
+    assert is_key_refused(tmp_path / "press.toml")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K511: the image contains the restore point")
+def test_restore_reports_a_rollback_to_an_image_after_the_last_restore_point(
+    cluster, restore_backup, tmp_path
+):
+    with roll_back_nodes(cluster, tmp_path / "image"):
+        exclude_texts(tmp_path / "press.toml", ["a"])
+    assert "rolled back" in restore_backup("restored", "--previous-run", cluster.path, expected_exit_code=2)

@@ -63,6 +63,26 @@ def test_a_chat_that_the_template_of_a_processor_omits_is_refused(cluster, tmp_p
     assert result.accepted
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="K426: a collator's chats are not checked"
+)
+def test_a_chat_that_is_omitted_in_a_collator_is_refused(cluster, tmp_path):
+    def collate_chats(examples):
+        texts = [tokenizer.apply_chat_template(example["messages"], tokenize=False) for example in examples]
+        batch = tokenizer(texts, padding=True, return_tensors="pt")
+        return {**batch, "labels": batch["input_ids"].masked_fill(batch["attention_mask"] == 0, -100)}
+
+    tokenizer, rows = create_tokenizer(), test_trl.create_rows("chat", tmp_path)
+    tokenizer.chat_template = "{% for m in messages if m.role == 'user' %}{{ m.content }}{% endfor %}"
+    args = create_config(tmp_path, dataset_kwargs={"skip_prepare_dataset": True}, remove_unused_columns=False)
+    with bodega.Client(
+        cluster.credentials, rows, tmp_path / "state", text_field=["id", "messages"]
+    ) as client:
+        task, model = next(client.iter_tasks()), create_lora_model()
+        with pytest.raises(bodega.InputError, match="template omits"):
+            train_task(task, model, args, processing_class=tokenizer, data_collator=collate_chats)
+
+
 def test_an_empty_chat_is_declined_and_empty_tools_are_ignored(cluster, tmp_path):
     rows = [{"messages": []}, {"messages": [{"role": "assistant", "content": "No tools."}], "tools": ""}]
     model, args = create_lora_model(), create_config(tmp_path)

@@ -88,6 +88,24 @@ def test_fast_member_gets_its_share_in_its_third_task_beside_time_limits(ledger)
     assert shares[1] == pytest.approx(TASK_RECORD_COUNT / sum(record_counts.values()), rel=0.1)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K514: the short tasks might be one-off stops")
+def test_fast_member_gets_its_share_in_its_second_task_beside_early_stops(ledger):
+    generator, record_counts = random.Random(0), {1: TASK_RECORD_COUNT} | dict.fromkeys(range(2, 9), 128)
+    for _ in range(2):
+        shares = run_round(ledger, generator, record_counts)
+    assert shares[1] == pytest.approx(TASK_RECORD_COUNT / sum(record_counts.values()), rel=0.1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K424: clients of 0.5.0 report no growth")
+def test_members_without_growth_reports_get_equal_shares_after_two_early_stops(ledger):
+    generator = random.Random(0)
+    for _ in range(2):
+        run_round(ledger, generator, {1: TASK_RECORD_COUNT} | dict.fromkeys(range(2, 9), 32))
+    ledger.start_tasks(range(1, 9), TASK_RECORD_COUNT)
+    share = ledger.submit_update(1, TASK_RECORD_COUNT, base_version=ledger.live.model.version).share
+    assert share == pytest.approx(1 / 8, rel=0.05)
+
+
 def test_lone_member_does_not_remember_the_task_of_its_expired_session(ledger):
     ledger.advance_time(0, [commands.Opening(1, "")])
     ledger.apply_command(commands.TaskCommand(session_id := ledger.live.position, 1, "killed", 100, 1))
