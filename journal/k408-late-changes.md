@@ -11,6 +11,8 @@ The leader remembers its recent answers, so a repeat is no conflict. This covers
 
 **Rejected.** The change log's numbers do not advance for a repeated change, so a resume of a running run would not have fenced a lost pause.
 
+The first version compared with the end of the log, which can be a membership entry that no caller sees. A model reading it predicted that an idle ledger would then refuse every change; a unit test confirmed that. It now compares the indexes of commands.
+
 **Cost.** Two more round trips per change. A leader of 0.5.0 ignores the index, and commands of 0.5.0 send none.
 
 **Tests.** `tests/ledger/test_change_order.py`.

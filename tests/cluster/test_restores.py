@@ -29,9 +29,12 @@ def wait_for_problem(cluster, text):
 def start_restored_cluster(cluster):
     """Follow the advice of `bodega up`, for as many groups as report the rollback."""
     arguments = ["up", str(cluster.path), "--detach", "--timeout-seconds", "60"]
-    while (result := CliRunner().invoke(main, arguments, catch_exceptions=False)).exit_code:
+    for _ in cluster.read_topology().replicas:
+        if not (result := CliRunner().invoke(main, arguments, catch_exceptions=False)).exit_code:
+            return
         assert "were rolled back" in result.stderr
         run_command("node", "force-recovery", cluster.path, "--accept-data-loss")
+    run_command(*arguments)
 
 
 @pytest.fixture

@@ -15,7 +15,7 @@ from bodega.protocol.process_messages import SetDrained
 from bodega.protocol.run_settings import ChangeRunSettings
 from bodega.protocol.steering_messages import GetSteering, SetPaused
 from bodega.transport.ordered_changes import send_change
-from tests.ledger.test_ledger import CONFIG, run_ledger
+from tests.ledger.test_ledger import CONFIG, LocalLedger, run_ledger
 
 OPERATOR = Peer(Role.OPERATOR, "operator")
 
@@ -101,3 +101,15 @@ def test_late_drain_request_is_ignored(requests, expected_calls):
     for arguments in requests:
         asyncio.run(ServerProcess._set_drained(server, OPERATOR, SetDrained(*arguments)))
     assert [call.args[1] for call in server.context.router.health.report_defect.mock_calls] == expected_calls
+
+
+def test_change_succeeds_although_the_log_ends_with_an_entry_that_is_no_command(tmp_path, monkeypatch):
+    async def run_scenario():
+        async with connect_to_ledger(tmp_path) as router:
+            monkeypatch.setattr(
+                LocalLedger, "next_index", property(lambda ledger: ledger.service.applied_index + 2)
+            )
+            for is_paused in (True, False):
+                assert (await send_change(router, SetPaused(is_paused))).is_paused == is_paused
+
+    asyncio.run(run_scenario())

@@ -6,6 +6,7 @@ from typing import Any
 
 import msgspec
 
+from bodega.ledger.live_state import LiveState
 from bodega.protocol.errors import ConflictError
 from bodega.protocol.ledger_messages import OrderedChange
 from bodega.raft.interface import Leadership
@@ -16,10 +17,12 @@ _MAX_RESPONSE_COUNT = 256
 class ChangeOrder:
     """Lives for one term. It knows no earlier change, so `seen_index` must be from this term."""
 
-    def __init__(self, leadership: Leadership) -> None:
+    def __init__(self, leadership: Leadership, live: LiveState, first_index: int) -> None:
+        """`first_index` is that of a command of this term. Callers see only the indexes of commands."""
         self._leadership = leadership
-        self._first_index = leadership.next_index - 1
-        self._last_indexes: dict[str, int] = {}  # By subject, the end of the log after its last change.
+        self._live = live
+        self._first_index = first_index
+        self._last_indexes: dict[str, int] = {}  # By subject, the applied index after its last change.
         self._responses: dict[bytes, Any] = {}  # By encoded request, so that a repeat is no conflict.
         self._lock = asyncio.Lock()
 
@@ -38,7 +41,7 @@ class ChangeOrder:
             try:
                 response = await call_handler()
             finally:
-                self._last_indexes[request.subject] = self._leadership.next_index - 1
+                self._last_indexes[request.subject] = self._live.applied_index
             if request.seen_index is not None:
                 self._responses[key] = response
                 if len(self._responses) > _MAX_RESPONSE_COUNT:

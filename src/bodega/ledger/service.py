@@ -239,6 +239,7 @@ class LedgerService:
                 timeline = TimelineCommand(
                     timeline_id, max(self._state.live.cluster_version, initial_version)
                 )
+                timeline_index = leadership.next_index
                 # Not awaited, which would lengthen a failover: it precedes this term's other commands anyway.
                 applied_timeline = leadership.propose_command(encode_command(timeline))
                 if self._state.live.deferred_updates:  # It adds them to the history, which handlers read.
@@ -264,7 +265,7 @@ class LedgerService:
             self._context, self._settings, self._state, self._database, leadership, self._schedule
         )
         self._attestations = AttestationHandler(self._context, self._state.live, self._database, leadership)
-        self._change_order = ChangeOrder(leadership)
+        self._change_order = ChangeOrder(leadership, self._state.live, timeline_index)
         self._cuts = LedgerCuts(self._state, leadership)
         self._context.groups_changed.notify_waiters()
         try:
