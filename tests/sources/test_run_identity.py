@@ -157,3 +157,15 @@ def test_a_query_refuses_a_serialized_chat_that_the_recipe_cannot_train(
     with pytest.raises(InputError, match=r":2: .*messages as a string"):
         read_identities(source, identity_version, text_field="messages", recipe=RecipeFields(("messages",)))
     assert read_identities(create_source([{"text": json.dumps(value)}]), recipe=RecipeFields(("text",)))
+
+
+@pytest.mark.parametrize("serialize", [json.dumps, str])
+@pytest.mark.parametrize("is_file", [False, True])
+def test_a_query_refuses_a_serialized_chat_in_a_source_without_fields(tmp_path, is_file, serialize):
+    texts = ["A plain text.", serialize(CHATS[1])]
+    (path := tmp_path / "withdrawn.txt").write_text("\n".join(texts))
+    source = path if is_file else Texts(texts)
+    with pytest.raises(InputError, match=r":2: .*messages as a string"):
+        read_identities(source, recipe=(recipe := RecipeFields(("messages",))))
+    assert read_identities(source, skip_invalid=True, recipe=recipe) == [b"A plain text."]
+    assert len(read_identities(source, recipe=RecipeFields(("text",)))) == 2

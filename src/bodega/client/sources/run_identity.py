@@ -38,7 +38,11 @@ class RunIdentityRules:
         """
         if self._identity_version >= IGNORED_MARK_IDENTITY_VERSION and _ENCODED_MARK in b"".join(identities):
             identities = list(map(self._remove_leading_marks, identities))
-        if self._recipe is None or rows is None:
+        if self._recipe is None:
+            return identities
+        if rows is None:
+            for identity in identities:
+                check_not_serialized([identity.decode()], self._paths, self._recipe.field_paths)
             return identities
         for row in (rows := list(rows)):
             values = select_values(row, self._paths)
