@@ -51,6 +51,9 @@ def test_a_glob_is_refused_if_the_declared_paths_put_its_files_in_several_splits
         "configs:\n- data_files: '*/*.jsonl'",
         "configs:\n- data_files: ['./data/**/*.jsonl']",
         "configs:\n- data_dir: data",
+        "configs:\n- {data_dir: null, data_files: 'data/*'}",
+        "configs:\n- {data_dir: ~, data_files: [{split: train, path: 'data/*'}]}",
+        "configs:\n- {data_dir: data, data_files: NULL}",
         "configs:\n- {data_dir: data, data_files: 'train-*'}",
         "dataset_info: {splits: [{name: train}]}",
     ],
@@ -76,6 +79,12 @@ def test_undeclared_files_are_ignored_with_a_warning(tmp_path, caplog, front_mat
 def test_a_readme_without_declared_paths_selects_nothing(tmp_path, front_matter):
     names = ["a.jsonl", "b.txt"]
     assert list(iter_texts(create_repository(tmp_path, front_matter, names))) == names
+
+
+@pytest.mark.parametrize(("value", "name"), [("'null'", "null"), ("2020", "2020"), ("no", "no")])
+def test_a_declared_directory_keeps_its_spelling(tmp_path, value, name):
+    repository = create_repository(tmp_path, f"configs:\n- data_dir: {value}", [f"{name}/a.jsonl", "b.txt"])
+    assert list(iter_texts(repository)) == [f"{name}/a.jsonl"]
 
 
 def test_invalid_declarations_are_refused(tmp_path):

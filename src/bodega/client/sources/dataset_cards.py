@@ -14,6 +14,7 @@ from bodega.runtime.paths import is_regular_file, match_paths
 
 _FRONT_MATTER = re.compile(r"\s*---[ \t]*\n(.*?)\n---", re.DOTALL)
 _DECLARATION_KEY = re.compile(r"\b(configs|data_files|dataset_info)[\"']?\s*:")
+_NULL_TAG, _NULL_SCALAR = "tag:yaml.org,2002:null", re.compile(r"(~|null|Null|NULL)\Z")
 
 
 @dataclass
@@ -57,8 +58,13 @@ def _read_front_matter(path: Path) -> dict[str, Any]:
         return {}
     import yaml  # Few sources need it, and importing it costs start-up time.
 
+    class CardLoader(yaml.BaseLoader):
+        """Builds only strings, None, lists and dicts, so that a name such as 2020 or `no` stays a string."""
+
+    CardLoader.add_implicit_resolver(_NULL_TAG, _NULL_SCALAR, None)  # type: ignore[no-untyped-call]
+    CardLoader.add_constructor(_NULL_TAG, lambda *_: None)
     try:
-        document = yaml.load(match[1], yaml.BaseLoader)  # It builds only strings, lists and dicts.
+        document = yaml.load(match[1], CardLoader)
     except (yaml.YAMLError, RecursionError) as error:
         raise InputError(
             f"{path} has invalid YAML front matter, so its data files and splits are unknown ({error}); "
