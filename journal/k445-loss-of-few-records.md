@@ -5,9 +5,10 @@
 **Cause.** Every update reported its loss, which rounding to three digits does not hide.
 
 **Fix.** Neither an update nor `bodega evaluate` sends the loss of fewer than 100 distinct records. `evaluate_model` never sees the records, so its caller decides.
+The command first counted the records that it had read. It now leaves out those that a recipe declines under `--skip-invalid`, and those without a label.
 
 **What remains.** The ledger has an update's exact norm, which the outlier limits need. With known training settings it can confirm a guess too, and docs/security.md now says so. The rounded token count gives only a length.
 
 **Cost.** A run whose tasks all have fewer than 100 records has no training curve.
 
-**Tests.** `tests/client/test_steering.py` and `tests/cluster/test_steering_commands.py`.
+**Tests.** `tests/client/test_steering.py`, `tests/cluster/test_steering_commands.py` and `test_declined_records_do_not_count_towards_a_reported_evaluation`.

@@ -161,6 +161,17 @@ def test_the_command_trl_and_lightning_train_one_adapter(cluster, copy_path, cap
     assert curves.training[-1].training_loss > 0
 
 
+@pytest.mark.parametrize(("chat_count", "is_reported"), [(2, False), (3, True)])
+def test_declined_records_do_not_count_towards_a_reported_evaluation(monkeypatch, chat_count, is_reported):
+    monkeypatch.setattr("bodega.cli.evaluate.MIN_LOSS_RECORD_COUNT", 3)
+    chats = [[QUESTION, ANSWER] * (index + 1) for index in range(chat_count)]
+    write_rows({"messages": value} for value in [["no role"], *chats, ["no role either"]])
+    result = run_command(
+        "evaluate", "--credentials", "member.toml", "chats.jsonl", "--skip-invalid", "--json"
+    )
+    assert json.loads(result.stdout)["is_reported"] is is_reported
+
+
 @pytest.mark.parametrize(
     ("row", "is_assistant_only"),
     [

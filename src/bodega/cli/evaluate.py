@@ -71,16 +71,10 @@ def evaluate_versions(
         raise click.UsageError("this run has no recipe, so pass --scorer MODULE:FUNCTION")
     options = create_source_options(text_field, member.manifest, **format_options)
     print_fields(options, member.manifest.tags)
-    distinct_texts: set[str] = set()
-    rows = read_rows(list(data), options, distinct_texts.update)
+    texts: list[str] = []
+    rows = read_rows(list(data), options, texts.extend)
     if not rows:
         raise InputError(f"{', '.join(data)} has no record")
-    if report and (distinct_count := len(distinct_texts)) < MIN_LOSS_RECORD_COUNT:
-        report = False
-        print_progress(
-            f"The loss is not reported: that of fewer than {MIN_LOSS_RECORD_COUNT} distinct records could "
-            f"confirm a guess of their text, and DATA has {distinct_count}."
-        )
     with redirect_stdout_to_stderr():
         if scorer_name:
             score_rows = load_function("--scorer", scorer_name, "weights", "rows")
@@ -91,7 +85,14 @@ def evaluate_versions(
 
             loaded = load_recipe(member, base_model=base_model_path)
             scorer = RecipeScorer(loaded, rows, options.field_paths, batch_size, options.skip_invalid)
-            print_progress(f"Scoring {len(rows):,} records on {scorer.device}.")
+            texts = [texts[index] for index in scorer.scored_row_indexes]
+            print_progress(f"Scoring {len(texts):,} records on {scorer.device}.")
+    if report and (distinct_count := len(set(texts))) < MIN_LOSS_RECORD_COUNT:
+        report = False
+        print_progress(
+            f"The loss is not reported: that of fewer than {MIN_LOSS_RECORD_COUNT} distinct records could "
+            f"confirm a guess of their text, and DATA has {distinct_count} to score."
+        )
 
     def score_weights(weights: Tensors) -> Any:
         with redirect_stdout_to_stderr():

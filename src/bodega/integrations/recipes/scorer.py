@@ -1,5 +1,6 @@
 """The scoring function of `bodega evaluate` in a run that has a recipe."""
 
+import itertools
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
@@ -31,7 +32,10 @@ class RecipeScorer:
         self._collate_windows = PaddingCollator(loaded.tokenizer.pad_token_id)
         self._batch_size = batch_size
         encode_row = RecordEncoder(loaded.recipe, loaded.tokenizer, skip_invalid)
-        windows = (window for row in rows for window in encode_row(row, text_field=field_paths))
+        row_windows = [encode_row(row, text_field=field_paths) for row in rows]
+        # A row that is declined or has no label adds nothing to the loss.
+        self.scored_row_indexes = [index for index, windows in enumerate(row_windows) if windows]
+        windows = itertools.chain.from_iterable(row_windows)
         # Sorting saves padding, and a lack of memory shows in the first batch.
         self._windows = sorted(windows, key=lambda window: -len(window["input_ids"]))
 
