@@ -61,7 +61,7 @@ def _read_front_matter(path: Path) -> dict[str, Any]:
     class CardLoader(yaml.BaseLoader):
         """Builds only strings, None, lists and dicts, so that a name such as 2020 or `no` stays a string."""
 
-    CardLoader.add_implicit_resolver(_NULL_TAG, _NULL_SCALAR, None)  # type: ignore[no-untyped-call]
+    CardLoader.add_implicit_resolver(_NULL_TAG, _NULL_SCALAR, None)
     CardLoader.add_constructor(_NULL_TAG, lambda *_: None)
     try:
         document = yaml.load(match[1], CardLoader)
