@@ -24,7 +24,11 @@ In the separate steps, the connectors now read the loss, and make the gradients 
 proof of a sound model. A skipped step changes no weight, so the proof is now an applied step after the record's failure. If over three records, and most skipped ones,
 lack it, the task raises and declines none. A single record is declined without that proof, because one may be the last of its task.
 
-**Remaining.** A stopped task runs no separate steps. If every task is stopped early, the record stays untrained and the scale stays at 1.
+A model testing the connectors found that this still declined 40 of 80 records: those that overflowed while the scale fell from 2**16 had "failed before an applied step".
+Now only a failure at the minimum scale counts. The scale at the start of the pass tells how many skipped steps came before that, so no step reads the device.
+The other records stay untrained, and the scale stays at the minimum, so that the next task can test them.
+
+**Remaining.** At weights that have half diverged, some healthy records overflow at the minimum scale while later steps are applied. They are declined, even if the update is then refused. A stopped task runs no separate steps. If every task is stopped early, the record stays untrained and the scale stays at 1.
 `iter_steps` may not know the loss, so there a record without a target is done, as it is in F32.
 
 **Tests.** In `tests/integrations/test_train_model.py`, from `test_record_without_a_finite_gradient_is_declined_alone` on.

@@ -233,6 +233,36 @@ def test_diverged_task_declines_no_record(counting_run, client):
     assert counting_run.fetch_counts() == ONCE_EACH
 
 
+@pytest.mark.parametrize("previous_overflow_count", [0, 4])
+def test_overflow_above_the_minimum_scale_is_no_reason_to_decline(
+    counting_run, client, previous_overflow_count
+):
+    def compute_diverging_loss(model, ids):
+        return compute_loss(model, ids) * (1 if next(call_numbers) == 5 else torch.inf)
+
+    model, call_numbers = CountingModel(), itertools.count()
+    scaler = torch.GradScaler("cpu", init_scale=2 ** (6 + previous_overflow_count))
+    scaler.scale(torch.ones(()))
+    scaler.update(64.0)
+    task = next(client.iter_tasks())
+    with pytest.raises(bodega.InputError, match="probably diverged"):
+        train_counters(task, model, compute_loss=compute_diverging_loss, scaler=scaler, batch_size=5)
+    assert train_counters(task, model, scaler=scaler).record_count == RECORD_COUNT
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_scale_stays_at_its_minimum_for_records_that_have_failed_only_above_it(client):
+    def compute_faulty_loss(model, ids):
+        if len(faulty_ids) < 5:
+            faulty_ids.add(ids.item())
+        return compute_loss(model, ids) * (torch.nan if ids.item() in faulty_ids else 1)
+
+    model, scaler, faulty_ids = CountingModel(), torch.GradScaler("cpu", init_scale=16), set()
+    task = next(client.iter_tasks(20))
+    train_counters(task, model, compute_loss=compute_faulty_loss, scaler=scaler, batch_size=1)
+    assert (client.get_statistics().declined_record_count, scaler.get_scale()) == (1, 1)
+
+
 def test_record_without_a_target_is_declined(counting_run, client):
     def compute_mean_loss(model, ids):
         if ids.tolist() == [7]:  # The mean of no values is NaN, and has a gradient of 0.

@@ -1,6 +1,7 @@
 """Whether an optimizer step changes the weights, determined without reading the device."""
 
 import contextlib
+import math
 import sys
 import traceback
 import weakref
@@ -72,6 +73,18 @@ def is_step_applied(scale_before: torch.Tensor, scale_after: torch.Tensor) -> to
 def get_min_scale(scaler: Any) -> float:
     """Below a scale of 1, FP16 gradients underflow to 0. A lower `init_scale` is the member's choice."""
     return min(float(scaler._init_scale), 1.0)
+
+
+def copy_scale(scaler: Any) -> torch.Tensor | None:
+    """Return the scale without reading the device, or None if the scaler has not been used."""
+    scale: torch.Tensor | None = getattr(scaler, "_scale", None)
+    return None if scale is None else scale.clone()
+
+
+def count_backoff_steps(scaler: Any, start_scale: torch.Tensor | None) -> int:
+    """Return how many skipped steps lower a result of `copy_scale` to the minimum."""
+    ratio = get_min_scale(scaler) / float(scaler._init_scale if start_scale is None else start_scale)
+    return max(0, math.ceil(math.log2(ratio) / math.log2(scaler.get_backoff_factor())))
 
 
 def finish_scaler_step(scaler: Any, scale_before: torch.Tensor) -> torch.Tensor:

@@ -9,6 +9,7 @@ Every connector trains through this class:
 With several ranks, all of them make the same calls. They exchange only item indexes, on the host.
 """
 
+import functools
 import inspect
 import itertools
 import logging
@@ -23,7 +24,7 @@ from bodega.client.task import check_positive_integer
 from bodega.integrations.batch_fields import copy_containers
 from bodega.integrations.collation import CollatedBatch, Collator, PackingCollator, collate_batch
 from bodega.integrations.item_states import State
-from bodega.integrations.optimizer_step import StepFlag, get_min_scale
+from bodega.integrations.optimizer_step import StepFlag, copy_scale, count_backoff_steps, get_min_scale
 from bodega.integrations.packing_check import PROBE_PACK_LENGTH, check_packing
 from bodega.integrations.planner import PlannedStep, StepLayout, create_plan, list_split_items, plan_steps
 from bodega.integrations.sharding import is_model_sharded
@@ -77,7 +78,8 @@ class StepLoader:
 
     _skipped_indexes: tuple[int, ...] = ()  # Of the steps that a GradScaler has skipped.
     _is_repeating_separately = False
-    # The records that have failed at weights at which a later step was applied, so the fault is theirs.
+    _early_record_ids: frozenset[int] = frozenset()  # Of the steps that were skipped before an applied one.
+    # Those of them that have failed at the minimum loss scale, so the fault is theirs.
     _faulty_record_ids: frozenset[int] = frozenset()
 
     def __init__(
@@ -196,10 +198,12 @@ class StepLoader:
         """
         dataset = self._dataset
         for pass_plan in self.iter_passes(plan, repeats_skipped_plan=repeats_skipped_plan):
-            self._skipped_indexes = ()
+            self._skipped_indexes, start_scale = (), copy_scale(get_scaler())
             yield pass_plan
-            self._update_skipped_indexes(pass_plan)
+            self._update_skipped_indexes()
             if self._skipped_indexes and self._ranks.call_on_first(lambda: _has_min_scale(get_scaler())):
+                count_steps = functools.partial(count_backoff_steps, get_scaler(), start_scale)
+                self._classify_failures(pass_plan, self._ranks.call_on_first(count_steps))
                 break
         else:
             return
@@ -208,14 +212,21 @@ class StepLoader:
             trained_count, plan = dataset.trained_item_count, self._plan_skipped_records()
             self._skipped_indexes = ()
             yield plan
-            self._update_skipped_indexes(plan)
+            self._update_skipped_indexes()
+            self._classify_failures(plan, backoff_step_count=0)
             attempt_count = 0 if dataset.trained_item_count > trained_count else attempt_count + 1
             if attempt_count > 1 and dataset.trained_item_count:
                 self._check_divergence(get_scaler())
         self._is_repeating_separately = False
         if attempt_count == MAX_PASS_ATTEMPTS:
             self._decline_skipped_items()
-            get_scaler().update(float(get_scaler()._init_scale))
+            # Records that have failed only at a higher scale need the minimum in the next task.
+            if all(
+                dataset.states.get_state(index) is State.DECLINED
+                for index in self._skipped_indexes
+                if dataset.record_ids[index] in self._early_record_ids
+            ):
+                get_scaler().update(float(get_scaler()._init_scale))
         if (indexes := dataset.list_required_indexes()) and dataset.wait_for_lease():
             yield from self.iter_passes(self.plan_steps(indexes))
 
@@ -235,30 +246,34 @@ class StepLoader:
                 if parameter.grad is not None:
                     parameter.grad.mul_(torch.nan)
 
-    def _update_skipped_indexes(self, plan: Plan) -> None:
+    def _update_skipped_indexes(self) -> None:
         """A pass that is interrupted repeats the skipped items of split records, and may train them."""
         self.read_step_flags()
         states, indexes = self._dataset.states, dict.fromkeys(self._skipped_indexes)
         self._skipped_indexes = tuple(
             index for index in indexes if states.get_state(index) is State.UNTRAINED
         )
-        applied_steps = list(plan)
-        while applied_steps and State.TRAINED not in map(states.get_state, applied_steps[-1].list_indexes()):
-            applied_steps.pop()
-        if applied_steps:
-            earlier_indexes = {index for step in applied_steps for index in step.list_indexes()}
+
+    def _classify_failures(self, plan: Plan, backoff_step_count: int) -> None:
+        """The first `backoff_step_count` skipped steps ran above the minimum scale, so they prove nothing."""
+        steps = [step.list_indexes() for step in plan]
+        while steps and State.TRAINED not in map(self._dataset.states.get_state, steps[-1]):
+            steps.pop()
+        if steps:
+            skipped_steps = list(filter(None, map(set(self._skipped_indexes).intersection, steps)))
+            self._early_record_ids = self._get_record_ids(itertools.chain(*skipped_steps))
             self._faulty_record_ids = self._get_record_ids(
-                earlier_indexes.intersection(self._skipped_indexes)
+                itertools.chain(*skipped_steps[backoff_step_count:])
             )
 
     def _get_record_ids(self, indexes: Iterable[int]) -> frozenset[int]:
         return frozenset(self._dataset.record_ids[index] for index in indexes)
 
     def _check_divergence(self, scaler: Any) -> None:
-        """Raise InputError if most skipped records have failed only after the last applied step."""
+        """Raise InputError if more records have failed only after the last applied step than are faulty."""
         record_ids = self._get_record_ids(self._skipped_indexes)
-        if (late_count := len(record_ids - self._faulty_record_ids)) > max(
-            _MAX_LATE_FAILURE_COUNT, len(record_ids) // 2
+        if (late_count := len(record_ids - self._early_record_ids)) > max(
+            _MAX_LATE_FAILURE_COUNT, len(record_ids & self._faulty_record_ids)
         ):
             scaler.update(float(scaler._init_scale))
             raise InputError(
