@@ -30,7 +30,7 @@ def plan_next_topology(previous: Topology, shard_count: int | None) -> Topology:
 
 def inherit_ledger_limits(
     store_config: NodeConfig, previous: ClusterPlan, given_settings: dict[str, dict[str, Any]]
-) -> RunSettings:
+) -> RunSettings | None:
     """Keep the limits of `bodega settings`, except those that `given_settings` replace."""
     limits = {
         name: limit
@@ -42,7 +42,7 @@ def inherit_ledger_limits(
     except InputError as error:
         logger.warning("%s, so the nodes' own quota applies; set another with `bodega settings`", error)
         del limits["member_quota_bytes"]
-    return replace(get_initial_settings(store_config.manifest), **limits)
+    return replace(get_initial_settings(store_config.manifest), **limits) if limits else None
 
 
 def drop_insufficient_quotas(store_config: NodeConfig, nodes: dict[str, NodeSettings]) -> None:
