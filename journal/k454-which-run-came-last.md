@@ -15,3 +15,12 @@ This also closed two related losses: a restore from a second backup location, an
 **Cost.** An abandoned restore needs `--previous-run` or a confirmation in the next restore. If the old run is backed up after a restore, the next restore must read both runs. Reading a serving ledger now takes a cut, which may publish one model version early.
 
 **Tests.** `tests/cluster/test_run_lineage.py`, `test_replaced_runs.py` and the random sequences of `test_handover_sequences.py`.
+
+## K541 and K543: a resumed run
+
+A model testing restores abandoned a restored run, and resumed the old one with `exclusions allow`. Only the old ledger's cleared suspension showed that. A restore that could not read this ledger did not ask for it, and lost its exclusions and revocations without a confirmation (K541). A killed restore set the suspension again, so its repetition took the abandoned run's lift (K543).
+
+`exclusions allow` now writes an empty file per abandoned successor into the directory's backups. Such a run is in use, whatever its suspension, until it has a further successor or a successor writes the newest restore point. The command therefore lists each of those backups, as a revocation does.
+A named operator's file knows no backup location, and a backup may be read-only. The command then warns, and the next backup is the record.
+
+The test is `test_resumed_run_must_be_read_and_outranks_its_abandoned_successor` in `tests/cluster/test_replaced_runs.py`.

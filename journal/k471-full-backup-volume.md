@@ -11,6 +11,8 @@ Models testing backups and reviewing the assumptions about libraries found these
 | A hung mount blocked a backup for ever. | No timeout ends a system call. | Each call runs in a daemon thread, which is abandoned after a minute without progress. |
 | A lost reply read as a conflict. | The repeated conditional write found its own file. | A file with the same bytes is a success. |
 | `backup` and `init` needed a listable parent. | They synced it without having changed it. | They sync it only after creating the directory. |
+| K544: on a full volume, `prune` destroyed the restore points of a hard-linked copy. | The truncation above changed the shared inode. | A file with another link is refused; truncating it would free nothing that the copy does not need. |
+| K545: a schedule began again at restore point 1 below the mount point of an unmounted volume. | Every attempt created the directories. | Only a command's first attempt creates them, and their later absence is an outage. A new process, as from cron, still creates them. |
 
 **Rejected.** Deleting the leftovers at every start would cancel a running backup, so overlapping cron jobs would never finish one.
 Deleting them without a tombstone races with a backup that has just checked its objects.

@@ -4,6 +4,7 @@ import asyncio
 import datetime
 import errno
 import os
+import shutil
 import socket
 import threading
 import time
@@ -288,3 +289,38 @@ def test_schedule_ends_if_its_output_is_unusable_from_the_start(tmp_path):
     (tmp_path / "file").touch()
     with pytest.raises(InputError, match="cannot create"):
         asyncio.run(repeat_backup(run_backup, interval_seconds=0))
+
+
+def test_pruning_a_full_volume_leaves_a_hard_linked_copy_intact(monkeypatch, tmp_path):
+    monkeypatch.setattr("bodega.cluster.backup.repository.RestorePoint", SmallPoint)
+    repository = BackupRepository(tmp_path / "backup")
+    for _ in range(2):
+        repository.start_point()
+        repository.write_point(SmallPoint(repository.next_number, []))
+    shutil.copytree(tmp_path / "backup", tmp_path / "copy", copy_function=os.link)
+    error = OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+    monkeypatch.setattr("bodega.cluster.backup.storage.open_output_file", mock.Mock(side_effect=error))
+    with pytest.raises(OSError, match="hard link"):
+        repository.prune_points(1)
+    assert BackupRepository(tmp_path / "copy").list_numbers() == [1, 2]
+
+
+@pytest.mark.parametrize("name", ["volume", "volume/backup"])
+def test_schedule_starts_no_second_backup_while_its_volume_is_unmounted(monkeypatch, tmp_path, name):
+    async def run_backup():
+        if (attempt := next(attempts)) == 1:
+            volume.rename(tmp_path / "disk")
+            volume.mkdir()
+        elif attempt == 2:
+            volume.rmdir()  # It fails unless the mount point is empty.
+            (tmp_path / "disk").rename(volume)
+        elif attempt == 3:
+            raise asyncio.CancelledError
+        repository.start_point()
+        repository.write_point(SmallPoint(repository.next_number, []))
+
+    monkeypatch.setattr("bodega.cluster.backup.repository.RestorePoint", SmallPoint)
+    volume, repository, attempts = tmp_path / "volume", BackupRepository(tmp_path / name), iter(range(4))
+    with pytest.raises(asyncio.CancelledError):
+        asyncio.run(repeat_backup(run_backup, 0))
+    assert repository.list_numbers() == [1, 2]

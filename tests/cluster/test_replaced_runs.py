@@ -8,6 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from bodega.cluster import initialize, launcher
+from bodega.cluster.backup import restore
+from bodega.cluster.backup.handover import Handover
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.stopped_cluster import read_stored_exclusions
@@ -187,3 +189,39 @@ def test_restore_keeps_the_settings_that_were_edited_in_node_toml(
     edit_settings(cluster.get_node_directory("server-1"), newer := {"ledger": {"tick_seconds": 0.3}})
     assert list_settings(restore_backup("first", "--trial")) == [saved]
     assert list_settings(restore_backup("second", "--previous-run", cluster.path)) == [newer]
+
+
+def test_resumed_run_must_be_read_and_outranks_its_abandoned_successor(cluster, restore_backup, tmp_path):
+    abandoned = restore_backup("abandoned")
+    run_command("up", abandoned.path, "--detach")
+    run_command("exclusions", "lift", abandoned.path, "press")
+    run_command("down", abandoned.path)
+    run_command("exclusions", "allow", cluster.path, "press")
+    exclude_texts(tmp_path / "press.toml", ["a", "b"])
+    options = ["--previous-run", abandoned.path]
+    Handover("killed").suspend_directory(cluster)  # Neither its rollback nor its completion runs.
+    assert "lacks the other's lift" in restore_backup("refused", *options, expected_exit_code=2)
+    assert (
+        count_stored_exclusions(restore_backup("trial", *options, "--trial", "--trust-backup-members")) == 2
+    )
+    run_command("down", cluster.path)
+    refusal = restore_backup("refused", *options, expected_exit_code=2)
+    assert f"run {cluster.read_config().plan.manifest.run_id} cannot be read" in refusal
+    confirmed = restore_backup("confirmed", *options, "--trust-backup-members")
+    restore_backup("later", "--previous-run", confirmed.path)  # That run stands for the resumed one.
+
+
+def test_restore_fails_if_its_suspension_ends_and_keeps_that_of_a_concurrent_restore(cluster, restore_backup):
+    def resume_run(*_):
+        run_command("exclusions", "allow", cluster.path)
+
+    def restore_and_fail(*_):
+        with mock.patch.object(restore, "write_initial_policies"):
+            restore_backup("concurrent")
+        raise InputError("a full disk")
+
+    with mock.patch.object(restore, "write_initial_policies", resume_run):
+        assert "has ended the suspension" in restore_backup("overtaken", expected_exit_code=2)
+    with mock.patch.object(restore, "write_initial_policies", restore_and_fail):
+        assert "a full disk" in restore_backup("failed", expected_exit_code=2)
+    assert get_status(cluster).are_exclusions_suspended

@@ -7,6 +7,7 @@ import click
 from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import json_option, print_json, print_progress
 from bodega.cluster.access.members import escape_name
+from bodega.cluster.backup.successors import record_resumption
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions import policies
 from bodega.cluster.exclusions.earlier_clients import list_possible_earlier_clients
@@ -38,9 +39,10 @@ def allow_exclusions(cluster: ClusterDirectory, name: str | None, quota: int | N
             raise click.UsageError("--quota needs NAME")
         asyncio.run(policies.resume_exclusions(cluster))
         print_progress("The run accepts exclusions.")
-        return
-    quota = asyncio.run(policies.set_member_quota(cluster, name, quota))
-    print_progress(f"{name!r} may exclude {quota:,} records.")
+    else:
+        quota = asyncio.run(policies.set_member_quota(cluster, name, quota))
+        print_progress(f"{name!r} may exclude {quota:,} records.")
+    asyncio.run(record_resumption(cluster))
 
 
 @manage_exclusions.command("list")

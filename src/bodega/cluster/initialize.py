@@ -200,6 +200,7 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
             drop_insufficient_quotas(store_config, node_settings := read_local_settings(previous_run))
             inherit_node_settings(cluster, machines, node_settings, given_settings)
             inherit_usage(previous_run, cluster, plan)
+            handover.check_suspensions()
 
     roster = Roster(members=[])
     with Handover(manifest.run_id) as handover:

@@ -17,6 +17,7 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.inheritance import Connector
 from bodega.ledger.suspensions import get_suspension_path
 from bodega.protocol.backup_messages import BackupRecord, ChangeBackupRecord
+from bodega.protocol.errors import InputError
 from bodega.protocol.exclusion_messages import SuspendExclusions
 from bodega.protocol.ledger_messages import LedgerRequest, OrderedChange
 from bodega.runtime.disk import Disk
@@ -33,6 +34,7 @@ class Handover:
         self._is_trial = is_trial
         self._rollback = contextlib.ExitStack()
         self._completion_steps: list[Callable[[], None]] = []
+        self._suspended_ledgers: list[Connector] = []
 
     def __enter__(self) -> Self:
         return self
@@ -53,9 +55,10 @@ class Handover:
             request = ChangeBackupRecord(BackupRecord(restored_run_ids=(self._run_id,)))
             if not asyncio.run(_call_ledger(connect, request)) and cluster is not None:
                 add_successor(cluster, self._run_id)
-
-        def resume_run() -> None:  # If this fails, `bodega status` shows the suspension.
-            asyncio.run(_call_ledger(connect, SuspendExclusions(is_suspended=False)))
+            elif (succession := asyncio.run(_read_succession(connect))) and not succession.is_suspended:
+                asyncio.run(
+                    _call_ledger(connect, SuspendExclusions())
+                )  # A concurrent command has just failed.
 
         async def suspend_run() -> Succession | None:
             with contextlib.suppress(*LEDGER_UNAVAILABLE_ERRORS):
@@ -64,9 +67,10 @@ class Handover:
                     if succession is None or self._is_trial:
                         return succession or Succession()
                     if not succession.is_suspended:
-                        self._rollback.callback(resume_run)
+                        self._rollback.callback(lambda: asyncio.run(_resume_run(connect, succession)))
                         await send_change(router, SuspendExclusions(), LEDGER_TIMEOUT_SECONDS)
                     self._completion_steps.append(record_successor)
+                    self._suspended_ledgers.append(connect)
                     return succession
             return None
 
@@ -95,10 +99,41 @@ class Handover:
                 problem,
             )
 
+    def check_suspensions(self) -> None:
+        """Call it last. A ledger has one suspension, which a concurrent command ends if it fails."""
+        for connect in self._suspended_ledgers:
+            if (succession := asyncio.run(_read_succession(connect))) and not succession.is_suspended:
+                raise InputError(
+                    "`bodega exclusions allow`, or a concurrent restore or init that failed, has ended the "
+                    "suspension of the old run, so the new one may lack its last changes; repeat the command"
+                )
+
     def _write_marker(self, path: Path) -> None:
         path.touch(0o600)
         self._rollback.callback(path.unlink, missing_ok=True)
         Disk().sync_directory(path.parent)
+
+
+async def _resume_run(connect: Connector, before: Succession) -> None:
+    """End the suspension, unless a concurrent command has recorded a successor since `before`.
+
+    If the ledger does not answer, `bodega status` shows the suspension.
+    """
+    for is_suspended in (
+        False,
+        True,
+    ):  # The second pass covers a successor that is recorded during the first.
+        if (current := await _read_succession(connect)) is None:
+            return
+        if (current.successor_ids != before.successor_ids) == is_suspended:
+            await _call_ledger(connect, SuspendExclusions(is_suspended))
+
+
+async def _read_succession(connect: Connector) -> Succession | None:
+    with contextlib.suppress(*LEDGER_UNAVAILABLE_ERRORS):
+        async with connect() as router:
+            return await fetch_succession(router)
+    return None
 
 
 async def _call_ledger(connect: Connector, request: LedgerRequest[Any]) -> bool:

@@ -43,18 +43,21 @@ def merge_old_runs(
             lineage.add_run(successor_id, [run.run_id])
 
     def is_in_use(run_id: str) -> bool:
-        """A replaced run counts too if it accepts exclusions, since its successors may be abandoned."""
-        if not lineage.list_successors(run_id):
+        """A replaced run counts too if it accepts exclusions, since its successors may be abandoned.
+
+        A suspension does not show the opposite, because a killed restore leaves one without a successor.
+        """
+        if not lineage.list_successors(run_id) or lineage.is_resumed(run_id):
             return True
-        if run := runs_by_id.get(run_id):
-            return not run.succession.is_suspended
+        if (run := runs_by_id.get(run_id)) and not run.succession.is_suspended:
+            return True
         return lineage.is_backed_up_after_replacement(run_id) and not backup.is_suspended
 
     def get_rank(run_id: str) -> tuple[bool, bool, int]:
         """A run that the operator has continued outranks its successors, and those their predecessors."""
         successor_ids = lineage.list_successors(run_id)
         abandoned_ids = runs_by_id[run_id].succession.abandoned_ids if run_id in runs_by_id else frozenset()
-        is_resumed = bool(successor_ids) and successor_ids <= abandoned_ids
+        is_resumed = lineage.is_resumed(run_id) or (bool(successor_ids) and successor_ids <= abandoned_ids)
         is_continued = is_in_use(run_id) and (is_resumed or lineage.is_backed_up_after_replacement(run_id))
         return is_in_use(run_id), is_continued, len(lineage.list_predecessors(run_id))
 

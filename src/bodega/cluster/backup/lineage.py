@@ -1,6 +1,6 @@
 """Decides which runs have replaced which. This module does no I/O."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from bodega.cluster.backup.restore_point import RestorePoint
 
@@ -8,8 +8,14 @@ from bodega.cluster.backup.restore_point import RestorePoint
 class RunLineage:
     """A run that has replaced another has that run's revocations and exclusions, or a confirmed loss."""
 
-    def __init__(self, restored_runs: Mapping[str, Iterable[str]], newest: RestorePoint | None) -> None:
-        """`restored_runs` is the result of `BackupRepository.read_restored_runs`."""
+    def __init__(
+        self,
+        restored_runs: Mapping[str, Iterable[str]],
+        newest: RestorePoint | None,
+        resumptions: Collection[tuple[str, str]] = (),
+    ) -> None:
+        """Take the results of `BackupRepository.read_restored_runs` and `read_resumptions`."""
+        self._resumptions = resumptions
         self._replaced_ids = {run_id: set(old_ids) for run_id, old_ids in restored_runs.items()}
         self._newest = newest
         if newest is not None:
@@ -39,10 +45,19 @@ class RunLineage:
             return False
         return bool(successors) and successors <= newest.successor_run_ids
 
+    def is_resumed(self, run_id: str) -> bool:
+        """Tell whether the operator has abandoned all of its successors, and none has written here since."""
+        successors = self.list_successors(run_id)
+        if not successors or (self._newest and self._newest.manifest.run_id in successors):
+            return False
+        return all((run_id, successor_id) in self._resumptions for successor_id in successors)
+
     def list_latest_runs(self) -> set[str]:
         """Return the runs that may be in use. A restore must read all of them."""
         return {
             run_id
             for run_id in self.list_run_ids()
-            if not self.list_successors(run_id) or self.is_backed_up_after_replacement(run_id)
+            if not self.list_successors(run_id)
+            or self.is_backed_up_after_replacement(run_id)
+            or self.is_resumed(run_id)
         }

@@ -127,11 +127,12 @@ def restore_cluster(
         inherit_node_settings(cluster, config.machines.values(), node_settings, options.settings)
         if previous_run and previous_run.is_stopped():
             _inherit_readable_usage(previous_run, cluster, config.plan)
+        handover.check_suspensions()
 
     with Handover(run_id, options.is_trial) as handover:
         serving_run = read_serving_run(handover, newest, authority_file.authority)
         runs = _add_previous_run(serving_run, handover, newest, previous_run)
-        lineage = RunLineage(repository.read_restored_runs(), newest)
+        lineage = RunLineage(repository.read_restored_runs(), newest, repository.read_resumptions())
         roster, exclusions, controls, losses = merge_old_runs(
             runs, backup, lineage, options.awaits_exclusions
         )

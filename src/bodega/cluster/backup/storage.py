@@ -78,6 +78,7 @@ class BackupStorage:
         self.location = location.rstrip("/")
         self._store: Any = None
         self._progress_time = 0.0
+        self._has_created_directories = False
         self._resolve_directory()
 
     @_fail_on_hung_volume
@@ -88,15 +89,25 @@ class BackupStorage:
 
     @_fail_on_hung_volume
     def create_directories(self, *names: str) -> None:
-        """A bucket has no directories, and must exist."""
+        """A bucket has no directories, and must exist.
+
+        Later calls only check them, or a schedule would write below the mount point of an unmounted volume.
+        """
         for path in [self._directory / name for name in ("", *names)] if self._directory else ():
             try:
-                if path == self._directory and is_directory(path):
+                if (path == self._directory or self._has_created_directories) and is_directory(path):
                     continue  # Syncing its parent would need the permission to list that.
+                if self._has_created_directories:
+                    raise FileNotFoundError(
+                        errno.ENOENT,
+                        "it has disappeared since an earlier backup of this command. Mount its volume, or "
+                        "restart the command to begin a new backup",
+                    )
                 path.mkdir(mode=0o700, parents=True, exist_ok=True)
             except OSError as error:
                 raise InputError(f"cannot create {path}: {error.strerror}") from error
             Disk().sync_directory(path.parent)
+        self._has_created_directories = True
 
     @_fail_on_hung_volume
     def list_sizes(self, directory: str) -> dict[str, int]:
@@ -153,6 +164,9 @@ class BackupStorage:
                 raise
             path, flags = self._directory / name, 0 if may_replace else os.O_CREAT | os.O_EXCL
             with io.FileIO(os.open(path, os.O_WRONLY | flags, 0o600), "w") as file:
+                if os.fstat(file.fileno()).st_nlink > 1:
+                    message = f"the volume is full, and truncating {path} would damage its other hard links"
+                    raise OSError(error.errno, f"{message}; free some space first") from error
                 file.truncate(len(content))
                 Disk().sync_file(file.fileno())
             Disk().sync_directory(path.parent)

@@ -86,6 +86,21 @@ async def find_succession(cluster: ClusterDirectory) -> Succession:
     return succession._replace(successor_ids=frozenset(successor_ids))
 
 
+async def record_resumption(cluster: ClusterDirectory) -> None:
+    """Tell the directory's backups that the run is in use again, so that a restore from them must read it."""
+    if not (successor_ids := (await find_succession(cluster)).successor_ids):
+        return
+    run_id = cluster.read_config().plan.manifest.run_id
+    advice = "Run `bodega backup` now, or a restore can miss this run's later exclusions and revocations"
+    if not cluster.is_directory:
+        logger.warning("an operator's file names no backup that could record the resumption. %s", advice)
+    for location in _read_lines(cluster, _LOCATIONS_FILE_NAME):
+        try:
+            await run_blocking(BackupRepository(location).record_resumption, run_id, successor_ids)
+        except (OSError, InputError) as error:
+            logger.warning("cannot record the resumption in %s: %s. %s", location, error, advice)
+
+
 async def _read_stored_succession(cluster: ClusterDirectory, run_id: str) -> Succession:
     if not cluster.is_directory:
         return Succession()
