@@ -5,22 +5,15 @@ A batch is a concatenation of 32-byte values, and is not empty.
 
 import functools
 import importlib
-import os
-import threading
 from collections.abc import Callable
 from typing import NamedTuple, Protocol, cast
 
 from bodega.protocol.key_messages import ELEMENT_BYTES
 from bodega.protocol.manifest import TagScheme
+from bodega.runtime.forks import LOAD_LOCK
 
 RECORD_KEY_BYTES = 16
 GROUP_ORDER = 2**252 + 27742317777372353535851937790883648493  # Of both suites' prime-order group.
-
-_LOAD_LOCK = threading.Lock()
-# A child has no thread that could finish a load, or release the locks of its imports.
-os.register_at_fork(
-    before=_LOAD_LOCK.acquire, after_in_parent=_LOAD_LOCK.release, after_in_child=_LOAD_LOCK.release
-)
 
 
 class BlindedBatch(NamedTuple):
@@ -51,7 +44,7 @@ class OprfSuite(Protocol):
 
 def load_suite(scheme: TagScheme) -> OprfSuite:
     """Load and test a suite on first use. That takes a second if the kernel is not in its cache."""
-    with _LOAD_LOCK:
+    with LOAD_LOCK:
         return _load_tested_suite(scheme)
 
 
