@@ -10,6 +10,7 @@ so it missed a younger pool, and workers that handle the signal by exiting with 
 briefly it ran (`test_sigterm_ends_a_trainer_whose_worker_exits_in_its_handler`). An exit with 0 in a handler looks like a normal one, so a trainer whose workers ignore the signal also loses
 its task if another child exits while it waits for 5 s. A wait for a `Pool` is exempt while that has only the workers that it had before the signal, all alive
 (`test_trainer_goes_on_if_the_workers_that_it_waits_for_survive_sigterm`). A queue does not tell which process is to fill it, so that case stays open.
+So does a `Pool` on a fork server, Python 3.14's default: SIGTERM ends the server, and `multiprocessing` then reports its living workers as dead and replaces them.
 
 **Rejected.** Workers that ignore SIGTERM bring K76 back, and Python's handlers do not get the sender. Workers in a process group of their own are still in systemd's cgroup, and survive a SIGKILL of the group.
 A timeout after every SIGTERM would discard long batches.

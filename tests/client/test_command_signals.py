@@ -62,6 +62,43 @@ def test_task_is_submitted_after_the_reader_of_the_log_has_exited(create_member)
     assert (result.returncode, "trained 32 in 1 updates" in result.stdout) == (1, True)
 
 
+def test_worker_can_print_after_the_reader_of_the_log_has_exited(create_member):
+    read_descriptor, write_descriptor = os.pipe()
+    os.close(read_descriptor)
+    on_batch = "subprocess.run([sys.executable, '-c', 'print(100_000 * \"x\")'], check=True, stdout=log)"
+    with open(write_descriptor, "wb") as pipe:
+        result = run_trainer(
+            create_member, f"log = {write_descriptor}", on_batch, stderr=pipe, pass_fds=[write_descriptor]
+        )
+    assert "trained 100 in 1 updates" in result.stdout
+
+
+@pytest.mark.parametrize("start_method", ["fork", "forkserver"])
+def test_workers_that_start_on_import_survive_signals_to_the_whole_job(create_member, start_method):
+    on_import = f"import multiprocessing; pool = multiprocessing.get_context({start_method!r}).Pool(1)"
+    on_batch = "pool.map_async(signal.raise_signal, [signal.SIGUSR1, signal.SIGINT]).get(10)"
+    assert "trained 100 in 1 updates" in run_trainer(create_member, on_import, on_batch).stdout
+
+
+def test_ctrl_c_interrupts_the_import_of_the_trainer(create_member):
+    on_import = "signal.raise_signal(signal.SIGINT)"
+    result = run_trainer(create_member, on_import, stderr=subprocess.STDOUT)
+    assert (result.returncode, result.stdout.strip().endswith("Aborted!")) == (1, True)
+
+
+@pytest.mark.parametrize("start_method", ["spawn", "forkserver"])
+def test_workers_of_a_python_member_survive_the_warning(start_method):
+    source = f"""
+import multiprocessing, signal
+from bodega.client.stopping import handle_stop_signals
+
+with handle_stop_signals(lambda: None), multiprocessing.get_context({start_method!r}).Pool(1) as pool:
+    pool.apply_async(signal.raise_signal, [signal.SIGUSR1]).get(10)
+assert signal.SIGUSR1 not in signal.pthread_sigmask(signal.SIG_BLOCK, [])
+"""
+    subprocess.run([sys.executable, "-c", source], check=True, timeout=60)
+
+
 def test_warning_signal_stops_a_command_that_is_loading(create_member):
     result = run_trainer(create_member, on_import=f"signal.raise_signal({signal.SIGUSR1.value})")
     assert (result.returncode, "trained 0 in 0 updates" in result.stdout) == (1, True)
@@ -84,12 +121,17 @@ def wait_until_sampled():
 sample_times, get_usage = [], signals._get_reaped_usage
 signals._get_reaped_usage = lambda: sample_times.append(time.time()) or get_usage()
 signals._WORKER_WAIT_TIMEOUT_SECONDS = 0.2
-context = multiprocessing.get_context("fork")
+context = multiprocessing.get_context("forkserver" if sys.argv[1] == "forkserver" else "fork")
 with signals.exit_on_worker_deadlock(lambda: True):
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
     if sys.argv[1] == "pool":
         pool = context.Pool(1)
         wait_for_result = lambda: pool.apply(compute_result)
+    elif sys.argv[1] == "forkserver":
+        signal.signal(signal.SIGTERM, lambda *_: None)  # The server would inherit SIG_IGN.
+        pool = context.Pool(1, signal.signal, [signal.SIGTERM, signal.SIG_IGN])
+        pool.apply(abs, [0])
+        wait_for_result = lambda: pool.apply(time.sleep, [2])
     else:
         results = context.Queue()
         context.Process(target=compute_result, args=[results]).start()
@@ -110,6 +152,12 @@ with signals.exit_on_worker_deadlock(lambda: True):
             "queue",
             marks=pytest.mark.xfail(
                 strict=True, raises=AssertionError, reason="K142: a queue names no worker"
+            ),
+        ),
+        pytest.param(
+            "forkserver",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="K142: workers look dead without their fork server"
             ),
         ),
     ],

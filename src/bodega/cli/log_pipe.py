@@ -2,9 +2,14 @@
 
 import contextlib
 import os
+import select
+import stat
 import sys
+import threading
 from collections.abc import Iterator
 from typing import Any, TextIO, cast
+
+_READ_BYTES = 65536
 
 
 class _LogStream:
@@ -35,6 +40,31 @@ class _LogStream:
                     os.dup2(null_file.fileno(), broken_descriptor)
 
 
-def ignore_broken_log_pipe() -> contextlib.AbstractContextManager[object]:
-    """Discard all further output to that pipe, including native code's, instead of raising."""
-    return contextlib.redirect_stderr(cast(TextIO, _LogStream(sys.stderr)))
+def _replace_reader(log_descriptor: int, stop_descriptor: int) -> None:
+    """Once a pipe has no reader, discard its content, since a worker's descriptor cannot be redirected."""
+    with contextlib.suppress(OSError):  # Another user's pipe cannot be opened.
+        try:
+            (poller := select.poll()).register(log_descriptor, select.POLLERR)
+            poller.register(stop_descriptor, select.POLLIN)
+            if stop_descriptor in dict(poller.poll()):
+                return
+            read_descriptor = os.open(f"/proc/self/fd/{log_descriptor}", os.O_RDONLY)
+        finally:
+            os.close(log_descriptor)
+            os.close(stop_descriptor)
+        while os.read(read_descriptor, _READ_BYTES):
+            pass
+
+
+@contextlib.contextmanager
+def ignore_broken_log_pipe() -> Iterator[None]:
+    """Discard all further output to that pipe, including native code's and workers', instead of raising."""
+    with contextlib.ExitStack() as stack:
+        if stat.S_ISFIFO(os.fstat(2).st_mode):
+            stack.callback(os.close, stop_descriptor := os.eventfd(0))
+            stack.callback(os.eventfd_write, stop_descriptor, 1)
+            threading.Thread(
+                target=_replace_reader, args=[os.dup(2), os.dup(stop_descriptor)], daemon=True
+            ).start()
+        stack.enter_context(contextlib.redirect_stderr(cast(TextIO, _LogStream(sys.stderr))))
+        yield

@@ -23,7 +23,7 @@ from typing import Any, Self, TypeVar
 import click
 import psutil
 
-from bodega.client.stopping import WARNING_SIGNAL
+from bodega.client.stopping import decorate_function, mask_warning_signal
 
 logger = logging.getLogger(__name__)
 
@@ -89,17 +89,16 @@ def isolate_forked_processes() -> Iterator[None]:
 
 @contextlib.contextmanager
 def block_interrupts() -> Iterator[None]:
-    """Keep Ctrl-C and a scheduler's warning from the processes that this thread starts.
-
-    Unlike a handler, the mask survives `exec`.
-    """
-    previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [WARNING_SIGNAL])
-    try:
+    """Keep Ctrl-C and a scheduler's warning from the processes that this thread starts."""
+    with mask_warning_signal():  # It restores the whole mask.
         resource_tracker.ensure_running()  # Its start unblocks SIGINT, so it must not happen later.
         signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
         yield
-    finally:
-        signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
+
+
+def block_interrupts_in_workers() -> contextlib.AbstractContextManager[None]:
+    """Apply `block_interrupts` only while `multiprocessing` starts a worker, so Ctrl-C ends a long import."""
+    return decorate_function(BaseProcess, "start", block_interrupts())
 
 
 class DeferredSignal:

@@ -23,6 +23,7 @@ from bodega.cli.recipes import base_model_option, require_huggingface_extra
 from bodega.cli.signals import (
     DeferredSignal,
     block_interrupts,
+    block_interrupts_in_workers,
     exit_on_worker_deadlock,
     exit_with_children,
     isolate_forked_processes,
@@ -141,7 +142,12 @@ def train_records(
     """
     if trainer_name and delay_seconds_per_record:
         raise click.UsageError("--delay-seconds-per-record applies only to the fake trainer")
-    with ignore_broken_log_pipe(), redirect_stdout_to_stderr(), DeferredSignal(WARNING_SIGNAL) as warning:
+    with (
+        ignore_broken_log_pipe(),
+        redirect_stdout_to_stderr(),
+        block_interrupts_in_workers(),
+        DeferredSignal(WARNING_SIGNAL) as warning,
+    ):
         record_filter = load_function("--record-filter", filter_name, "row") if filter_name else None
         settings = ClientSettings(report_metrics=report_loss)
         client = AsyncClient(

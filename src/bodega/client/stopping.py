@@ -2,12 +2,13 @@
 
 import contextlib
 import datetime
+import multiprocessing.util
 import numbers
 import os
 import signal
 import threading
 from collections.abc import Callable, Iterator
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 from bodega.protocol.errors import InputError, check_argument_type
 
@@ -31,6 +32,27 @@ def convert_deadline(deadline: Deadline) -> float:
 
 
 @contextlib.contextmanager
+def mask_warning_signal(how: signal.Sigmasks = signal.SIG_BLOCK) -> Iterator[None]:
+    """Change this thread's mask within the block. Unlike a handler, a child's mask survives `exec`."""
+    previous_mask = signal.pthread_sigmask(how, [WARNING_SIGNAL])
+    try:
+        yield
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
+
+
+@contextlib.contextmanager
+def decorate_function(owner: object, name: str, decorator: Callable[[Any], Any]) -> Iterator[None]:
+    """Replace a function within the block. `multiprocessing` has no hook for the start of a worker."""
+    function = getattr(owner, name)
+    setattr(owner, name, decorator(function))
+    try:
+        yield
+    finally:
+        setattr(owner, name, function)
+
+
+@contextlib.contextmanager
 def handle_stop_signals(request_stop: Callable[[], object]) -> Iterator[None]:
     """Call `request_stop` on each of STOP_SIGNALS within the block, and restore the handlers after it."""
     if threading.current_thread() is not threading.main_thread():
@@ -48,7 +70,13 @@ def handle_stop_signals(request_stop: Callable[[], object]) -> Iterator[None]:
 
     previous_handlers = {number: signal.signal(number, handle_signal) for number in STOP_SIGNALS}
     try:
-        yield
+        # Spawned workers and a fork server inherit no handler, so they start with the warning blocked. This
+        # process may be such a worker itself.
+        with (
+            decorate_function(multiprocessing.util, "spawnv_passfds", mask_warning_signal()),
+            mask_warning_signal(signal.SIG_UNBLOCK),
+        ):
+            yield
     finally:
         for number, handler in previous_handlers.items():
             signal.signal(number, handler or signal.SIG_DFL)  # None stands for a handler of native code.
