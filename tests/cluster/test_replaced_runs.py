@@ -225,3 +225,18 @@ def test_restore_fails_if_its_suspension_ends_and_keeps_that_of_a_concurrent_res
     with mock.patch.object(restore, "write_initial_policies", restore_and_fail):
         assert "a full disk" in restore_backup("failed", expected_exit_code=2)
     assert get_status(cluster).are_exclusions_suspended
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K541: an operator's file knows no backup")
+def test_run_that_a_named_operator_has_resumed_must_be_read(cluster, restore_backup, add_holder):
+    operator_path = add_holder("operator", cluster.path, "admin")
+    abandoned = restore_backup("abandoned")
+    run_command("exclusions", "allow", operator_path)
+    run_command("down", cluster.path)
+    restore_backup("refused", "--previous-run", abandoned.path, expected_exit_code=2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K545: a new command creates the directory")
+def test_new_command_starts_no_second_backup_where_one_has_disappeared(cluster, tmp_path):
+    (tmp_path / "backup").rename(tmp_path / "unmounted")
+    run_command("backup", cluster.path, "--output", tmp_path / "backup", expected_exit_code=2)
