@@ -1,4 +1,5 @@
 # ruff: noqa: E402
+import contextlib
 import functools
 import itertools
 import operator
@@ -249,6 +250,20 @@ def test_overflow_above_the_minimum_scale_is_no_reason_to_decline(
         train_counters(task, model, compute_loss=compute_diverging_loss, scaler=scaler, batch_size=5)
     assert train_counters(task, model, scaler=scaler).record_count == RECORD_COUNT
     assert counting_run.fetch_counts() == ONCE_EACH
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K526: a later applied step is taken as proof of sound weights"
+)
+def test_task_that_diverges_gradually_at_the_minimum_scale_declines_no_record(client):
+    def compute_diverging_loss(model, ids):
+        return compute_loss(model, ids) * (1 if next(call_numbers) in (0, 2) else torch.inf)
+
+    task, call_numbers = next(client.iter_tasks(8)), itertools.count()
+    options = {"scaler": torch.GradScaler("cpu", init_scale=1), "batch_size": 2}
+    with contextlib.suppress(bodega.InputError):
+        train_counters(task, CountingModel(), compute_loss=compute_diverging_loss, **options)
+    assert client.get_statistics().declined_record_count == 0
 
 
 def test_scale_stays_at_its_minimum_for_records_that_have_failed_only_above_it(client):
