@@ -541,6 +541,9 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K524: a volume's `lost+found` kept `bodega up` from starting](k524-lost-and-found.md)
 - [K525: one server's failed disk blocked the operator's commands](k525-failed-disk-blocks-commands.md)
 - [K528: an exclusion of serialized chats blocked nothing](k528-exclusion-of-serialized-chats.md)
+- [K529: a chat's template variables were tagged differently in each format](k529-template-variables-by-format.md)
+- [K530: a repeated exclusion list missed its chats in the next run](k530-repeated-list-misses-chats.md)
+- [K531: a new key node ignored the ledger's quota](k531-new-key-node-ignores-ledger-quota.md)
 - [A claim was delayed while the trainer waited for it](claims-for-an-incomplete-batch.md)
 - [Contradictions in the documents of 0.3.0](contradictions.md)
 - [What the fixes of 0.4.0 cost](cost-of-the-fixes.md)
