@@ -16,3 +16,5 @@ while idle. The remedies for a hung disk and an unreachable retained version no 
 **Tests.** `test_status_names_an_expired_file_instead_of_lost_machines`, `test_retransmissions_are_no_reason_to_remove_a_server`.
 
 **Cost.** None.
+
+A model testing the advice also found that `status` told a named operator of an earlier run to run `node renew`. It now names `operator refresh`.

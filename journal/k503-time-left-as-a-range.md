@@ -27,3 +27,6 @@
 **Limits.** The range assumes the current rates. Its lower end can be too high if a trainer declines many records. If a session ended before the command started, it can also be too high with many local duplicates, or if that session's member is connected again with other records.
 
 **Tests.** `tests/cluster/test_forecast.py`.
+
+**A regression.** The first version only added to the records that ended sessions had left, so one stop and resume kept a warning for the rest of the run; a model testing the dashboard found that.
+A member that returns now counts as holding its records again, which is wrong if it returns with other files. `test_member_that_resumes_strands_no_record` shows it.

@@ -12,7 +12,7 @@ from bodega.cluster.health.diagnosis import Diagnosis
 from bodega.cluster.health.status import Observation, _build_status, fetch_confirmed_status
 from bodega.node.self_check import read_segment_counts
 from bodega.node.status_poll import StatusPoll
-from bodega.protocol.errors import FormatVersionError
+from bodega.protocol.errors import AccessDeniedError, FormatVersionError
 from bodega.protocol.process_messages import GroupStatus, ProcessStatus
 from bodega.transport.peer_authentication import PeerVersionError
 
@@ -251,3 +251,17 @@ def test_status_shows_when_a_failed_process_loses_its_data(create_cluster):
     (line,) = (line for line in text.splitlines() if "data moves" in line)
     assert line.startswith("server-2-store")
     assert line.endswith("down, data moves in 240 s")
+
+
+@pytest.mark.parametrize(
+    ("is_directory", "expected_advice"), [(True, "node renew"), (False, "operator refresh")]
+)
+def test_advice_for_a_refused_certificate_suits_the_operators_file(
+    create_cluster, is_directory, expected_advice
+):
+    cluster = create_cluster(tag_scheme="shared-key", shard_count=1)
+    topology, poll = cluster.read_topology(), StatusPoll()
+    poll.errors |= dict.fromkeys(topology.processes, AccessDeniedError("another run"))
+    with mock.patch.object(type(cluster), "is_directory", is_directory):
+        problems = Diagnosis(cluster, topology, poll, topology.processes).list_problems(None, None)
+    assert expected_advice in str(problems)

@@ -193,6 +193,17 @@ def test_replaced_session_strands_no_record():
     assert get_stranded_range(forecast) == (0, 0)
 
 
+def test_member_that_resumes_strands_no_record():
+    tracker = ProgressTracker()
+    for time in range(0, 62, 2):
+        sessions = {1: (1, 10, 0, 2000)} | ({} if 10 < time < 20 else {2 + (time > 10): (2, 10, 0, 2000)})
+        summary = summarize_sessions(sessions, time)
+        summary.members.setdefault(2, MemberTotals())
+        forecast = forecast_run(tracker, time, summary, 2000)
+    assert get_stranded_range(forecast) == (0, 0)
+    assert tracker.abandoned_record_count == 0
+
+
 @pytest.mark.parametrize(("first_time", "expected_min_seconds"), [(0, 50), (14, 0)])
 def test_ranges_contain_the_truth_after_a_member_has_left(first_time, expected_min_seconds):
     tracker, pair = ProgressTracker(), {1: (1, 10, 0, 2000), 2: (2, 10, 0, 2000)}

@@ -32,3 +32,12 @@ def test_racing_registrations_leave_one_hint_per_shared_tag(tmp_path):
         assert harness.leader.get_metrics()["registered_tag_count"] == 5
 
     run_scenario(tmp_path, scenario)
+
+
+def test_duplicates_in_one_request_count_as_one_registered_tag(tmp_path):
+    async def scenario(harness):
+        await harness.register_tags(1, [1, 1, 1, 2])
+        await harness.register_tags(2, [2, 2, 3, 3])
+        assert harness.leader.get_metrics()["registered_tag_count"] == 3
+
+    run_scenario(tmp_path, scenario)

@@ -228,9 +228,9 @@ class ShardLeader:
         if len(new_tags):
             self.check_disk_space()
             shared_rows = (previous != 0).nonzero()[0]
-            command = AddRegistrant(
-                peer.member_number, cast(bytes, new_tags.data), len(new_tags) - len(shared_rows)
-            )
+            is_first_seen = previous == 0  # A client sorts its tags, so its duplicates are adjacent.
+            is_first_seen[1:] &= (new_tags[1:, 0] != new_tags[:-1, 0]) | (new_tags[1:, 1] != new_tags[:-1, 1])
+            command = AddRegistrant(peer.member_number, cast(bytes, new_tags.data), int(is_first_seen.sum()))
             commit = self._leadership.propose_command(encode_command(command))
             # Otherwise two registrations that race would both be answered UNIQUE.
             self._storage.registrants.add_proposed_tags(new_tags, registrant_value)

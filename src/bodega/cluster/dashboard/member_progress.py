@@ -65,13 +65,19 @@ class _SessionsTracker:
 
 class ProgressTracker:
     def __init__(self) -> None:
-        self.abandoned_record_count = 0.0  # An upper bound of the records that ended sessions have left.
+        self._abandoned_counts: dict[int, float] = collections.defaultdict(float)  # By member number.
+        self._has_unseen_departure = False
         self._members: dict[int, _SessionsTracker] = {}  # Of the members with a session.
         self._sessions: dict[int, _SessionsTracker] = {}
         self._session_progress: dict[int, MemberProgress] = {}  # These two are by session id.
         self._previous_ledger: LedgerSummary | None = None
         self._serving_seconds = 0.0
         self._previous_time: float | None = None  # None during an outage.
+
+    @property
+    def abandoned_record_count(self) -> float:
+        """An upper bound of the records that ended sessions have left."""
+        return math.inf if self._has_unseen_departure else sum(self._abandoned_counts.values())
 
     def record_outage(self) -> None:
         self._previous_time = None
@@ -81,7 +87,7 @@ class ProgressTracker:
         if self._previous_time is not None:
             self._serving_seconds += time - self._previous_time
         self._previous_time, now = time, SampleTime(time, self._serving_seconds)
-        self.abandoned_record_count += self._count_newly_abandoned_records(ledger)
+        self._update_abandoned_counts(ledger)
         self._previous_ledger = ledger
         sessions = collections.defaultdict(list)
         previous_trackers, self._sessions, self._session_progress = self._sessions, {}, {}
@@ -98,8 +104,8 @@ class ProgressTracker:
             members.append(member._replace(sessions=parts) if len(parts) > 1 else member)
         return members
 
-    def _count_newly_abandoned_records(self, ledger: LedgerSummary) -> float:
-        """Return an upper bound, which is infinite if a session has ended that no summary listed."""
+    def _update_abandoned_counts(self, ledger: LedgerSummary) -> None:
+        """A member that returns is assumed to hold the records that it has left."""
         previous = self._previous_ledger
         connected_numbers = {session.member_number for session in ledger.sessions}
         if (
@@ -108,9 +114,10 @@ class ProgressTracker:
             - self._members.keys()
             - set(previous.members if previous else ())
         ):
-            return math.inf
+            self._has_unseen_departure = True
         if previous is None:
-            return math.inf if ledger.timed_out_session_count else 0
+            self._has_unseen_departure |= ledger.timed_out_session_count > 0
+            return
         open_ids = {session.session_id for session in ledger.sessions}
         counts: dict[int, float] = collections.defaultdict(float)  # By member number.
         # A client replaces its session to release declined or excluded records, and keeps the others.
@@ -122,10 +129,11 @@ class ProgressTracker:
         for session in ended_sessions:
             if ended_counts[session.member_number] > opened_counts[session.member_number]:
                 counts[session.member_number] += self._session_progress[session.session_id].max_record_count
-        return sum(
-            max(0, count - _get_record_count(ledger, number) + _get_record_count(previous, number))
-            for number, count in counts.items()
-        )
+        for number, count in counts.items():
+            accepted_count = _get_record_count(ledger, number) - _get_record_count(previous, number)
+            self._abandoned_counts[number] += max(0, count - accepted_count)
+        for number in opened_counts - ended_counts:
+            self._abandoned_counts.pop(number, None)
 
 
 def _get_record_count(ledger: LedgerSummary, member_number: int) -> int:

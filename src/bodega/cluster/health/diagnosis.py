@@ -161,7 +161,10 @@ class Diagnosis:
         ):
             return (
                 "Failing authentication (an expired certificate, or another cluster or run on the port)",
-                f"Check what listens there; `bodega node renew {path}` issues new certificates.",
+                f"Check what listens there; `bodega node renew {path}` issues new certificates."
+                if self._cluster.is_directory
+                else f"After a restore or a next run, run `bodega operator refresh {path}`. Otherwise check "
+                "what listens there.",
             )
         if isinstance(self._poll.errors.get(process.name), FormatVersionError | PeerVersionError):
             return (
