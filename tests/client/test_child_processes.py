@@ -55,6 +55,18 @@ def test_process_that_is_forked_during_a_lazy_import_can_import_the_module(tmp_p
     subprocess.run([sys.executable, "-c", FORK_DURING_IMPORT_SOURCE], check=True, cwd=tmp_path)
 
 
+def test_fork_does_not_wait_for_the_import_of_a_trainer(tmp_path):
+    (tmp_path / "forking_trainer.py").write_text(
+        "import os, threading\n"
+        "(thread := threading.Thread(target=lambda: os.fork() or os._exit(0), daemon=True)).start()\n"
+        "thread.join(10)\n"
+        "assert not thread.is_alive()\n"
+        "train = abs\n"
+    )
+    source = "from bodega.cli import train; train.load_function('--trainer', 'forking_trainer:train', 'row')"
+    subprocess.run([sys.executable, "-c", source], check=True, cwd=tmp_path)
+
+
 FORK_DURING_COMPILATION_SOURCE = """
 import os, signal, sys, threading
 import bodega.client.async_client, numba

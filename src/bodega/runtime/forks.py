@@ -3,6 +3,7 @@
 A child has no thread that could finish a load or release its locks, so its client would hang.
 """
 
+import itertools
 import os
 import sys
 import threading
@@ -11,21 +12,21 @@ import traceback
 
 LOAD_LOCK = threading.Lock()  # Held during a load that is more than an import.
 
-_LOADER_MODULE_NAMES = ("importlib._bootstrap", "numba.core.dispatcher")
+_LOADER_MODULE_NAMES = ("importlib", "importlib._bootstrap", "numba.core.dispatcher")
 # An import never ends if it waits for a module that the forking thread is importing.
 _LOAD_TIMEOUT_SECONDS = 30.0
 _POLL_SECONDS = 0.01
 
 
 def _has_load_in_other_thread() -> bool:
-    """Whether the library has started an import or a compilation, also through a dependency."""
+    """Whether the library itself has called a loader. An import of a member's code may wait for this fork."""
     for thread_id, top_frame in sys._current_frames().items():
-        is_loading = False
-        for frame, _ in traceback.walk_stack(top_frame) if thread_id != threading.get_ident() else ():
-            module_name = str(frame.f_globals.get("__name__"))
-            is_loading = is_loading or module_name in _LOADER_MODULE_NAMES
-            if is_loading and module_name.startswith("bodega."):
-                return True
+        names = [str(frame.f_globals.get("__name__")) for frame, _ in traceback.walk_stack(top_frame)]
+        if thread_id != threading.get_ident() and any(
+            callee in _LOADER_MODULE_NAMES and caller.startswith("bodega.")
+            for callee, caller in itertools.pairwise(names)
+        ):
+            return True
     return False
 
 
