@@ -13,7 +13,7 @@ A model testing the members then found three remainders, mostly with Python 3.14
 
 | Cause | Fix |
 |---|---|
-| Workers, or a fork server, that the trainer's module starts on import had no mask. | The command sets the mask during every `Process.start`. Around the whole import, it would also delay Ctrl-C. |
+| Workers, or a fork server, that the trainer's module starts on import had no mask. | The command sets the mask during every `Process.start`. Around the whole import, it would also delay Ctrl-C. A Ctrl-C during the import then terminates those workers, for which the first version waited. |
 | With `stop_on_signals=True`, only forked workers survived SIGUSR1. | It is blocked while `multiprocessing` spawns a process. Blocked in the main thread for longer, it could not end a wait there. |
 | A worker that printed still had the broken pipe, and its `BrokenPipeError` came back through `Pool.map`. | A thread opens the pipe again once its reader has exited, and discards the content. |
 

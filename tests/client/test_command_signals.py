@@ -86,6 +86,21 @@ def test_ctrl_c_interrupts_the_import_of_the_trainer(create_member):
     assert (result.returncode, result.stdout.strip().endswith("Aborted!")) == (1, True)
 
 
+def test_ctrl_c_ends_an_import_that_waits_for_its_workers(create_member):
+    on_import = """
+import concurrent.futures, time
+with concurrent.futures.ProcessPoolExecutor(1) as executor:
+    executor.submit(time.sleep, 90)
+    signal.raise_signal(signal.SIGINT)
+"""
+    # A surviving worker would keep the pipes open until the timeout.
+    assert run_trainer(create_member, on_import, stderr=subprocess.PIPE).returncode == -signal.SIGINT
+
+
+def test_command_trains_with_a_closed_standard_error(create_member):
+    assert "trained 100 in 1 updates" in run_trainer(create_member, preexec_fn=lambda: os.close(2)).stdout
+
+
 @pytest.mark.parametrize("start_method", ["spawn", "forkserver"])
 def test_workers_of_a_python_member_survive_the_warning(start_method):
     source = f"""

@@ -60,11 +60,12 @@ def _replace_reader(log_descriptor: int, stop_descriptor: int) -> None:
 def ignore_broken_log_pipe() -> Iterator[None]:
     """Discard all further output to that pipe, including native code's and workers', instead of raising."""
     with contextlib.ExitStack() as stack:
-        if stat.S_ISFIFO(os.fstat(2).st_mode):
+        if sys.__stderr__ and stat.S_ISFIFO(os.fstat(2).st_mode):
             stack.callback(os.close, stop_descriptor := os.eventfd(0))
             stack.callback(os.eventfd_write, stop_descriptor, 1)
             threading.Thread(
                 target=_replace_reader, args=[os.dup(2), os.dup(stop_descriptor)], daemon=True
             ).start()
-        stack.enter_context(contextlib.redirect_stderr(cast(TextIO, _LogStream(sys.stderr))))
+        if sys.stderr:  # Both streams are None if descriptor 2 was closed at the start.
+            stack.enter_context(contextlib.redirect_stderr(cast(TextIO, _LogStream(sys.stderr))))
         yield

@@ -96,9 +96,23 @@ def block_interrupts() -> Iterator[None]:
         yield
 
 
-def block_interrupts_in_workers() -> contextlib.AbstractContextManager[None]:
+@contextlib.contextmanager
+def block_interrupts_in_workers() -> Iterator[None]:
     """Apply `block_interrupts` only while `multiprocessing` starts a worker, so Ctrl-C ends a long import."""
-    return decorate_function(BaseProcess, "start", block_interrupts())
+
+    def handle_interrupt(signal_number: int, frame: FrameType | None) -> None:
+        if _list_workers():  # They do not get the signal, and an exception's cleanup would wait for them.
+            exit_with_children(signal_number, frame)
+        raise KeyboardInterrupt
+
+    if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
+        signal.signal(signal.SIGINT, handle_interrupt)
+    try:
+        with decorate_function(BaseProcess, "start", block_interrupts()):
+            yield
+    finally:
+        if signal.getsignal(signal.SIGINT) is handle_interrupt:
+            signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 class DeferredSignal:
