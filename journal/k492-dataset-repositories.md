@@ -10,6 +10,6 @@
 
 **Cost.** A dependency, which is imported only for a README with declarations, and one `stat` per directory. A file that a member adds to a repository must be named.
 
-A model testing training then passed a repository's `data` directory, and trained its held-out split: the shards' names were matched without that directory, and no README above the source was read. Shard names are now matched in the full path, and an enclosing README refuses files of several splits, but hides no file (`tests/sources/test_globs.py`).
+A model testing training then passed a repository's `data` directory, and trained its held-out split: the shards' names were matched without that directory, and no README above the source was read. Shard names are now matched in the full path, and an enclosing README refuses files of several splits, but hides no file. Both checks also follow a source that is a link (`tests/sources/test_globs.py`).
 
 The first parser read every scalar as a string, so `data_dir: null` named a directory "null", and the data files were ignored. A plain null now declares nothing.

@@ -100,7 +100,7 @@ def test_a_cached_dataset_may_be_named_like_a_temporary_file(tmp_path, name):
     assert list(iter_texts(tmp_path)) == list(iter_texts(tmp_path / "*")) == ["a"]
 
 
-@pytest.mark.parametrize("pattern", ["data", "data/*.txt"])
+@pytest.mark.parametrize("pattern", ["data", "data/*.txt", "link", "link/*.txt"])
 @pytest.mark.parametrize(
     ("names", "readme"),
     [
@@ -113,6 +113,7 @@ def test_a_cached_dataset_may_be_named_like_a_temporary_file(tmp_path, name):
 )
 def test_data_directory_of_a_repository_with_several_splits_is_refused(tmp_path, pattern, names, readme):
     (tmp_path / "data").mkdir()
+    (tmp_path / "link").symlink_to("data")
     (tmp_path / "README.md").write_bytes(readme)
     for name in names:
         (tmp_path / "data" / f"{name}.txt").write_text(f"{name}\n")
