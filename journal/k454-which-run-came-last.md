@@ -20,7 +20,12 @@ This also closed two related losses: a restore from a second backup location, an
 
 A model testing restores abandoned a restored run, and resumed the old one with `exclusions allow`. Only the old ledger's cleared suspension showed that. A restore that could not read this ledger did not ask for it, and lost its exclusions and revocations without a confirmation (K541). A killed restore set the suspension again, so its repetition took the abandoned run's lift (K543).
 
-`exclusions allow` now writes an empty file per abandoned successor into the directory's backups. Such a run is in use, whatever its suspension, until it has a further successor or a successor writes the newest restore point. The command therefore lists each of those backups, as a revocation does.
-A named operator's file knows no backup location, and a backup may be read-only. The command then warns, and the next backup is the record.
+`exclusions allow` now writes an empty file per abandoned successor into the directory's backups. Such a run is in use, whatever its suspension, until it has a further successor. The command therefore lists each of those backups, as a revocation does.
 
-The test is `test_resumed_run_must_be_read_and_outranks_its_abandoned_successor` in `tests/cluster/test_replaced_runs.py`.
+A model testing that fix found two gaps. At first a successor's restore point cancelled the record, even one from before the resumption. Ordering the two would not suffice: a later backup of the successor does not suspend the resumed run either. So the rule is deleted. An operator who returns to the successor must let the next restore read both runs, or confirm.
+
+Also, the command ended the suspension first, and at most warned if it knew no backup or could not write one. It now writes the record after checking its arguments and before the change, and refuses otherwise. `--backup` names a location, and `--ignore-unavailable-backups` confirms the risk. A run without a successor, a backup or a suspension is not refused. The ledger does not tell a next run from a restored one, so the refusal covers both.
+
+**Open.** If the command knows one backup, it cannot tell that there is another. That needs the locations in the ledger.
+
+The tests are `test_resumed_run_*` and `test_resumption_*` in `tests/cluster/test_replaced_runs.py`.

@@ -227,11 +227,62 @@ def test_restore_fails_if_its_suspension_ends_and_keeps_that_of_a_concurrent_res
     assert get_status(cluster).are_exclusions_suspended
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K541: an operator's file knows no backup")
-def test_run_that_a_named_operator_has_resumed_must_be_read(cluster, restore_backup, add_holder):
-    operator_path = add_holder("operator", cluster.path, "admin")
+def test_resumed_run_must_be_read_although_its_successor_wrote_the_newest_point(
+    cluster, restore_backup, tmp_path
+):
     abandoned = restore_backup("abandoned")
-    run_command("exclusions", "allow", operator_path)
+    run_command("up", abandoned.path, "--detach")
+    back_up_cluster(abandoned, tmp_path / "backup")
+    run_command("down", abandoned.path)
+    run_command("exclusions", "allow", cluster.path)
+    refusal = restore_backup("refused", "--previous-run", abandoned.path, expected_exit_code=2)
+    assert cluster.read_config().plan.manifest.run_id in refusal
+
+
+@pytest.mark.parametrize("is_named_operator", [False, True])
+def test_resumption_needs_a_backup_that_records_it(
+    cluster, restore_backup, add_holder, tmp_path, is_named_operator
+):
+    path = add_holder("operator", cluster.path, "admin") if is_named_operator else cluster.path
+    (cluster.path / "backup-locations").unlink()  # As if a named operator had made the backup.
+    Handover("killed").suspend_directory(cluster)
+    run_command("exclusions", "allow", path)  # The run has no successor.
+    abandoned = restore_backup("abandoned")
+    (tmp_path / "empty").mkdir()
+    assert "--backup" in read_refusal("exclusions", "allow", path, "press")
+    assert "no restore point" in read_refusal("exclusions", "allow", path, "--backup", tmp_path / "empty")
+    assert "no member" in read_refusal("exclusions", "allow", path, "typo", "--backup", tmp_path / "backup")
+    assert get_status(cluster).are_exclusions_suspended
+    assert not BackupRepository(tmp_path / "backup").read_resumptions()
+    run_command("exclusions", "allow", path, "--backup", tmp_path / "backup")
+    run_command("exclusions", "allow", path, "press", "--quota", 5)  # It ends no suspension.
+    run_command("down", cluster.path)
+    refusal = restore_backup("refused", "--previous-run", abandoned.path, expected_exit_code=2)
+    assert f"run {cluster.read_config().plan.manifest.run_id} cannot be read" in refusal
+
+
+def test_resumption_needs_a_confirmation_if_a_backup_is_unavailable(cluster, restore_backup, tmp_path):
+    restore_backup("abandoned")
+    (tmp_path / "backup").rename(tmp_path / "unmounted")
+    assert "--ignore-unavailable-backups" in read_refusal("exclusions", "allow", cluster.path)
+    assert get_status(cluster).are_exclusions_suspended
+    run_command("exclusions", "allow", cluster.path, "--ignore-unavailable-backups")
+    assert not get_status(cluster).are_exclusions_suspended
+
+
+def test_abandoned_next_run_needs_no_option(cluster, tmp_path):
+    run_command("init", tmp_path / "next", "--previous-run", cluster.path)
+    assert get_status(cluster).are_exclusions_suspended
+    run_command("exclusions", "allow", cluster.path)
+    assert not get_status(cluster).are_exclusions_suspended
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K541: the directory knows only another backup")
+def test_resumption_reaches_a_backup_that_the_directory_has_not_used(cluster, restore_backup, tmp_path):
+    (cluster.path / "backup-locations").unlink()  # As if a named operator had made the first backup.
+    back_up_cluster(cluster, tmp_path / "other-backup")
+    abandoned = restore_backup("abandoned")
+    run_command("exclusions", "allow", cluster.path)
     run_command("down", cluster.path)
     restore_backup("refused", "--previous-run", abandoned.path, expected_exit_code=2)
 

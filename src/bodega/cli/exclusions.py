@@ -1,6 +1,7 @@
 """`bodega exclusions`: the operator's view of members' exclusions."""
 
 import asyncio
+import functools
 
 import click
 
@@ -29,20 +30,41 @@ def manage_exclusions() -> None:
     type=click.IntRange(0, MAX_EXCLUSION_QUOTA),
     help=f"In distinct records. 0 permits no more.  [default: unchanged, or {DEFAULT_EXCLUSION_QUOTA:,}]",
 )
-def allow_exclusions(cluster: ClusterDirectory, name: str | None, quota: int | None) -> None:
+@click.option(
+    "--backup",
+    "backup_locations",
+    multiple=True,
+    metavar="LOCATION",
+    help="A backup that must record the end of a suspension, besides those that the directory has used.",
+)
+@click.option(
+    "--ignore-unavailable-backups",
+    "ignores_unavailable_backups",
+    is_flag=True,
+    help="End the suspension even if a backup cannot record that. A restore from it can lose exclusions.",
+)
+def allow_exclusions(
+    cluster: ClusterDirectory,
+    name: str | None,
+    quota: int | None,
+    backup_locations: tuple[str, ...],
+    ignores_unavailable_backups: bool,
+) -> None:
     """Let the member NAME exclude records, or change its quota. Its existing exclusions stay.
 
     With or without NAME, this ends the suspension by a restored or next run that you have abandoned.
     """
+    update_backups = functools.partial(
+        record_resumption, cluster, backup_locations, ignores_unavailable_backups
+    )
     if name is None:
         if quota is not None:
             raise click.UsageError("--quota needs NAME")
-        asyncio.run(policies.resume_exclusions(cluster))
+        asyncio.run(policies.resume_exclusions(cluster, update_backups))
         print_progress("The run accepts exclusions.")
     else:
-        quota = asyncio.run(policies.set_member_quota(cluster, name, quota))
+        quota = asyncio.run(policies.set_member_quota(cluster, name, quota, record_resumption=update_backups))
         print_progress(f"{name!r} may exclude {quota:,} records.")
-    asyncio.run(record_resumption(cluster))
 
 
 @manage_exclusions.command("list")

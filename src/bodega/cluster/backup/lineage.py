@@ -46,11 +46,11 @@ class RunLineage:
         return bool(successors) and successors <= newest.successor_run_ids
 
     def is_resumed(self, run_id: str) -> bool:
-        """Tell whether the operator has abandoned all of its successors, and none has written here since."""
+        """Tell whether the operator has abandoned all of its successors. Their backups do not undo that."""
         successors = self.list_successors(run_id)
-        if not successors or (self._newest and self._newest.manifest.run_id in successors):
-            return False
-        return all((run_id, successor_id) in self._resumptions for successor_id in successors)
+        return bool(successors) and all(
+            (run_id, successor_id) in self._resumptions for successor_id in successors
+        )
 
     def list_latest_runs(self) -> set[str]:
         """Return the runs that may be in use. A restore must read all of them."""

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from bodega.cluster.access.roster_exchange import LEDGER_TIMEOUT_SECONDS, LEDGER_UNAVAILABLE_ERRORS
 from bodega.cluster.access.stored_ledger import find_newest_replica, read_stored_ledgers
+from bodega.cluster.backup.lineage import RunLineage
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.initial_quotas import has_undelivered_suspension
@@ -38,6 +39,7 @@ class Succession(NamedTuple):
     is_suspended: bool = False  # A successor has been created or is being created. See SuspendExclusions.
     successor_ids: frozenset[str] = frozenset()
     abandoned_ids: frozenset[str] = frozenset()  # The successors after which the operator resumed this run.
+    has_backup: bool = True  # False only if the serving ledger knows of none.
 
 
 def add_backup_location(cluster: ClusterDirectory, location: str) -> None:
@@ -64,11 +66,12 @@ async def fetch_succession(router: Router) -> Succession | None:
         return None
     policies = await router.call_leader(GetExclusionPolicies(), LEDGER_TIMEOUT_SECONDS)
     record = await router.call_leader(ChangeBackupRecord(), LEDGER_TIMEOUT_SECONDS)
-    return _create_succession(policies.is_suspended, frozenset(record.restored_run_ids))
+    succession = _create_succession(policies.is_suspended, frozenset(record.restored_run_ids))
+    return succession._replace(has_backup=record.point_unix_time > 0)
 
 
-async def find_succession(cluster: ClusterDirectory) -> Succession:
-    """Combine the records of the ledger, the directory and the backups that the directory has used."""
+async def find_succession(cluster: ClusterDirectory, added_locations: Iterable[str] = ()) -> Succession:
+    """Combine the records of the ledger, the directory, its backups and `added_locations`."""
     run_id, succession = cluster.read_config().plan.manifest.run_id, None
     with contextlib.suppress(*LEDGER_UNAVAILABLE_ERRORS):
         cluster.check_started()
@@ -76,7 +79,7 @@ async def find_succession(cluster: ClusterDirectory) -> Succession:
             succession = await fetch_succession(router) or Succession()
     succession = succession or await _read_stored_succession(cluster, run_id)
     successor_ids = {*succession.successor_ids, *_read_lines(cluster, _SUCCESSORS_FILE_NAME)}
-    for location in _read_lines(cluster, _LOCATIONS_FILE_NAME):
+    for location in [*_read_lines(cluster, _LOCATIONS_FILE_NAME), *added_locations]:
         try:
             restores = await run_blocking(BackupRepository(location).read_restored_runs)
         except (OSError, InputError) as error:
@@ -86,19 +89,45 @@ async def find_succession(cluster: ClusterDirectory) -> Succession:
     return succession._replace(successor_ids=frozenset(successor_ids))
 
 
-async def record_resumption(cluster: ClusterDirectory) -> None:
-    """Tell the directory's backups that the run is in use again, so that a restore from them must read it."""
-    if not (successor_ids := (await find_succession(cluster)).successor_ids):
-        return
+async def record_resumption(
+    cluster: ClusterDirectory, backup_locations: Iterable[str], ignores_unavailable_backups: bool
+) -> None:
+    """Tell the run's backups that it is in use again, so that a restore from them must read it.
+
+    Call it before the suspension ends. `backup_locations` add to those that the directory has used.
+    """
     run_id = cluster.read_config().plan.manifest.run_id
-    advice = "Run `bodega backup` now, or a restore can miss this run's later exclusions and revocations"
-    if not cluster.is_directory:
-        logger.warning("an operator's file names no backup that could record the resumption. %s", advice)
-    for location in _read_lines(cluster, _LOCATIONS_FILE_NAME):
+    added_locations = [await run_blocking(_resolve_backup, location, run_id) for location in backup_locations]
+    succession = await find_succession(cluster, added_locations)
+    if not succession.successor_ids:
+        return
+    locations = dict.fromkeys([*_read_lines(cluster, _LOCATIONS_FILE_NAME), *added_locations])
+
+    def report_problem(problem: str) -> None:
+        problem += ", so a restore could miss this run's later exclusions and revocations"
+        if succession.is_suspended and not ignores_unavailable_backups:
+            raise InputError(
+                f"{problem}. The run stays suspended. Make its backups writable, and name each with "
+                "--backup; if nobody will restore from the others, pass --ignore-unavailable-backups"
+            )
+        logger.warning("%s", problem)
+
+    if not locations and succession.is_suspended and succession.has_backup:
+        report_problem(f"{cluster.path} names no backup that could record the resumption")
+    for location in locations:
         try:
-            await run_blocking(BackupRepository(location).record_resumption, run_id, successor_ids)
+            await run_blocking(BackupRepository(location).record_resumption, run_id, succession.successor_ids)
         except (OSError, InputError) as error:
-            logger.warning("cannot record the resumption in %s: %s. %s", location, error, advice)
+            report_problem(f"{location} cannot record the resumption ({error})")
+
+
+def _resolve_backup(location: str, run_id: str) -> str:
+    """Return the absolute location. Raise InputError unless that backup has a record of run `run_id`."""
+    repository = BackupRepository(location)
+    lineage = RunLineage(repository.read_restored_runs(), repository.read_newest_point())
+    if run_id not in lineage.list_run_ids():
+        raise InputError(f"{repository.location} is not a backup of run {run_id}")
+    return repository.location
 
 
 async def _read_stored_succession(cluster: ClusterDirectory, run_id: str) -> Succession:

@@ -1,5 +1,7 @@
 """Sets quotas, and lists and lifts exclusions."""
 
+from collections.abc import Awaitable, Callable
+
 import msgspec
 
 from bodega.cluster.access.roster_exchange import fetch_merged_roster
@@ -27,11 +29,16 @@ class MemberExclusionReport(msgspec.Struct):
 
 
 async def set_member_quota(
-    cluster: ClusterDirectory, name: str, quota: int | None, is_initial: bool = False
+    cluster: ClusterDirectory,
+    name: str,
+    quota: int | None,
+    is_initial: bool = False,
+    record_resumption: Callable[[], Awaitable[None]] | None = None,
 ) -> int:
     """Return the new quota. None keeps a positive one, and otherwise selects the default.
 
     `is_initial` is for a new member, whose quota must not end a suspension of exclusions.
+    `record_resumption` runs after the checks and before any change.
     """
     cluster.check_started()
     async with cluster.connect_as_operator() as router:
@@ -42,6 +49,8 @@ async def set_member_quota(
         if quota is None:
             policy = (await fetch_policies(router)).by_member.get(member.number)
             quota = policy.quota if policy and policy.quota else DEFAULT_EXCLUSION_QUOTA
+        if record_resumption is not None:
+            await record_resumption()
         if cluster.is_directory:
             cluster.merge_roster({member.number: member.name}, ())
             save_initial_quota(cluster, [name], quota)
@@ -51,10 +60,13 @@ async def set_member_quota(
     return quota
 
 
-async def resume_exclusions(cluster: ClusterDirectory) -> None:
+async def resume_exclusions(
+    cluster: ClusterDirectory, record_resumption: Callable[[], Awaitable[None]]
+) -> None:
     cluster.check_started()
     async with cluster.connect_as_operator() as router:
         await require_cluster_version(router, CLUSTER_VERSION_5, "excluding records", COMMAND_TIMEOUT_SECONDS)
+        await record_resumption()
         await send_change(router, SuspendExclusions(is_suspended=False), COMMAND_TIMEOUT_SECONDS)
 
 
