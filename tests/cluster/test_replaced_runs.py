@@ -236,7 +236,7 @@ def test_resumed_run_must_be_read_although_its_successor_wrote_the_newest_point(
     run_command("down", abandoned.path)
     run_command("exclusions", "allow", cluster.path)
     refusal = restore_backup("refused", "--previous-run", abandoned.path, expected_exit_code=2)
-    assert cluster.read_config().plan.manifest.run_id in refusal
+    assert f"the resumed run {cluster.read_config().plan.manifest.run_id} cannot be read" in refusal
 
 
 @pytest.mark.parametrize("is_named_operator", [False, True])

@@ -80,7 +80,7 @@ def merge_old_runs(
 
     required_ids = lineage.list_latest_runs().union(filter(is_in_use, run_ids))
     for run_id in sorted(required_ids):
-        losses += _list_unread_changes(run_id, runs_by_id.get(run_id), newest)
+        losses += _list_unread_changes(run_id, runs_by_id.get(run_id), newest, lineage.is_resumed(run_id))
     unread_ids = sorted(required_ids - {run.run_id for run in runs if run.exclusions.is_complete})
     if unread_ids and (exclusions or backup.exclusions is None) and not awaits_exclusions:
         losses.append(
@@ -100,10 +100,14 @@ def merge_old_runs(
     return Inheritance(roster, exclusions, candidates[0]._replace(changes=changes), losses)
 
 
-def _list_unread_changes(run_id: str, run: OldRun | None, newest: RestorePoint) -> list[str]:
+def _list_unread_changes(
+    run_id: str, run: OldRun | None, newest: RestorePoint, is_resumed: bool
+) -> list[str]:
     after = f"after {newest.format_time()}"
     if run is None and run_id != newest.manifest.run_id:
         cause, after = f"the restored or next run {run_id} was never backed up here", "in it"
+        if is_resumed:
+            cause = f"the resumed run {run_id} cannot be read"
     elif run is None or not run.has_all_revocations:
         cause = f"the ledger of run {run_id} cannot be read"
     elif run.is_rolled_back:
