@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from bodega.cluster import initialize, launcher
-from bodega.cluster.backup import restore
+from bodega.cluster.backup import handover, restore
 from bodega.cluster.backup.handover import Handover
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.directory import ClusterDirectory
@@ -291,3 +291,25 @@ def test_resumption_reaches_a_backup_that_the_directory_has_not_used(cluster, re
 def test_new_command_starts_no_second_backup_where_one_has_disappeared(cluster, tmp_path):
     (tmp_path / "backup").rename(tmp_path / "unmounted")
     run_command("backup", cluster.path, "--output", tmp_path / "backup", expected_exit_code=2)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K542: a suspension has no owner")
+def test_failing_restore_never_ends_the_suspension_of_one_that_has_just_completed(cluster, restore_backup):
+    call_ledger, write_policies, suspensions = handover._call_ledger, restore.write_initial_policies, []
+
+    async def complete_restore_first(connect, request):
+        if getattr(request, "is_suspended", True):
+            return await call_ledger(connect, request)
+        with mock.patch.object(restore, "write_initial_policies", write_policies):
+            await asyncio.to_thread(restore_backup, "concurrent")
+        has_answered = await call_ledger(connect, request)
+        suspensions.append((await handover._read_succession(connect)).is_suspended)
+        return has_answered
+
+    with (
+        mock.patch.object(handover, "_call_ledger", complete_restore_first),
+        mock.patch.object(restore, "write_initial_policies", side_effect=InputError("a full disk")),
+    ):
+        restore_backup("failed", expected_exit_code=2)
+    if not all(suspensions):
+        pytest.fail("the old run accepted exclusions after the concurrent restore had completed")
