@@ -549,4 +549,5 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [A claim was delayed while the trainer waited for it](claims-for-an-incomplete-batch.md)
 - [Contradictions in the documents of 0.3.0](contradictions.md)
 - [What the fixes of 0.4.0 cost](cost-of-the-fixes.md)
+- [What the fixes of 0.6.0 cost](cost-of-0-6-0.md)
 - [A ping's reply overwrote a newer defect report](ping-overwrites-defect-report.md)
