@@ -546,6 +546,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K530: a repeated exclusion list missed its chats in the next run](k530-repeated-list-misses-chats.md)
 - [K531: a new key node ignored the ledger's quota](k531-new-key-node-ignores-ledger-quota.md)
 - [K546: a member's duplicates counted as distinct registered records](k546-duplicates-in-registered-count.md)
+- [K560: interrupted loops left their finalizers behind](k560-interrupted-loops-leave-finalizers.md)
 - [A claim was delayed while the trainer waited for it](claims-for-an-incomplete-batch.md)
 - [Contradictions in the documents of 0.3.0](contradictions.md)
 - [What the fixes of 0.4.0 cost](cost-of-the-fixes.md)

@@ -752,3 +752,12 @@ def test_interleaved_loops_with_one_optimizer_are_refused(loop):
         loop.train_steps([torch.cat([*first, *second])] for first, second in zip(*loops, strict=True))
     with pytest.raises(bodega.InputError, match="one after the other"):
         submit_weights(loop.task, loop.model)
+
+
+def test_finished_loops_leave_no_finalizer_although_their_generators_stay_open(loop):
+    generators = []
+    for _ in range(5):
+        generators.append(iter_steps(loop.dataset, loop.optimizer, batch_size=1))
+        next(generators[-1])
+        loop.dataset, loop.optimizer = start_task(loop.task, loop.model)
+    assert len(get_account(loop.task).loop_finalizers) <= 1

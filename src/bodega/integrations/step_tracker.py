@@ -116,7 +116,6 @@ class StepTracker:
     def track_loop(self) -> Iterator[None]:
         """After `break`, a variable may keep the loop's generator open, so a submission also finishes it."""
         self._has_exited = False
-        self._account.loop_finalizers.append(self._finalize_loop)
         try:
             yield
         except GeneratorExit:
@@ -128,13 +127,15 @@ class StepTracker:
             self._finalize_loop()
 
     def _finalize_loop(self, keeps_iteration: bool = False) -> None:
-        """If an exception interrupts this at the loop's exit, the next call finishes and removes it."""
+        """The next iteration registers it again. An exception can skip the loop's exit."""
         self._finish_loop(keeps_iteration and not self._has_exited)
-        if self._has_exited and self._finalize_loop in self._account.loop_finalizers:
+        if self._iteration is None and self._finalize_loop in self._account.loop_finalizers:
             self._account.loop_finalizers.remove(self._finalize_loop)
 
     def start_iteration(self, batches: list[CollatedBatch]) -> StepBatches:
         """Clear the gradients, and allow one optimizer step on `batches`."""
+        if self._finalize_loop not in self._account.loop_finalizers:
+            self._account.loop_finalizers.append(self._finalize_loop)
         optimizer, resources = self._get_optimizer(), self._iteration_resources
         optimizer.zero_grad()
         self._statistics.save_snapshot()
