@@ -1,14 +1,30 @@
-"""Fixtures that give a test a cluster of real processes on loopback."""
+"""Fixtures that seed a test's randomness, or give it a cluster of real processes on loopback."""
 
 import asyncio
 import itertools
+import random
+import sys
+from types import SimpleNamespace
 
 import pytest
 
+from bodega.client.training import rebase, update_encoding
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import launch_cluster, stop_cluster
 
 _SMALL_CLUSTER_OPTIONS = {"registry_process_count": 1, "key_process_count": 1}
+
+
+@pytest.fixture(autouse=True)
+def seed_randomness(monkeypatch):
+    """Seed the lossy upload encodings and the global generators, so that numeric results repeat."""
+    generator = random.Random(0)
+    seeded_secrets = SimpleNamespace(token_bytes=lambda byte_count=32: generator.randbytes(byte_count))
+    for module in (rebase, update_encoding):
+        monkeypatch.setattr(module, "secrets", seeded_secrets)
+    random.seed(0)
+    if torch := sys.modules.get("torch"):
+        torch.manual_seed(0)
 
 
 @pytest.fixture
