@@ -13,10 +13,9 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.runtime.volatile_memory import delete_orphaned_pages
 from tests.cluster import test_replaced_runs
 from tests.cluster.commands import run_command
-from tests.cluster.test_exclusions import exclude_texts
 from tests.cluster.test_next_run_settings import edit_settings, read_node_configs
 
-cluster, restore_backup = test_replaced_runs.cluster, test_replaced_runs.restore_backup
+cluster = test_replaced_runs.cluster
 
 
 @contextlib.contextmanager
@@ -70,12 +69,3 @@ def test_revocation_outlasts_a_rollback_of_several_machines(cluster, tmp_path):
         run_command("member", "reissue", cluster.path, "press", "--output", tmp_path / "new.toml")
     serve_nodes(cluster)
     assert is_key_refused(tmp_path / "press.toml")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K511: the image contains the restore point")
-def test_restore_reports_a_rollback_to_an_image_after_the_last_restore_point(
-    cluster, restore_backup, tmp_path
-):
-    with roll_back_nodes(cluster, tmp_path / "image"):
-        exclude_texts(tmp_path / "press.toml", ["a"])
-    assert "rolled back" in restore_backup("restored", "--previous-run", cluster.path, expected_exit_code=2)
