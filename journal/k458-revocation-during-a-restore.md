@@ -12,7 +12,7 @@ Found by a model testing backups.
 
 **Cost.** One more request per revocation. After a killed restore, revocations need `--this-run-only` until `exclusions allow`. A ledger below cluster version 5 cannot be suspended.
 
-**Test.** `test_revocation_during_a_restore_is_reported_and_a_failed_restore_changes_nothing`.
+**Test.** `test_revocation_during_a_restore_is_reported_and_a_failed_restore_keeps_the_suspension`.
 
 A member's `replace-key` in a suspended run also reported success, while the successor accepted the old key. The ledger now revokes the key and then answers with an error that advises `bodega refresh`. It does so only if the request changed something, because `refresh` repeats that request (`test_key_replacement_in_a_suspended_run_is_reported`).
 
@@ -20,7 +20,19 @@ A member's `replace-key` in a suspended run also reported success, while the suc
 
 A model testing restores cancelled one restore after a second had succeeded. The first ended the ledger's single suspension, and the old run accepted exclusions that the new run then trained.
 
-A failed command now keeps the suspension if a successor has been recorded since it began. A command checks its suspension before it completes its directory, and fails if that has ended. This costs two more reads of the old ledger's state.
-If one fails just as the other completes, either suspends the run again, but an exclusion can be accepted between those few requests. A suspension that ends and is set again by a third command goes unnoticed. Closing both needs an owner in the ledger, and so a new cluster version.
+At first a failed command kept the suspension only if a successor had been recorded since it began. If one failed just as the other completed, an exclusion could still be accepted between their requests.
 
-The test is `test_restore_fails_if_its_suspension_ends_and_keeps_that_of_a_concurrent_restore` in `tests/cluster/test_replaced_runs.py`.
+**Fix.** A command never ends a ledger's suspension; a failed one says that it leaves it. It still deletes its own marker files, on which no other command relies.
+A restore looks for possible losses once before it suspends a ledger. So a refusal does not stop the live run's exclusions, and the confirmed repetition finds the state that the refusal described.
+A command fails if its suspension has ended, or if the change log has a later one, which shows that it had ended meanwhile.
+
+**Rejected.** An owner of the suspension in the ledger needs a new cluster version.
+
+**Cost.** After a failure such as a full disk, the operator repeats the command or runs `exclusions allow`. A restore without `--trust-backup-members` reads a serving run twice. Both commands read the change log three times.
+
+**Tests.** `test_revocation_during_a_restore_*`, `test_restore_fails_if_its_suspension_ends_*` and `test_refused_restore_suspends_no_run` in `tests/cluster/test_replaced_runs.py`.
+
+## A killed restore left a successor that did not exist
+
+A model reviewing restores suspected this, and a test reproduced it. The marker in a stopped run's node directories named the new run before that existed, so after the old run's next start every restore asked for it.
+The marker now has a `pending_` id until the command completes. It suspends the run, and counts as no successor (`test_killed_restore_of_a_stopped_run_*`).

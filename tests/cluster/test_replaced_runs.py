@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from bodega.cluster import initialize, launcher
-from bodega.cluster.backup import handover, restore
+from bodega.cluster.backup import restore
 from bodega.cluster.backup.handover import Handover
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.directory import ClusterDirectory
@@ -81,8 +81,8 @@ def test_trial_neither_suspends_a_stopped_run_nor_takes_over_its_backup(cluster,
     assert "use another backup directory" in result.stderr
 
 
-def test_revocation_during_a_restore_is_reported_and_a_failed_restore_changes_nothing(
-    cluster, restore_backup
+def test_revocation_during_a_restore_is_reported_and_a_failed_restore_keeps_the_suspension(
+    cluster, restore_backup, caplog
 ):
     def revoke_and_fail(*_):
         assert get_status(cluster).are_exclusions_suspended
@@ -91,9 +91,13 @@ def test_revocation_during_a_restore_is_reported_and_a_failed_restore_changes_no
         raise InputError("a full disk")
 
     assert "cannot be revoked" in restore_backup("a", "--revoke-operator", "operator", expected_exit_code=2)
+    assert not get_status(cluster).are_exclusions_suspended
     with mock.patch.object(initialize, "write_cluster", revoke_and_fail):
         assert "a full disk" in restore_backup("restored", expected_exit_code=2)
     assert cluster.get_member("press").revoked
+    assert get_status(cluster).are_exclusions_suspended
+    assert "leaves the old run suspended" in caplog.text
+    run_command("exclusions", "allow", cluster.path)
     run_command("member", "revoke", cluster.path, "press")
 
 
@@ -199,7 +203,7 @@ def test_resumed_run_must_be_read_and_outranks_its_abandoned_successor(cluster, 
     run_command("exclusions", "allow", cluster.path, "press")
     exclude_texts(tmp_path / "press.toml", ["a", "b"])
     options = ["--previous-run", abandoned.path]
-    Handover("killed").suspend_directory(cluster)  # Neither its rollback nor its completion runs.
+    Handover("killed").suspend_directory(cluster)  # Neither its cleanup nor its completion runs.
     assert "lacks the other's lift" in restore_backup("refused", *options, expected_exit_code=2)
     assert (
         count_stored_exclusions(restore_backup("trial", *options, "--trial", "--trust-backup-members")) == 2
@@ -293,23 +297,29 @@ def test_new_command_starts_no_second_backup_where_one_has_disappeared(cluster, 
     run_command("backup", cluster.path, "--output", tmp_path / "backup", expected_exit_code=2)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K542: a suspension has no owner")
-def test_failing_restore_never_ends_the_suspension_of_one_that_has_just_completed(cluster, restore_backup):
-    call_ledger, write_policies, suspensions = handover._call_ledger, restore.write_initial_policies, []
+def test_refused_restore_suspends_no_run(cluster, restore_backup):
+    restore_backup("abandoned")
+    run_command("exclusions", "allow", cluster.path)
+    assert "never backed up" in restore_backup("refused", expected_exit_code=2)
+    assert not get_status(cluster).are_exclusions_suspended
 
-    async def complete_restore_first(connect, request):
-        if getattr(request, "is_suspended", True):
-            return await call_ledger(connect, request)
-        with mock.patch.object(restore, "write_initial_policies", write_policies):
-            await asyncio.to_thread(restore_backup, "concurrent")
-        has_answered = await call_ledger(connect, request)
-        suspensions.append((await handover._read_succession(connect)).is_suspended)
-        return has_answered
 
-    with (
-        mock.patch.object(handover, "_call_ledger", complete_restore_first),
-        mock.patch.object(restore, "write_initial_policies", side_effect=InputError("a full disk")),
-    ):
-        restore_backup("failed", expected_exit_code=2)
-    if not all(suspensions):
-        pytest.fail("the old run accepted exclusions after the concurrent restore had completed")
+def test_restore_fails_if_its_suspension_ends_and_another_command_sets_it_again(
+    cluster, restore_backup, tmp_path
+):
+    def exclude_between_suspensions(*_):
+        run_command("exclusions", "allow", cluster.path, "press")
+        exclude_texts(tmp_path / "press.toml", ["a"])
+        Handover("concurrent").suspend_directory(cluster)
+
+    with mock.patch.object(restore, "write_initial_policies", exclude_between_suspensions):
+        assert "has ended the suspension" in restore_backup("overtaken", expected_exit_code=2)
+    assert count_stored_exclusions(restore_backup("restored")) == 1
+
+
+def test_killed_restore_of_a_stopped_run_suspends_it_and_leaves_no_successor(cluster, restore_backup):
+    run_command("down", cluster.path)
+    Handover("killed").suspend_directory(cluster)  # Neither its cleanup nor its completion runs.
+    run_command("up", cluster.path, "--detach")
+    assert get_status(cluster).are_exclusions_suspended
+    restore_backup("restored")

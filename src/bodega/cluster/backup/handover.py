@@ -2,49 +2,66 @@
 
 A suspended run refuses exclusions, and each revoking command checks for a suspension after its change. So a
 change is either read for the successor, or its command fails.
+
+A ledger has one suspension, on which concurrent commands may rely, so only `bodega exclusions allow` ends it.
 """
 
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import Any, Self
+from typing import Self, TypeVar
 
 from bodega.cluster.access.roster_exchange import LEDGER_TIMEOUT_SECONDS, LEDGER_UNAVAILABLE_ERRORS
-from bodega.cluster.backup.successors import Succession, add_successor, fetch_succession
+from bodega.cluster.backup.successors import PENDING_PREFIX, Succession, add_successor, fetch_succession
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.inheritance import Connector
 from bodega.ledger.suspensions import get_suspension_path
 from bodega.protocol.backup_messages import BackupRecord, ChangeBackupRecord
 from bodega.protocol.errors import InputError
-from bodega.protocol.exclusion_messages import SuspendExclusions
-from bodega.protocol.ledger_messages import LedgerRequest, OrderedChange
+from bodega.protocol.exclusion_messages import GetExclusionPolicies, SuspendExclusions
 from bodega.runtime.disk import Disk
 from bodega.transport.ordered_changes import send_change
+from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)
 
+ResultT = TypeVar("ResultT")
+
 
 class Handover:
-    """A context manager around the creation of run `run_id`. If its block raises, the old runs resume."""
+    """A context manager around the creation of run `run_id`.
 
-    def __init__(self, run_id: str, is_trial: bool = False) -> None:
+    `check_old_runs` runs before the first ledger is suspended, so that its refusal changes nothing.
+    """
+
+    def __init__(
+        self, run_id: str, is_trial: bool = False, check_old_runs: Callable[[], object] | None = None
+    ) -> None:
         self._run_id = run_id
         self._is_trial = is_trial
-        self._rollback = contextlib.ExitStack()
+        self._check_old_runs = check_old_runs
+        self._has_requested_suspension = False
+        self._pending_markers = contextlib.ExitStack()
         self._completion_steps: list[Callable[[], None]] = []
-        self._suspended_ledgers: list[Connector] = []
+        self._suspensions: list[tuple[Connector, int]] = []  # With the change number of each.
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, error_type: object, *_: object) -> None:
-        if error_type is not None:
-            self._rollback.close()
+        if error_type is None:
+            for record_successor in self._completion_steps:
+                record_successor()
+            self.check_suspensions()  # An earlier `exclusions allow` was unaware of this successor.
             return
-        for record_successor in self._completion_steps:
-            record_successor()
+        self._pending_markers.close()
+        if self._has_requested_suspension:
+            logger.warning(
+                "this command leaves the old run suspended. Unless you repeat it or another one has "
+                "replaced that run, resume the run with `bodega exclusions allow`"
+            )
 
     def suspend_servers(
         self, connect: Connector, cluster: ClusterDirectory | None = None
@@ -53,28 +70,26 @@ class Handover:
 
         def record_successor() -> None:
             request = ChangeBackupRecord(BackupRecord(restored_run_ids=(self._run_id,)))
-            if not asyncio.run(_call_ledger(connect, request)) and cluster is not None:
+            record = _call_ledger(connect, lambda router: router.call_leader(request, LEDGER_TIMEOUT_SECONDS))
+            if record is None and cluster is not None:
                 add_successor(cluster, self._run_id)
-            elif (succession := asyncio.run(_read_succession(connect))) and not succession.is_suspended:
-                asyncio.run(
-                    _call_ledger(connect, SuspendExclusions())
-                )  # A concurrent command has just failed.
 
-        async def suspend_run() -> Succession | None:
-            with contextlib.suppress(*LEDGER_UNAVAILABLE_ERRORS):
-                async with connect() as router:
-                    succession = await fetch_succession(router)
-                    if succession is None or self._is_trial:
-                        return succession or Succession()
-                    if not succession.is_suspended:
-                        self._rollback.callback(lambda: asyncio.run(_resume_run(connect, succession)))
-                        await send_change(router, SuspendExclusions(), LEDGER_TIMEOUT_SECONDS)
-                    self._completion_steps.append(record_successor)
-                    self._suspended_ledgers.append(connect)
-                    return succession
+        async def suspend_run(router: Router) -> int:
+            if not (await router.call_leader(GetExclusionPolicies(), LEDGER_TIMEOUT_SECONDS)).is_suspended:
+                self._has_requested_suspension = True
+                await send_change(router, SuspendExclusions(), LEDGER_TIMEOUT_SECONDS)
+            return await _fetch_suspension_number(router)
+
+        succession = _call_ledger(connect, fetch_succession)
+        if succession is None or not succession.can_be_suspended or self._is_trial:
+            return succession
+        if self._check_old_runs and not (succession.is_suspended or self._has_requested_suspension):
+            self._check_old_runs()
+        if (change_number := _call_ledger(connect, suspend_run)) is None:
             return None
-
-        return asyncio.run(suspend_run())
+        self._completion_steps.append(record_successor)
+        self._suspensions.append((connect, change_number))
+        return succession
 
     def suspend_directory(self, cluster: ClusterDirectory) -> None:
         if self._is_trial:
@@ -86,7 +101,7 @@ class Handover:
         old_run_id, problem = cluster.read_config().plan.manifest.run_id, ""
         for node_directory in cluster.list_node_directories():
             try:
-                self._write_marker(get_suspension_path(node_directory, old_run_id, self._run_id))
+                self._write_marker(node_directory, old_run_id)
             except OSError as error:  # The volume may be read-only.
                 problem = str(error)
         if not cluster.is_stopped():  # A process reads the marker only at its start.
@@ -100,49 +115,50 @@ class Handover:
             )
 
     def check_suspensions(self) -> None:
-        """Call it last. A ledger has one suspension, which a concurrent command ends if it fails."""
-        for connect in self._suspended_ledgers:
-            if (succession := asyncio.run(_read_succession(connect))) and not succession.is_suspended:
+        """Call it last. The change number differs if another command has suspended a resumed run again."""
+        for connect, change_number in self._suspensions:
+            current_number = _call_ledger(connect, _fetch_suspension_number)
+            if current_number is not None and (current_number != change_number or current_number < 0):
                 raise InputError(
-                    "`bodega exclusions allow`, or a concurrent restore or init that failed, has ended the "
-                    "suspension of the old run, so the new one may lack its last changes; repeat the command"
+                    "`bodega exclusions allow` has ended the suspension of the old run, or a concurrent "
+                    "command has set it again, so the new run may lack its last changes. Delete the new "
+                    "directory, and repeat this command"
                 )
 
-    def _write_marker(self, path: Path) -> None:
+    def _write_marker(self, node_directory: Path, old_run_id: str) -> None:
+        """The marker names the successor only once that exists, because this command may be killed."""
+        path = get_suspension_path(node_directory, old_run_id, PENDING_PREFIX + self._run_id)
+
+        def complete_marker() -> None:
+            with contextlib.suppress(OSError):  # The pending marker suspends the run too.
+                path.rename(get_suspension_path(node_directory, old_run_id, self._run_id))
+                Disk().sync_directory(node_directory)
+
         path.touch(0o600)
-        self._rollback.callback(path.unlink, missing_ok=True)
-        Disk().sync_directory(path.parent)
+        self._pending_markers.callback(path.unlink, missing_ok=True)
+        Disk().sync_directory(node_directory)
+        self._completion_steps.append(complete_marker)
 
 
-async def _resume_run(connect: Connector, before: Succession) -> None:
-    """End the suspension, unless a concurrent command has recorded a successor since `before`.
+async def _fetch_suspension_number(router: Router) -> int:
+    """Return the number of the change log's last SuspendExclusions, 0 without one, or -1 if it has ended."""
+    from bodega.cluster.access.operators import fetch_changes  # That module imports this one indirectly.
 
-    If the ledger does not answer, `bodega status` shows the suspension.
-    """
-    for is_suspended in (
-        False,
-        True,
-    ):  # The second pass covers a successor that is recorded during the first.
-        if (current := await _read_succession(connect)) is None:
-            return
-        if (current.successor_ids != before.successor_ids) == is_suspended:
-            await _call_ledger(connect, SuspendExclusions(is_suspended))
+    if not (await router.call_leader(GetExclusionPolicies(), LEDGER_TIMEOUT_SECONDS)).is_suspended:
+        return -1
+    changes = await fetch_changes(router)
+    return max(
+        (change.number for change in changes if change.action == SuspendExclusions.__name__), default=0
+    )
 
 
-async def _read_succession(connect: Connector) -> Succession | None:
-    with contextlib.suppress(*LEDGER_UNAVAILABLE_ERRORS):
-        async with connect() as router:
-            return await fetch_succession(router)
-    return None
+def _call_ledger(connect: Connector, call: Callable[[Router], Awaitable[ResultT]]) -> ResultT | None:
+    """Return None if the ledger does not answer."""
 
+    async def run_call() -> ResultT | None:
+        with contextlib.suppress(*LEDGER_UNAVAILABLE_ERRORS):
+            async with connect() as router:
+                return await call(router)
+        return None
 
-async def _call_ledger(connect: Connector, request: LedgerRequest[Any]) -> bool:
-    """Return False if the ledger does not answer."""
-    with contextlib.suppress(*LEDGER_UNAVAILABLE_ERRORS):
-        async with connect() as router:
-            if isinstance(request, OrderedChange):
-                await send_change(router, request, LEDGER_TIMEOUT_SECONDS)
-            else:
-                await router.call_leader(request, LEDGER_TIMEOUT_SECONDS)
-            return True
-    return False
+    return asyncio.run(run_call())

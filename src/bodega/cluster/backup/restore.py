@@ -18,7 +18,7 @@ from bodega.cluster.access.roster import Roster
 from bodega.cluster.access.tag_keys import TagKeyFile, TagManifestFile
 from bodega.cluster.backup.authority import AuthorityFile, read_authority_file
 from bodega.cluster.backup.handover import Handover
-from bodega.cluster.backup.inheritance import BackupContent, merge_old_runs
+from bodega.cluster.backup.inheritance import BackupContent, Inheritance, merge_old_runs
 from bodega.cluster.backup.lineage import RunLineage
 from bodega.cluster.backup.node_data import NodeDataWriter
 from bodega.cluster.backup.old_runs import (
@@ -87,7 +87,7 @@ class RestoreResult(NamedTuple):
 def restore_cluster(
     repository: BackupRepository, directory: str | os.PathLike[str], options: RestoreOptions
 ) -> RestoreResult:
-    """Fill the empty or missing `directory`. A failure leaves it as it was."""
+    """Fill the empty or missing `directory`. A failure before the data is complete leaves it as it was."""
     cluster = ClusterDirectory(directory)
     initialize.check_empty(cluster.path)
     newest = repository.read_newest_point()
@@ -129,14 +129,20 @@ def restore_cluster(
             _inherit_readable_usage(previous_run, cluster, config.plan)
         handover.check_suspensions()
 
-    with Handover(run_id, options.is_trial) as handover:
+    def read_old_runs(handover: Handover) -> tuple[OldRun | None, RunLineage, Inheritance]:
         serving_run = read_serving_run(handover, newest, authority_file.authority)
         runs = _add_previous_run(serving_run, handover, newest, previous_run)
         lineage = RunLineage(repository.read_restored_runs(), newest, repository.read_resumptions())
-        roster, exclusions, controls, losses = merge_old_runs(
-            runs, backup, lineage, options.awaits_exclusions
-        )
-        _confirm_losses(losses, options)
+        inheritance = merge_old_runs(runs, backup, lineage, options.awaits_exclusions)
+        _confirm_losses(inheritance.possible_losses, options)
+        return serving_run, lineage, inheritance
+
+    def check_old_runs() -> None:
+        if not options.trusts_backup_members:
+            read_old_runs(Handover(run_id, is_trial=True))
+
+    with Handover(run_id, options.is_trial, check_old_runs) as handover:
+        serving_run, lineage, (roster, exclusions, controls, _) = read_old_runs(handover)
         roster = _add_revocations(roster, options)
         if options.awaits_exclusions:
             exclusions = list(map(_mark_awaited, exclusions))

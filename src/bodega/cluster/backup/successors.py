@@ -34,12 +34,15 @@ _LOCATIONS_FILE_NAME = "backup-locations"
 _PREDECESSORS_FILE_NAME = "replaced-runs"
 _SUCCESSORS_FILE_NAME = "successor-runs"
 
+PENDING_PREFIX = "pending_"  # Before the id in the marker of an unfinished command. It names no successor.
+
 
 class Succession(NamedTuple):
     is_suspended: bool = False  # A successor has been created or is being created. See SuspendExclusions.
     successor_ids: frozenset[str] = frozenset()
     abandoned_ids: frozenset[str] = frozenset()  # The successors after which the operator resumed this run.
     has_backup: bool = True  # False only if the serving ledger knows of none.
+    can_be_suspended: bool = True  # False below cluster version 5, whose ledger records nothing.
 
 
 def add_backup_location(cluster: ClusterDirectory, location: str) -> None:
@@ -59,11 +62,10 @@ def read_predecessors(cluster: ClusterDirectory) -> list[str]:
     return _read_lines(cluster, _PREDECESSORS_FILE_NAME)
 
 
-async def fetch_succession(router: Router) -> Succession | None:
-    """Return None below cluster version 5, whose ledger records nothing."""
+async def fetch_succession(router: Router) -> Succession:
     control = await router.call_leader(WatchControlState(-1), LEDGER_TIMEOUT_SECONDS)
     if control is None or control.cluster_version < CLUSTER_VERSION_5:
-        return None
+        return Succession(can_be_suspended=False)
     policies = await router.call_leader(GetExclusionPolicies(), LEDGER_TIMEOUT_SECONDS)
     record = await router.call_leader(ChangeBackupRecord(), LEDGER_TIMEOUT_SECONDS)
     succession = _create_succession(policies.is_suspended, frozenset(record.restored_run_ids))
@@ -76,7 +78,7 @@ async def find_succession(cluster: ClusterDirectory, added_locations: Iterable[s
     with contextlib.suppress(*LEDGER_UNAVAILABLE_ERRORS):
         cluster.check_started()
         async with cluster.connect_as_operator() as router:
-            succession = await fetch_succession(router) or Succession()
+            succession = await fetch_succession(router)
     succession = succession or await _read_stored_succession(cluster, run_id)
     successor_ids = {*succession.successor_ids, *_read_lines(cluster, _SUCCESSORS_FILE_NAME)}
     for location in [*_read_lines(cluster, _LOCATIONS_FILE_NAME), *added_locations]:
@@ -142,7 +144,8 @@ async def _read_stored_succession(cluster: ClusterDirectory, run_id: str) -> Suc
 
 
 def _create_succession(is_suspended: bool, ledger_run_ids: frozenset[str]) -> Succession:
-    return Succession(is_suspended, ledger_run_ids, frozenset() if is_suspended else ledger_run_ids)
+    run_ids = frozenset(run_id for run_id in ledger_run_ids if not run_id.startswith(PENDING_PREFIX))
+    return Succession(is_suspended, run_ids, frozenset() if is_suspended else run_ids)
 
 
 def _add_line(cluster: ClusterDirectory, file_name: str, line: str) -> None:
