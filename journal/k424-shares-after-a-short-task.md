@@ -14,7 +14,9 @@ Adding all running tasks to the work since the base version counted restarted me
 
 A client that states why its task ended was considered, and not built. `task.stop()` and a shortage of records may each happen once or in every task, and storing the statement needs a cluster version.
 
-**What remains.** A client of 0.5.0 reports no growth, so its first full task after two short ones counts as short. Growth is noticed within 0.1 s, and not below a factor of 2. With a poll of 1 s, three equal tasks that ended sooner got 2.7, 0.2 and 0.1 times their share.
+A client of 0.5.0 reports no growth, but its renewals have the records trained so far, and [a task now counts for at least those](k446-small-first-update.md). The renewals cannot replace `has_grown`: they are 6 s apart by default. With a poll of 1 s, three equal tasks that ended sooner got 2.7, 0.2 and 0.1 times their share.
+
+**What remains, and why.** After two short tasks, the third counts as short until a message says otherwise: the next renewal of a 0.5.0 client, or this release's report within 0.1 s of doubling. Before that message, the run is the same as one with a recurring limit, in which the other share is right.
 
 **Tests.** `tests/ledger/test_shares_after_short_tasks.py` has the property, for 2 to 64 members: after any short tasks and restarts, equal tasks get equal shares within 1%. `tests/client/test_mean_runs.py` has the client's report.
 

@@ -180,3 +180,26 @@ async def test_recurring_limit_counts_although_the_member_once_finished_a_full_t
             await task.submit(await train_records(task, 50, 0.5))
     [update] = await harness.cluster.router.call_leader(ListUpdates(3))
     assert update.weight.share == pytest.approx(50 / 52)
+
+
+async def wait_for_trained_count(harness, record_count):
+    """Wait until a renewal has told the ledger's leader that a session has trained `record_count` records."""
+    while not any(
+        session.backlog and session.backlog.report.trained_record_count == record_count
+        for session in (await harness.fetch_summary()).sessions
+    ):
+        await asyncio.sleep(0.1)
+
+
+@pytest.mark.parametrize("other_count", [20, 50])
+@simulate(aggregation=Aggregation.MEAN, node_count=1)
+async def test_stopped_first_update_gets_its_part_of_the_records_trained_so_far(harness, other_count):
+    async with harness.create_client(create_texts(50, "other")) as other_client:
+        await train_records(await anext(other_client.iter_tasks(50)), other_count, 0.5)
+        async with harness.create_client(create_texts(50)) as client:
+            task = await anext(client.iter_tasks(50))
+            delta = await train_records(task, 2, 0.5)
+            await wait_for_trained_count(harness, other_count)
+            await task.submit(delta)
+    [update] = await harness.cluster.router.call_leader(ListUpdates(0))
+    assert update.weight.share == pytest.approx(2 / (2 + other_count))

@@ -14,6 +14,7 @@ from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
 from bodega.ledger.update_decider import UpdateDecider
 from bodega.ledger.weight_rule import choose_logged_count
+from bodega.protocol.backlog_reports import BacklogReport, SessionBacklog
 from bodega.protocol.ledger_messages import ModelVersion
 from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.outliers import ModelNorms
@@ -35,12 +36,13 @@ class Ledger:
         self.live = asyncio.run(self.database.load_live_state()) or LiveState([Feed()])
         self.state = LedgerState(MANIFEST, ELEMENT_COUNT, self.live, self.database)
         self.update_ids = {}
+        self.backlogs = {}
         self.start_leading()
 
     def start_leading(self, schema=SCHEMA, model_norm=0.0, mask_norm=0.0):
         norms = ModelNorms(math.hypot(model_norm, mask_norm), model_norm)
         rule = OutlierRule(self.state.updates.outliers, schema, norms)
-        self.decider = UpdateDecider(self.state, lambda: rule)
+        self.decider = UpdateDecider(self.state, lambda: rule, self.backlogs.get)
 
     def apply_command(self, command):
         return self.state.apply_command(self.live.applied_index + 1, command)
@@ -63,6 +65,11 @@ class Ledger:
         record_count = choose_logged_count(self.live.weighting, member, record_count, has_grown=True)
         update_id, task_number = self.update_ids[member], self.live.applied_index
         self.apply_command(commands.TaskCommand(member, member, update_id, record_count, task_number))
+
+    def report_progress(self, members, trained_count):
+        for member in members:
+            accepted_count = self.live.sessions[member].accepted_record_count
+            self.backlogs[member] = SessionBacklog(BacklogReport(0, 0, trained_count, False), accepted_count)
 
     def create_acceptance(
         self, member, record_count=100, norm=1.0, base_version=0, session_id=None, **fields

@@ -106,6 +106,31 @@ def test_members_without_growth_reports_get_equal_shares_after_two_early_stops(l
     assert share == pytest.approx(1 / 8, rel=0.05)
 
 
+@pytest.mark.parametrize("seed", range(8))
+def test_renewals_give_equal_shares_to_members_without_growth_reports(ledger, seed):
+    generator, members = random.Random(seed), range(1, 9)
+    for _ in range(2):
+        run_round(ledger, generator, dict.fromkeys(members, 32) | {1: TASK_RECORD_COUNT})
+    ledger.report_progress(members, TASK_RECORD_COUNT - 100)
+    shares = run_round(ledger, generator, dict.fromkeys(members, TASK_RECORD_COUNT))
+    assert list(shares.values()) == pytest.approx([1 / 8] * 8, rel=0.05)
+
+
+def test_progress_of_an_accepted_update_does_not_count_for_the_next_task(ledger):
+    generator, record_counts = random.Random(0), {1: TASK_RECORD_COUNT, 2: 128}
+    ledger.report_progress([2], 3 * 128)
+    for _ in range(4):
+        shares = run_round(ledger, generator, record_counts)
+    assert shares[1] == pytest.approx(TASK_RECORD_COUNT / sum(record_counts.values()))
+
+
+@pytest.mark.parametrize(("max_records", "expected_count"), [(500, 500), (10**6, TASK_RECORD_COUNT)])
+def test_overstated_progress_counts_for_a_limited_size(ledger, max_records, expected_count):
+    ledger.start_tasks([1, 2], max_records)
+    ledger.report_progress([2], 10**9)
+    assert ledger.submit_update(1, 32).share == pytest.approx(32 / (32 + expected_count))
+
+
 def test_lone_member_does_not_remember_the_task_of_its_expired_session(ledger):
     ledger.advance_time(0, [commands.Opening(1, "")])
     ledger.apply_command(commands.TaskCommand(session_id := ledger.live.position, 1, "killed", 100, 1))
@@ -176,10 +201,9 @@ def test_shares_follow_recurring_time_limits_from_the_third_task(random_run):
     counts |= {
         member: random_run.generator.choice([128, 500, 2000]) for member in random_run.choose_members()
     }
-    max_error = 0.01 if len(counts) <= 31 else 0.25  # The ledger keeps the sizes of 31 members' updates.
     for index in range(5):
         ratios = random_run.run_round(counts)
-        assert index < 2 or ratios == pytest.approx([1] * len(ratios), rel=max_error)
+        assert index < 2 or ratios == pytest.approx([1] * len(ratios), rel=0.01)
 
 
 def test_shares_follow_limits_that_begin_after_a_full_task(random_run):

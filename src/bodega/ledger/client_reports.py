@@ -1,4 +1,4 @@
-"""What each session's client has stated about itself. It is only shown, so it is not replicated."""
+"""What each session's client has stated about itself. It is not replicated, so it may be missing."""
 
 from typing import Generic, TypeVar
 

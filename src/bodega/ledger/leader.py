@@ -100,7 +100,7 @@ class LedgerLeader:
         self._features = RequiredFeatures(context.config.manifest, state.live, leadership)
         self._client_releases = ClientReports[str](state.live)
         self._client_backlogs = ClientReports[SessionBacklog](state.live)
-        self._submissions = Submissions(context, state, leadership, self._features)
+        self._submissions = Submissions(context, state, leadership, self._features, self._client_backlogs)
         self._report_batch = ReportBatch(settings.tick_seconds)
         self._downloads = ModelDownloads()
         self._exclusions = ExclusionServer(state.live, leadership, context.config.manifest.tags.test_tag)

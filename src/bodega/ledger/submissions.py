@@ -8,6 +8,7 @@ import functools
 from collections.abc import Awaitable
 
 from bodega.ledger import commands
+from bodega.ledger.client_reports import ClientReports
 from bodega.ledger.incarnations import Copies, StoreIncarnations
 from bodega.ledger.outlier_rule import OutlierRule
 from bodega.ledger.ranges import contains_ranges
@@ -17,6 +18,7 @@ from bodega.ledger.state import LedgerState
 from bodega.ledger.steering import compute_learning_rate
 from bodega.ledger.update_decider import UpdateDecider
 from bodega.ledger.validation import build_accept_command, verify_receipts
+from bodega.protocol.backlog_reports import SessionBacklog
 from bodega.protocol.blobs import format_update_blob_name
 from bodega.protocol.curves import read_loss
 from bodega.protocol.errors import ConflictError, InputError
@@ -38,7 +40,12 @@ from bodega.transport.service import ServiceContext
 
 class Submissions:
     def __init__(
-        self, context: ServiceContext, state: LedgerState, leadership: Leadership, features: RequiredFeatures
+        self,
+        context: ServiceContext,
+        state: LedgerState,
+        leadership: Leadership,
+        features: RequiredFeatures,
+        backlogs: ClientReports[SessionBacklog],
     ) -> None:
         self.incarnations = StoreIncarnations(context.router, context.runtime.random)
         self.is_store_low_on_space: dict[str, bool] = {}
@@ -50,7 +57,9 @@ class Submissions:
         total_norm = manifest.initial_model_norm
         manifest_norms = ModelNorms(total_norm, manifest.trimmed_norm_fraction * total_norm)
         create_rule = functools.cache(functools.partial(OutlierRule, state.updates.outliers, schema))
-        self._decider = UpdateDecider(state, lambda: create_rule(state.live.model_norms or manifest_norms))
+        self._decider = UpdateDecider(
+            state, lambda: create_rule(state.live.model_norms or manifest_norms), backlogs.get_report
+        )
 
     def find_rebase_version(self, member_number: int, request: GetRebaseVersion) -> ModelVersion | None:
         return self._decider.find_rebase_version(member_number, request) if self._logs_decisions() else None

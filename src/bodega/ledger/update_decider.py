@@ -2,7 +2,7 @@
 
 A share depends on all earlier updates, including those that are proposed but not yet applied. So the weight
 rule works on a *projection*: a copy of the replicated Weighting plus the decisions of those proposals. It is
-rebuilt whenever the applied index has changed, so the leader has no state that its successor would lack.
+rebuilt whenever the applied index has changed, so its successor lacks only the members' last renewals.
 """
 
 from collections.abc import Callable
@@ -16,6 +16,7 @@ from bodega.ledger.steering import limit_stated_rate
 from bodega.ledger.update_recorder import create_update, get_update_norms
 from bodega.ledger.weight_rule import WeightRule
 from bodega.ledger.weighting import Weighting
+from bodega.protocol.backlog_reports import SessionBacklog
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import AcceptedUpdate, GetRebaseVersion, ModelVersion
 
@@ -27,10 +28,16 @@ class _Projection(msgspec.Struct):
 
 
 class UpdateDecider:
-    def __init__(self, state: LedgerState, get_outlier_rule: Callable[[], OutlierRule]) -> None:
+    def __init__(
+        self,
+        state: LedgerState,
+        get_outlier_rule: Callable[[], OutlierRule],
+        get_backlog: Callable[[int], SessionBacklog | None],
+    ) -> None:
         """The outlier rule changes within a term if finalization logs the model's norms."""
         self._state = state
         self._get_outlier_rule = get_outlier_rule
+        self._get_backlog = get_backlog
         # The log index and the command of each proposal, by session id and update id, in log order.
         self._proposals: dict[tuple[int, str], tuple[int, DecidedAcceptCommand]] = {}
         self._projection: _Projection | None = None
@@ -58,7 +65,8 @@ class UpdateDecider:
         decided = DecidedAcceptCommand(*msgspec.structs.astuple(command))
         decided.rebased_version = rebased_version
         update = create_update(decided, projection.update_count + 1)
-        rule, base = WeightRule(projection.weighting), state.updates.find_last_update(command.base_version)
+        rule = WeightRule(projection.weighting, self._count_trained_records)
+        base = state.updates.find_last_update(command.base_version)
         decided.sample_norm = rule.estimate_own_norm(update, base)
         norms = msgspec.structs.replace(get_update_norms(command), norm=decided.sample_norm)
         outlier_rule = self._get_outlier_rule()
@@ -92,6 +100,10 @@ class UpdateDecider:
         update.work = request.work
         base, newest = find_last_update(request.base_version), find_last_update(live.model.version)
         return live.model if WeightRule(live.weighting).is_rebase_due(update, base, newest) else None
+
+    def _count_trained_records(self, session_id: int) -> int:
+        backlog, session = self._get_backlog(session_id), self._state.live.sessions.get(session_id)
+        return backlog.count_trained_records(session.accepted_record_count) if backlog and session else 0
 
     def _refresh_projection(self) -> _Projection:
         live = self._state.live

@@ -5,13 +5,14 @@ The log has its decisions, so it may change in any release (journal/logged-decis
 
 import itertools
 import math
+from collections.abc import Callable
 
 import msgspec
 
 from bodega.ledger.format_4_weights import Format4WeightRule
 from bodega.ledger.outliers import MIN_OTHER_MEMBER_COUNT
 from bodega.ledger.stated_work import scale_other_statements
-from bodega.ledger.weighting import MemberSizes, Peak, Task, Weighting, WorkStatements
+from bodega.ledger.weighting import Peak, Task, Weighting, WorkStatements
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.limits import DEFAULT_MAX_RECORDS, MAX_UPDATE_RECORDS
 from bodega.protocol.weights import CountedWork, OuterStep, WeightDecision
@@ -50,6 +51,13 @@ class WeightRule(Format4WeightRule):
     max_lookahead_gain = 1.2
     lookahead_gain_per_task = 0.01
     full_lookahead_progress = 0.35
+
+    def __init__(
+        self, weighting: Weighting, count_trained_records: Callable[[int], int] = lambda session_id: 0
+    ) -> None:
+        """`count_trained_records` returns a lower bound of the size of a session's running task."""
+        super().__init__(weighting)
+        self._count_trained_records = count_trained_records
 
     def is_rebase_due(
         self, update: AcceptedUpdate, base: AcceptedUpdate | None, newest: AcceptedUpdate | None
@@ -95,11 +103,17 @@ class WeightRule(Format4WeightRule):
         """Raise an estimate that rests on short tasks. The session remembers only the original one."""
         concurrent_work, remembered_work = super()._measure_concurrency(update, base)
         peak = self._weighting.find_peak(min(base.update_number if base else 0, update.update_number - 1))
-        max_work = float((peak.task_count - 1) * self._weighting.samples[update.member_number].work)
+        max_work = (peak.task_count - 1) * self._compute_max_task_work(update)
         if concurrent_work < max_work:
             min_work = self._estimate_unlimited_work(update, base, peak.task_count - 1)
             concurrent_work = max(concurrent_work, min(min_work, max_work))
         return max(concurrent_work, self._estimate_first_concurrency(update, peak)), remembered_work
+
+    def _compute_max_task_work(self, update: AcceptedUpdate) -> float:
+        """Return the work of `update`, or if it was stopped, of its whole task up to the default size."""
+        weighting = self._weighting
+        record_count = min(weighting.tasks[update.session_id].record_count, DEFAULT_MAX_RECORDS)
+        return weighting.samples[update.member_number].work * max(1.0, record_count / update.record_count)
 
     def _estimate_unlimited_work(
         self, update: AcceptedUpdate, base: AcceptedUpdate | None, task_count: int
@@ -107,7 +121,8 @@ class WeightRule(Format4WeightRule):
         """Return the work of `task_count` other tasks: the updates since `base`, then the oldest that run.
 
         After a short task, the ledger limits a task's reported size to its member's largest update. Unless
-        that limit is confirmed, the task counts as its report, up to the size of `update`.
+        that limit is confirmed, the task counts as its report, up to the size of `update`. Each task also
+        counts as at least the records that it has already trained.
         """
         weighting = self._weighting
         own_task, own_work = weighting.tasks[update.session_id], weighting.samples[update.member_number].work
@@ -119,20 +134,23 @@ class WeightRule(Format4WeightRule):
             and task is not own_task
             and (has_grown or not self._is_limit_confirmed(session_id, task))
         }
+        max_task_work = self._compute_max_task_work(update)
 
-        def sum_running_work(max_count: int) -> float:
-            tasks = (item for item in weighting.tasks.items() if item[1] is not own_task)
-            return sum(
-                min(own_work, reported_works.get(session_id) or weighting.compute_size(task))
-                for session_id, task in itertools.islice(tasks, max(0, max_count))
+        def estimate_task_work(session_id: int, task: Task) -> float:
+            size = weighting.compute_size(task)
+            trained_count = min(
+                self._count_trained_records(session_id), task.reported_count or task.record_count
             )
+            trained_work = min(max_task_work, size * trained_count / task.record_count)
+            return max(trained_work, min(own_work, reported_works.get(session_id) or size))
 
         update_count = _count_updates_since(update, base)
         finished_work = self._get_work_since(base) * min(1.0, task_count / max(1, update_count))
-        return max(
-            finished_work + sum_running_work(task_count - update_count),
-            sum_running_work(task_count) if reported_works else 0.0,
-        )
+        running_count = max(0, task_count - update_count)
+        tasks = (item for item in weighting.tasks.items() if item[1] is not own_task)
+        max_count = task_count if reported_works else running_count
+        works = list(itertools.starmap(estimate_task_work, itertools.islice(tasks, max_count)))
+        return max(finished_work + sum(works[:running_count]), sum(works))
 
     def _is_limit_confirmed(self, session_id: int, task: Task) -> bool:
         """Tell whether the session has had two updates, and `task` has not outgrown them."""
@@ -157,10 +175,10 @@ class WeightRule(Format4WeightRule):
         So they count for at most the other members' largest updates, or else the tasks that run now.
         """
         weighting = self._weighting
+        mean_work_per_record = weighting.get_mean_work_per_record()
         works = [
-            weighting.member_sizes.get(number, MemberSizes()).max_record_count
-            * weighting.work_per_record.get(number, weighting.get_mean_work_per_record())
-            for number in weighting.samples
+            sizes.max_record_count * weighting.work_per_record.get(number, mean_work_per_record)
+            for number, sizes in weighting.member_sizes.items()
             if number != update.member_number
         ]
         other_count = max(len(weighting.member_sizes), len(weighting.concurrent_works)) - 1

@@ -1,4 +1,4 @@
-"""What a client reports about its remaining records. Only the operator's estimates use it."""
+"""What a client reports about its remaining records. The time left and shares are estimated from it."""
 
 import msgspec
 
@@ -17,3 +17,7 @@ class BacklogReport(msgspec.Struct, array_like=True, frozen=True, gc=False):
 class SessionBacklog(msgspec.Struct, array_like=True, frozen=True, gc=False):
     report: BacklogReport
     accepted_record_count: int  # The session's, when the report arrived.
+
+    def count_trained_records(self, accepted_record_count: int) -> int:
+        """Return those that are still in no accepted update, given the session's current count."""
+        return max(0, self.report.trained_record_count - (accepted_record_count - self.accepted_record_count))

@@ -50,7 +50,7 @@ class _SessionsTracker:
             max_count += (
                 math.inf if report.is_tagging else max(0, exclusive_count + report.shared_record_count)
             )
-            trained_count += max(0, report.trained_record_count - newly_accepted_count)
+            trained_count += backlog.count_trained_records(session.accepted_record_count)
 
         self._accepted_rate.add_sample(now, record_count)
         if has_reported := len(self._backlogs) == len(sessions):
