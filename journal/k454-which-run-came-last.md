@@ -26,6 +26,12 @@ A model testing that fix found two gaps. At first a successor's restore point ca
 
 Also, the command ended the suspension first, and at most warned if it knew no backup or could not write one. It now writes the record after checking its arguments and before the change, and refuses otherwise. `--backup` names a location, and `--ignore-unavailable-backups` confirms the risk. A run without a successor, a backup or a suspension is not refused. The ledger does not tell a next run from a restored one, so the refusal covers both.
 
-**Open.** If the command knows one backup, it cannot tell that there is another. That needs the locations in the ledger.
+If the command knew one backup, it missed another, such as a named operator's or a copy. One rule now covers both: the backup from which a run was restored is the authority on whether it was abandoned.
+`exclusions allow` refuses until it has written to a backup with each restored successor's record. A next run's id has the prefix `next_` in the ledger, so it needs no backup.
+A restore also reads the resumptions in the backups that `--previous-run` has used. If one is unreadable and a replaced run wrote the newest restore point, it asks for that run. A confirmation for an unread run names its unread predecessors too.
 
-The tests are `test_resumed_run_*` and `test_resumption_*` in `tests/cluster/test_replaced_runs.py`.
+**Rejected.** Asking for every unreadable predecessor. Whether or not a stopped predecessor was resumed, a restore has the same inputs unless the resumption wrote to them, so the rule would refuse every restore of a run that has replaced a lost cluster.
+
+**Limit.** A restore from a restore point of the abandoned run, in another backup, continues that run, as starting it does. It learns of the resumption only with `--previous-run` and a readable original backup. An operator who names only a copy in `--backup` leaves the original unaware.
+
+The tests are `test_resumed_run_*`, `test_restore_from_a_copy_*` and `test_resumption_*` in `tests/cluster/test_replaced_runs.py`.

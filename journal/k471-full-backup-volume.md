@@ -12,11 +12,11 @@ Models testing backups and reviewing the assumptions about libraries found these
 | A lost reply read as a conflict. | The repeated conditional write found its own file. | A file with the same bytes is a success. |
 | `backup` and `init` needed a listable parent. | They synced it without having changed it. | They sync it only after creating the directory. |
 | K544: on a full volume, `prune` destroyed the restore points of a hard-linked copy. | The truncation above changed the shared inode. | A file with another link is refused; truncating it would free nothing that the copy does not need. |
-| K545: a schedule began again at restore point 1 below the mount point of an unmounted volume. | Every attempt created the directories. | Only a command's first attempt creates them, and their later absence is an outage. A new process, as from cron, still creates them. |
+| K545: a schedule began again at restore point 1 below the mount point of an unmounted volume. | Every attempt created the directories. | Only the first backup to a location creates them, or one with `--new-backup`. The directory's list of locations tells a new process, as from cron; a named operator's list is beside the file. A run's first backup cannot be told from correct use. |
 
 **Rejected.** Deleting the leftovers at every start would cancel a running backup, so overlapping cron jobs would never finish one.
 Deleting them without a tombstone races with a backup that has just checked its objects.
 
 **Cost.** For a directory, a thread per call and a sync per 4 MiB written. Each failed attempt leaves its blocked threads until the volume returns.
 
-The tests are in `tests/cluster/test_backup_repository.py`.
+The tests are in `tests/cluster/test_backup_repository.py`, and `test_new_command_starts_no_second_backup_where_one_has_disappeared` in `test_replaced_runs.py`.

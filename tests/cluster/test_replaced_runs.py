@@ -37,9 +37,9 @@ def restore_backup(cluster, tmp_path):
     """Return a function of the directory's name and the options. Each result is stopped afterwards."""
     keys, results = export_keys(cluster, tmp_path), []
 
-    def run_restore(name, *options, expected_exit_code=0):
+    def run_restore(name, *options, expected_exit_code=0, backup_name="backup"):
         results.append(restored := ClusterDirectory(tmp_path / name))
-        arguments = ["restore", tmp_path / "backup", restored.path, *keys, "--nodes", 1, *options]
+        arguments = ["restore", tmp_path / backup_name, restored.path, *keys, "--nodes", 1, *options]
         result = run_command(*arguments, expected_exit_code=expected_exit_code)
         return result.stderr if expected_exit_code else restored
 
@@ -274,27 +274,61 @@ def test_resumption_needs_a_confirmation_if_a_backup_is_unavailable(cluster, res
     assert not get_status(cluster).are_exclusions_suspended
 
 
-def test_abandoned_next_run_needs_no_option(cluster, tmp_path):
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_abandoned_next_run_needs_no_option(cluster, add_holder, tmp_path, is_stopped):
+    operator_path = add_holder("operator", cluster.path, "admin")
+    if is_stopped:
+        run_command("down", cluster.path)
     run_command("init", tmp_path / "next", "--previous-run", cluster.path)
+    run_command("up", cluster.path, "--detach")
     assert get_status(cluster).are_exclusions_suspended
-    run_command("exclusions", "allow", cluster.path)
+    run_command("exclusions", "allow", cluster.path if is_stopped else operator_path)
     assert not get_status(cluster).are_exclusions_suspended
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K541: the directory knows only another backup")
-def test_resumption_reaches_a_backup_that_the_directory_has_not_used(cluster, restore_backup, tmp_path):
+def test_resumption_needs_the_backup_from_which_the_successor_was_restored(cluster, restore_backup, tmp_path):
     (cluster.path / "backup-locations").unlink()  # As if a named operator had made the first backup.
     back_up_cluster(cluster, tmp_path / "other-backup")
     abandoned = restore_backup("abandoned")
+    assert abandoned.read_config().plan.manifest.run_id in read_refusal("exclusions", "allow", cluster.path)
+    assert get_status(cluster).are_exclusions_suspended
+    run_command("exclusions", "allow", cluster.path, "--backup", tmp_path / "backup")
+    run_command("down", cluster.path)
+    refusal = restore_backup("refused", "--previous-run", abandoned.path, expected_exit_code=2)
+    assert f"run {cluster.read_config().plan.manifest.run_id} cannot be read" in refusal
+
+
+def test_restore_from_a_copy_looks_for_a_resumption_in_the_original_backup(cluster, restore_backup, tmp_path):
+    def restore_copy(*options, **keywords):
+        return restore_backup("trial", "--trial", *options, backup_name="copy", **keywords)
+
+    options = ["--previous-run", restore_backup("abandoned").path]
+    shutil.copytree(tmp_path / "backup", tmp_path / "copy")
+    run_command("down", cluster.path)
+    shutil.rmtree(restore_copy(*options).path)
+    run_command("up", cluster.path, "--detach")
     run_command("exclusions", "allow", cluster.path)
     run_command("down", cluster.path)
-    restore_backup("refused", "--previous-run", abandoned.path, expected_exit_code=2)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K545: a new command creates the directory")
-def test_new_command_starts_no_second_backup_where_one_has_disappeared(cluster, tmp_path):
+    run_id = cluster.read_config().plan.manifest.run_id
+    assert f"the ledger of run {run_id} cannot be read" in restore_copy(*options, expected_exit_code=2)
     (tmp_path / "backup").rename(tmp_path / "unmounted")
-    run_command("backup", cluster.path, "--output", tmp_path / "backup", expected_exit_code=2)
+    (tmp_path / "backup").mkdir()
+    assert f"the replaced run {run_id} cannot be read" in restore_copy(*options, expected_exit_code=2)
+
+
+@pytest.mark.parametrize("is_named_operator", [False, True])
+def test_new_command_starts_no_second_backup_where_one_has_disappeared(
+    cluster, add_holder, tmp_path, is_named_operator
+):
+    path = add_holder("operator", cluster.path, "admin") if is_named_operator else cluster.path
+    run_command(*(command := ["backup", path, "--output", tmp_path / "backup"]))
+    (tmp_path / "backup").rename(tmp_path / "unmounted")
+    assert "Mount its volume" in read_refusal(*command)
+    (tmp_path / "backup").mkdir()  # The mount point itself.
+    assert "Mount its volume" in read_refusal(*command)
+    assert not any((tmp_path / "backup").iterdir())
+    run_command(*command, "--new-backup")
+    run_command(*command)
 
 
 def test_refused_restore_suspends_no_run(cluster, restore_backup):

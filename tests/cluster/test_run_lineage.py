@@ -61,6 +61,11 @@ def test_restored_run_stands_for_its_predecessor_until_that_writes_another_resto
     assert inheritance.controls.options == {"source": "backup"}
 
 
+def test_confirmation_for_an_unread_run_names_its_unread_predecessors():
+    losses = merge_runs([], {"restored": ["original"]}, "original").possible_losses
+    assert any("the replaced run original cannot be read" in loss for loss in losses)
+
+
 def test_only_a_recorded_successor_stands_for_the_run_of_the_backup():
     assert merge_runs([create_run("restored", predecessor_ids=("original",))], {}, "original")[-1] == []
     assert "run original" in merge_runs([create_run("trial")], {}, "original").possible_losses[0]

@@ -11,6 +11,7 @@ from bodega.cluster.backup.download import DEFAULT_SCAN_RATE
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import RestorePoint
 from bodega.cluster.backup.schedule import repeat_backup
+from bodega.cluster.backup.successors import read_backup_locations
 from bodega.cluster.directory import ClusterDirectory
 
 _ROW_FORMAT = "{:>6}  {:<20}  {:<16}  {:>13}  {:>12}  {:>15}"
@@ -50,6 +51,12 @@ backup_argument = click.argument(
     show_default=True,
     help="Tags per second and server. A higher rate ends sooner, and takes more of the servers' CPU.",
 )
+@click.option(
+    "--new-backup",
+    "is_new_backup",
+    is_flag=True,
+    help="Begin again in a directory whose earlier backup you have moved or deleted.",
+)
 @json_option
 def back_up_cluster(
     cluster: ClusterDirectory,
@@ -58,6 +65,7 @@ def back_up_cluster(
     interval_seconds: int | None,
     trust_earlier_files: bool,
     scan_rate: int,
+    is_new_backup: bool,
     as_json: bool,
 ) -> None:
     """Add a restore point of the running cluster to a backup, copying only what is new.
@@ -65,6 +73,8 @@ def back_up_cluster(
     A restore also needs the files of `bodega key export` and `bodega key export-authority`.
     """
     repository = BackupRepository(output)
+    if not is_new_backup and repository.location in read_backup_locations(cluster):
+        repository.require_existing_backup()
 
     async def run_backup() -> None:
         point = await create_backup(cluster, repository, keep_count, not trust_earlier_files, scan_rate)

@@ -14,7 +14,13 @@ from pathlib import Path
 from typing import Self, TypeVar
 
 from bodega.cluster.access.roster_exchange import LEDGER_TIMEOUT_SECONDS, LEDGER_UNAVAILABLE_ERRORS
-from bodega.cluster.backup.successors import PENDING_PREFIX, Succession, add_successor, fetch_succession
+from bodega.cluster.backup.successors import (
+    NEXT_RUN_PREFIX,
+    PENDING_PREFIX,
+    Succession,
+    add_successor,
+    fetch_succession,
+)
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.inheritance import Connector
 from bodega.ledger.suspensions import get_suspension_path
@@ -37,9 +43,13 @@ class Handover:
     """
 
     def __init__(
-        self, run_id: str, is_trial: bool = False, check_old_runs: Callable[[], object] | None = None
+        self,
+        run_id: str,
+        is_restore: bool = False,
+        is_trial: bool = False,
+        check_old_runs: Callable[[], object] | None = None,
     ) -> None:
-        self._run_id = run_id
+        self._recorded_id = run_id if is_restore else NEXT_RUN_PREFIX + run_id
         self._is_trial = is_trial
         self._check_old_runs = check_old_runs
         self._has_requested_suspension = False
@@ -69,10 +79,10 @@ class Handover:
         """Return the ledger's state before the suspension, or None if it does not answer."""
 
         def record_successor() -> None:
-            request = ChangeBackupRecord(BackupRecord(restored_run_ids=(self._run_id,)))
+            request = ChangeBackupRecord(BackupRecord(restored_run_ids=(self._recorded_id,)))
             record = _call_ledger(connect, lambda router: router.call_leader(request, LEDGER_TIMEOUT_SECONDS))
             if record is None and cluster is not None:
-                add_successor(cluster, self._run_id)
+                add_successor(cluster, self._recorded_id)
 
         async def suspend_run(router: Router) -> int:
             if not (await router.call_leader(GetExclusionPolicies(), LEDGER_TIMEOUT_SECONDS)).is_suspended:
@@ -97,7 +107,7 @@ class Handover:
         cluster.check_no_audit()
         if not cluster.is_stopped() and self.suspend_servers(cluster.connect_as_operator, cluster):
             return
-        self._completion_steps.append(lambda: add_successor(cluster, self._run_id))
+        self._completion_steps.append(lambda: add_successor(cluster, self._recorded_id))
         old_run_id, problem = cluster.read_config().plan.manifest.run_id, ""
         for node_directory in cluster.list_node_directories():
             try:
@@ -127,11 +137,11 @@ class Handover:
 
     def _write_marker(self, node_directory: Path, old_run_id: str) -> None:
         """The marker names the successor only once that exists, because this command may be killed."""
-        path = get_suspension_path(node_directory, old_run_id, PENDING_PREFIX + self._run_id)
+        path = get_suspension_path(node_directory, old_run_id, PENDING_PREFIX + self._recorded_id)
 
         def complete_marker() -> None:
             with contextlib.suppress(OSError):  # The pending marker suspends the run too.
-                path.rename(get_suspension_path(node_directory, old_run_id, self._run_id))
+                path.rename(get_suspension_path(node_directory, old_run_id, self._recorded_id))
                 Disk().sync_directory(node_directory)
 
         path.touch(0o600)

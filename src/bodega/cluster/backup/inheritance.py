@@ -81,6 +81,16 @@ def merge_old_runs(
     required_ids = lineage.list_latest_runs().union(filter(is_in_use, run_ids))
     for run_id in sorted(required_ids):
         losses += _list_unread_changes(run_id, runs_by_id.get(run_id), newest, lineage.is_resumed(run_id))
+    # The directory of an unread run names the backup that would record a resumption of its predecessors.
+    replaced_ids = set[str]().union(*map(lineage.list_predecessors, required_ids - runs_by_id.keys()))
+    if not lineage.has_all_resumptions:
+        replaced_ids.add(newest_id)
+    if uncertain_ids := sorted(replaced_ids - required_ids - runs_by_id.keys()):
+        losses.append(
+            f"the replaced run {', '.join(uncertain_ids)} cannot be read, and a backup that is unknown or "
+            "unreadable may record that `bodega exclusions allow` has resumed it, so its revocations and "
+            "exclusions since then can be lost"
+        )
     unread_ids = sorted(required_ids - {run.run_id for run in runs if run.exclusions.is_complete})
     if unread_ids and (exclusions or backup.exclusions is None) and not awaits_exclusions:
         losses.append(

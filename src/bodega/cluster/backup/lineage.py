@@ -13,9 +13,11 @@ class RunLineage:
         restored_runs: Mapping[str, Iterable[str]],
         newest: RestorePoint | None,
         resumptions: Collection[tuple[str, str]] = (),
+        has_all_resumptions: bool = True,
     ) -> None:
         """Take the results of `BackupRepository.read_restored_runs` and `read_resumptions`."""
         self._resumptions = resumptions
+        self.has_all_resumptions = has_all_resumptions  # False if a backup that may record one is unreadable.
         self._replaced_ids = {run_id: set(old_ids) for run_id, old_ids in restored_runs.items()}
         self._newest = newest
         if newest is not None:

@@ -99,6 +99,10 @@ class BackupRepository:
         matches = filter(None, map(_match_resumption_name, self._storage.list_sizes("")))
         return {(match[1], match[2]) for match in matches}
 
+    def require_existing_backup(self) -> None:
+        """Make `start_point` raise InputError if the backup's directories are missing."""
+        self._storage.may_create_directories = False
+
     def start_point(self) -> RestorePoint | None:
         """Prepare to write the next restore point. Return the newest one, whose objects it may share."""
         self._storage.create_directories(_POINTS_DIRECTORY, _OBJECTS_DIRECTORY)

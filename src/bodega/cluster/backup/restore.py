@@ -30,7 +30,12 @@ from bodega.cluster.backup.old_runs import (
 )
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import RestorePoint
-from bodega.cluster.backup.successors import add_backup_location, find_succession, write_predecessors
+from bodega.cluster.backup.successors import (
+    add_backup_location,
+    find_succession,
+    read_known_resumptions,
+    write_predecessors,
+)
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
 from bodega.cluster.directory_view import DirectoryView
 from bodega.cluster.exclusions.initial_quotas import write_initial_policies
@@ -132,7 +137,9 @@ def restore_cluster(
     def read_old_runs(handover: Handover) -> tuple[OldRun | None, RunLineage, Inheritance]:
         serving_run = read_serving_run(handover, newest, authority_file.authority)
         runs = _add_previous_run(serving_run, handover, newest, previous_run)
-        lineage = RunLineage(repository.read_restored_runs(), newest, repository.read_resumptions())
+        resumptions, is_complete = read_known_resumptions(previous_run) if previous_run else (set(), True)
+        resumptions |= repository.read_resumptions()
+        lineage = RunLineage(repository.read_restored_runs(), newest, resumptions, is_complete)
         inheritance = merge_old_runs(runs, backup, lineage, options.awaits_exclusions)
         _confirm_losses(inheritance.possible_losses, options)
         return serving_run, lineage, inheritance
@@ -141,7 +148,9 @@ def restore_cluster(
         if not options.trusts_backup_members:
             read_old_runs(Handover(run_id, is_trial=True))
 
-    with Handover(run_id, options.is_trial, check_old_runs) as handover:
+    with Handover(
+        run_id, is_restore=True, is_trial=options.is_trial, check_old_runs=check_old_runs
+    ) as handover:
         serving_run, lineage, (roster, exclusions, controls, _) = read_old_runs(handover)
         roster = _add_revocations(roster, options)
         if options.awaits_exclusions:

@@ -78,7 +78,7 @@ class BackupStorage:
         self.location = location.rstrip("/")
         self._store: Any = None
         self._progress_time = 0.0
-        self._has_created_directories = False
+        self.may_create_directories = True
         self._resolve_directory()
 
     @_fail_on_hung_volume
@@ -95,19 +95,19 @@ class BackupStorage:
         """
         for path in [self._directory / name for name in ("", *names)] if self._directory else ():
             try:
-                if (path == self._directory or self._has_created_directories) and is_directory(path):
+                if (path == self._directory or not self.may_create_directories) and is_directory(path):
                     continue  # Syncing its parent would need the permission to list that.
-                if self._has_created_directories:
+                if not self.may_create_directories:
                     raise FileNotFoundError(
                         errno.ENOENT,
-                        "it has disappeared since an earlier backup of this command. Mount its volume, or "
-                        "restart the command to begin a new backup",
+                        "it has disappeared since an earlier backup. Mount its volume, or start the command "
+                        "with --new-backup to begin a new backup there",
                     )
                 path.mkdir(mode=0o700, parents=True, exist_ok=True)
             except OSError as error:
                 raise InputError(f"cannot create {path}: {error.strerror}") from error
             Disk().sync_directory(path.parent)
-        self._has_created_directories = True
+        self.may_create_directories = False
 
     @_fail_on_hung_volume
     def list_sizes(self, directory: str) -> dict[str, int]:

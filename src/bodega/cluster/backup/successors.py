@@ -2,11 +2,14 @@
 
 A successor is recorded in the old ledger if that answers, and otherwise in the old directory. A restore also
 records it in the backup, which matters if neither can be written.
+
+The backup from which a run was restored is the authority on whether that restore has been abandoned. A
+resumption of the old run must be recorded there, and a restore that reads the new directory looks there.
 """
 
 import contextlib
 import logging
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -34,24 +37,29 @@ _LOCATIONS_FILE_NAME = "backup-locations"
 _PREDECESSORS_FILE_NAME = "replaced-runs"
 _SUCCESSORS_FILE_NAME = "successor-runs"
 
-PENDING_PREFIX = "pending_"  # Before the id in the marker of an unfinished command. It names no successor.
+# Prefixes of the successors' ids in the ledger, the directory and the markers. A restored run's has none.
+NEXT_RUN_PREFIX = "next_"
+PENDING_PREFIX = "pending_"  # The marker of an unfinished command, which names no successor.
 
 
 class Succession(NamedTuple):
     is_suspended: bool = False  # A successor has been created or is being created. See SuspendExclusions.
     successor_ids: frozenset[str] = frozenset()
     abandoned_ids: frozenset[str] = frozenset()  # The successors after which the operator resumed this run.
-    has_backup: bool = True  # False only if the serving ledger knows of none.
+    next_run_ids: frozenset[str] = frozenset()  # The successors that were not restored from a backup.
     can_be_suspended: bool = True  # False below cluster version 5, whose ledger records nothing.
 
 
 def add_backup_location(cluster: ClusterDirectory, location: str) -> None:
-    if cluster.is_directory:
-        _add_line(cluster, _LOCATIONS_FILE_NAME, location)
+    _add_line(cluster, _get_locations_path(cluster), location)
 
 
-def add_successor(cluster: ClusterDirectory, run_id: str) -> None:
-    _add_line(cluster, _SUCCESSORS_FILE_NAME, run_id)
+def read_backup_locations(cluster: ClusterDirectory) -> list[str]:
+    return _read_lines(_get_locations_path(cluster))
+
+
+def add_successor(cluster: ClusterDirectory, recorded_id: str) -> None:
+    _add_line(cluster, cluster.path / _SUCCESSORS_FILE_NAME, recorded_id)
 
 
 def write_predecessors(cluster: ClusterDirectory, run_ids: Iterable[str]) -> None:
@@ -59,7 +67,7 @@ def write_predecessors(cluster: ClusterDirectory, run_ids: Iterable[str]) -> Non
 
 
 def read_predecessors(cluster: ClusterDirectory) -> list[str]:
-    return _read_lines(cluster, _PREDECESSORS_FILE_NAME)
+    return _read_lines(cluster.path / _PREDECESSORS_FILE_NAME)
 
 
 async def fetch_succession(router: Router) -> Succession:
@@ -68,8 +76,7 @@ async def fetch_succession(router: Router) -> Succession:
         return Succession(can_be_suspended=False)
     policies = await router.call_leader(GetExclusionPolicies(), LEDGER_TIMEOUT_SECONDS)
     record = await router.call_leader(ChangeBackupRecord(), LEDGER_TIMEOUT_SECONDS)
-    succession = _create_succession(policies.is_suspended, frozenset(record.restored_run_ids))
-    return succession._replace(has_backup=record.point_unix_time > 0)
+    return _create_succession(policies.is_suspended, record.restored_run_ids)
 
 
 async def find_succession(cluster: ClusterDirectory, added_locations: Iterable[str] = ()) -> Succession:
@@ -80,15 +87,31 @@ async def find_succession(cluster: ClusterDirectory, added_locations: Iterable[s
         async with cluster.connect_as_operator() as router:
             succession = await fetch_succession(router)
     succession = succession or await _read_stored_succession(cluster, run_id)
-    successor_ids = {*succession.successor_ids, *_read_lines(cluster, _SUCCESSORS_FILE_NAME)}
-    for location in [*_read_lines(cluster, _LOCATIONS_FILE_NAME), *added_locations]:
+    local = _create_succession(True, _read_lines(cluster.path / _SUCCESSORS_FILE_NAME))
+    successor_ids = {*succession.successor_ids, *local.successor_ids}
+    for location in [*read_backup_locations(cluster), *added_locations]:
         try:
             restores = await run_blocking(BackupRepository(location).read_restored_runs)
         except (OSError, InputError) as error:
             logger.warning("cannot tell whether a run has been restored from %s: %s", location, error)
         else:
             successor_ids.update(new_id for new_id, old_ids in restores.items() if run_id in old_ids)
-    return succession._replace(successor_ids=frozenset(successor_ids))
+    return succession._replace(
+        successor_ids=frozenset(successor_ids), next_run_ids=succession.next_run_ids | local.next_run_ids
+    )
+
+
+def read_known_resumptions(cluster: ClusterDirectory) -> tuple[set[tuple[str, str]], bool]:
+    """Return the resumptions in the backups that `cluster` has used, and whether all of those were read."""
+    resumptions, is_complete = set[tuple[str, str]](), True
+    for location in read_backup_locations(cluster):
+        try:
+            repository = BackupRepository(location)
+            resumptions |= repository.read_resumptions()
+            is_complete &= bool(repository.list_numbers())  # An empty directory may be a mount point.
+        except (OSError, InputError):  # `find_succession` reports it.
+            is_complete = False
+    return resumptions, is_complete
 
 
 async def record_resumption(
@@ -103,7 +126,7 @@ async def record_resumption(
     succession = await find_succession(cluster, added_locations)
     if not succession.successor_ids:
         return
-    locations = dict.fromkeys([*_read_lines(cluster, _LOCATIONS_FILE_NAME), *added_locations])
+    locations = dict.fromkeys([*read_backup_locations(cluster), *added_locations])
 
     def report_problem(problem: str) -> None:
         problem += ", so a restore could miss this run's later exclusions and revocations"
@@ -114,13 +137,26 @@ async def record_resumption(
             )
         logger.warning("%s", problem)
 
-    if not locations and succession.is_suspended and succession.has_backup:
-        report_problem(f"{cluster.path} names no backup that could record the resumption")
+    repositories, unknown_ids = [], succession.successor_ids - succession.next_run_ids
     for location in locations:
         try:
-            await run_blocking(BackupRepository(location).record_resumption, run_id, succession.successor_ids)
+            repository = await run_blocking(BackupRepository, location)
+            unknown_ids = unknown_ids.difference(await run_blocking(repository.read_restored_runs))
+            repositories.append(repository)
         except (OSError, InputError) as error:
             report_problem(f"{location} cannot record the resumption ({error})")
+    if unknown_ids and succession.is_suspended:
+        report_problem(
+            f"{cluster.path} does not know the backup from which run {', '.join(sorted(unknown_ids))} was "
+            "restored"
+        )
+    for repository in repositories:
+        try:
+            await run_blocking(repository.record_resumption, run_id, succession.successor_ids)
+        except (OSError, InputError) as error:
+            report_problem(f"{repository.location} cannot record the resumption ({error})")
+    for location in added_locations:
+        add_backup_location(cluster, location)
 
 
 def _resolve_backup(location: str, run_id: str) -> str:
@@ -143,24 +179,34 @@ async def _read_stored_succession(cluster: ClusterDirectory, run_id: str) -> Suc
     return _create_succession(is_suspended, known_ids)
 
 
-def _create_succession(is_suspended: bool, ledger_run_ids: frozenset[str]) -> Succession:
-    run_ids = frozenset(run_id for run_id in ledger_run_ids if not run_id.startswith(PENDING_PREFIX))
-    return Succession(is_suspended, run_ids, frozenset() if is_suspended else run_ids)
+def _create_succession(is_suspended: bool, recorded_ids: Collection[str]) -> Succession:
+    run_ids = frozenset(
+        item.removeprefix(NEXT_RUN_PREFIX) for item in recorded_ids if not item.startswith(PENDING_PREFIX)
+    )
+    abandoned_ids = frozenset[str]() if is_suspended else run_ids
+    return Succession(is_suspended, run_ids, abandoned_ids, next_run_ids=run_ids.difference(recorded_ids))
 
 
-def _add_line(cluster: ClusterDirectory, file_name: str, line: str) -> None:
+def _get_locations_path(cluster: ClusterDirectory) -> Path:
+    """A named operator's file outlasts its run, so the list beside it has the run's id in its name."""
+    if cluster.is_directory:
+        return cluster.path / _LOCATIONS_FILE_NAME
+    run_id = cluster.read_config().plan.manifest.run_id
+    return cluster.path.with_name(f"{cluster.path.name}.{_LOCATIONS_FILE_NAME}-{run_id}")
+
+
+def _add_line(cluster: ClusterDirectory, path: Path, line: str) -> None:
     try:
         with cluster.lock_files():
-            if line not in (lines := _read_lines(cluster, file_name)):
-                _write_lines(cluster.path / file_name, [*lines, line])
+            if line not in (lines := _read_lines(path)):
+                _write_lines(path, [*lines, line])
     except OSError as error:  # The directory may be a read-only copy.
-        logger.warning("cannot add %s to %s: %s", line, cluster.path / file_name, error)
+        logger.warning("cannot add %s to %s: %s", line, path, error)
 
 
 def _write_lines(path: Path, lines: list[str]) -> None:
     Disk().replace_file(path, "".join(f"{line}\n" for line in lines).encode())
 
 
-def _read_lines(cluster: ClusterDirectory, file_name: str) -> list[str]:
-    path = cluster.path / file_name
+def _read_lines(path: Path) -> list[str]:
     return path.read_text().splitlines() if path_exists(path) else []
