@@ -14,6 +14,8 @@ Small values now get four digits, the members' order states its time, and the ta
 
 **Failed attempts.** None.
 
-**Cost.** One wrong point compresses the rest of its curve, and flattens it if a value is 0 or negative. A member that only excludes is still "never connected", since the ledger's summary lacks it.
+**Cost.** One wrong point compresses the rest of its curve, and flattens it if a value is 0 or negative.
 
-**Tests.** `test_curves_show_every_value_and_their_age` and `test_run_can_finish_during_a_pause`.
+**A member that had only excluded records was "never connected".** The ledger's summary knows only sessions, and exclusions, evaluations and lookups open none. The state is now called `never trained`, which is what the summary shows. Scripts that compare `state` in `member list --json` need the new value.
+
+**Tests.** `test_curves_show_every_value_and_their_age`, `test_run_can_finish_during_a_pause` and `test_member_that_has_excluded_records_is_not_listed_as_never_connected`.

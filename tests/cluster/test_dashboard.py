@@ -103,7 +103,7 @@ def test_dashboard_tells_the_truth_about_4000_members_and_about_its_own_data(sta
         async with open_page(url, tmp_path / "browser") as page:
             await page.wait_for_text("#progress-text", "1,234 records done, of about 1,234")
             assert await page.read_text("#member-range") == "1 to 100 of 4,000"
-            assert "library 3997\tnever connected" in await search_members(page, "y 3997")
+            assert "library 3997\tnever trained" in await search_members(page, "y 3997")
             for query in (
                 "bibliotheque de",
                 "lodz",
@@ -158,7 +158,7 @@ def test_dashboard_tells_the_truth_about_4000_members_and_about_its_own_data(sta
 @pytest.mark.skipif(not shutil.which("chromium"), reason="needs chromium")
 def test_member_list_on_a_narrow_screen(create_cluster, tmp_path, monkeypatch):
     cluster = create_cluster(tag_scheme="shared-key", node_count=1, shard_count=1)
-    members = [MemberReport(n, f"{'W' * 60}{n}", False, MemberState.NEVER_CONNECTED, n) for n in range(300)]
+    members = [MemberReport(n, f"{'W' * 60}{n}", False, MemberState.NEVER_TRAINED, n) for n in range(300)]
     monkeypatch.setattr(server, "build_member_reports", lambda *_: members)
     lost_leases = [takeovers.LostLeaseRow(1, 0, None, True)]
     monkeypatch.setattr(takeovers.TakeoverTable, "list_lost_leases", mock.AsyncMock(return_value=lost_leases))

@@ -72,7 +72,7 @@ def test_a_token_enrols_once_and_the_credentials_serve_a_second_run(start_new_cl
     assert [(member["state"], member["trained_record_count"]) for member in members] == [
         ("disconnected", len(TEXTS)),
         ("revoked", 0),
-        ("never connected", 0),
+        ("never trained", 0),
     ]
     with pytest.raises(AccessDeniedError, match="role applicant may not"):
         call_process(cluster, decode_token(late_token).tls, "server-1-gateway", OpenSession(b""))

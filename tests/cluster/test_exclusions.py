@@ -137,10 +137,10 @@ def test_member_without_a_list_ends_the_wait(tmp_path, start_cluster):
     assert get_exclusion_counts(next_path) == (0, 0, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K504: only a session counts as contact")
 def test_member_that_has_excluded_records_is_not_listed_as_never_connected(start_new_cluster, tmp_path):
     cluster = start_new_cluster(node_count=1, shard_count=1, tag_scheme="shared-key")
     run_command("member", "add", cluster.path, "press", "--output", tmp_path / "press.toml", "--may-exclude")
     exclude_texts(tmp_path / "press.toml", ["withdrawn"])
-    if "never connected" in run_command("member", "list", cluster.path).stdout:
-        pytest.fail("the member has excluded a record")
+    output = run_command("member", "list", cluster.path).stdout
+    assert "never trained" in output
+    assert "never connected" not in output

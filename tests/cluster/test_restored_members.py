@@ -66,7 +66,7 @@ def test_a_second_copy_of_the_directory_sees_the_members_of_the_first(cluster, t
         "member", "add", copy.path, "added", "--output", tmp_path / "x", expected_exit_code=2
     )
     assert "already exists" in result.stderr
-    assert list_member_states(copy) == [("added", "never connected"), ("enrolled", "never connected")]
+    assert list_member_states(copy) == [("added", "never trained"), ("enrolled", "never trained")]
 
 
 def test_revoking_a_name_covers_a_certificate_that_no_server_has_seen(cluster, tmp_path):

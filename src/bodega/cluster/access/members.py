@@ -23,7 +23,7 @@ from bodega.protocol.revocations import is_key_revoked
 class MemberState(enum.StrEnum):
     CONNECTED = "connected"  # It has an open session.
     DISCONNECTED = "disconnected"  # It has finished, stopped or crashed.
-    NEVER_CONNECTED = "never connected"
+    NEVER_TRAINED = "never trained"  # It has opened no session, which exclusions and evaluations do not need.
     REVOKED = "revoked"
     UNKNOWN = "unknown"
 
@@ -104,7 +104,7 @@ def build_member_reports(roster: Roster, summary: LedgerSummary | None) -> list[
         elif number in connected_numbers:
             state = MemberState.CONNECTED
         else:
-            state = MemberState.DISCONNECTED if number in summary.members else MemberState.NEVER_CONNECTED
+            state = MemberState.DISCONNECTED if number in summary.members else MemberState.NEVER_TRAINED
         totals = summary.members.get(number) or MemberTotals()
         reports.append(
             MemberReport(
