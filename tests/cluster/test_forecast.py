@@ -28,7 +28,7 @@ def summarize_run(members, time):
 
 
 def forecast_run(tracker, time, summary, registered_count=10**8):
-    members = tracker.add_summary(time, summary)
+    members = tracker.add_summary(time, summary, registered_count)
     return compute_forecast(
         members, registered_count, summary.accepted_record_count, 0, tracker.abandoned_record_count
     )
@@ -257,8 +257,45 @@ def test_run_can_finish_during_a_pause(accepted_count, expected_state):
     assert (progress.forecast.state, progress.excluded_tag_count) == (expected_state, 3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K503: stranded records hide local duplicates")
 def test_range_contains_the_time_left_with_duplicates_and_an_unseen_departure():
     member = MemberProgress(10, 0, 8000, 8000, True)  # It has 4,000 distinct records.
     forecast = compute_forecast([member], 4000 + 5000, 0, abandoned_count=math.inf)
     assert forecast.min_remaining_seconds <= 4000 / 10
+
+
+@pytest.mark.parametrize(("member_count", "max_records"), [(1, 100), (1, 10_000), (2, 100)])
+@simulate(shard_count=1)
+async def test_range_contains_the_time_left_if_trainers_decline_most_records(
+    harness, member_count, max_records
+):
+    async def train_records():
+        async with harness.create_client(create_texts(1600)) as client:
+            async for task in client.iter_tasks(max_records):
+                texts = []
+                async for batch in task.iter_batches(10):
+                    await asyncio.sleep(0.5)
+                    texts += batch.texts[:2]
+                    task.mark_declined(batch.task_indexes[2:])
+                await task.submit(harness.compute_delta(texts))
+
+    training = asyncio.gather(*(train_records() for _ in range(member_count)))
+    tracker, end_times = ProgressTracker(), []
+    while not (await asyncio.wait([training], timeout=2))[0]:
+        forecast = forecast_run(tracker, harness.get_time(), await harness.fetch_summary(), 1600)
+        if forecast.min_remaining_seconds:
+            end_times.append(harness.get_time() + forecast.min_remaining_seconds)
+    await training
+    assert len(end_times) > 10
+    assert max(end_times) <= harness.get_time() + 2  # One interval between samples.
+
+
+def test_member_that_returns_with_other_files_does_not_hide_the_records_that_it_has_left():
+    """Member 3 leaves 2,000 records. Then it and member 4 add 3,000, while members 1, 2 and 5 share 4,000."""
+    tracker, sessions = ProgressTracker(), {number: (number, 0, 0, 4000) for number in (1, 2, 5)}
+    for time, (other_sessions, registered_count) in enumerate(
+        [({3: (3, 0, 2000, 0)}, 6000), ({}, 6000), ({6: (3, 0, 0, 3000), 7: (4, 0, 0, 3000)}, 9000)]
+    ):
+        summary = summarize_sessions(sessions | other_sessions, time)
+        summary.members.setdefault(3, MemberTotals())
+        forecast = forecast_run(tracker, time, summary, registered_count)
+    assert forecast.min_stranded_record_count <= 2000 <= forecast.max_stranded_record_count

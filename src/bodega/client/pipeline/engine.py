@@ -389,11 +389,13 @@ class Engine:
     def _describe_backlog(self) -> BacklogReport:
         statistics = self.get_statistics()
         shared_count = statistics.shared_record_count + statistics.contested_record_count
+        tasks = self._list_open_tasks()
+        declined_count = sum(task.records.declined_count for task in tasks)
         # The ledger would refuse a renewal with a negative count.
         return BacklogReport(
-            max(0, statistics.remaining_record_count - shared_count),
+            max(0, statistics.remaining_record_count - shared_count - declined_count),
             max(0, shared_count),
-            sum(task.records.trained_count for task in self._list_open_tasks()),
+            sum(task.records.trained_count for task in tasks),
             statistics.is_tagging,
         )
 

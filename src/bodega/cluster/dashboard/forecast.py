@@ -54,8 +54,7 @@ def compute_forecast(
     # Unless a holder has left, at least two sessions report each shared record.
     reported_count = sum(session.min_record_count + session.max_record_count for session in sessions) / 2
     # Any member's count may include local duplicates, and records that are excluded or not registered yet.
-    known_abandoned_count = abandoned_count if math.isfinite(abandoned_count) else 0
-    excess_count = max(excluded_count, reported_count + known_abandoned_count - remaining_count)
+    excess_count = max(excluded_count, reported_count + abandoned_count - remaining_count)
     exclusive_count = sum(member.min_record_count for member in members)
     min_held_count = min(
         max_held_count,
@@ -74,13 +73,14 @@ def compute_forecast(
 
 
 def _compute_min_seconds(members: list[MemberProgress], record_count: float, excess_count: float) -> float:
-    """Return the least time in which the members train `record_count` records, each within its bounds."""
+    """Return the least time in which the members finish `record_count` records, each within its bounds."""
     seconds = 0.0
     limits: list[tuple[float, float]] = []  # When a member has no records left, and its rate until then.
     for member in members:
-        if not (rate := member.records_per_second):
+        if not member.records_per_second or member.backlog_rate == math.inf:
             record_count -= member.max_record_count  # It may have any rate.
             continue
+        rate = max(member.records_per_second, member.backlog_rate)
         trained_count = min(member.unsubmitted_record_count, member.max_record_count)
         record_count -= trained_count
         seconds = max(seconds, (member.min_record_count - excess_count - trained_count) / rate)

@@ -18,6 +18,8 @@ class MemberProgress(NamedTuple):
     max_record_count: float  # Infinite while the member is tagging, or if it has not reported its backlog.
     has_reported: bool
     sessions: tuple["MemberProgress", ...] = ()  # The progress of each, if the member has several.
+    # Records per second that leave its backlog, also by a decline or as duplicates. Infinite if unmeasured.
+    backlog_rate: float = 0.0
 
     @property
     def is_tagging(self) -> bool:
@@ -30,6 +32,7 @@ class _SessionsTracker:
     def __init__(self) -> None:
         self._accepted_rate = StepRate()
         self._reported_rate = StepRate()  # Of the trained records. It is known before the first update.
+        self._backlog_rate: StepRate | None = None  # None until the first report, which 0.4.0 never sends.
         # By session id. They are kept here because a new leader has none until the next renewals.
         self._backlogs: dict[int, SessionBacklog] = {}
 
@@ -55,18 +58,33 @@ class _SessionsTracker:
         self._accepted_rate.add_sample(now, record_count)
         if has_reported := len(self._backlogs) == len(sessions):
             self._reported_rate.add_sample(now, record_count + trained_count)
+        backlog_rate = self._measure_backlog_rate(now, max_count - trained_count)
+        progress = MemberProgress(None, 0, min_count, max_count, has_reported, backlog_rate=backlog_rate)
         if estimate := self._accepted_rate.estimate_rate(now):
-            return MemberProgress(*estimate, min_count, max_count, has_reported)
-        if estimate := self._reported_rate.estimate_rate(now):
-            rate, unreported_count = estimate
-            return MemberProgress(rate, trained_count + unreported_count, min_count, max_count, has_reported)
-        return MemberProgress(None, 0, min_count, max_count, has_reported)
+            rate, unsubmitted_count = estimate
+        elif estimate := self._reported_rate.estimate_rate(now):
+            rate, unsubmitted_count = estimate[0], trained_count + estimate[1]
+        else:
+            return progress
+        return progress._replace(records_per_second=rate, unsubmitted_record_count=unsubmitted_count)
+
+    def _measure_backlog_rate(self, now: SampleTime, untrained_count: float) -> float:
+        if self._backlog_rate is None and not self._backlogs:
+            return 0.0
+        if self._backlog_rate is None or untrained_count == math.inf:  # Tagging hides the decrease.
+            self._backlog_rate = StepRate()
+        if untrained_count < math.inf:
+            self._backlog_rate.add_sample(now, -round(untrained_count))
+        estimate = self._backlog_rate.estimate_rate(now)
+        return estimate[0] if estimate else math.inf
 
 
 class ProgressTracker:
     def __init__(self) -> None:
         self._abandoned_counts: dict[int, float] = collections.defaultdict(float)  # By member number.
         self._has_unseen_departure = False
+        self._registered_count = 0
+        self._returning_numbers: set[int] = set()  # Of members that have returned, until they have tagged.
         self._members: dict[int, _SessionsTracker] = {}  # Of the members with a session.
         self._sessions: dict[int, _SessionsTracker] = {}
         self._session_progress: dict[int, MemberProgress] = {}  # These two are by session id.
@@ -82,13 +100,17 @@ class ProgressTracker:
     def record_outage(self) -> None:
         self._previous_time = None
 
-    def add_summary(self, time: float, ledger: LedgerSummary) -> list[MemberProgress]:
+    def add_summary(
+        self, time: float, ledger: LedgerSummary, registered_count: int = 0
+    ) -> list[MemberProgress]:
         """Return the progress of each member with a session."""
         if self._previous_time is not None:
             self._serving_seconds += time - self._previous_time
         self._previous_time, now = time, SampleTime(time, self._serving_seconds)
         self._update_abandoned_counts(ledger)
-        self._previous_ledger = ledger
+        if registered_count > self._registered_count:  # A returning member may have other files.
+            self._returning_numbers.clear()
+        self._previous_ledger, self._registered_count = ledger, registered_count
         sessions = collections.defaultdict(list)
         previous_trackers, self._sessions, self._session_progress = self._sessions, {}, {}
         for session in ledger.sessions:
@@ -100,12 +122,14 @@ class ProgressTracker:
         members = []
         for number, tracker in self._members.items():
             member = tracker.add_sample(now, _get_record_count(ledger, number), sessions[number])
+            if number in self._returning_numbers and not member.is_tagging and member.has_reported:
+                self._returning_numbers.remove(number)
+                self._abandoned_counts.pop(number, None)  # It has added no record, so it holds those again.
             parts = tuple(self._session_progress[session.session_id] for session in sessions[number])
             members.append(member._replace(sessions=parts) if len(parts) > 1 else member)
         return members
 
     def _update_abandoned_counts(self, ledger: LedgerSummary) -> None:
-        """A member that returns is assumed to hold the records that it has left."""
         previous = self._previous_ledger
         connected_numbers = {session.member_number for session in ledger.sessions}
         if (
@@ -132,8 +156,7 @@ class ProgressTracker:
         for number, count in counts.items():
             accepted_count = _get_record_count(ledger, number) - _get_record_count(previous, number)
             self._abandoned_counts[number] += max(0, count - accepted_count)
-        for number in opened_counts - ended_counts:
-            self._abandoned_counts.pop(number, None)
+        self._returning_numbers.update(opened_counts - ended_counts)
 
 
 def _get_record_count(ledger: LedgerSummary, member_number: int) -> int:

@@ -71,7 +71,7 @@ class Timeline:
             )
             forecast = Forecast(RunState.FINISHED) if is_finished else Forecast(RunState.PAUSED, None)
         elif ledger and status.is_serving and registered_count is not None:
-            members = tracker.add_summary(time, ledger)
+            members = tracker.add_summary(time, ledger, registered_count)
             forecast = compute_forecast(
                 members,
                 registered_count,
