@@ -8,14 +8,18 @@
 
 A member quota below two updates of the new model is dropped with a warning, and refused in a machines file. `key import-usage` copies the effective limits, including defaults and `ledger_may_raise_quota`.
 
-A new node gets the settings of the node with its name, or else those on which the nodes with its roles agree (`cluster/node_settings.py`). A restore point records the settings of the nodes on the directory's host, and `restore` prefers the files of `--previous-run` to them.
+A new node gets the settings of the node with its name, or else those on which the nodes with its roles agree (`cluster/node_settings.py`). A restore point records the nodes' settings, and `restore` prefers the files of `--previous-run` to them.
 
 Reading the code showed two more gaps, which tests then reproduced. `init` took the ledger's settings and features from `cluster.toml`, which lacks a named operator's changes; it now reads the ledger or its stopped replicas (`cluster/ledger_settings.py`). A member that was added between `init` and the first start was missing from `initial_commands`; `member add` now rewrites them in the node directories that are still present.
 
 K532, found by a model testing the servers: that copy skipped the quota check, so a next run with a larger model refused every update. A node's insufficient quota is now dropped with a warning too.
 
-**What remains.** `init`, `backup` and `node add` cannot read a `node.toml` on another machine, so there the same edit belongs in `cluster.toml` (K474). A next run that 0.5.0 created keeps the inherited limits as node settings.
+That fix read only the nodes on the directory's host. For any other, `init`, `restore`, `backup`, `node add` and `node replace` now send `GetNodeSettings` to its processes, which read their own file again, so an edit that awaits a restart counts too.
+A gateway answers only for `gateway.toml`. A restore point keeps the last settings of a node that is silent. The expected failure hid the local directories of a cluster that had never started, which no fix could pass;
+`tests/cluster/test_remote_node_settings.py` replaces it with running servers and a directory without `nodes/`. Its three tests failed before the change.
+
+**What remains.** A node on another machine that is down, or has release 0.5.0, cannot be asked. It gets the settings of the backup or of its peers, and without the former a warning names it. A next run that 0.5.0 created keeps the inherited limits as node settings.
 
 **Tests.** `tests/cluster/test_next_run_settings.py` and `test_replaced_runs.py`.
 
-**Cost.** A registry's `node.toml` grows with the inherited roster. The first leader commits one entry per 512 members.
+**Cost.** A registry's `node.toml` grows with the inherited roster. The first leader commits one entry per 512 members. Each of those commands sends one request per remote process, and all but `backup` wait up to 5 s for a silent one.

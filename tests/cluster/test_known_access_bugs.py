@@ -9,11 +9,9 @@ from click.testing import CliRunner
 
 from bodega.cli.main import main
 from bodega.cluster import launcher
-from bodega.cluster.directory import ClusterDirectory
 from bodega.runtime.volatile_memory import delete_orphaned_pages
 from tests.cluster import test_replaced_runs
 from tests.cluster.commands import run_command
-from tests.cluster.test_next_run_settings import edit_settings, read_node_configs
 
 cluster = test_replaced_runs.cluster
 
@@ -39,15 +37,6 @@ def serve_nodes(cluster):
 
 def is_key_refused(path):
     return "revoked" in CliRunner().invoke(main, ["refresh", "--credentials", str(path)]).stderr
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K474: only nodes on this host are read")
-def test_next_run_keeps_a_setting_that_was_edited_on_another_machine(create_cluster, monkeypatch):
-    previous_run = create_cluster(node_count=1, tag_scheme="shared-key")
-    edit_settings(previous_run.get_node_directory("server-1"), settings := {"ledger": {"tick_seconds": 0.3}})
-    monkeypatch.setattr(ClusterDirectory, "list_local_processes", lambda _: [])
-    next_run = create_cluster(previous_run_path=previous_run.path)
-    assert settings in [config.settings for config in read_node_configs(next_run).values()]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K334: the directory has never listed the name")

@@ -24,7 +24,7 @@ from bodega.cluster.directory import ClusterConfig, ClusterDirectory
 from bodega.cluster.directory_view import DirectoryView
 from bodega.cluster.exclusions.inheritance import collect_directory_exclusions, plan_next_policies
 from bodega.cluster.ledger_settings import pull_ledger_settings
-from bodega.cluster.node_settings import inherit_node_settings, read_local_settings
+from bodega.cluster.node_settings import collect_node_settings, inherit_node_settings
 from bodega.cluster.planning import machines as machine_model
 from bodega.cluster.planning.initial_commands import plan_initial_commands
 from bodega.cluster.planning.initial_model import load_initial_model
@@ -197,7 +197,8 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
 
     def inherit_node_state() -> None:
         if previous_run is not None:
-            drop_insufficient_quotas(store_config, node_settings := read_local_settings(previous_run))
+            node_settings = asyncio.run(collect_node_settings(previous_run))
+            drop_insufficient_quotas(store_config, node_settings)
             inherit_node_settings(cluster, machines, node_settings, given_settings)
             inherit_usage(previous_run, cluster, plan)
             handover.check_suspensions()

@@ -1,7 +1,9 @@
 """Gives a new node the `[settings.*]` of its predecessor or its peers, which the operator may have edited."""
 
+import asyncio
 import contextlib
-from collections.abc import Iterable
+import logging
+from collections.abc import Container, Iterable
 from pathlib import Path
 from typing import Any, TypeAlias
 
@@ -12,9 +14,13 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.planning.machines import Machine
 from bodega.node import layout
 from bodega.protocol.config import NodeConfig, remove_retired_settings
-from bodega.protocol.errors import InputError
-from bodega.protocol.topology import ProcessRole
+from bodega.protocol.errors import BodegaError, InputError
+from bodega.protocol.process_messages import GetNodeSettings
+from bodega.protocol.topology import ProcessInfo, ProcessRole
 from bodega.runtime.config_file import read_config_file, write_config_file
+from bodega.transport.router import Router
+
+logger = logging.getLogger(__name__)
 
 Settings: TypeAlias = dict[str, dict[str, Any]]
 
@@ -24,8 +30,53 @@ class NodeSettings(msgspec.Struct, frozen=True):
     files: dict[str, Settings]  # By file name.
 
 
-def read_local_settings(cluster: ClusterDirectory) -> dict[str, NodeSettings]:
-    """Return them by node. The directory of a node on another host is an outdated copy, and is omitted."""
+async def collect_node_settings(
+    cluster: ClusterDirectory, earlier: dict[str, NodeSettings] | None = None
+) -> dict[str, NodeSettings]:
+    """Return them by node. `earlier` stands in for the files that cannot be read now."""
+    processes, current = cluster.read_topology().processes.values(), _read_local_settings(cluster)
+    if not all(map(cluster.is_local, processes)):
+        async with cluster.connect_as_operator() as router:
+            current = await fetch_node_settings(cluster, router, router.topology.processes)
+    result = merge_node_settings(earlier or {}, current)
+    if unknown := sorted({p.node for p in processes if not cluster.is_local(p)} - result.keys()):
+        logger.warning(
+            "cannot read the settings of %s; an edit that only such a node has is not inherited",
+            ", ".join(unknown),
+        )
+    return result
+
+
+async def fetch_node_settings(
+    cluster: ClusterDirectory, router: Router, process_names: Container[str]
+) -> dict[str, NodeSettings]:
+    """Read the nodes on this host, and ask those of `process_names` that run on other machines."""
+    processes, result = router.topology.processes.values(), _read_local_settings(cluster)
+
+    async def ask_process(process: ProcessInfo) -> None:
+        with contextlib.suppress(BodegaError):
+            settings = await router.call_process(process.name, GetNodeSettings())
+            roles = frozenset(p.role for p in processes if p.node == process.node)
+            is_gateway = process.role == ProcessRole.GATEWAY
+            file_name = layout.GATEWAY_CONFIG_FILE_NAME if is_gateway else layout.CONFIG_FILE_NAME
+            result.setdefault(process.node, NodeSettings(roles, {})).files[file_name] = settings
+
+    remote_processes = [p for p in processes if p.name in process_names and not cluster.is_local(p)]
+    await asyncio.gather(*map(ask_process, remote_processes))
+    return result
+
+
+def merge_node_settings(
+    earlier: dict[str, NodeSettings], later: dict[str, NodeSettings]
+) -> dict[str, NodeSettings]:
+    """Take each file from `later` if it has that file."""
+    return earlier | {
+        name: replace(node, files=earlier.get(name, node).files | node.files) for name, node in later.items()
+    }
+
+
+def _read_local_settings(cluster: ClusterDirectory) -> dict[str, NodeSettings]:
+    """The directory of a node on another host is an outdated copy, and is omitted."""
     processes, result = cluster.list_local_processes(), {}
     for node in sorted({process.node for process in processes}):
         files = {}

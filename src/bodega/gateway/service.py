@@ -15,6 +15,7 @@ from bodega.protocol.gateway_messages import WatchGroups, WatchRecords
 from bodega.protocol.health_messages import Ping
 from bodega.protocol.identity import Peer
 from bodega.protocol.process_messages import (
+    GetNodeSettings,
     GetProcessStatus,
     GetTopology,
     OfferTopology,
@@ -50,6 +51,7 @@ class GatewayService:
             GetTopology,
             OfferTopology,
             GetProcessStatus,
+            GetNodeSettings,
             PinClusterVersion,
             SetDrained,
             Ping,

@@ -6,7 +6,7 @@ import pkgutil
 import sys
 import time
 from pathlib import Path
-from typing import TYPE_CHECKING, cast
+from typing import TYPE_CHECKING, Any, cast
 
 import psutil
 
@@ -14,6 +14,7 @@ from bodega.node.control import ControlFollower, load_control_state
 from bodega.node.gateway_reports import follow_gateway_reports
 from bodega.node.layout import get_control_path, get_data_directory
 from bodega.node.parameter_check import ParameterCheck
+from bodega.node.process_config import read_process_config
 from bodega.node.run_identity import check_stored_run
 from bodega.node.self_check import SelfCheck
 from bodega.node.start_refusals import ReportedRefusals, clear_refusal
@@ -24,6 +25,7 @@ from bodega.protocol.health_messages import Defect, FindLeaders, GetSyncSeconds,
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.process_messages import (
     MIN_PARTITION_SECONDS,
+    GetNodeSettings,
     GetProcessStatus,
     GetTopology,
     OfferTopology,
@@ -119,6 +121,7 @@ class ServerProcess:
             GetTopology: self._get_topology,
             OfferTopology: self._adopt_topology,
             GetProcessStatus: self._get_status,
+            GetNodeSettings: self._read_settings,
             PinClusterVersion: self._pin_cluster_version,
             SetDrained: self._set_drained,
         }
@@ -221,6 +224,11 @@ class ServerProcess:
 
     async def _pin_cluster_version(self, peer: Peer, request: PinClusterVersion) -> None:
         await self._control_follower.pin_version(request.version)
+
+    async def _read_settings(self, peer: Peer, request: GetNodeSettings) -> dict[str, dict[str, Any]]:
+        """Read the file again, because an edit may still await the restart."""
+        config = await asyncio.to_thread(read_process_config, self.context.node_directory, self.info.name)
+        return config.settings
 
     async def _get_topology(self, peer: Peer, request: GetTopology) -> Topology:
         return self.context.router.topology

@@ -66,6 +66,12 @@ class GetProcessStatus(Request[ProcessStatus], omit_defaults=True):
     failure_seconds: dict[str, float] | None = None
 
 
+class GetNodeSettings(Request[dict[str, dict[str, Any]]]):
+    """Return the `[settings.*]` of the process's configuration file. Release 0.5.0 lacks this request."""
+
+    roles = OPERATORS
+
+
 class PinClusterVersion(Request[None]):
     """Record durably that only a release that supports `version` may start on this process's files."""
 

@@ -15,7 +15,7 @@ from bodega.cluster.directory import ClusterConfig, ClusterDirectory
 from bodega.cluster.exclusions.snapshot import fetch_exclusions, merge_exclusions
 from bodega.cluster.health.history_check import check_ledger_history
 from bodega.cluster.health.status import poll_cluster
-from bodega.cluster.node_settings import read_local_settings
+from bodega.cluster.node_settings import NodeSettings, fetch_node_settings, merge_node_settings
 from bodega.cluster.planning.run_parameters import compare_cluster_file
 from bodega.protocol.backup_messages import BackupRecord, ChangeBackupRecord
 from bodega.protocol.errors import CorruptionError, InputError
@@ -38,11 +38,15 @@ async def create_backup(
     cluster.check_started()
     await check_ledger_history(cluster)
     async with cluster.connect_as_operator() as router:
-        if problem := await compare_cluster_file(cluster, router, await poll_cluster(router)):
+        poll = await poll_cluster(router)
+        if problem := await compare_cluster_file(cluster, router, poll):
             raise InputError(f"{problem.description} {problem.action}")
+        settings = await fetch_node_settings(cluster, router, poll.statuses)
         return await reclaim_space_on_failure(
             repository,
-            lambda: add_restore_point(cluster, router, repository, keep_count, reads_history, scan_rate),
+            lambda: add_restore_point(
+                cluster, router, repository, keep_count, reads_history, scan_rate, settings
+            ),
         )
 
 
@@ -70,6 +74,7 @@ async def add_restore_point(
     keep_count: int | None = None,
     reads_history: bool = True,
     scan_rate: float = DEFAULT_SCAN_RATE,
+    node_settings: dict[str, NodeSettings] | None = None,
 ) -> RestorePoint:
     """Afterwards keep only the newest `keep_count` restore points, or all.
 
@@ -91,15 +96,16 @@ async def add_restore_point(
     exclusions_object = None
     if exclusions or (previous and previous.exclusions):
         exclusions_object = await run_blocking(_write_exclusions, repository, exclusions, previous)
-    # A named operator's file has no node directories.
     earlier_settings = previous.node_settings if previous and previous.manifest.run_id == run_id else {}
+    nodes = {process.node for process in router.topology.processes.values()}
+    node_settings = merge_node_settings(earlier_settings, node_settings or {})
     point = RestorePoint(
         number=repository.next_number,
         unix_time=unix_time,
         manifest=config.plan.manifest,
         model_schema=config.plan.model_schema,
         settings=config.plan.settings,
-        node_settings=read_local_settings(cluster) or earlier_settings,
+        node_settings={name: node for name, node in node_settings.items() if name in nodes},
         topology=cut.state.get_topology(config.plan.topology),
         machines=cluster.read_config().machines,
         authority_certificate=config.authority.certificate,

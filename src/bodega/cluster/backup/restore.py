@@ -40,7 +40,7 @@ from bodega.cluster.directory import ClusterConfig, ClusterDirectory
 from bodega.cluster.directory_view import DirectoryView
 from bodega.cluster.exclusions.initial_quotas import write_initial_policies
 from bodega.cluster.initialize import ClusterOptions
-from bodega.cluster.node_settings import inherit_node_settings, read_local_settings
+from bodega.cluster.node_settings import collect_node_settings, inherit_node_settings
 from bodega.cluster.planning.machines import Machine
 from bodega.cluster.planning.plan import OPERATOR, ClusterPlan
 from bodega.cluster.run_options import get_state_options, list_reverted_options
@@ -128,7 +128,9 @@ def restore_cluster(
         )
         if not options.is_trial:
             write_predecessors(cluster, lineage.list_run_ids())
-        node_settings = newest.node_settings | (read_local_settings(previous_run) if previous_run else {})
+        node_settings = newest.node_settings
+        if previous_run:
+            node_settings = asyncio.run(collect_node_settings(previous_run, node_settings))
         inherit_node_settings(cluster, config.machines.values(), node_settings, options.settings)
         if previous_run and previous_run.is_stopped():
             _inherit_readable_usage(previous_run, cluster, config.plan)

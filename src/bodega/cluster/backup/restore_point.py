@@ -48,7 +48,7 @@ class RestorePoint(msgspec.Struct, frozen=True, kw_only=True):
     manifest: RunManifest
     model_schema: dict[str, TensorSpec]
     settings: dict[str, dict[str, Any]]
-    node_settings: dict[str, NodeSettings] = {}  # Of the nodes on the directory's host.
+    node_settings: dict[str, NodeSettings] = {}  # By node, as last read.
     topology: Topology
     machines: dict[str, Machine]
     authority_certificate: str

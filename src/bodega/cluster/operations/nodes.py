@@ -15,7 +15,7 @@ from bodega.cluster.access.tag_keys import find_tag_key
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.status import poll_cluster
 from bodega.cluster.initialize import write_node_directory
-from bodega.cluster.node_settings import inherit_node_settings, read_local_settings
+from bodega.cluster.node_settings import NodeSettings, collect_node_settings, inherit_node_settings
 from bodega.cluster.operations.lost_updates import find_lost_updates
 from bodega.cluster.operations.recovery import reconcile_topology
 from bodega.cluster.planning import machines as machine_model
@@ -84,9 +84,10 @@ async def add_nodes(cluster: ClusterDirectory, machines: list[Machine]) -> list[
         cluster.save_machines(machines)  # First, so that `replace_node` can finish an interrupted call.
         return topology_changes.add_processes(topology, processes)
 
+    settings = await collect_node_settings(cluster)
     await change_topology(cluster, add_processes)
     for machine in machines:
-        _write_empty_node(cluster, machine)
+        _write_empty_node(cluster, machine, settings)
         if ProcessRole.KEY_SERVICE in machine.roles:
             inherit_peer_usage(cluster, cluster.get_node_directory(machine.name), [m.name for m in machines])
     return processes
@@ -216,7 +217,7 @@ async def replace_node(cluster: ClusterDirectory, node: str) -> list[ProcessInfo
         raise InputError(
             f"{cluster.config_path} is older than node {node}; add another node, then remove this one"
         )
-    old_directory = _write_empty_node(cluster, machine)
+    old_directory = _write_empty_node(cluster, machine, await collect_node_settings(cluster))
     if ProcessRole.KEY_SERVICE in machine.roles:
         is_local = cluster.is_local(processes[0])  # Otherwise `old_directory` is an outdated copy.
         inherit_replaced_usage(old_directory if is_local else None, cluster.get_node_directory(node))
@@ -227,14 +228,15 @@ async def replace_node(cluster: ClusterDirectory, node: str) -> list[ProcessInfo
     )
 
 
-def _write_empty_node(cluster: ClusterDirectory, machine: Machine) -> Path | None:
+def _write_empty_node(
+    cluster: ClusterDirectory, machine: Machine, settings: dict[str, NodeSettings]
+) -> Path | None:
     """Return the archive of the node's previous directory, if it had one."""
     tag_key = b""
     if ProcessRole.KEY_SERVICE in machine.roles:
         with contextlib.suppress(NotFoundError):  # Then its operator installs it.
             tag_key = find_tag_key(cluster).tag_key
     with cluster.lock_files():
-        settings = read_local_settings(cluster)
         old_directory = _archive_node_directory(cluster, machine.name)
         write_node_directory(cluster, cluster.read_config(), machine, tag_key)
         inherit_node_settings(cluster, [machine], settings, {})
