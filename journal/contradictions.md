@@ -1,4 +1,6 @@
-# Contradictions in the documents of 0.3.0
+# Contradictions in the documents
+
+## Release 0.3.0
 
 A model that listed the project's promises found 23 places where two texts disagreed. Where the system broke the stronger text, that became a bug.
 
@@ -27,3 +29,24 @@ A model that listed the project's promises found 23 places where two texts disag
 | D23 | Docstrings of `Task` | Corrected to the guide. |
 
 Three bounds grew with fixes. A cut-off store refuses uploads within 4 s instead of 2 (K81). A chunk on a slow link waits up to 9 s longer for a silent gateway (K111), and a member whose event loop lags up to 3 s longer (K187).
+
+## Release 0.5.0
+
+A model listed these, and another compared each with the code of 0.6.0.
+
+| Subject | Outcome |
+|---|---|
+| P1, P2, P4 and "done means trained" against K3, K83, K268 and K300 | The promises stand, and the guarantees name those bugs. K3 and K268 are no longer called "not covered". |
+| A client of 0.4.0 after a lift | It saves "done", which no server can correct ([K473](k473-lift-and-earlier-clients.md)). |
+| Refused outliers and a spent key quota against P3 | Both raise an error in the client, and leave the records to be trained. |
+| An old disk repairs itself | Not one from a copy that has served. With one such server of three, in one run on real processes, the other two served correct answers, and it stayed empty with `has two histories` for the 40 s that were observed. |
+| Duplicated messages | [K336](k336-duplicated-forwarded-claim.md) is fixed. |
+| Two or three receipt stores | Three with five ledger voters. The runbook and the architecture now say so. |
+| The handover at SIGTERM | 1 s. Raft would wait 2 s, but the process ends that wait. |
+| An index of 4.3 or 6.5 TB | The first counts a third of the records as duplicates, and the second none. |
+| `[settings.gateway]` | A gateway reads only `gateway.toml`. |
+| The next run compared only counts | [K457](k457-wait-ends-at-count.md) is fixed. |
+| Skipped updates against P1 | Only the operator skips one, and only after all of its copies are lost. |
+| A key node of 0.4.0 after the finalization | It does get revocations. |
+| The protocol referred to source files | It now defines the `x25519` key and both checks. A separate implementation of that key, with Python's integers and libsodium, matched for 200 texts. |
+| An older version needs a permit | Not within 10 minutes of a request that got it as the newest. |

@@ -70,12 +70,22 @@ A known key is revoked whatever the clock shows. A lost one is covered unless th
 That was wrong: a clock that was 30 minutes behind missed the lost keys, and one command with a clock one day ahead made the name's epochs counters for a day. Commands now ask the ledger for the time (K333).
 The caller still computes the ids, so a repeated request revokes no later key. Without a ledger only the local clock exists, and refusing a revocation would be worse, so K274 stays open for that case.
 A deferred `member revoke` is extended to the ledger's time when it is delivered, unless the directory has added the name again meanwhile (`test_deferred_revocation_covers_a_lost_key_by_the_time_of_the_ledger`).
-A rule without a clock would need each key to name its run, and would still miss a restored disk, which keeps the run.
+
+A later search for a rule without a clock found none within the present ids. These were compared by argument, and none was built. The lost revocation and the later one start from the same state, and the later one must cover the key that the lost one left valid.
+With equal inputs they revoke the same ids, so they need a clock, a record that survives the restore, or randomness.
+
+| Input | Why not |
+|---|---|
+| An offline revocation skips to the next high range of epochs | If that revocation is lost, its successor key is ahead of every clock. A later revocation with correct clocks then misses it, which is worse than today. |
+| The number of restores, from the backup, as the epoch's high bits | Five bits are free. A copied or read-only backup has fewer records, with the same regression. A restored disk keeps its number. |
+| Each revocation leaves only a random part of the remaining epochs valid | It needs no order. But a miss rate of 2⁻ᵏ spends k of the 40 bits, and ids are never removed, so a name could be revoked only a few times. |
+| Each revocation adds a random id, and a key is valid only if its certificate lists all of its name's | This needs no clock, and has no such limit. Every server must evaluate it, so it needs a new certificate format and cluster version; 0.5.0 would admit the lost key. It is the candidate for the next cluster version. |
 
 Ranges of a name also refused new members with that name (K335):
 
 - An offline `member add` lacked a named operator's reissue. It now reads the stopped ledger's replicas, as `member revoke` does. Replicas on other hosts cannot be read (K334), so there a listed name is refused if a named operator can revoke.
   A key of the present epoch would work, but a fast clock would let it outlast a later revocation. An unlisted name is not refused, since adding members during an outage is correct use.
+  No rule can tell the cases apart: the directory has the same files whether or not the name was revoked elsewhere. Nor can the ledger admit the key, which equals one that was issued before that revocation, and must be refused.
 - After a restore, the `refresh` of a lost member revoked a newer one. It now revokes ranges of its own number, and the earlier generations of its name.
 
 Ranges of the number for a reissue too would have fixed both, but a reissue would then miss a lost re-addition, which has another number.
