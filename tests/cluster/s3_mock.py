@@ -7,6 +7,7 @@ import re
 import threading
 import urllib.parse
 
+FORBIDDEN = b"Every request for a file with this content gets status 403."
 _DATE = "<LastModified>2020-01-01T00:00:00Z</LastModified>"
 
 
@@ -16,7 +17,7 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         key, query = url.path.removeprefix("/bucket/"), dict(urllib.parse.parse_qsl(url.query))
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         status, reply = 200, b""
-        if "Credential=dummy/" not in self.headers["Authorization"]:
+        if "Credential=dummy/" not in self.headers["Authorization"] or files.get(key) == FORBIDDEN:
             status = 403
         elif self.command == "PUT" and self.headers["If-None-Match"] and key in files:
             status = 412

@@ -24,7 +24,7 @@ from bodega.protocol.errors import ConflictError, InputError, OutcomeUnknownErro
 from bodega.runtime.disk import Disk
 from tests.cluster.backups import Member, back_up_cluster, create_texts, export_keys
 from tests.cluster.commands import run_command
-from tests.cluster.s3_mock import serve_bucket
+from tests.cluster.s3_mock import FORBIDDEN, serve_bucket
 from tests.cluster.test_backup_restore import check_audit
 
 URL = "s3://bucket/run"
@@ -280,6 +280,50 @@ def test_slow_volume_that_makes_progress_is_no_outage(monkeypatch, tmp_path):
     monkeypatch.setattr(threading.Thread, "join", lambda thread, *_: join_thread(thread, 0))
     assert b"".join(repository.iter_chunks(repository.write_parts([data]))) == data
     assert len(durations) == 4
+
+
+def test_paused_process_reports_no_hung_volume(monkeypatch, tmp_path):
+    def pause_in_first_join(thread, seconds):
+        if pauses:
+            is_resumed.set()
+            join_thread(thread)
+        pauses.append(600)
+
+    repository, pauses, is_resumed = BackupRepository(tmp_path), [], threading.Event()
+    repository.start_point()
+    join_thread = threading.Thread.join
+    monkeypatch.setattr("bodega.cluster.backup.storage.time", mock.Mock(monotonic=lambda: sum(pauses)))
+    monkeypatch.setattr(Disk, "sync_file", lambda *_: is_resumed.wait())
+    monkeypatch.setattr(threading.Thread, "join", pause_in_first_join)
+    try:
+        assert repository.write_parts([b"data"]).byte_count == 4
+    finally:
+        is_resumed.set()
+
+
+def test_tombstone_on_a_full_volume_is_never_visible_as_an_empty_file(monkeypatch, tmp_path):
+    def open_file(*arguments, **options):
+        descriptor = open_descriptor(*arguments, **options)
+        assert not repository.list_numbers()  # The state that a kill would leave.
+        return descriptor
+
+    repository, open_descriptor = BackupRepository(tmp_path), os.open
+    repository.start_point()
+    repository.write_parts([b"unfinished"])
+    monkeypatch.setattr(BackupStorage, "write_file", mock.Mock(side_effect=OSError(errno.ENOSPC, "full")))
+    monkeypatch.setattr(os, "open", open_file)
+    assert repository.discard_unfinished_points()
+    assert (repository.start_point(), repository.next_number) == (None, 2)
+
+
+def test_backup_fails_while_the_previous_exclusions_are_forbidden(start_new_cluster, bucket_files, tmp_path):
+    cluster = start_new_cluster(node_count=1, shard_count=1, tag_scheme="shared-key")
+    run_command("member", "add", cluster.path, "press", "--output", tmp_path / "press.toml", "--may-exclude")
+    back_up_cluster(cluster, URL)
+    bucket_files[key := f"run/objects/{BackupRepository(URL).read_point(1).exclusions.name}"] = FORBIDDEN
+    assert "403" in run_command("backup", cluster.path, "--output", URL, expected_exit_code=1).stderr
+    del bucket_files[key]
+    assert back_up_cluster(cluster, URL)["number"] == 2
 
 
 def test_schedule_ends_if_its_output_is_unusable_from_the_start(tmp_path):

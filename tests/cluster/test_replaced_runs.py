@@ -133,7 +133,8 @@ def test_rolled_back_cluster_is_not_trusted_and_its_backups_keep_the_exclusions(
     start_restored_cluster(cluster)
     assert "rolled back" in restore_backup("refused", expected_exit_code=2)
     back_up_cluster(cluster, tmp_path / "backup", "--keep", 1)
-    assert count_stored_exclusions(restore_backup("restored")) == 3
+    assert "rolled back" in restore_backup("refused", expected_exit_code=2)  # It still lacks the exclusions.
+    assert count_stored_exclusions(restore_backup("restored", "--await-exclusions")) == 3
 
 
 @pytest.mark.parametrize("is_stopped", [False, True])

@@ -6,10 +6,13 @@ import shutil
 import pytest
 
 from bodega.cluster import launcher
+from bodega.node.layout import get_group_directory
 from bodega.runtime.volatile_memory import delete_orphaned_pages
 from tests.cluster import test_replaced_runs
+from tests.cluster.backups import back_up_cluster
 from tests.cluster.commands import run_command
 from tests.cluster.test_exclusions import exclude_texts
+from tests.cluster.test_operators import read_refusal
 
 cluster, restore_backup = test_replaced_runs.cluster, test_replaced_runs.restore_backup
 
@@ -30,7 +33,36 @@ def roll_back_directory(cluster, path, image_path, keeps_marks):
     image_path.rename(path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K511: the image contains the restore point")
+def get_shard_path(cluster):
+    topology = cluster.read_topology()
+    (name,) = topology.replicas["shard-0"]
+    return get_group_directory(cluster.get_node_directory(topology.processes[name].node), name, "shard-0")
+
+
+def test_marks_show_a_rollback_to_a_restore_a_next_run_and_an_audit(cluster, restore_backup, tmp_path):
+    with roll_back_directory(cluster, cluster.nodes_path, tmp_path / "image", keeps_marks=True):
+        exclude_texts(tmp_path / "press.toml", ["a"])
+    refusal = restore_backup("restored", "--previous-run", cluster.path, expected_exit_code=2)
+    assert "was wiped or rolled back" in refusal
+    assert "--trust-members-file" in read_refusal("init", tmp_path / "next", "--previous-run", cluster.path)
+    assert "ledger were rolled back" in run_command("audit", cluster.path, expected_exit_code=1).stdout
+    test_replaced_runs.start_restored_cluster(cluster)
+    run_command("down", cluster.path)
+    run_command("audit", cluster.path)  # `force-recovery` has confirmed the loss.
+
+
+@pytest.mark.parametrize("keeps_marks", [False, True])
+def test_restore_reports_the_rollback_of_one_shard(cluster, restore_backup, tmp_path, keeps_marks):
+    with roll_back_directory(cluster, get_shard_path(cluster), tmp_path / "image", keeps_marks):
+        exclude_texts(tmp_path / "press.toml", ["a"])
+        if not keeps_marks:
+            back_up_cluster(cluster, tmp_path / "backup")
+    options = ["--previous-run", cluster.path]
+    assert "rolled back" in restore_backup("restored", *options, expected_exit_code=2)
+    restore_backup("restored", *options, "--await-exclusions")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K511: no trace outlasts the reboot")
 def test_restore_reports_a_rollback_to_an_image_after_the_last_restore_point(
     cluster, restore_backup, tmp_path
 ):

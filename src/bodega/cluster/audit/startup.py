@@ -10,6 +10,7 @@ import os
 import socket
 from collections.abc import AsyncIterator
 
+from bodega.cluster.audit.rollback import list_rolled_back_groups
 from bodega.cluster.audit.temporary_copy import AuditCopy, delete_audit_copies
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.status import are_groups_serving
@@ -45,7 +46,11 @@ async def run_for_audit(cluster: AuditCopy) -> AsyncIterator[list[str]]:
             if process.role == ProcessRole.GATEWAY
         ]
         cleanup.callback(delete_audit_copies, cluster)
-        findings = await cluster.copy_state()
+        findings = [  # The copy has no high-water marks.
+            f"the disks of {group} were rolled back: every log ends before a committed entry"
+            for group in list_rolled_back_groups(cluster)
+        ]
+        findings += await cluster.copy_state()
         # If the audit is killed, the processes exit at the pipe's EOF, and hold the start lock until then.
         read_descriptor, write_descriptor = os.pipe()
         cleanup.callback(os.close, read_descriptor)

@@ -12,7 +12,7 @@ from bodega.cluster.backup.restore_point import BackupObject, RestorePoint
 from bodega.cluster.backup.storage import is_volume_full
 from bodega.cluster.backup.successors import add_backup_location, read_predecessors
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
-from bodega.cluster.exclusions.snapshot import fetch_exclusions, merge_exclusions
+from bodega.cluster.exclusions.snapshot import count_tags, fetch_exclusions, merge_exclusions
 from bodega.cluster.health.history_check import check_ledger_history
 from bodega.cluster.health.status import poll_cluster
 from bodega.cluster.node_settings import NodeSettings, fetch_node_settings, merge_node_settings
@@ -20,7 +20,6 @@ from bodega.cluster.planning.run_parameters import compare_cluster_file
 from bodega.protocol.backup_messages import BackupRecord, ChangeBackupRecord
 from bodega.protocol.errors import CorruptionError, InputError
 from bodega.protocol.exclusions import MemberExclusions
-from bodega.protocol.tags import TAG_BYTES
 from bodega.runtime.tasks import run_blocking
 from bodega.transport.router import Router
 
@@ -164,14 +163,17 @@ def _write_exclusions(
     try:
         merged = merge_exclusions(exclusions + (repository.read_exclusions(previous) if previous else []))
     except CorruptionError as error:
+        if isinstance(error.__cause__, OSError):  # The file may be intact, and the only copy.
+            raise CorruptionError(
+                f"{error}. It has the previous restore point's exclusions; delete it if it is lost"
+            ) from error
         logger.warning("cannot read the exclusions of the previous restore point: %s", error)
         merged = exclusions
-    byte_count = sum(len(member.tags) for member in merged) - sum(len(member.tags) for member in exclusions)
-    if byte_count:
+    if missing_count := count_tags(merged) - count_tags(exclusions):
         logger.warning(
             "the cluster lacks %d exclusions of the previous restore point, and can train those records. "
             "The backup keeps them; restore it, or have the members repeat `bodega exclude`",
-            byte_count // TAG_BYTES,
+            missing_count,
         )
     return repository.write_value(merged)
 

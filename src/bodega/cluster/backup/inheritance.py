@@ -12,7 +12,7 @@ from bodega.cluster.access.roster import Roster
 from bodega.cluster.backup.lineage import RunLineage
 from bodega.cluster.backup.old_runs import OldRun, RunControls
 from bodega.cluster.backup.restore_point import RestorePoint
-from bodega.cluster.exclusions.snapshot import merge_exclusions, sort_newest_first
+from bodega.cluster.exclusions.snapshot import count_tags, merge_exclusions, sort_newest_first
 from bodega.protocol.exclusions import MemberExclusions
 
 
@@ -69,6 +69,9 @@ def merge_old_runs(
     if (writer := runs_by_id.get(newest_id)) and not (writer.exclusions.is_complete or writer.is_rolled_back):
         parts = sort_newest_first(parts)  # A minority of the replicas may be older than the restore point.
     members_by_run[newest_id] = merge_exclusions(parts)
+    complete_ids = {run.run_id for run in runs if run.exclusions.is_complete}
+    if writer and count_tags(members_by_run[newest_id]) > count_tags(writer.exclusions.members):
+        complete_ids.discard(newest_id)  # A shard that has lost some may have lost later ones too.
     losses = _revert_disputed_lifts(members_by_run, list(filter(is_in_use, run_ids)), roster)
     exclusions = merge_exclusions(
         [
@@ -91,12 +94,12 @@ def merge_old_runs(
             "unreadable may record that `bodega exclusions allow` has resumed it, so its revocations and "
             "exclusions since then can be lost"
         )
-    unread_ids = sorted(required_ids - {run.run_id for run in runs if run.exclusions.is_complete})
+    unread_ids = sorted(required_ids - complete_ids)
     if unread_ids and (exclusions or backup.exclusions is None) and not awaits_exclusions:
         losses.append(
-            f"the shards of run {', '.join(unread_ids)} cannot be read, so the records that members such as "
-            f"{_list_names(roster, {member.policy.member_number for member in exclusions})} have excluded "
-            f"after {newest.format_time()} can be trained until they repeat `bodega exclude`. With "
+            f"the shards of run {', '.join(unread_ids)} cannot be read, or were rolled back, so the records "
+            f"that members such as {_list_names(roster, {m.policy.member_number for m in exclusions})} have "
+            "excluded and no restore point has can be trained until they repeat `bodega exclude`. With "
             "--await-exclusions, the restored run trains nothing until then"
         )
 
@@ -121,7 +124,7 @@ def _list_unread_changes(
     elif run is None or not run.has_all_revocations:
         cause = f"the ledger of run {run_id} cannot be read"
     elif run.is_rolled_back:
-        cause = f"the ledger of run {run_id} was wiped or rolled back to before restore point {newest.number}"
+        cause = f"the ledger of run {run_id} was wiped or rolled back"
     elif not run.exclusions.has_all_members:
         return [
             f"the ledger of run {run_id} did not report who may exclude records, so the exclusions of a "

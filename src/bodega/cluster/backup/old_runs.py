@@ -17,6 +17,7 @@ from bodega.cluster.access.roster_exchange import (
     fetch_ledger_roster,
 )
 from bodega.cluster.access.stored_ledger import find_newest_replica, read_stored_ledgers
+from bodega.cluster.audit.rollback import list_rolled_back_groups
 from bodega.cluster.backup.cut import fetch_ledger_state
 from bodega.cluster.backup.handover import Handover
 from bodega.cluster.backup.restore_point import RestorePoint
@@ -37,6 +38,7 @@ from bodega.protocol.history import START_MARK, HistoryMark
 from bodega.protocol.identity import Role
 from bodega.protocol.limits import CALL_TIMEOUT_SECONDS
 from bodega.protocol.steering import Steering
+from bodega.protocol.topology import LEDGER_GROUP
 from bodega.transport.certificates import CertificateAuthority, issue_identity
 from bodega.transport.router import Router
 from bodega.transport.tls import create_runtime, split_address
@@ -54,7 +56,7 @@ class OldRun(NamedTuple):
     has_all_revocations: bool
     exclusions: CollectedExclusions
     controls: RunControls | None  # None if the ledger was not read.
-    is_rolled_back: bool = False  # It wrote the newest restore point, and its ledger lacks that history.
+    is_rolled_back: bool = False  # Its ledger lacks the newest restore point's history, or a marked entry.
     succession: Succession = Succession()  # From before this restore.
     predecessor_ids: tuple[str, ...] = ()
 
@@ -97,7 +99,7 @@ def read_previous_run(handover: Handover, newest: RestorePoint, cluster: Cluster
         has_all_revocations and controls is not None,
         collect_directory_exclusions(cluster),
         controls,
-        is_rolled_back,
+        is_rolled_back or LEDGER_GROUP in list_rolled_back_groups(cluster),
         succession,
         tuple(read_predecessors(cluster)),
     )

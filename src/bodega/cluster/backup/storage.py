@@ -57,11 +57,15 @@ def _fail_on_hung_volume(
         storage._progress_time = time.monotonic()
         (thread := threading.Thread(target=run_method, name="bodega-volume", daemon=True)).start()
         while not future.done():
-            if (seconds := storage._progress_time + _VOLUME_TIMEOUT_SECONDS - time.monotonic()) <= 0:
+            deadline = storage._progress_time + _VOLUME_TIMEOUT_SECONDS
+            if (seconds := deadline - time.monotonic()) > 0:
+                thread.join(seconds)
+                continue
+            thread.join(_VOLUME_TIMEOUT_SECONDS / 6)  # If the process was paused, the thread has not run yet.
+            if not future.done() and storage._progress_time + _VOLUME_TIMEOUT_SECONDS == deadline:
                 raise ConnectionError(
                     f"the volume of {storage.location} has not responded for {_VOLUME_TIMEOUT_SECONDS:g} s"
                 )
-            thread.join(seconds)
         return future.result()
 
     return call_method
@@ -162,8 +166,12 @@ class BackupStorage:
         except OSError as error:
             if self._directory is None or not is_volume_full(error):
                 raise
-            path, flags = self._directory / name, 0 if may_replace else os.O_CREAT | os.O_EXCL
-            with io.FileIO(os.open(path, os.O_WRONLY | flags, 0o600), "w") as file:
+            path = self._directory / name
+            if not may_replace:  # After a kill, an empty file would be a damaged restore point.
+                with open_output_file(path, may_replace=False) as descriptor:
+                    os.ftruncate(descriptor, len(content))
+                return
+            with io.FileIO(os.open(path, os.O_WRONLY), "w") as file:
                 if os.fstat(file.fileno()).st_nlink > 1:
                     message = f"the volume is full, and truncating {path} would damage its other hard links"
                     raise OSError(error.errno, f"{message}; free some space first") from error

@@ -9,12 +9,14 @@ from typing import NamedTuple
 
 from bodega.cluster.access.roster_exchange import LEDGER_TIMEOUT_SECONDS, LEDGER_UNAVAILABLE_ERRORS
 from bodega.cluster.access.stored_ledger import is_ledger_complete, read_stored_ledgers
+from bodega.cluster.audit.rollback import list_rolled_back_groups
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.initial_quotas import read_initial_policies
 from bodega.cluster.exclusions.snapshot import fetch_exclusions, fetch_policies, merge_exclusions
 from bodega.protocol.errors import InputError
 from bodega.protocol.exclusions import ExclusionPolicy, MemberExclusions
 from bodega.protocol.tags import TAG_BYTES
+from bodega.protocol.topology import LEDGER_GROUP
 from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)
@@ -50,6 +52,9 @@ def collect_directory_exclusions(cluster: ClusterDirectory) -> CollectedExclusio
         replicas = asyncio.run(read_stored_ledgers(cluster))
         policies += [policy for replica in replicas for policy in replica.exclusion_policies]
         has_all_members = is_ledger_complete(cluster, replicas)
+    if groups := list_rolled_back_groups(cluster):
+        logger.warning("the disks of %s in %s were rolled back", ", ".join(groups), cluster.path)
+        is_complete, has_all_members = False, has_all_members and LEDGER_GROUP not in groups
     return CollectedExclusions(merge_exclusions(members), is_complete, has_all_members, tuple(policies))
 
 

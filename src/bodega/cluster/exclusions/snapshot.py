@@ -58,6 +58,10 @@ async def fetch_exclusions(router: Router) -> list[MemberExclusions]:
     return merge_exclusions(sort_newest_first(parts))
 
 
+def count_tags(members: Iterable[MemberExclusions]) -> int:
+    return sum(len(member.tags) for member in members) // TAG_BYTES
+
+
 def sort_newest_first(parts: Iterable[MemberExclusions]) -> list[MemberExclusions]:
     """`parts` must be from one run, because a restored run uses ledger positions again."""
     return sorted(parts, key=lambda part: -part.policy.ledger_position)
