@@ -27,7 +27,7 @@
 **Limits.** The range assumes the current rates. A member that waits for another's claims has a falling rate: with two members that each took half of one file as a single task, the lower end was 175 s when 58 s remained.
 Clients of 0.4.0 report no backlog, so their declines are not seen. Those of 0.5.0 report declines only after each task.
 
-**Tests.** `tests/cluster/test_forecast.py`.
+**Tests.** `tests/cluster/test_forecast.py`. With real processes: `tests/cluster/test_dashboard_machines.py` and `tests/upgrade/test_dashboard_of_old_members.py`.
 
 **A regression.** The first version only added to the records that ended sessions had left, so one stop and resume kept a warning for the rest of the run; a model testing the dashboard found that.
 A member that returns now counts as holding its records again (`test_member_that_resumes_strands_no_record`).

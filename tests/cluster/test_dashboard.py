@@ -6,7 +6,6 @@ import re
 import shutil
 import signal
 import socket
-import subprocess
 from unittest import mock
 
 import numpy as np
@@ -15,9 +14,10 @@ import pytest
 from bodega.client.session import Session
 from bodega.cluster.access.members import MemberReport, MemberState
 from bodega.cluster.access.roster import Member, Roster
-from bodega.cluster.curves import RunCurves, list_training_points
+from bodega.cluster.curves import RunCurves, build_run_curves, list_training_points
 from bodega.cluster.dashboard import server, takeovers
 from bodega.cluster.launcher import stop_cluster
+from bodega.ledger.curves import MAX_POINT_COUNT
 from bodega.node.supervisor import terminate_pids
 from bodega.protocol.curves import CurveHistory, CurvePoint
 from bodega.protocol.errors import InputError
@@ -29,22 +29,14 @@ from bodega.transport.member_router import MemberRouter
 from bodega.transport.router import Router
 from bodega.transport.tls import create_runtime, split_address
 from tests.cluster.browser import open_page
-from tests.cluster.commands import BODEGA_COMMAND, train_texts
+from tests.cluster.commands import train_texts
+from tests.cluster.dashboard_process import run_dashboard
 from tests.cluster.test_monitoring import fetch_url
+from tests.ledger.mean_ledger import Ledger
+from tests.ledger.test_curves import advance_time
 
 MARKUP_NAME = "<img src=x onerror=alert(1)> & sons"
 TEXTS = [f"record {number}" for number in range(1234)]
-
-
-@contextlib.contextmanager
-def run_dashboard(cluster):
-    with subprocess.Popen(
-        [*BODEGA_COMMAND, "dashboard", cluster.path], stdout=subprocess.PIPE, text=True
-    ) as process:
-        try:
-            yield process, process.stdout.readline().strip()
-        finally:
-            process.kill()
 
 
 @contextlib.contextmanager
@@ -221,6 +213,32 @@ def test_curves_show_every_value_and_their_age(create_cluster, tmp_path, monkeyp
         shutil.copytree(next_cluster.path, cluster.path, dirs_exist_ok=True)
         await page.wait_for_text("#run", next_cluster.read_config().plan.manifest.run_id, timeout_seconds=30)
         assert "Training loss" not in await page.read_text("#curves")
+
+    asyncio.run(serve_page(cluster, tmp_path, check_page))
+
+
+@pytest.mark.skipif(not shutil.which("chromium"), reason="needs chromium")
+def test_curve_spans_a_run_that_has_more_points_than_the_ledger_keeps(create_cluster, tmp_path, monkeypatch):
+    cluster, update_count = create_cluster(tag_scheme="shared-key", node_count=1), MAX_POINT_COUNT + 200
+    with contextlib.closing(Ledger(tmp_path)) as ledger:
+        ledger.open_sessions(1)
+        for number in range(1, update_count + 1):
+            advance_time(ledger, 5)
+            ledger.submit_update(1, loss=1000.0 - number)
+        curves = build_run_curves(cluster, cluster.read_roster(), ledger.state.curves.get_history())
+    monkeypatch.setattr(server, "_fetch_curves", mock.AsyncMock(return_value=curves))
+
+    async def check_page(page):
+        await page.wait_for_text(
+            "#curves section", rf"(?s){1000 - update_count} from 1 member.*\s100 .*71.2K"
+        )
+        path = await page.evaluate("document.querySelector('#curves .series').getAttribute('d')")
+        x, y = np.array(re.findall(r"[ML]([\d.]+),([\d.]+)", path), float).T
+        numbers = np.array([point.update_count for point in curves.training])
+        assert (len(numbers), numbers[0], numbers[-1]) == (MAX_POINT_COUNT, 1, update_count)
+        for coordinates in (x, y):  # Both are linear in the update's number, across the removed points.
+            assert coordinates == pytest.approx(np.interp(numbers, numbers[[0, -1]], coordinates[[0, -1]]))
+            assert coordinates[0] < coordinates[-1]
 
     asyncio.run(serve_page(cluster, tmp_path, check_page))
 

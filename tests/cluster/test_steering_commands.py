@@ -15,7 +15,7 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.launcher import stop_cluster
 from tests.cluster.browser import open_page
 from tests.cluster.commands import get_status, run_command
-from tests.cluster.test_dashboard import run_dashboard
+from tests.cluster.dashboard_process import run_dashboard
 from tests.cluster.test_monitoring import fetch_url
 
 LOSSES = {"a": 2.0, "b": 3.0, "wrong": 1e9, "invalid": math.nan}

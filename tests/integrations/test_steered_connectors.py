@@ -3,6 +3,7 @@
 
 import dataclasses
 import functools
+import json
 
 import pytest
 
@@ -17,6 +18,8 @@ from bodega.integrations.huggingface import train_task
 from bodega.integrations.learning_rate import apply_learning_rate
 from bodega.integrations.lightning import fit_task
 from bodega.integrations.pytorch import TaskDataset, iter_steps, load_weights, submit_weights, train_model
+from tests.cluster.commands import run_command
+from tests.cluster.dashboard_process import run_dashboard, wait_for_snapshot
 from tests.integrations.counting import RECORD_COUNT
 from tests.integrations.counting_model import CountingModel
 from tests.integrations.distributed_member import create_arguments
@@ -95,6 +98,18 @@ def test_steps_have_the_scheduled_rate_and_the_loss_reaches_the_curve(
             train_records(task, tmp_path)
     assert counting_run.fetch_counts() == [0.25] * RECORD_COUNT
     assert control.fetch_curves().training[-1].training_loss == 1.5
+
+
+def test_dashboard_has_the_curves_of_a_connector(counting_cluster, counting_run, tmp_path):
+    cluster = counting_cluster.cluster
+    bodega.RunControl(cluster).set_schedule([(0, 0.25)])
+    with counting_run.create_client() as client:
+        for task in client.iter_tasks():
+            train_with_trainer(task, tmp_path)
+    with run_dashboard(cluster) as (_, url):
+        curves = wait_for_snapshot(url, lambda snapshot: snapshot["curves"])["curves"]
+    assert (curves["training"][-1]["training_loss"], curves["training"][-1]["learning_rate"]) == (1.5, 0.25)
+    assert curves == json.loads(run_command("curves", cluster.path, "--json").stdout)
 
 
 def accumulate_with_lightning(task):
