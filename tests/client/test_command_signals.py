@@ -139,7 +139,7 @@ signals._WORKER_WAIT_TIMEOUT_SECONDS = 0.2
 context = multiprocessing.get_context("forkserver" if sys.argv[1] == "forkserver" else "fork")
 with signals.exit_on_worker_deadlock(lambda: True):
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
-    if sys.argv[1] == "pool":
+    if sys.argv[1] in ("pool", "young-pool"):
         pool = context.Pool(1)
         wait_for_result = lambda: pool.apply(compute_result)
     elif sys.argv[1] == "forkserver":
@@ -151,9 +151,13 @@ with signals.exit_on_worker_deadlock(lambda: True):
         results = context.Queue()
         context.Process(target=compute_result, args=[results]).start()
         wait_for_result = results.get
-    wait_until_sampled()
+    if sys.argv[1] != "young-pool":
+        wait_until_sampled()
     os.killpg(0, signal.SIGTERM)
     subprocess.run(["true"])
+    if sys.argv[1] in ("young-pool", "queue-and-exiting-worker"):
+        (other_worker := context.Process()).start()
+        other_worker.join()
     wait_for_result()
     os._exit(0)
 """
@@ -163,16 +167,13 @@ with signals.exit_on_worker_deadlock(lambda: True):
     "source",
     [
         "pool",
+        "young-pool",
+        "forkserver",
+        "queue",
         pytest.param(
-            "queue",
+            "queue-and-exiting-worker",
             marks=pytest.mark.xfail(
                 strict=True, raises=AssertionError, reason="K142: a queue names no worker"
-            ),
-        ),
-        pytest.param(
-            "forkserver",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="K142: workers look dead without their fork server"
             ),
         ),
     ],
@@ -185,3 +186,53 @@ def test_trainer_goes_on_if_the_workers_that_it_waits_for_survive_sigterm(source
         finally:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(process.pid, signal.SIGKILL)
+
+
+DYING_WORKER_SOURCE = """
+import multiprocessing, os, signal, sys, time
+from bodega.cli import signals
+
+def end_job():
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    os.killpg(0, signal.SIGTERM)
+
+signal.signal(signal.SIGTERM, lambda *_: None)
+signals._WORKER_WAIT_TIMEOUT_SECONDS = 0.2
+context = multiprocessing.get_context("forkserver")
+with signals.block_interrupts_in_workers():
+    pool = context.Pool(1) if sys.argv[1] == "imported-pool" else None
+with signals.exit_on_worker_deadlock(lambda: True):
+    results = context.SimpleQueue()
+    if sys.argv[1] == "process":
+        (worker := context.Process(target=os.killpg, args=[0, signal.SIGTERM])).start()
+        worker.join()
+        worker.close()
+    elif sys.argv[1] == "fork":
+        os.waitpid(os.fork() or end_job(), 0)
+    else:
+        (pool or context.Pool(1)).apply(os.killpg, [0, signal.SIGTERM])
+    results.get()
+"""
+
+
+@pytest.mark.parametrize("source", ["pool", "imported-pool", "process", "fork"])
+def test_trainer_exits_if_sigterm_has_ended_the_worker_that_it_waits_for(source):
+    command = [sys.executable, "-c", DYING_WORKER_SOURCE, source]
+    result = subprocess.run(command, start_new_session=True, stderr=subprocess.PIPE, text=True, timeout=60)
+    assert (result.returncode, "SIGTERM also ended" in result.stderr) == (1, True)
+
+
+def test_fork_server_that_starts_on_import_survives_sigterm_to_the_whole_job(create_member):
+    on_import = """
+import multiprocessing
+context = multiprocessing.get_context("forkserver")
+pool = concurrent.futures.ProcessPoolExecutor(1, context, signal.signal, [signal.SIGTERM, signal.SIG_IGN])
+pool.submit(int).result()
+"""
+    on_batch = (
+        "os.killpg(0, signal.SIGTERM); assert has_logged_stop.wait(30); pool.submit(time.sleep, 1).result()"
+    )
+    result = run_trainer(
+        create_member, f"import concurrent.futures, time{on_import}", on_batch, start_new_session=True
+    )
+    assert (result.returncode, "trained 32 in 1 updates" in result.stdout) == (1, True)

@@ -4,7 +4,7 @@ import asyncio
 import collections
 import contextlib
 import logging
-import multiprocessing
+import multiprocessing.util
 import os
 import resource
 import signal
@@ -31,6 +31,13 @@ ResultT = TypeVar("ResultT")
 
 _WORKER_WAIT_TIMEOUT_SECONDS = 5.0
 _USAGE_SAMPLE_COUNT, _USAGE_SAMPLE_SECONDS = 10, 0.02
+
+# Blocks SIGTERM in a fork server, but not in its workers. A worker's own children keep the worker's mask.
+_FORK_SERVER_PREFIX = """\
+import os, signal
+masks = [signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])]
+os.register_at_fork(after_in_child=lambda: masks and signal.pthread_sigmask(signal.SIG_SETMASK, masks.pop()))
+"""
 
 
 def run_until_signalled(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
@@ -108,11 +115,27 @@ def block_interrupts_in_workers() -> Iterator[None]:
     if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
         signal.signal(signal.SIGINT, handle_interrupt)
     try:
-        with decorate_function(BaseProcess, "start", block_interrupts()):
+        with decorate_function(BaseProcess, "start", block_interrupts()), _block_sigterm_in_fork_server():
             yield
     finally:
         if signal.getsignal(signal.SIGINT) is handle_interrupt:
             signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+def _block_sigterm_in_fork_server() -> contextlib.AbstractContextManager[None]:
+    """Without its server, `multiprocessing` reports living workers as dead. It exits with its clients."""
+
+    def decorate_spawn(spawn: Callable[..., int]) -> Callable[..., int]:
+        def spawn_process(path: bytes, arguments: list[Any], descriptors: object) -> int:
+            arguments = list(arguments)
+            index = arguments.index("-c") + 1 if "-c" in arguments else 0
+            if index and "multiprocessing.forkserver" in arguments[index]:
+                arguments[index] = _FORK_SERVER_PREFIX + arguments[index]
+            return spawn(path, arguments, descriptors)
+
+        return spawn_process
+
+    return decorate_function(multiprocessing.util, "spawnv_passfds", decorate_spawn)
 
 
 class DeferredSignal:
@@ -158,24 +181,42 @@ def exit_on_worker_deadlock(is_stopping: Callable[[], bool]) -> Iterator[None]:
     process detects it. The check then outlives the block, since a pool also hangs in its exit handler.
     """
 
+    start_threads: dict[BaseProcess, threading.Thread] = {}  # Of the workers since the oldest sample.
+
+    def record_starts(start: Callable[[BaseProcess], None]) -> Callable[[BaseProcess], None]:
+        def start_worker(worker: BaseProcess) -> None:
+            start(worker)
+            if watcher.is_alive():  # Otherwise, as in a forked worker, nothing removes the entry.
+                start_threads[worker] = threading.current_thread()
+
+        return start_worker
+
+    def take_sample() -> tuple[resource.struct_rusage, set[BaseProcess], set[BaseProcess]]:
+        return _get_reaped_usage(), set(start_threads), _list_workers()
+
     def watch_calls() -> None:
         # `Pool` may reap a dead worker before the sentinel has died, hence several samples.
         samples = collections.deque([initial_sample], maxlen=_USAGE_SAMPLE_COUNT)
         # Reaping the sentinel would change the usage, so after SIGTERM it stays a zombie.
         while not (status := os.waitid(os.P_PID, sentinel.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)):
-            samples.append((_get_reaped_usage(), _list_workers()))
+            samples.append(take_sample())
+            for worker in samples[0][1]:
+                start_threads.pop(worker, None)
             time.sleep(_USAGE_SAMPLE_SECONDS)
         if status.si_status != signal.SIGTERM:
             sentinel.communicate()
             return
-        usage, earlier_workers = samples[0]
+        usage, _, earlier_workers = samples[0]
         previous_frames: set[FrameType] = set()
         while not (
-            (frames := _list_multiprocessing_frames(earlier_workers)) & previous_frames and is_stopping()
+            (frames := _list_multiprocessing_frames(set(start_threads.values()))) & previous_frames
+            and is_stopping()
         ):
             previous_frames = frames
             time.sleep(_WORKER_WAIT_TIMEOUT_SECONDS)
-        if _get_reaped_usage() == usage and not any(map(_has_exited, _list_workers())):
+        workers = earlier_workers | set(start_threads) | _list_workers()
+        # Without a worker of `multiprocessing`, the wait can only be for another kind of child process.
+        if not (any(map(_has_exited, workers)) if workers else _get_reaped_usage() != usage):
             return
         logger.error(
             "SIGTERM also ended the trainer's workers, for which multiprocessing still waits; exiting. "
@@ -185,15 +226,16 @@ def exit_on_worker_deadlock(is_stopping: Callable[[], bool]) -> Iterator[None]:
         os._exit(1)
 
     command = [sys.executable, "-ISc", "import sys; sys.stdin.read()"]
-    initial_sample = _get_reaped_usage(), _list_workers()
+    initial_sample = take_sample()
     with block_interrupts():
         sentinel = subprocess.Popen(
             command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
         )
     sentinel_process = psutil.Process(sentinel.pid)  # Unlike `Popen.kill`, its `kill` does not reap.
-    threading.Thread(target=watch_calls, daemon=True).start()
+    (watcher := threading.Thread(target=watch_calls, daemon=True)).start()
     try:
-        yield
+        with decorate_function(BaseProcess, "start", record_starts), _block_sigterm_in_fork_server():
+            yield
     finally:
         with contextlib.suppress(psutil.NoSuchProcess):
             sentinel_process.kill()  # A forked worker may hold its pipe open.
@@ -209,20 +251,24 @@ def _list_workers() -> set[BaseProcess]:
     return set(multiprocessing.process._children)  # type: ignore[attr-defined]
 
 
-def _is_intact_pool(pool: object, earlier_workers: set[BaseProcess]) -> bool:
-    """Whether `pool` is a Pool that has lost no worker since `earlier_workers` were listed."""
+def _is_intact_pool(pool: object, start_threads: set[threading.Thread]) -> bool:
+    """Whether `pool` is a Pool whose workers are alive, and whose own thread has replaced none."""
     workers = set(pool._pool) if isinstance(pool, Pool) else set()  # type: ignore[attr-defined]
-    return bool(workers) and workers <= earlier_workers and not any(map(_has_exited, workers))
+    return (
+        bool(workers)
+        and getattr(pool, "_worker_handler", None) not in start_threads
+        and not any(map(_has_exited, workers))
+    )
 
 
 def _has_exited(worker: BaseProcess) -> bool:
     try:
         return worker.exitcode is not None
-    except ValueError:  # The trainer has closed it.
-        return False
+    except ValueError:  # The trainer has closed it, which needs its exit.
+        return True
 
 
-def _list_multiprocessing_frames(earlier_workers: set[BaseProcess]) -> set[FrameType]:
+def _list_multiprocessing_frames(start_threads: set[threading.Thread]) -> set[FrameType]:
     """Return each thread's innermost one. Daemon threads are left out, since those of a pool always wait."""
     current_frames, frames = sys._current_frames(), set()
     for thread in threading.enumerate():
@@ -233,7 +279,7 @@ def _list_multiprocessing_frames(earlier_workers: set[BaseProcess]) -> set[Frame
                 # A result that a ThreadPool owes depends on no process.
                 owner = frame.f_locals.get("self")
                 pool = owner if isinstance(owner, Pool) else getattr(owner, "_pool", None)
-                if type(pool) is not ThreadPool and not _is_intact_pool(pool, earlier_workers):
+                if type(pool) is not ThreadPool and not _is_intact_pool(pool, start_threads):
                     frames.add(frame)
                 break
     return frames
