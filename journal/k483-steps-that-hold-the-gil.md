@@ -12,3 +12,5 @@ The event loop renews by the age of its own last reply, and no task starts while
 **Cost.** Up to 5% of such a trainer's time.
 
 **Still open.** No Python code runs during such a step, so one that lasts 30 s misses P4 by itself. A notice that needs a new poll can take a second step.
+Only another process could claim meanwhile, and it would need the backlog, the session's receipts and the hot queue, which is the whole client. That was not built.
+`test_records_are_taken_over_during_a_native_step` passes with a step that releases the GIL, and is an expected failure with one that holds it.

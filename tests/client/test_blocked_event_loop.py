@@ -2,8 +2,14 @@
 
 import asyncio
 import ctypes
+import os
+import shlex
+import subprocess
+import sys
 import time
 from unittest import mock
+
+import pytest
 
 import bodega
 from bodega.protocol.ledger_messages import RenewSession
@@ -38,6 +44,56 @@ def test_event_loop_runs_between_steps_that_hold_the_gil(create_member):
             hold_gil(1.5)
             next(batches)
         assert iterations.done()
+
+
+# When the survivor's step opens the FIFO, this frees its claims. The step lasts until the FIFO is closed.
+HOLDER_SOURCE = """
+import asyncio, sys, time, bodega
+from bodega.cli import lookup
+
+credentials, data, fifo_path, timeout_seconds = sys.argv[1:]
+with bodega.Client(credentials, data) as client:
+    text = next(next(client.iter_tasks()).iter_batches(1)).texts[0]
+    print("claimed", flush=True)
+    fifo = open(fifo_path, "w")
+deadline = time.monotonic() + float(timeout_seconds)
+member = lookup.load_credentials(credentials)
+while asyncio.run(lookup._fetch_states(member, [text.encode()], None)) != ["claimed"]:
+    if time.monotonic() > deadline:
+        sys.exit("no takeover")
+    time.sleep(0.1)
+"""
+
+
+@pytest.mark.parametrize(
+    ("library_type", "timeout_seconds"),
+    [
+        pytest.param(ctypes.CDLL, 60, id="releases-gil"),
+        pytest.param(  # A timeout of 30 s gives the same result.
+            ctypes.PyDLL,
+            3,
+            id="holds-gil",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="K483: no Python code runs during the step"
+            ),
+        ),
+    ],
+)
+def test_records_are_taken_over_during_a_native_step(create_member, tmp_path, library_type, timeout_seconds):
+    os.mkfifo(fifo_path := tmp_path / "fifo")
+    arguments = [*create_member("holder", range(1)), fifo_path, str(timeout_seconds)]
+    with subprocess.Popen(
+        [sys.executable, "-c", HOLDER_SOURCE, *arguments], stdout=subprocess.PIPE
+    ) as holder:
+        try:
+            if not holder.stdout.readline():
+                pytest.fail("the holder has claimed nothing")
+            with bodega.Client(*create_member("survivor", range(10))) as survivor:
+                next(next(survivor.iter_tasks(5)).iter_batches(1))
+                library_type(None).system(shlex.join(["cat", str(fifo_path)]).encode())
+                assert holder.wait() == 0
+        finally:
+            holder.kill()
 
 
 @simulate(node_count=1, lease_seconds=20.0)
