@@ -8,6 +8,9 @@
 held records (`HasExcludedClaims`) before its next task. If one says yes, the member closes its session after the running task, and the next session is answered EXCLUDED.
 Nothing is replicated: the excluding client repeats its notice every 15 s, which covers a change of leader.
 
+A model reading that fix suspected that one dead shard delays the notice, which was sent only once all had answered. In the simulator the holder then trained all of the excluded records.
+Now a task of its own sends a notice after each batch that finds claims. The quota check before the first exclusion still needs every shard.
+
 **Rejected.** A field in the reply to a claim does not reach a member that claims nothing. Polling the shards would load runs without exclusions.
 
 **Tests.** `tests/client/test_excluded_claims.py`.

@@ -4,7 +4,9 @@ import asyncio
 
 import pytest
 
-from bodega.protocol.errors import InputError
+from bodega.protocol.errors import InputError, RequestRefusedError
+from bodega.protocol.exclusion_messages import ExcludeTags
+from bodega.protocol.shard_messages import TagState
 from bodega.shard.exclusion_requests import ExclusionHandler
 from bodega.simulation.deterministic.exclusions import start_excluder
 from tests.client.simulated import LEASE_SECONDS, create_texts, simulate
@@ -54,3 +56,25 @@ async def test_member_keeps_its_session_unless_a_shard_reports_its_claims(harnes
         await task.submit(harness.compute_delta(await harness.train_task(task)))
         await harness.train_all(bystander)
         assert (bystander.get_statistics().is_complete, bystander.get_statistics().session_count) == (True, 1)
+
+
+@simulate(node_count=1, shard_count=2)
+async def test_holder_is_notified_while_another_shard_does_not_answer_the_exclusion(harness, monkeypatch):
+    async def refuse_on_one_shard(handler, peer, request):
+        if isinstance(request, ExcludeTags) and request.shard == 1:
+            raise RequestRefusedError("the shard is down", retry_after_seconds=0.5)
+        return await handle_request(handler, peer, request)
+
+    handle_request = ExclusionHandler.handle_request
+    async with harness.create_client(TEXTS) as survivor:
+        task = await take_over_records(harness, survivor)
+        first_texts = await harness.train_task(task)
+        with monkeypatch.context() as patch:
+            patch.setattr(ExclusionHandler, "handle_request", refuse_on_one_shard)
+            excluder = await start_excluder(harness.cluster, TEXTS)
+            await asyncio.sleep(LEASE_SECONDS)
+            assert (await task.submit(harness.compute_delta(first_texts))).accepted
+            await harness.train_all(survivor, 10)
+            states = await harness.look_up_texts(survivor, TEXTS)
+            assert (states == TagState.EXCLUDED.value).sum() > 100
+        await harness.wait_until(lambda: excluder.report)

@@ -25,12 +25,14 @@ from bodega.protocol.limits import MAX_CLAIM_TAGS
 from bodega.protocol.manifest import RunManifest
 from bodega.protocol.shard_messages import TagState
 from bodega.protocol.tags import TagArray, decode_tags, select_distinct_tags
+from bodega.runtime.tasks import unwrap_exception_group
 from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)
 
 _CLAIM_POLL_SECONDS = 1.0
 _POLLS_PER_LOG = 15
+_NOTICE_INTERVAL_SECONDS = 15.0
 
 
 @dataclasses.dataclass(frozen=True)
@@ -150,19 +152,39 @@ async def _fetch_final_states(
 ) -> npt.NDArray[np.uint8]:
     """Exclude `tags`, and return EXCLUDED or DONE for each, once no claim holds any."""
     shard_count = manifest.shard_count
+    has_new_claims = asyncio.Event()
 
     async def call_shard(shard: int, data: bytes) -> bytes:
         return (await router.call_leader(ExcludeTags(shard, policy, data))).states
 
-    states = await ask_shards(shard_count, tags, MAX_CLAIM_TAGS, call_shard)
-    poll_count = 0
-    while len(claimed_indexes := np.flatnonzero(states == TagState.CONTESTED.value)):
-        if poll_count % _POLLS_PER_LOG == 0:
-            logger.info("waiting for the claims of %s records to end", f"{len(claimed_indexes):,}")
-            await router.call_leader(StartExclusion(manifest.tags.test_tag, waits_for_claims=True))
-        poll_count += 1
-        await asyncio.sleep(_CLAIM_POLL_SECONDS)
-        states[claimed_indexes] = await ask_shards(
-            shard_count, tags[claimed_indexes], MAX_CLAIM_TAGS, call_shard
-        )
+    async def exclude_batch(shard: int, data: bytes) -> bytes:
+        if TagState.CONTESTED.value in (batch_states := await call_shard(shard, data)):
+            has_new_claims.set()
+        return batch_states
+
+    with unwrap_exception_group():
+        async with asyncio.TaskGroup() as tasks:
+            notices = tasks.create_task(_notify_holders(router, manifest, has_new_claims))
+            states = await ask_shards(shard_count, tags, MAX_CLAIM_TAGS, exclude_batch)
+            poll_count = 0
+            while len(claimed_indexes := np.flatnonzero(states == TagState.CONTESTED.value)):
+                if poll_count % _POLLS_PER_LOG == 0:
+                    logger.info("waiting for the claims of %s records to end", f"{len(claimed_indexes):,}")
+                poll_count += 1
+                await asyncio.sleep(_CLAIM_POLL_SECONDS)
+                states[claimed_indexes] = await ask_shards(
+                    shard_count, tags[claimed_indexes], MAX_CLAIM_TAGS, call_shard
+                )
+            notices.cancel()
     return states
+
+
+async def _notify_holders(router: Router, manifest: RunManifest, has_new_claims: asyncio.Event) -> None:
+    """Send a notice without waiting for the other shards. Its repetition covers a change of leader."""
+    await has_new_claims.wait()
+    while True:
+        has_new_claims.clear()
+        await router.call_leader(StartExclusion(manifest.tags.test_tag, waits_for_claims=True))
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_NOTICE_INTERVAL_SECONDS):
+                await has_new_claims.wait()
