@@ -66,6 +66,7 @@ class MemberRouter(Router):
         self._cache_reader: CacheReader | None = None
         # The times of the first and the last failed call of a transfer since one succeeded.
         self._transfer_failure_times: tuple[float, float] | None = None
+        self._transfer_error: BaseException | None = None  # Of the last call of a transfer.
 
     @property
     def has_stalled_transfers(self) -> bool:
@@ -75,6 +76,11 @@ class MemberRouter(Router):
         now, (first_time, last_time) = asyncio.get_running_loop().time(), self._transfer_failure_times
         stalled_seconds = now - max(first_time, self._get_link_transfer_time())
         return stalled_seconds >= _TRANSFER_STALL_SECONDS and now - last_time < _TRANSFER_RETRY_SECONDS
+
+    def get_current_error(self) -> RetryableError | None:
+        times = self._transfer_failure_times
+        is_retry_moving = times is not None and self._get_link_transfer_time() > times[1]
+        return None if is_retry_moving and self.last_error is self._transfer_error else self.last_error
 
     def start_call(
         self,
@@ -93,7 +99,8 @@ class MemberRouter(Router):
         if call.cancelled():
             return
         now, times = call.get_loop().time(), self._transfer_failure_times
-        if not isinstance(call.exception(), RetryableError):
+        self._transfer_error = call.exception()
+        if not isinstance(self._transfer_error, RetryableError):
             self._transfer_failure_times = None
         else:
             is_retry = times is not None and now - times[1] < _TRANSFER_RETRY_SECONDS

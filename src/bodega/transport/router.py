@@ -177,6 +177,10 @@ class Router:
         )
         return max(times, default=-math.inf)
 
+    def get_current_error(self) -> RetryableError | None:
+        """Return `last_error`, unless the call that it ended is known to make progress again."""
+        return self.last_error
+
     def start_background_task(self, coroutine: Coroutine[Any, Any, ResponseT]) -> asyncio.Task[ResponseT]:
         """Run calls that outlive their caller. `close` cancels them."""
         task = asyncio.create_task(coroutine)

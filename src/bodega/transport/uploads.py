@@ -125,7 +125,8 @@ class Upload:
         self._on_progress = on_progress
         self._is_retry = False
         self._partial_upload_stores: list[str] = []  # The store that took the last chunk, and its replica.
-        self._reported_offset = 0
+        self._reported_offset = self._max_offset = 0
+        self._last_error: RetryableError | None = None
         self._may_restart = True  # At a store that has no part of the blob.
 
     async def run(self) -> UploadProgress:
@@ -150,7 +151,7 @@ class Upload:
                 if len(failed_stores) < min(_MAX_STORES_PER_ROUND, len(router.topology.active_stores)):
                     continue
                 failed_stores.clear()
-                router.last_error = error
+                router.last_error = self._last_error = error
                 router.schedule_topology_refresh()
                 if loop.time() > warning_time:
                     warning_time = loop.time() + _WARNING_INTERVAL_SECONDS
@@ -191,6 +192,10 @@ class Upload:
             self._partial_upload_stores = list(filter(None, (store, progress.replica)))
             if progress.next_offset != self._reported_offset:  # A stalled store must not keep the upload.
                 self._reported_offset, self._may_restart = progress.next_offset, False
+            if progress.next_offset > self._max_offset:
+                self._max_offset = progress.next_offset
+                if self._router.last_error is self._last_error:  # It would otherwise count as an outage.
+                    self._router.last_error = None
             self._on_progress(progress.next_offset)
 
         may_be_accepted = self._checked_verdict_count < self.unknown_verdict_count

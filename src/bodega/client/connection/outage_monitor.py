@@ -36,7 +36,7 @@ class OutageMonitor:
         check_count = 0
         while True:
             await asyncio.sleep(_CHECK_SECONDS)
-            error = self._router.last_error
+            error = self._router.get_current_error()
             parts = [
                 self._describe_effect(),
                 None if self.is_run_paused and isinstance(error, RequestRefusedError) else error,
