@@ -24,19 +24,19 @@
 
 **Cost.** With n members on one file, the ends differ by a factor of n or more. After a member with shared records has finished, the page says that some records may be stranded.
 
-**Limits.** The range assumes the current rates. A member that waits for another's claims has a falling rate: with two members that each took half of one file as a single task, the lower end was 175 s when 58 s remained.
-Clients of 0.4.0 report no backlog, so their declines are not seen. Those of 0.5.0 report declines only after each task.
+**Limits.** The range assumes the current rates. Clients of 0.4.0 report no backlog, so their declines are not seen. Those of 0.5.0 report declines only after each task.
 
 **Tests.** `tests/cluster/test_forecast.py`. With real processes: `tests/cluster/test_dashboard_machines.py` and `tests/upgrade/test_dashboard_of_old_members.py`.
 
 **A regression.** The first version only added to the records that ended sessions had left, so one stop and resume kept a warning for the rest of the run; a model testing the dashboard found that.
 A member that returns now counts as holding its records again (`test_member_that_resumes_strands_no_record`).
 
-## Three cases in which the lower end was still too high
+## Four cases in which the lower end was still too high
 
 | Case | Fix | Cost |
 |---|---|---|
 | Trainers declined four records in five. The lower end was 682 s into a run of 152 s. | It uses the rate at which a member's backlog falls, if that is higher than its training rate. A client's report leaves out the declines of its open tasks, as the protocol had always said. | A member that tags has no such rate, and so may have any. |
+| A member waited for another's claims, so its rate fell. The lower end was 175 s when 58 s remained. | That rate is measured anew once a decrease is overdue. | An idle member may have any rate. |
 | A member had local duplicates, and another had left before the command started. | The unknown number of stranded records no longer counts as 0. | Such a page has no lower end. |
 | A member returned with other files, which hid the records that it had left. | Those count as held again only if no record was registered between its return and the end of its tagging. | If it or another member registers records just then, the page keeps saying that some may be stranded. |
 

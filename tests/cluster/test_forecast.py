@@ -263,7 +263,7 @@ def test_range_contains_the_time_left_with_duplicates_and_an_unseen_departure():
     assert forecast.min_remaining_seconds <= 4000 / 10
 
 
-@pytest.mark.parametrize(("member_count", "max_records"), [(1, 100), (1, 10_000), (2, 100)])
+@pytest.mark.parametrize(("member_count", "max_records"), [(1, 100), (1, 10_000), (2, 100), (2, 10_000)])
 @simulate(shard_count=1)
 async def test_range_contains_the_time_left_if_trainers_decline_most_records(
     harness, member_count, max_records
@@ -289,11 +289,24 @@ async def test_range_contains_the_time_left_if_trainers_decline_most_records(
     assert max(end_times) <= harness.get_time() + 2  # One interval between samples.
 
 
-def test_member_that_returns_with_other_files_does_not_hide_the_records_that_it_has_left():
-    """Member 3 leaves 2,000 records. Then it and member 4 add 3,000, while members 1, 2 and 5 share 4,000."""
+@pytest.mark.parametrize(
+    "new_count",
+    [
+        3000,
+        pytest.param(
+            0, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K503: it may have resumed")
+        ),
+    ],
+)
+def test_member_that_returns_with_other_files_does_not_hide_the_records_that_it_has_left(new_count):
+    """Member 3 leaves 2,000 records, and returns with 3,000 others, of which `new_count` are new."""
     tracker, sessions = ProgressTracker(), {number: (number, 0, 0, 4000) for number in (1, 2, 5)}
     for time, (other_sessions, registered_count) in enumerate(
-        [({3: (3, 0, 2000, 0)}, 6000), ({}, 6000), ({6: (3, 0, 0, 3000), 7: (4, 0, 0, 3000)}, 9000)]
+        [
+            ({3: (3, 0, 2000, 0)}, 6000),
+            ({}, 6000),
+            ({6: (3, 0, 0, 3000), 7: (4, 0, 0, 3000)}, 6000 + new_count),
+        ]
     ):
         summary = summarize_sessions(sessions | other_sessions, time)
         summary.members.setdefault(3, MemberTotals())

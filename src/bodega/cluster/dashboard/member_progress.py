@@ -71,7 +71,12 @@ class _SessionsTracker:
     def _measure_backlog_rate(self, now: SampleTime, untrained_count: float) -> float:
         if self._backlog_rate is None and not self._backlogs:
             return 0.0
-        if self._backlog_rate is None or untrained_count == math.inf:  # Tagging hides the decrease.
+        # Tagging hides the decrease, and a member that waits for others' claims may continue at any rate.
+        if (
+            self._backlog_rate is None
+            or untrained_count == math.inf
+            or self._backlog_rate.compute_lateness(now) > 1
+        ):
             self._backlog_rate = StepRate()
         if untrained_count < math.inf:
             self._backlog_rate.add_sample(now, -round(untrained_count))
