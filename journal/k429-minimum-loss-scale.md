@@ -28,7 +28,28 @@ A model testing the connectors found that this still declined 40 of 80 records: 
 Now only a failure at the minimum scale counts. The scale at the start of the pass tells how many skipped steps came before that, so no step reads the device.
 The other records stay untrained, and the scale stays at the minimum, so that the next task can test them.
 
-**Remaining.** At weights that have half diverged, some healthy records overflow at the minimum scale while later steps are applied. They are declined, even if the update is then refused. A stopped task runs no separate steps. If every task is stopped early, the record stays untrained and the scale stays at 1.
-`iter_steps` may not know the loss, so there a record without a target is done, as it is in F32.
+That was still wrong: at weights that have half diverged, some healthy records overflow at the minimum scale while later steps are applied. They were declined, even if the update was then refused.
 
-**Tests.** In `tests/integrations/test_train_model.py`, from `test_record_without_a_finite_gradient_is_declined_alone` on.
+**The rule now.** A record is declined only if it fails at a task's initial weights, which the run really has. `overflow_history.py` keeps the skipped records per client.
+One that failed in separate steps, in a task that applied others, is the first step of a later task, at the minimum scale. Skipped steps keep the initial weights, so it is tried 32 times there.
+The first applied step ends these tests, and the remaining records get one separate step each. The order of failures now decides only whether a task has diverged.
+Making a decline depend on the update's acceptance was rejected, because the servers may accept a half diverged update, and average it with others.
+
+The same history fixes stopped tasks: the next task starts with the separate steps that the stop has prevented. After `break` no rank may start an exchange, so a failure at the initial weights
+is saved, and the next task declines the record.
+
+**Own loops, again.** In a separate step, `iter_steps` observes the loss in `scaler.scale`, so a record without a target is declined there too. Treating a gradient of 0 as a failure was rejected, because a hinge loss has one.
+Two suspicions of a model that read the code were confirmed:
+
+- With a new `GradScaler` per task, a batch that was always skipped never revealed its scaler. The optimizer now gets a false `_step_supports_amp_scaling` whose test finds the calling scaler.
+  A skipped plan is repeated in the task if its scaler is new and the previous task trained nothing. Repeating it always could exceed a member's fixed schedule.
+- A loop that caught the divergence error could submit the diverged weights. The error now abandons the attempt.
+
+The first version counted the losses of those 32 steps. A record with a loss of 0 then made a healthy task look diverged, so they are left out.
+
+**Cost of the rule.** A faulty record takes one more task and 32 more steps, and each loop starts with one more exchange between the ranks.
+
+**Remaining.** The history ends with the client. If a faulty record is first tried alone in a task that trains nothing else, the model may be at fault, so the client ends with an error.
+An own loop with a new `GradScaler` per task has an unknown scaler in its first step, so there a record without a target is done, as it is in F32.
+
+**Tests.** In `tests/integrations/test_train_model.py`, from `test_record_without_a_finite_gradient_is_declined_alone` on, and those with `declined` in their names in `test_huggingface.py`, `test_lightning.py` and `test_distributed.py`.

@@ -55,6 +55,14 @@ def test_each_window_is_trained_once(counting_cluster, counting_run, tmp_path, f
     assert counting_run.fetch_counts() == [1 + index % 3 for index in range(RECORD_COUNT)]
 
 
+@pytest.mark.parametrize("loop_name", ["train_model", "iter_steps"])
+def test_only_the_record_without_a_target_is_declined(counting_cluster, counting_run, tmp_path, loop_name):
+    rows = [{"text": f"{tmp_path} {index}", "id": index} for index in range(RECORD_COUNT)]
+    (records_path := tmp_path / "records.jsonl").write_text("".join(json.dumps(row) + "\n" for row in rows))
+    run_ranks("overflowing_member", loop_name, get_credentials_path(counting_cluster), records_path, tmp_path)
+    assert counting_run.fetch_counts() == [index != 7 for index in range(RECORD_COUNT)]
+
+
 def test_transform_may_leave_out_the_batches_of_a_rank(counting_cluster, counting_run, tmp_path):
     records_path = tmp_path / "records.jsonl"
     rows = [{"text": f"filtered {index}", "id": index} for index in range(RECORD_COUNT)]

@@ -169,6 +169,25 @@ def add_gradient_scaler(monkeypatch):
     monkeypatch.setattr(Accelerator, "__init__", initialize_with_scaler)
 
 
+def test_only_a_record_that_fails_at_a_tasks_initial_weights_is_declined(
+    counting_run, create_arguments, monkeypatch
+):
+    def add_overflow(gradient):
+        return gradient * (torch.nan if gradient[7] or (gradient[8] and not is_probed()) else 1)
+
+    def is_probed():
+        return any(0 < result.record_count < 4 for result in results)
+
+    add_gradient_scaler(monkeypatch)
+    model, results = LabelledModel(), []
+    model.counts.register_hook(add_overflow)
+    with counting_run.create_client(range(5, 9)) as client:
+        for task in client.iter_tasks():
+            results += [train_task(task, model, create_arguments(per_device_train_batch_size=4), encode_row)]
+        assert client.get_statistics().declined_record_count == 1
+    assert counting_run.fetch_counts() == [index in (5, 6, 8) for index in range(RECORD_COUNT)]
+
+
 @pytest.mark.parametrize("fused", [False, True])
 @pytest.mark.parametrize("max_records", [4, 22])
 def test_steps_skipped_by_the_gradient_scaler_do_not_count(

@@ -78,6 +78,15 @@ def test_fp16_overflows_lose_and_repeat_no_window(counting_run, client, is_fused
     assert counting_run.fetch_counts() == WINDOW_COUNTS
 
 
+def test_record_without_a_finite_gradient_is_declined_in_a_later_task(counting_run, client):
+    module, plugin = create_module(), create_fp16_plugin()
+    plugin.scaler = torch.GradScaler("cpu", init_scale=2)
+    module.counts.register_hook(lambda gradient: gradient * (torch.nan if gradient[7] else 1))
+    fit_windows(client, module, create_trainer(plugins=plugin))
+    assert counting_run.fetch_counts() == [count * (index != 7) for index, count in enumerate(WINDOW_COUNTS)]
+    assert plugin.scaler.get_scale() == 2
+
+
 @pytest.mark.parametrize("hook_name", ["on_after_backward", "on_before_optimizer_step"])
 @pytest.mark.parametrize("set_to_none", [False, True])
 def test_batches_whose_gradients_a_hook_clears_are_trained_later(

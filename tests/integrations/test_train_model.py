@@ -205,19 +205,19 @@ def test_record_without_a_finite_gradient_is_declined_alone(counting_run, client
     assert "record 7'" in caplog.text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K429: a stopped task runs no separate steps")
-def test_record_without_a_finite_gradient_does_not_block_its_batch_if_every_task_stops(client):
+def test_record_without_a_finite_gradient_does_not_block_its_batch_if_every_task_stops(counting_run):
     model, scaler = CountingModel(), torch.GradScaler("cpu", init_scale=1)
-    for task in itertools.islice(client.iter_tasks(), 2):
-        train_counters(
-            task,
-            model,
-            compute_loss=compute_loss_with_nan,
-            scaler=scaler,
-            after_step=lambda _, task=task: task.stop(),
-            batch_size=RECORD_COUNT,
-        )
-    assert client.get_statistics().trained_record_count > 0
+    with counting_run.create_client(range(5, 11)) as client:
+        for task in itertools.islice(client.iter_tasks(), 14):
+            train_counters(
+                task,
+                model,
+                compute_loss=compute_loss_with_nan,
+                scaler=scaler,
+                after_step=lambda result, task=task: task.stop(),
+                batch_size=RECORD_COUNT,
+            )
+    assert counting_run.fetch_counts() == [5 <= index < 11 and index != 7 for index in range(RECORD_COUNT)]
 
 
 def test_diverged_task_declines_no_record(counting_run, client):
@@ -252,10 +252,7 @@ def test_overflow_above_the_minimum_scale_is_no_reason_to_decline(
     assert counting_run.fetch_counts() == ONCE_EACH
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K526: a later applied step is taken as proof of sound weights"
-)
-def test_task_that_diverges_gradually_at_the_minimum_scale_declines_no_record(client):
+def test_task_that_diverges_gradually_at_the_minimum_scale_declines_no_record(counting_run, client):
     def compute_diverging_loss(model, ids):
         return compute_loss(model, ids) * (1 if next(call_numbers) in (0, 2) else torch.inf)
 
@@ -264,26 +261,85 @@ def test_task_that_diverges_gradually_at_the_minimum_scale_declines_no_record(cl
     with contextlib.suppress(bodega.InputError):
         train_counters(task, CountingModel(), compute_loss=compute_diverging_loss, **options)
     assert client.get_statistics().declined_record_count == 0
+    for task in client.iter_tasks():
+        train_counters(task, CountingModel(), **options)
+    assert counting_run.fetch_counts() == ONCE_EACH
 
 
-def test_scale_stays_at_its_minimum_for_records_that_have_failed_only_above_it(client):
+def test_record_that_overflows_only_after_a_step_is_trained_at_a_later_tasks_initial_weights(
+    counting_run, client
+):
+    def compute_sensitive_loss(model, ids):
+        has_moved = model.counts.sum() > initial_sum
+        return compute_loss(model, ids) * (torch.inf if has_moved and {7, 8} & set(ids.tolist()) else 1)
+
+    model, scaler = CountingModel(), torch.GradScaler("cpu", init_scale=1)
+    for task in client.iter_tasks():
+        load_weights(task, model)
+        initial_sum = model.counts.sum().item()
+        train_counters(task, model, compute_loss=compute_sensitive_loss, scaler=scaler, batch_size=5)
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_loss_of_a_repeated_record_is_no_reference_for_a_divergence(counting_run, client):
+    def compute_root_loss(model, ids):
+        loss = compute_loss(model, ids)
+        loss = loss - loss.detach()
+        return loss.sqrt() if first_ids[0] in ids else loss + 1000
+
+    def record_id(row):
+        first_ids.append(row["id"])
+        return row["id"]
+
+    model, first_ids = CountingModel(), []
+    options = {"compute_loss": compute_root_loss, "scaler": torch.GradScaler("cpu", init_scale=1)}
+    for task in client.iter_tasks(20):
+        train_counters(task, model, transform=record_id, batch_size=1, **options)
+    assert counting_run.fetch_counts() == [index != first_ids[0] for index in range(RECORD_COUNT)]
+
+
+def test_record_that_is_declined_in_a_stopped_task_restores_the_scale(counting_run):
+    model, scaler = CountingModel(), torch.GradScaler("cpu", init_scale=2)
+    with counting_run.create_client([6, 7, 8]) as client:
+        for task in itertools.islice(client.iter_tasks(), 20):
+            step_numbers = itertools.count(1)
+            train_counters(
+                task,
+                model,
+                compute_loss=compute_loss_with_nan,
+                scaler=scaler,
+                after_step=lambda _, task=task, numbers=step_numbers: next(numbers) == 5 and task.stop(),
+            )
+        statistics = client.get_statistics()
+    assert (statistics.trained_record_count, statistics.declined_record_count, scaler.get_scale()) == (
+        2,
+        1,
+        2,
+    )
+
+
+def test_records_that_have_failed_only_above_the_minimum_scale_are_declined_after_a_test_at_it(client):
     def compute_faulty_loss(model, ids):
         if len(faulty_ids) < 5:
             faulty_ids.add(ids.item())
         return compute_loss(model, ids) * (torch.nan if ids.item() in faulty_ids else 1)
 
     model, scaler, faulty_ids = CountingModel(), torch.GradScaler("cpu", init_scale=16), set()
-    task = next(client.iter_tasks(20))
-    train_counters(task, model, compute_loss=compute_faulty_loss, scaler=scaler, batch_size=1)
-    assert (client.get_statistics().declined_record_count, scaler.get_scale()) == (1, 1)
+    declined_counts = []
+    for task in client.iter_tasks(20):
+        train_counters(task, model, compute_loss=compute_faulty_loss, scaler=scaler, batch_size=1)
+        declined_counts.append(client.get_statistics().declined_record_count)
+    assert (declined_counts[0], declined_counts[-1], scaler.get_scale()) == (0, 5, 16)
+    assert client.get_statistics().trained_record_count == RECORD_COUNT - 5
+
+
+def compute_mean_loss(model, ids):
+    if ids.tolist() == [7]:  # The mean of no values is NaN, and has a gradient of 0.
+        return model.counts[:0].mean()
+    return compute_loss_with_nan(model, ids)
 
 
 def test_record_without_a_target_is_declined(counting_run, client):
-    def compute_mean_loss(model, ids):
-        if ids.tolist() == [7]:  # The mean of no values is NaN, and has a gradient of 0.
-            return model.counts[:0].mean()
-        return compute_loss_with_nan(model, ids)
-
     model, scaler = CountingModel(), torch.GradScaler("cpu", init_scale=1)
     results = [
         train_counters(task, model, compute_loss=compute_mean_loss, scaler=scaler)
@@ -311,6 +367,49 @@ def test_own_loop_declines_a_record_without_a_finite_gradient(counting_run, clie
     assert "record 7'" in caplog.text
 
 
+def train_scaled_loop(task, model, scaler, compute_loss, max_steps=None):
+    load_weights(task, model)
+    optimizer = torch.optim.SGD(model.parameters(), lr=1)
+    steps = iter_steps(TaskDataset(task, operator.itemgetter("id")), optimizer, batch_size=5)
+    with contextlib.closing(steps):
+        for (ids,) in itertools.islice(steps, max_steps):
+            scaler.scale(compute_loss(model, ids)).backward()
+            scaler.step(optimizer)
+            scaler.update()
+    return submit_weights(task, model)
+
+
+@pytest.mark.parametrize(
+    ("compute_loss", "has_new_scalers", "max_steps"),
+    [
+        (compute_mean_loss, False, None),
+        (compute_loss_with_nan, True, None),
+        (compute_loss_with_nan, False, 8),
+    ],
+    ids=["no target", "a scaler per task", "break"],
+)
+def test_own_loop_trains_all_but_the_faulty_record(counting_run, compute_loss, has_new_scalers, max_steps):
+    model, scaler = CountingModel(), torch.GradScaler("cpu", init_scale=1)
+    with counting_run.create_client(range(5, 15)) as client:
+        for task in itertools.islice(client.iter_tasks(), 12):
+            scaler = torch.GradScaler("cpu") if has_new_scalers else scaler
+            train_scaled_loop(task, model, scaler, compute_loss, max_steps)
+        statistics = client.get_statistics()
+    assert (statistics.trained_record_count, statistics.declined_record_count) == (9, 1)
+    assert counting_run.fetch_counts() == [5 <= index < 15 and index != 7 for index in range(RECORD_COUNT)]
+
+
+def test_own_loop_cannot_submit_after_a_divergence_error(client):
+    def compute_diverging_loss(model, ids):
+        return compute_loss(model, ids) * (torch.nan if next(call_numbers) else 1)
+
+    task, model, call_numbers = next(client.iter_tasks()), CountingModel(), itertools.count()
+    with pytest.raises(bodega.InputError, match="probably diverged"):
+        train_scaled_loop(task, model, torch.GradScaler("cpu", init_scale=1), compute_diverging_loss)
+    with pytest.raises(bodega.InputError, match=r"was not sent.*probably diverged"):
+        submit_weights(task, model)
+
+
 def test_own_loop_makes_no_record_done_whose_gradient_has_underflowed(counting_run, client):
     load_weights(task := next(client.iter_tasks()), model := CountingModel())
     optimizer, scaler = torch.optim.SGD(model.parameters(), lr=1), torch.GradScaler("cpu", 1, 2, 2**-30)
@@ -321,10 +420,20 @@ def test_own_loop_makes_no_record_done_whose_gradient_has_underflowed(counting_r
         scaler.step(optimizer)
         scaler.update()
 
-    train_step(*next(steps), torch.nan)
+    scaler.scale(torch.ones(()))
+    scaler.update(2**-30)
     with pytest.raises(bodega.InputError, match="lowered its scale"):
         train_step(*next(steps), 1)
     assert task.record_count == 0
+    scaler.update(1.0)
+    load_weights(task, model)
+    initial_sum = model.counts.sum().item()
+    optimizer = torch.optim.SGD(model.parameters(), lr=1)
+    steps = iter_steps(TaskDataset(task, operator.itemgetter("id")), optimizer, batch_size=9)
+    train_step(*next(steps), torch.nan)
+    assert (task.record_count, scaler.get_scale()) == (0, 2**-30)
+    train_step(*next(steps), 1)
+    assert (task.record_count, model.counts.sum() - initial_sum, scaler.get_scale()) == (9, 9, 1)
 
 
 @pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16])

@@ -5,7 +5,7 @@ import math
 import sys
 import traceback
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, TypeAlias
 
 import torch
@@ -60,6 +60,17 @@ def find_calling_scaler() -> Any:
     return next((scaler for scaler in scalers if scaler.is_enabled()), None)
 
 
+class ScalerObserver:
+    """A false `_step_supports_amp_scaling`, which `GradScaler.step` tests even if it then skips the step."""
+
+    def __init__(self, on_test: Callable[[], None]) -> None:
+        self._on_test = on_test
+
+    def __bool__(self) -> bool:
+        self._on_test()
+        return False
+
+
 def read_scale(scaler: Any, device: torch.device) -> torch.Tensor:
     """Return a copy of a GradScaler's scale on `device`. `get_scale` would synchronize with the device."""
     return scaler.scale(torch.ones((), dtype=torch.float32, device=device))
@@ -73,6 +84,17 @@ def is_step_applied(scale_before: torch.Tensor, scale_after: torch.Tensor) -> to
 def get_min_scale(scaler: Any) -> float:
     """Below a scale of 1, FP16 gradients underflow to 0. A lower `init_scale` is the member's choice."""
     return min(float(scaler._init_scale), 1.0)
+
+
+def lower_scale_to_minimum(scaler: Any) -> None:
+    """It does nothing before the scaler's first use, which selects its device."""
+    if getattr(scaler, "_scale", None) is not None:
+        scaler._scale.clamp_(max=get_min_scale(scaler))
+
+
+def reset_scale(scaler: Any) -> None:
+    if getattr(scaler, "_scale", None) is not None:
+        scaler.update(float(scaler._init_scale))
 
 
 def copy_scale(scaler: Any) -> torch.Tensor | None:
@@ -107,13 +129,38 @@ def step_with_scaler(optimizer: torch.optim.Optimizer, scaler: Any) -> StepFlag:
     return finish_scaler_step(scaler, scale_before)
 
 
-@contextlib.contextmanager
-def zero_new_gradients(parameters: Iterable[torch.Tensor]) -> Iterator[None]:
+def zero_new_gradients(parameters: Iterable[torch.Tensor]) -> contextlib.AbstractContextManager[None]:
     """Backward passes in this context add 0 to the gradients of `parameters`."""
+    return _transform_new_gradients(parameters, torch.zeros_like)
+
+
+@contextlib.contextmanager
+def propagate_scaled_loss(scaler: Any, parameters: Iterable[torch.Tensor]) -> Iterator[None]:
+    """Make the gradients NaN if the loss in `scaler.scale` is not finite. This reads the device."""
+    is_finite, scale_outputs = True, scaler.scale
+
+    def scale_loss(outputs: Any) -> Any:
+        nonlocal is_finite
+        if isinstance(outputs, torch.Tensor) and outputs.requires_grad:
+            is_finite = bool(outputs.isfinite().all())
+        return scale_outputs(outputs)
+
+    try:
+        vars(scaler)["scale"] = scale_loss
+        with _transform_new_gradients(parameters, lambda values: values if is_finite else values * torch.nan):
+            yield
+    finally:
+        vars(scaler).pop("scale", None)
+
+
+@contextlib.contextmanager
+def _transform_new_gradients(
+    parameters: Iterable[torch.Tensor], transform: Callable[[torch.Tensor], torch.Tensor]
+) -> Iterator[None]:
     is_active, hooks = True, list[Any]()
 
     def replace_gradient(gradient: torch.Tensor) -> torch.Tensor | None:
-        return torch.zeros_like(gradient) if is_active else None
+        return transform(gradient) if is_active else None
 
     try:
         hooks += (

@@ -9,6 +9,7 @@ Every connector trains through this class:
 With several ranks, all of them make the same calls. They exchange only item indexes, on the host.
 """
 
+import contextlib
 import functools
 import inspect
 import itertools
@@ -23,12 +24,26 @@ from torch.utils.data import DataLoader, Dataset, default_collate
 from bodega.client.task import check_positive_integer
 from bodega.integrations.batch_fields import copy_containers
 from bodega.integrations.collation import CollatedBatch, Collator, PackingCollator, collate_batch
+from bodega.integrations.distributed import as_distributed_task
 from bodega.integrations.item_states import State
-from bodega.integrations.optimizer_step import StepFlag, copy_scale, count_backoff_steps, get_min_scale
+from bodega.integrations.optimizer_step import (
+    StepFlag,
+    copy_scale,
+    count_backoff_steps,
+    get_min_scale,
+    lower_scale_to_minimum,
+    reset_scale,
+)
+from bodega.integrations.overflow_history import (
+    Overflow,
+    follows_untrained_task,
+    read_overflows,
+    write_overflows,
+)
 from bodega.integrations.packing_check import PROBE_PACK_LENGTH, check_packing
 from bodega.integrations.planner import PlannedStep, StepLayout, create_plan, list_split_items, plan_steps
 from bodega.integrations.sharding import is_model_sharded
-from bodega.integrations.task_account import get_account
+from bodega.integrations.task_account import get_account, get_records
 from bodega.integrations.task_dataset import TaskDataset
 from bodega.integrations.token_counts import TokenCounter, sum_token_counts
 from bodega.protocol.errors import InputError
@@ -76,8 +91,13 @@ class StepLoader:
     `separates_fillers` divides a step wherever a rank would otherwise have both batches and fillers.
     """
 
+    is_separate_step = False  # The current step has only one record, because of an earlier overflow.
+    has_new_scaler = False  # An own loop's GradScaler is not that of the model's previous loop.
+    _follows_untrained_task = False
+    # The current pass repeats one record before the task's plan. Its loss is no reference for a divergence.
+    is_probing = False
     _skipped_indexes: tuple[int, ...] = ()  # Of the steps that a GradScaler has skipped.
-    _is_repeating_separately = False
+    _separate_record_ids: frozenset[int] = frozenset()  # These records share no step with others.
     _early_record_ids: frozenset[int] = frozenset()  # Of the steps that were skipped before an applied one.
     # Those of them that have failed at the minimum loss scale, so the fault is theirs.
     _faulty_record_ids: frozenset[int] = frozenset()
@@ -174,6 +194,10 @@ class StepLoader:
             has_progress = dataset.states.count_items(State.UNTRAINED) < untrained_count
             attempt_count = 0 if has_progress else attempt_count + 1
             is_repeated = repeats_skipped_plan if self._skipped_step_count else has_progress
+            # No later task would start at a lower scale.
+            is_repeated |= (
+                self.has_new_scaler and self._follows_untrained_task and bool(self._skipped_indexes)
+            )
             if is_repeated and not dataset.trained_item_count:
                 indexes = self._list_untrained_items(plan)
                 can_continue = dataset.can_start_step
@@ -194,8 +218,67 @@ class StepLoader:
         """Like `iter_passes`, but at the GradScaler's minimum scale, repeat each skipped record separately.
 
         Otherwise a record whose gradient is never finite would return in every task, and keep the scale at
-        its minimum and the other records of its step untrained.
+        its minimum and the other records of its step untrained. A later task declines it, because the weights
+        of this one may have diverged.
         """
+        overflows, has_marks, self._follows_untrained_task = as_distributed_task(
+            self._dataset.task
+        ).call_task(
+            lambda task: (read_overflows(task), get_records(task).has_marks, follows_untrained_task(task))
+        )
+        if record_ids := overflows.keys() & self._get_record_ids(_list_indexes(plan)):
+            self._separate_record_ids = frozenset(record_ids)
+            if not has_marks:
+                overflows = {record_id: overflows[record_id] for record_id in record_ids}
+                yield from self._iter_probe_passes(plan, overflows, get_scaler)
+            plan = self._separate_records(plan)
+        try:
+            yield from self._iter_isolating_passes(plan, get_scaler, repeats_skipped_plan)
+        except GeneratorExit:  # Only one rank may have left its loop, so this makes no exchange.
+            with contextlib.suppress(InputError):  # The dataset has been replaced.
+                self._save_overflows(get_scaler())
+            raise
+
+    def _iter_probe_passes(
+        self, plan: Plan, overflows: dict[int, Overflow], get_scaler: Callable[[], Any]
+    ) -> Iterator[Plan]:
+        """Decline the records that always fail at the task's initial weights, which a skipped step keeps."""
+        dataset, is_scale_lowered = self._dataset, False
+        for record_id, indexes in self._group_by_record(_list_indexes(plan)).items():
+            if (overflow := overflows.get(record_id)) is Overflow.AT_INITIAL_WEIGHTS:
+                self._decline_record(record_id)
+                is_scale_lowered = True
+            if overflow is not Overflow.ISOLATED or dataset.trained_item_count or not dataset.can_start_step:
+                continue
+            self._write_overflows([record_id], None)  # A loop that leaves its probe must not repeat it.
+            self.is_probing, is_scale_lowered, has_failed = True, True, False
+            for _ in range(MAX_PASS_ATTEMPTS):
+                lower_scale_to_minimum(get_scaler())
+                has_min_scale = self._ranks.call_on_first(lambda: _has_min_scale(get_scaler()))
+                self._skipped_indexes = ()
+                yield self.plan_steps(indexes)
+                self._update_skipped_indexes()
+                has_failed = has_min_scale and bool(self._skipped_indexes) and not dataset.trained_item_count
+                self._write_overflows([record_id], Overflow.AT_INITIAL_WEIGHTS if has_failed else None)
+                if dataset.trained_item_count or not (self._skipped_indexes and dataset.can_start_step):
+                    break
+            if has_failed:
+                self._decline_record(record_id)
+        self._skipped_indexes, self.is_probing = (), False
+        if is_scale_lowered:
+            reset_scale(get_scaler())
+
+    def _decline_record(self, record_id: int) -> None:
+        indexes = [index for index, key in enumerate(self._dataset.record_ids) if key == record_id]
+        _logger.warning(
+            "declined a record whose gradient is not finite at the minimum loss scale: %s",
+            self._dataset.describe_item(indexes[0]),
+        )
+        self._dataset.set_states(indexes, State.DECLINED)
+
+    def _iter_isolating_passes(
+        self, plan: Plan, get_scaler: Callable[[], Any], repeats_skipped_plan: bool
+    ) -> Iterator[Plan]:
         dataset = self._dataset
         for pass_plan in self.iter_passes(plan, repeats_skipped_plan=repeats_skipped_plan):
             self._skipped_indexes, start_scale = (), copy_scale(get_scaler())
@@ -207,26 +290,22 @@ class StepLoader:
                 break
         else:
             return
-        attempt_count, self._is_repeating_separately = 0, True
+        attempt_count = 0
+        self._save_overflows(get_scaler())
         while self._skipped_indexes and attempt_count < MAX_PASS_ATTEMPTS and dataset.can_start_step:
-            trained_count, plan = dataset.trained_item_count, self._plan_skipped_records()
+            trained_count, plan = dataset.trained_item_count, self._plan_separate_steps(self._skipped_indexes)
+            self._separate_record_ids |= self._get_record_ids(self._skipped_indexes)
             self._skipped_indexes = ()
             yield plan
             self._update_skipped_indexes()
+            self._save_overflows(get_scaler())
             self._classify_failures(plan, backoff_step_count=0)
             attempt_count = 0 if dataset.trained_item_count > trained_count else attempt_count + 1
             if attempt_count > 1 and dataset.trained_item_count:
                 self._check_divergence(get_scaler())
-        self._is_repeating_separately = False
         if attempt_count == MAX_PASS_ATTEMPTS:
-            self._decline_skipped_items()
-            # Records that have failed only at a higher scale need the minimum in the next task.
-            if all(
-                dataset.states.get_state(index) is State.DECLINED
-                for index in self._skipped_indexes
-                if dataset.record_ids[index] in self._early_record_ids
-            ):
-                get_scaler().update(float(get_scaler()._init_scale))
+            self._check_skipped_items()
+            reset_scale(get_scaler())
         if (indexes := dataset.list_required_indexes()) and dataset.wait_for_lease():
             yield from self.iter_passes(self.plan_steps(indexes))
 
@@ -241,7 +320,7 @@ class StepLoader:
         Without a target, a record's gradient is NaN beside other records, but 0 in a batch of its own. Every
         rank calls this after each backward pass. It reads the device only during those repetitions.
         """
-        if self._is_repeating_separately and not all(self._ranks.gather_values(bool(loss.isfinite()))):
+        if self.is_separate_step and not all(self._ranks.gather_values(bool(loss.isfinite()))):
             for parameter in parameters:
                 if parameter.grad is not None:
                     parameter.grad.mul_(torch.nan)
@@ -249,10 +328,23 @@ class StepLoader:
     def _update_skipped_indexes(self) -> None:
         """A pass that is interrupted repeats the skipped items of split records, and may train them."""
         self.read_step_flags()
-        states, indexes = self._dataset.states, dict.fromkeys(self._skipped_indexes)
-        self._skipped_indexes = tuple(
-            index for index in indexes if states.get_state(index) is State.UNTRAINED
-        )
+        self._skipped_indexes = tuple(self._select_untrained(dict.fromkeys(self._skipped_indexes)))
+
+    def _select_untrained(self, indexes: Iterable[int]) -> list[int]:
+        states = self._dataset.states
+        return [index for index in indexes if states.get_state(index) is State.UNTRAINED]
+
+    def _save_overflows(self, scaler: Any) -> None:
+        """Without an applied step, a separate failure proves nothing, and must not delay every later task."""
+        if self._skipped_indexes and _has_min_scale(scaler):
+            record_ids = self._get_record_ids(self._skipped_indexes)
+            overflow = Overflow.ISOLATED if self._dataset.trained_item_count else None
+            self._write_overflows(record_ids - self._separate_record_ids, Overflow.IN_BATCH)
+            self._write_overflows(record_ids & self._separate_record_ids, overflow)
+
+    def _write_overflows(self, record_ids: Iterable[int], overflow: Overflow | None) -> None:
+        if (task := as_distributed_task(self._dataset.task).local_task) is not None:
+            write_overflows(task, record_ids, overflow)
 
     def _classify_failures(self, plan: Plan, backoff_step_count: int) -> None:
         """The first `backoff_step_count` skipped steps ran above the minimum scale, so they prove nothing."""
@@ -275,23 +367,45 @@ class StepLoader:
         if (late_count := len(record_ids - self._early_record_ids)) > max(
             _MAX_LATE_FAILURE_COUNT, len(record_ids & self._faulty_record_ids)
         ):
-            scaler.update(float(scaler._init_scale))
-            raise InputError(
+            reset_scale(scaler)
+            self._write_overflows(self._separate_record_ids, None)
+            message = (
                 f"since the last applied step of task {self._dataset.task.update_id}, the gradients of all "
                 f"{late_count} further records are not finite at the minimum loss scale, so the training has "
                 "probably diverged. The task's records stay untrained; lower the learning rate and train "
                 f"again. The last record is {self._dataset.describe_item(self._skipped_indexes[-1])}"
             )
+            if (task := as_distributed_task(self._dataset.task).local_task) is not None:
+                task.abandon_attempt(message)  # An own loop may catch the error.
+            raise InputError(message)
 
-    def _plan_skipped_records(self) -> Plan:
-        """Plan the skipped items so that no step has two records."""
+    def _group_by_record(self, indexes: Iterable[int]) -> dict[int, list[int]]:
         records: dict[int, list[int]] = {}
-        for index in self._skipped_indexes:
+        for index in indexes:
             records.setdefault(self._dataset.record_ids[index], []).append(index)
-        return [step for indexes in records.values() for step in self.plan_steps(indexes)]
+        return records
 
-    def _decline_skipped_items(self) -> None:
-        """Raise InputError instead if the fault may be the model's, or a record would be done in part."""
+    def _plan_separate_steps(self, indexes: Iterable[int]) -> Plan:
+        """Plan the items so that no step has two records."""
+        return [step for group in self._group_by_record(indexes).values() for step in self.plan_steps(group)]
+
+    def _separate_records(self, plan: Plan) -> Plan:
+        """Move the items of `_separate_record_ids` to steps at the start, which a stopped task runs too."""
+        record_ids = self._dataset.record_ids
+        indexes = [index for index in _list_indexes(plan) if record_ids[index] in self._separate_record_ids]
+        moved_indexes = set(indexes)
+        steps = [
+            [
+                [[index for index in batch if index not in moved_indexes] for batch in rank]
+                for rank in step.batches
+            ]
+            for step in plan
+            if not moved_indexes.issuperset(step.list_indexes())
+        ]
+        return self._plan_separate_steps(self._select_untrained(indexes)) + create_plan(record_ids, steps)
+
+    def _check_skipped_items(self) -> None:
+        """Raise InputError if the fault may be the model's, or a record would be done in part."""
         dataset, indexes = self._dataset, self._skipped_indexes
         if not dataset.trained_item_count or not set(indexes).isdisjoint(dataset.list_required_indexes()):
             raise InputError(
@@ -299,16 +413,6 @@ class StepLoader:
                 f"{dataset.task.update_id}: their gradients are not finite at the minimum loss scale, even "
                 f"with one record per step. The first is {dataset.describe_item(indexes[0])}"
             )
-        record_ids = self._get_record_ids(indexes)
-        if len(record_ids - self._faulty_record_ids) > 1:  # A later task tests those at other weights.
-            record_ids &= self._faulty_record_ids
-        for index in (index for index in indexes if dataset.record_ids[index] in record_ids):
-            _logger.warning(
-                "declined a record whose gradient is not finite at the minimum loss scale: %s",
-                dataset.describe_item(index),
-            )
-        all_indexes = (index for index, record_id in enumerate(dataset.record_ids) if record_id in record_ids)
-        dataset.set_states(all_indexes, State.DECLINED)
 
     def iter_steps(self, plan: Plan) -> Iterator[list[CollatedBatch]]:
         """Yield this rank's batches of each step. They are equally many on all ranks.
@@ -332,6 +436,8 @@ class StepLoader:
                     self.read_step_flags()
                     yield from self.iter_steps(self.plan_steps(dataset.list_required_indexes()))
                 return
+            record_ids = self._get_record_ids(planned_step.list_indexes())
+            self.is_separate_step = len(record_ids) == 1 and record_ids <= self._separate_record_ids
             yield from steps
 
     def finish_step(self, batches: Sequence[CollatedBatch], applied: StepFlag) -> None:
@@ -368,10 +474,8 @@ class StepLoader:
 
     def _list_untrained_items(self, plan: Plan) -> list[int]:
         """Return the untrained items of the records that have an item in `plan`."""
-        states, record_ids = self._dataset.states, self._dataset.record_ids
-        planned_ids = {record_ids[index] for step in plan for index in step.list_indexes()}
-        indexes = (index for index, record_id in enumerate(record_ids) if record_id in planned_ids)
-        return [index for index in indexes if states.get_state(index) is State.UNTRAINED]
+        record_ids, planned_ids = self._dataset.record_ids, self._get_record_ids(_list_indexes(plan))
+        return self._select_untrained(index for index, key in enumerate(record_ids) if key in planned_ids)
 
     def _validate_batches(self, batches: Iterable[Iterable[int]]) -> list[list[int]]:
         """Return the indexes without declined items. A repeated item raises, so an endless sampler ends."""
@@ -421,6 +525,10 @@ class StepLoader:
         step = [*step, *map(CollatedBatch, fillers)]
         bounds = {0, *batch_counts} if self._separates_fillers else {0, len(step)}
         return [step[start:stop] for start, stop in itertools.pairwise(sorted(bounds))]
+
+
+def _list_indexes(plan: Plan) -> list[int]:
+    return [index for step in plan for index in step.list_indexes()]
 
 
 def _has_min_scale(scaler: Any) -> bool:

@@ -112,7 +112,8 @@ class StepRecorder:
             applied = finish_scaler_step(self._scaler, self._scale) & applied
         self._statistics.restore_snapshot(unless=applied)
         self._loader.finish_step(self._batches, applied)
-        self.losses.add_step(self._batches, self._step_loss)
+        if not self._loader.is_probing:
+            self.losses.add_step(self._batches, self._step_loss)
         self._batches = []
 
     def discard_unfinished_step(self) -> None:

@@ -13,12 +13,14 @@ from bodega.integrations.distributed import AnyTask, as_distributed_task
 from bodega.integrations.iteration import Iteration, StepBatches
 from bodega.integrations.learning_rate import follow_schedule
 from bodega.integrations.optimizer_step import (
+    ScalerObserver,
     StepFlag,
     check_learning_rate,
     find_calling_scaler,
     finish_scaler_step,
     get_min_scale,
     list_optimizer_parameters,
+    propagate_scaled_loss,
     read_scale,
     zero_new_gradients,
 )
@@ -48,7 +50,7 @@ skips batches on purpose, say so in their iteration:
 
 
 _LOW_SCALE_MESSAGE = (
-    "the GradScaler has lowered its scale below 1 without applying a step. Gradients may underflow to 0 at "
+    "the GradScaler has lowered its scale below 1 before this loop. Gradients may underflow to 0 at "
     "that scale, so records would be done without being trained; leave out the records whose loss is not "
     "finite, or create the GradScaler with a lower init_scale"
 )
@@ -58,7 +60,7 @@ _INTERLEAVED_MESSAGE = (
     "batches of both; run the loops one after the other"
 )
 
-# By model, the member's GradScaler. It is known from its first applied step, and outlives a task.
+# By model, the member's GradScaler. It is known from its first step, and outlives a task.
 _scalers: weakref.WeakKeyDictionary[torch.nn.Module, weakref.ref[Any]] = weakref.WeakKeyDictionary()
 
 
@@ -70,6 +72,10 @@ class _StepHooks:
         optimizer.register_step_pre_hook(lambda *call: self.tracker._start_step(*call))
         follow_schedule(task, optimizer)  # Between the hooks that may raise.
         optimizer.register_step_post_hook(lambda *call: self.tracker._finish_step(*call))
+        if not getattr(optimizer, "_step_supports_amp_scaling", False):
+            vars(optimizer)["_step_supports_amp_scaling"] = ScalerObserver(
+                lambda: self.tracker._register_scaler()
+            )
 
 
 class StepTracker:
@@ -149,6 +155,8 @@ class StepTracker:
             resources.enter_context(iteration.inputs.observe_model(model))
         if batches[0].is_filler:
             resources.enter_context(zero_new_gradients(parameters))
+        if self._loader.is_separate_step and (scaler := self.get_scaler()) is not None:
+            resources.enter_context(propagate_scaled_loss(scaler, parameters))
         if self._accelerator is not None:
             resources.enter_context(_AccelerateLoader(self._accelerator, iteration).activate())
         return StepBatches((batch.data for batch in batches), iteration)
@@ -190,6 +198,7 @@ class StepTracker:
         scale = read_scale(scaler, scaler._scale.device)
         self._check_error_flag(scale < get_min_scale(scaler), _LOW_SCALE_MESSAGE)
         self.get_scaler, self._initial_scale = weakref.ref(scaler), scale
+        self._loader.has_new_scaler = True
         if (model := self._get_loaded_model()) is not None:
             _scalers[model] = self.get_scaler
 
@@ -284,7 +293,8 @@ class StepTracker:
         batches, loss = (iteration.batches, iteration.inputs.compute_step_loss()) if is_known else ([], None)
         step_losses = self._account.step_losses[self._attempt_number]
         step_losses.allow_rising_loss |= self._allow_rising_loss
-        step_losses.add_step(batches, loss)
+        if not self._loader.is_probing:
+            step_losses.add_step(batches, loss)
 
     def _finish_step(self, optimizer: torch.optim.Optimizer, *_: object) -> None:
         if self._step_depth == 1 and (iteration := self._iteration) is not None:

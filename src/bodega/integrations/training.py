@@ -120,7 +120,7 @@ def train_model(
         with training_context(dataset), abandon_on_error(task, "train_model"):
             for pass_plan in loader.iter_scaled_passes(plan, lambda: trainer.scaler):
                 if not dataset.trained_item_count:
-                    trainer.create_optimizer(len(pass_plan))
+                    trainer.create_optimizer(len(plan if loader.is_probing else pass_plan))
                 trainer.train_plan(loader, pass_plan)
         trainer.check_rollback()
         trainer.step_losses.finish_attempt(distributed_task, model, allow_rising_loss, is_shuffled=shuffle)
@@ -197,7 +197,8 @@ class _Trainer:
         for step in loader.iter_steps(plan):
             result = self._run_step(loader, step)
             loader.finish_step(step, result.applied)
-            self.step_losses.add_step(step, result.loss)
+            if not loader.is_probing:
+                self.step_losses.add_step(step, result.loss)
             self._step_number += 1
             # The steps that finish split records may exceed the schedule. They keep its last learning rate.
             if self._scheduler is not None and self._step_number < self._scheduled_step_count:
