@@ -22,6 +22,11 @@ Two published templates lose text in ordinary chats. SmolLM3's never renders `to
 Refusing all such chats failed the list of correct uses, which has a `<think>` block before an answer, and a call without arguments whose name is among the rendered tools.
 Those two forms are accepted although the template omits them, and have an expected failure. SmolLM3's other tool calls are refused.
 
-**Not covered.** `train_task` does not check chats that a collator renders: those of a dataset with images, or with `skip_prepare_dataset`.
+The list also demands the exact tokens of `apply_chat_template` for both forms, and no declined record. So their text can be neither refused nor kept, for example by a changed template.
+A recipe can select a template that keeps it, such as TRL's `deepseek_r1_distill_training`.
 
-**Tests.** `tests/integrations/test_recipe_text.py`: the tests with `template` in their names, and `test_a_chat_that_the_template_omits_is_refused` in `test_trl.py`.
+**Collators.** With images or `skip_prepare_dataset`, the collator renders the chats. `collator_chats.py` observes its calls of `apply_chat_template`, and checks each chat with that call's arguments, before the step.
+Checking the examples with the tokenizer's template would refuse a collator that has its own format. A part of a longer chat is ignored, because collators render prefixes to find a label mask.
+A collator that uses another tokenizer object than `processing_class` is the member's own code, and is not checked. The tests use a processor that ignores the pixels.
+
+**Tests.** `tests/integrations/test_recipe_text.py`: the tests with `template` in their names, and `test_a_chat_that_the_template_omits_is_refused` in `test_trl.py`; `test_trl_chats.py`.

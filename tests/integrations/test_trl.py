@@ -144,6 +144,7 @@ def test_example_with_images_is_refused_instead_of_truncated():
     trainer._task_dataset = trainer.train_dataset = trainer._given_dataset = mock.Mock(pack_length=None)
     trainer.args = mock.Mock(max_length=6, remove_unused_columns=False)
     trainer.data_collator = DataCollatorForVisionLanguageModeling(encode_texts, max_length=6)
+    trainer.processing_class = trainer._tokenizer = tokenizer
     collate_examples = trainer._create_collator()
     assert collate_examples(examples[:1])["input_ids"].shape == (1, 3)
     with pytest.raises(bodega.InputError, match="8 tokens, above max_length=6"):

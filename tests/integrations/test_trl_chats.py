@@ -63,24 +63,72 @@ def test_a_chat_that_the_template_of_a_processor_omits_is_refused(cluster, tmp_p
     assert result.accepted
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="K426: a collator's chats are not checked"
-)
-def test_a_chat_that_is_omitted_in_a_collator_is_refused(cluster, tmp_path):
+def train_with_collator(cluster, tmp_path, tokenizer, render_chat):
     def collate_chats(examples):
-        texts = [tokenizer.apply_chat_template(example["messages"], tokenize=False) for example in examples]
-        batch = tokenizer(texts, padding=True, return_tensors="pt")
+        batch = tokenizer(
+            [render_chat(item["messages"]) for item in examples], padding=True, return_tensors="pt"
+        )
         return {**batch, "labels": batch["input_ids"].masked_fill(batch["attention_mask"] == 0, -100)}
 
-    tokenizer, rows = create_tokenizer(), test_trl.create_rows("chat", tmp_path)
     tokenizer.chat_template = "{% for m in messages if m.role == 'user' %}{{ m.content }}{% endfor %}"
     args = create_config(tmp_path, dataset_kwargs={"skip_prepare_dataset": True}, remove_unused_columns=False)
+    rows = test_trl.create_rows("chat", tmp_path)
     with bodega.Client(
         cluster.credentials, rows, tmp_path / "state", text_field=["id", "messages"]
     ) as client:
         task, model = next(client.iter_tasks()), create_lora_model()
+        return train_task(task, model, args, processing_class=tokenizer, data_collator=collate_chats)
+
+
+def test_a_chat_that_is_omitted_in_a_collator_is_refused(cluster, tmp_path):
+    tokenizer = create_tokenizer()
+    with pytest.raises(bodega.InputError, match="template omits"):
+        train_with_collator(
+            cluster, tmp_path, tokenizer, lambda chat: tokenizer.apply_chat_template(chat, tokenize=False)
+        )
+
+
+@pytest.mark.parametrize("uses_template", [False, True])
+def test_a_collator_may_use_its_own_format_or_render_parts_of_a_chat(cluster, tmp_path, uses_template):
+    def render_chat(messages):
+        if not uses_template:
+            return " ".join(message["content"] for message in messages)
+        tokenizer.apply_chat_template(messages[:1], tokenize=False, chat_template="-")
+        return tokenizer.apply_chat_template(
+            messages, tokenize=False, chat_template="{{ messages | tojson }}"
+        )
+
+    tokenizer = create_tokenizer()
+    assert train_with_collator(cluster, tmp_path, tokenizer, render_chat).accepted
+    assert "apply_chat_template" not in vars(tokenizer)
+
+
+class ImageProcessor(TextProcessor):
+    """It ignores the pixels. A real processor needs Pillow."""
+
+    def __call__(self, text, padding=False, return_tensors=None, **_):
+        return self.tokenizer(text, padding=padding, return_tensors=return_tensors)
+
+
+@pytest.mark.parametrize("is_pair", [False, True])
+def test_a_chat_with_images_is_refused_only_if_its_text_is_omitted(cluster, tmp_path, is_pair):
+    template = (
+        "{% for m in messages if m.role == 'user' %}{% for part in m.content %}"
+        "{{ part.text if part.type == 'text' else '<image>' }}{% endfor %}{% endfor %}"
+    )
+    chat = [
+        {"role": "user", "content": f"What is {tmp_path.name}?"},
+        {"role": "assistant", "content": "A map."},
+    ]
+    row = {"prompt": chat[:1], "completion": chat[1:]} if is_pair else {"messages": chat}
+    processor, args = ImageProcessor(create_tokenizer(), template), create_config(tmp_path, max_length=None)
+    rows = [row | {"images": ["map.png"]}]
+    with bodega.Client(cluster.credentials, rows, tmp_path / "state", text_field=list(row)) as client:
+        task = next(client.iter_tasks())
         with pytest.raises(bodega.InputError, match="template omits"):
-            train_task(task, model, args, processing_class=tokenizer, data_collator=collate_chats)
+            train_task(task, create_lora_model(), args, processing_class=processor)
+        processor.chat_template = template.replace(" if m.role == 'user'", "")
+        assert train_task(task, create_lora_model(), args, processing_class=processor).accepted
 
 
 def test_an_empty_chat_is_declined_and_empty_tools_are_ignored(cluster, tmp_path):

@@ -20,6 +20,7 @@ from bodega.client.recipe import find_pinned_recipe
 from bodega.client.sources.identity import InvalidRecordError
 from bodega.integrations.batch_fields import IGNORED_LABEL
 from bodega.integrations.collation import Collator, group_into_packs
+from bodega.integrations.collator_chats import ChatCheckingCollator
 from bodega.integrations.distributed import AnyTask, DistributedTask, as_distributed_task
 from bodega.integrations.packing_check import PROBE_PACK_LENGTH, check_packing
 from bodega.integrations.recipes.encoding import check_chat_example, split_into_windows
@@ -37,6 +38,7 @@ _INDEX_COLUMN = "bodega_example_index"  # Identifies the examples that remain af
 class SFTTaskTrainer(TaskTrainer, SFTTrainer):
     args: Any
     data_collator: Any
+    _has_prepared_examples = False  # Otherwise the collator renders the chats.
 
     def __init__(self, dataset: TaskDataset, **options: Any) -> None:
         if options.get("processing_class") is None and not options["model"].config.name_or_path:
@@ -157,7 +159,7 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
         # `formatting_func` and the tokenizer may be random, and all ranks need equal items.
         item_lists = self._task_dataset.ranks.call_on_first(lambda: item_lists)
         self._task_dataset.replace_items(item_lists, args.max_length if packing else None)
-        self._given_dataset = dataset
+        self._given_dataset, self._has_prepared_examples = dataset, True
         return dataset
 
     def _check_chats(self, dataset: Any, processing_class: Any) -> None:
@@ -175,6 +177,12 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
                 ) from error
 
     def _create_collator(self) -> Collator:
+        collate_examples = self._create_unchecked_collator()
+        if self._has_prepared_examples:
+            return collate_examples
+        return ChatCheckingCollator(collate_examples, self.processing_class, self._tokenizer)
+
+    def _create_unchecked_collator(self) -> Collator:
         if self._is_vision_dataset and self._has_default_collator and self.args.max_length:
             evaluation_collator = self.data_collator
             self.data_collator = dataclasses.replace(evaluation_collator, max_length=None)

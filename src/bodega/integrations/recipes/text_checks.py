@@ -13,6 +13,7 @@ _CONTENT_KEYS = ("content", "tool_calls", "function_call")
 _ALTERNATIVE_CONTENT_KEYS = ("reasoning", "reasoning_content", "refusal", "text", "value")
 _REASONING_KEYS = ("reasoning", "reasoning_content", "thinking")
 _REASONING_MARKER = "7391reasoning5827"
+_MEDIA_TYPES = ("image", "image_url", "video", "video_url", "audio", "audio_url", "input_audio")
 _METADATA_KEYS = frozenset({"role", "type", "id", "tool_call_id"})
 
 
@@ -34,18 +35,24 @@ def check_text_encoded(tokenizer: Any, text: str) -> None:
 
 
 def check_messages_rendered(
-    tokenizer: Any, messages: list[dict[str, Any]], render_chat: Callable[[list[Any]], str]
+    tokenizer: Any,
+    messages: list[dict[str, Any]],
+    render_chat: Callable[[list[Any]], str],
+    *,
+    allows_media: bool = False,
 ) -> None:
     """Raise InvalidRecordError if the template or the tokenizer omits a message's content or tool call.
 
     A copy of the chat is rendered with a unique marker at the end of each string. The marker survives a
-    template that trims or escapes the text, or removes the reasoning at its start.
+    template that trims or escapes the text, or removes the reasoning at its start. With `allows_media`, a
+    processor loads the parts that refer to an image, audio or video, so their addresses are no text.
     """
     marker_indexes = itertools.count()
     expected_markers: dict[str, tuple[int, str]] = {}  # The index of its message, and a description.
 
     def mark_value(value: Any, index: int, description: str) -> Any:
-        if not (_has_text(value) or _is_numeric(value)):
+        is_media = allows_media and isinstance(value, dict) and value.get("type") in _MEDIA_TYPES
+        if is_media or not (_has_text(value) or _is_numeric(value)):
             return value
         marker = f"7391{next(marker_indexes):08}5827"
         expected_markers[marker] = index, description
