@@ -10,7 +10,10 @@ Found by a model testing recipes.
 
 An existing run keeps its tags. Refusing every row with tools there would stop correct runs, so a row is invalid only if an earlier row of the same scan has its messages and other variables.
 
-**Not covered.** In an existing run, such a pair is unnoticed across members, across a resumed scan, or if one row lacks both fields.
+A row that lacks both fields now counts as having empty ones, as it does in Parquet. That takes 8 bytes per chat until the first row with variables, and two hashes per chat from then on.
+
+**Not covered.** In an existing run, such a pair is unnoticed across members or sources, and across a resumed scan. Between members no fix is possible: the registry sees only the tag, which may not change.
+A member cannot tell whether a done tag had its own tools, and refusing every such row would refuse true duplicates.
 
 **Cost.** In a run with a recipe, each row is decoded once more while it is tagged, and `train` does not share its index with the queries. An existing run keeps two hashes in memory for each chat with these fields. The time was not measured.
 

@@ -114,6 +114,17 @@ def test_existing_run_keeps_its_tags_and_refuses_a_chat_that_it_would_skip(creat
     assert read_identities(create_source(rows), recipe=RecipeFields(("messages",)), **options) == expected
 
 
+@pytest.mark.parametrize("step", [1, -1])
+def test_existing_run_refuses_a_chat_that_differs_only_by_having_tools(create_source, step):
+    options = {"identity_version": 3, "text_field": "messages", "recipe": CHAT_RECIPE}
+    rows = [{"messages": CHATS[0]}, {"messages": CHATS[0], "tools": [{"name": "find"}]}][::step]
+    with pytest.raises(InputError, match=":2: an earlier record has the same messages"):
+        read_identities(create_source(rows), **options)
+    assert len(read_identities(create_source(rows), skip_invalid=True, **options)) == 1
+    plain_rows = [{"messages": CHATS[1]}, {"messages": CHATS[1], "tools": []}]
+    assert len(read_identities(create_source([*plain_rows, rows[0], rows[0], *plain_rows]), **options)) == 6
+
+
 @pytest.mark.parametrize(
     ("recipe_paths", "row", "text_field", "message"),
     [

@@ -1,5 +1,6 @@
 """The rules of a record's identity that depend on the run: on its identity version, and on its recipe."""
 
+import array
 from collections.abc import Iterable, Mapping
 from typing import Any
 
@@ -30,6 +31,9 @@ class RunIdentityRules:
         self._identity_version = identity_version
         self._has_tagged_variables = has_tagged_variables(options, identity_version)
         self._variable_hashes: dict[int, int] = {}  # By the hash of a chat whose tag does not cover them.
+        self._plain_hashes = array.array(
+            "q"
+        )  # Replaces that dict, in 8 bytes each, until a row has variables.
 
     def apply_rules(self, identities: list[bytes], rows: Iterable[Any] | None) -> list[bytes]:
         """Return the bytes to tag for the results of `encode_row`, or raise InvalidRecordError.
@@ -71,22 +75,29 @@ class RunIdentityRules:
 
     def _add_template_variables(self, identity: bytes, row: Mapping[str, Any]) -> bytes:
         is_tagged = self._has_tagged_variables
-        if not (
-            (is_tagged or (self._recipe and self._recipe.is_training))
-            and any(name in row for name in TEMPLATE_FIELDS)
-            and has_chats(row, self._paths)
-        ):
+        if not (is_tagged or (self._recipe and self._recipe.is_training)):
             return identity
         suffix = b""
-        if variables := read_template_variables(row):
+        has_fields = any(name in row for name in TEMPLATE_FIELDS) and has_chats(row, self._paths)
+        if has_fields and (variables := read_template_variables(row)):
             encoded = encode_row({"variables": variables}, ["variables"], self._normalization)
             suffix = b"\n" + encoded.removeprefix(STRUCTURE_PREFIX)  # Canonical JSON has no raw line feed.
         if is_tagged:
             return identity + suffix
-        if self._variable_hashes.setdefault(hash(identity), hash(suffix)) != hash(suffix):
+        if identity.startswith(STRUCTURE_PREFIX) and not self._record_variables(identity, suffix):
             raise InvalidRecordError(
                 "an earlier record has the same messages with other tools or chat_template_kwargs, which "
                 "this run does not tag, so this one would be skipped as a duplicate; train such records in "
                 f"a run of identity version {TEMPLATE_VARIABLES_IDENTITY_VERSION} (docs/exclusions.md)"
             )
         return identity
+
+    def _record_variables(self, identity: bytes, suffix: bytes) -> bool:
+        """Return whether the first row with `identity` had the variables that `suffix` encodes."""
+        if not (suffix or self._variable_hashes):
+            self._plain_hashes.append(hash(identity))
+            return True
+        if not self._variable_hashes:
+            self._variable_hashes = dict.fromkeys(self._plain_hashes, hash(b""))
+            del self._plain_hashes[:]
+        return self._variable_hashes.setdefault(hash(identity), hash(suffix)) == hash(suffix)
