@@ -13,11 +13,12 @@ from bodega.client.sources.json_columns import decode_json_values, has_json_type
 
 class DatasetJsonColumns:
     def __init__(self, dataset: Any, paths: Sequence[str]) -> None:
-        """`paths` select the columns. `dataset` has no format."""
+        """`paths` select the columns. `dataset` has no transform."""
         schema, self._types = dataset.features.arrow_schema, {}
+        names = None if dataset.format.get("output_all_columns") else dataset.format.get("columns")
         for path in paths:
             with contextlib.suppress(InvalidRecordError):  # Validation reports a missing field.
-                name, _ = find_field(dataset.format.get("columns") or schema.names, path)
+                name, _ = find_field(names or schema.names, path)
                 data_type = schema.field(name).type
                 if has_json_type(data_type) and getattr(dataset.features[name], "decode", True):
                     self._types[name] = data_type

@@ -75,18 +75,19 @@ class SequenceSource:
         self._rules = RunIdentityRules(options, normalization, identity_version)
         self._record_count = self._count_records()
         self._spelling_check = self._json_columns = None
+        has_variables = has_tagged_variables(options, identity_version)
         # With another format, a dataset's values have their own types, which need not be the schema's.
         if schema and format_name is None:
-            from bodega.client.sources.dataset_columns import DatasetJsonColumns  # These import pyarrow.
-            from bodega.client.sources.spellings import SpellingCheck
+            from bodega.client.sources.spellings import SpellingCheck  # It imports pyarrow.
 
-            has_variables = has_tagged_variables(options, identity_version)
             self._spelling_check = SpellingCheck(
                 dict(zip(schema.names, schema.types, strict=True)), self._paths, has_variables
             )
-            if identity_version >= _EXACT_JSON_IDENTITY_VERSION:
-                paths = [*self._paths, *(TEMPLATE_FIELDS if has_variables else ())]
-                self._json_columns = DatasetJsonColumns(records, paths)
+        if schema and format_name != "custom" and identity_version >= _EXACT_JSON_IDENTITY_VERSION:
+            from bodega.client.sources.dataset_columns import DatasetJsonColumns  # It imports pyarrow.
+
+            paths = [*self._paths, *(TEMPLATE_FIELDS if has_variables else ())]
+            self._json_columns = DatasetJsonColumns(records, paths)
 
     def _count_records(self) -> int:
         return len(self._records.texts if isinstance(self._records, Texts) else self._records)
