@@ -119,7 +119,7 @@ def copy_path(snapshot_path, tmp_path):
 
 
 def test_the_command_trl_and_lightning_train_one_adapter(cluster, copy_path, capsys, monkeypatch):
-    for module_name in ("client.training.metrics", "cli.evaluate"):
+    for module_name in ("client.training.metrics", "client.evaluation", "cli.evaluate"):
         monkeypatch.setattr(f"bodega.{module_name}.MIN_LOSS_RECORD_COUNT", 1)
     initial_count = get_status(cluster).done_tag_count
     write_chats([*range(60), *range(10)])
@@ -163,7 +163,8 @@ def test_the_command_trl_and_lightning_train_one_adapter(cluster, copy_path, cap
 
 @pytest.mark.parametrize(("chat_count", "is_reported"), [(2, False), (3, True)])
 def test_declined_records_do_not_count_towards_a_reported_evaluation(monkeypatch, chat_count, is_reported):
-    monkeypatch.setattr("bodega.cli.evaluate.MIN_LOSS_RECORD_COUNT", 3)
+    for module_name in ("client.evaluation", "cli.evaluate"):
+        monkeypatch.setattr(f"bodega.{module_name}.MIN_LOSS_RECORD_COUNT", 3)
     chats = [[QUESTION, ANSWER] * (index + 1) for index in range(chat_count)]
     write_rows({"messages": value} for value in [["no role"], *chats, ["no role either"]])
     result = run_command(

@@ -87,7 +87,8 @@ def evaluate_versions(
             scorer = RecipeScorer(loaded, rows, options.field_paths, batch_size, options.skip_invalid)
             texts = [texts[index] for index in scorer.scored_row_indexes]
             print_progress(f"Scoring {len(texts):,} records on {scorer.device}.")
-    if report and (distinct_count := len(set(texts))) < MIN_LOSS_RECORD_COUNT:
+    distinct_count = len(set(texts))
+    if report and distinct_count < MIN_LOSS_RECORD_COUNT:
         report = False
         print_progress(
             f"The loss is not reported: that of fewer than {MIN_LOSS_RECORD_COUNT} distinct records could "
@@ -98,7 +99,13 @@ def evaluate_versions(
         with redirect_stdout_to_stderr():
             return score_rows(weights, rows) if scorer_name else scorer.score_weights(weights)
 
-    results = iter_evaluations(member, score_weights, interval_seconds=interval_seconds or 0, report=report)
+    results = iter_evaluations(
+        member,
+        score_weights,
+        interval_seconds=interval_seconds or 0,
+        record_count=distinct_count or None,
+        report=report,
+    )
     with contextlib.closing(results):
         if interval_seconds is not None:
             with contextlib.suppress(KeyboardInterrupt):

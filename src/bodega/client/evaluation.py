@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import math
 import os
 import time
@@ -16,7 +17,8 @@ from bodega.client.connection.saved_topology import add_saved_addresses
 from bodega.client.models.model_copy import Model, fetch_model
 from bodega.client.opening import PathArgument, load_credentials
 from bodega.client.state_directory import get_default_state_directory
-from bodega.client.task import call_on_loop
+from bodega.client.task import call_on_loop, check_positive_integer
+from bodega.client.training.metrics import MIN_LOSS_RECORD_COUNT
 from bodega.protocol.config import Credentials
 from bodega.protocol.curves import ReportEvaluation, is_valid_loss
 from bodega.protocol.errors import InputError
@@ -27,6 +29,8 @@ from bodega.runtime.paths import is_directory
 from bodega.transport.certificates import check_identity
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import bind_to_run, create_runtime
+
+logger = logging.getLogger(__name__)
 
 # From a version's weights to the sum of the losses and the number of tokens or items in that sum.
 Scorer: TypeAlias = Callable[[Tensors], tuple[SupportsFloat, SupportsFloat]]
@@ -39,17 +43,25 @@ class EvaluationResult(msgspec.Struct, frozen=True):
     model_version: int
     loss: float
     token_count: float  # Or items. It is not reported.
-    is_reported: bool  # False with `report=False`, for a non-finite loss, and if enough others evaluate.
+    # False with `report=False`, for too few records or a non-finite loss, and if enough others evaluate.
+    is_reported: bool
 
 
 def evaluate_model(
-    credentials: PathArgument | Credentials, score_weights: Scorer, *, report: bool = True
+    credentials: PathArgument | Credentials,
+    score_weights: Scorer,
+    *,
+    record_count: int | None = None,
+    report: bool = True,
 ) -> EvaluationResult:
     """Score the newest version's exact weights, and report the mean loss for the run's held-out curve.
 
     `score_weights(weights)` returns the sum of the losses, and the number of tokens or items in that sum.
+    The loss is reported only if `record_count`, the number of distinct records that it scores, is at least
+    100, because the loss of fewer could confirm a guess of their text.
     """
-    with contextlib.closing(iter_evaluations(credentials, score_weights, report=report)) as results:
+    results = iter_evaluations(credentials, score_weights, record_count=record_count, report=report)
+    with contextlib.closing(results):
         return next(results)
 
 
@@ -58,6 +70,7 @@ def iter_evaluations(
     score_weights: Scorer,
     *,
     interval_seconds: float = 600.0,
+    record_count: int | None = None,
     report: bool = True,
 ) -> Generator[EvaluationResult, None, None]:
     """Like `evaluate_model`, without end: for a newer version each time, at most once per interval."""
@@ -65,6 +78,16 @@ def iter_evaluations(
         raise InputError(f"{interval_seconds=} must be finite and at least 0")
     if not callable(score_weights):
         raise InputError(f"{score_weights=} must be a function of the model's weights")
+    if record_count is not None:
+        check_positive_integer("record_count", record_count)
+    if report and (record_count or 0) < MIN_LOSS_RECORD_COUNT:
+        report = False
+        logger.warning(
+            "the held-out loss is not reported: record_count=%s, expected the number of distinct records "
+            "that score_weights scores, at least %d",
+            record_count,
+            MIN_LOSS_RECORD_COUNT,
+        )
     member = load_credentials(credentials)
     member = add_saved_addresses(member, state_directory := get_default_state_directory(member))
     check_identity(member.tls)
