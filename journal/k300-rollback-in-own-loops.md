@@ -14,6 +14,8 @@ Each block of a tensor has its own multiplier, because changes of one unit in th
 | Program | Rule |
 |---|---|
 | It restores or submits a checkpoint | The checksums equal an earlier state's. A delta is added to its base. That sum may be rounded, so the delta is also compared with a sample of 65,536 values. |
+| It submits a multiple of a checkpoint's change | Up to 512 values of each state's change are kept. One state fits within F32 rounding, and the final one misses 32 values by 1,000 times that. |
+| It submits a checkpoint's delta after sparse steps, and adding it to its base is inexact | Where the delta equals the parameter's own, the parameter's value replaces the sum. That needs no second copy on the device. |
 | It also edits the weights | An edit may merge undone steps, unless the loop has more edits than rollbacks, as when it clamps after each step. |
 | It marks records explicitly | They are refused if the delta is known to lack all steps since the previous mark, and no additional step, such as an outer optimizer's, follows. |
 | It writes a checkpoint of another attempt | The process keeps the hashes of 16,384 loaded or stepped states. |
@@ -32,10 +34,11 @@ through `.data` reverts a whole step is now refused, like any other rollback.
 
 | Wrong | Correct |
 |---|---|
-| A checkpoint is scaled, rounded or edited, or restores only some parameters | The final weights are clipped, projected or averaged. |
+| A checkpoint is rounded or edited | A moving average with a high decay is nearly its first state, so any tolerance above rounding would refuse it. An edit of the final weights can have any result. |
+| Only some parameters are restored | A loop freezes those by resetting them, and the steps stay in the others. |
 | Marked batches step only a copy, which is discarded | They step a local critic that started as a copy. 0.4.0 refused both ([K240](k240-refused-copy.md)). |
 
-One case is decidable only with a second copy of the parameters on the device: `submit` gets a checkpoint's delta, fewer than 32 sampled values
-differ from the final ones, and adding the delta to its base does not give the checkpoint exactly. The sample alone cannot tell it from a sparsified delta.
+Two cases are decidable only with a copy of all parameters, per task or per step, which could make a correct program run out of memory. In both, the discarded steps change almost none of the sampled values.
+Either the delta is also scaled, or adding it to its base is inexact in a value that those steps changed.
 
 **Tests.** `test_parameter_sample.py`, `test_plain_loops.py`, `test_attempts.py` and `test_rollback_check.py` in `tests/integrations`.

@@ -2,6 +2,7 @@
 
 # ruff: noqa: E402
 import contextlib
+import functools
 
 import pytest
 
@@ -131,20 +132,42 @@ def test_checkpoint_is_found_if_each_step_changes_one_value(dtype, is_restored, 
         assert counter.find_missing_steps(tensors, False).undone_steps == set(range(kept_count, 3))
 
 
+@pytest.mark.parametrize("kept_count", [2, 3, 4])
+def test_checkpoint_is_found_although_its_delta_is_rounded(kept_count):
+    parameters = [nn.Parameter(torch.full((100_003, 3), value)) for value in (1.0, 2.0)]
+    optimizer, checkpoints = torch.optim.SGD(parameters, lr=1), [torch.stack(parameters).detach()]
+    with contextlib.closing(StepCounter()) as counter:
+        counter.start()
+        # The first two steps leave a value whose difference from 1 needs more than 24 bits.
+        for row_index, factor in [(7, 1), (7, 1e-9), (50_000, 0.25), (100_002, 0.25)]:
+            optimizer.zero_grad()
+            (factor * sum(parameter[row_index, 1] for parameter in parameters)).backward()
+            optimizer.step()
+            checkpoints.append(torch.stack(parameters).detach())
+        pairs = zip(checkpoints[0].numpy(), checkpoints[kept_count].numpy(), strict=True)
+        tensors = [SubmittedTensor(weights - base, base) for base, weights in pairs]
+        assert counter.find_missing_steps(tensors, False).undone_steps == set(range(kept_count, 4))
+
+
 def test_averaged_weights_are_accepted(has_missing_steps):
     assert not has_missing_steps(compute_delta=lambda history: sum(history) / len(history) - history[0])
 
 
-@pytest.mark.parametrize(
-    "scale",
-    [
-        1,
-        pytest.param(
-            0.5,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K300: it equals no state"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("decay", [0.5, 0.99, 0.9999])
+def test_moving_average_that_starts_at_the_first_step_is_accepted(has_missing_steps, decay):
+    def compute_average_change(history):
+        changes = (values - history[0] for values in history[1:])
+        return functools.reduce(lambda average, change: average.lerp(change, 1 - decay), changes)
+
+    assert not has_missing_steps(compute_delta=compute_average_change)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K300: a rounded moving average looks the same")
+def test_rounded_delta_of_an_earlier_checkpoint_is_found(has_missing_steps):
+    assert has_missing_steps(compute_delta=lambda history: (history[1] - history[0]).bfloat16().float())
+
+
+@pytest.mark.parametrize("scale", [1, 0.5, 0.3, 7])
 @pytest.mark.parametrize("step_count", [1, 6, 9, 11])
 def test_delta_of_an_earlier_checkpoint_is_found(has_missing_steps, step_count, scale):
     assert has_missing_steps(compute_delta=lambda history: scale * (history[step_count] - history[0]))

@@ -1,9 +1,9 @@
 """Finds the steps that a rollback or a submitted checkpoint lacks (journal/k300-rollback-in-own-loops.md).
 
 Version counters show neither a write through `.data` nor which arrays are submitted. Only values that equal
-an earlier state bit for bit count as a checkpoint; any other edit is the trainer's statement. Checksums of
-whole parameters identify a state. A delta is rounded and may have no known base, so it is also compared with
-a sample of each state's change. This module never imports PyTorch.
+an earlier state, or a multiple of its change, count as a checkpoint; any other edit is the trainer's
+statement. Checksums of whole parameters identify a state. A delta is rounded and may have no known base, so
+it is also compared with a sample of each state's change. This module never imports PyTorch.
 """
 
 import sys
@@ -26,6 +26,9 @@ from bodega.client.training.checksums import (
 
 _SAMPLED_PARAMETER_COUNT = 4
 _MAX_VALUE_COUNT = 2**16  # Of all sampled parameters.
+_MAX_KEPT_VALUE_COUNT = 128  # Of a sampled parameter's change, per observation.
+_ROUNDING_ERROR = 2 * float(np.finfo(np.float32).eps)
+_MIN_FINAL_ERROR_RATIO = 1000  # A change of a few rounding errors is a multiple of any other.
 
 
 class SubmittedTensor(NamedTuple):
@@ -99,6 +102,7 @@ class ParameterSample:
         self._initial_values = [values.clone() for values in self._select_values(parameters)]
         self._changes: list[Any] = []  # Of the sampled values, at the last observation.
         self._change_checksums: list[Any] = []  # By observation.
+        self._kept_changes: list[list[Any]] = []  # By observation, a part of `_changes`.
         self.start_step(is_write_allowed)
 
     def list_parameter_ids(self) -> set[int]:
@@ -123,6 +127,7 @@ class ParameterSample:
         history = self._create_history(states, indexes)
         changed_state = self._find_state_by_change(states, tensors)
         state = self._find_state_by_values(history, indexes, tensors) or changed_state
+        state = state or self._find_scaled_state(states, tensors)
         is_own_base = changed_state is not None and tensors[0].is_delta
         has_foreign_checkpoint = self._log.has_foreign_checkpoint(whole_states, is_own_base)
         is_other_delta = bool(tensors) and state is None and history.has_reset
@@ -173,10 +178,40 @@ class ParameterSample:
             }
             for shape, dtype in set(layouts)
         }
+        if self._has_sparse_last_change():
+            for index, layout in zip(indexes, layouts, strict=True):
+                checksums[layout] |= self._compute_unrounded_checksum(index, tensors)
         for state in (history.state, *reversed(history.node_indexes)):
             if all(checksum in checksums[layout] for checksum, layout in zip(state, layouts, strict=True)):
                 return state
         return None
+
+    def _has_sparse_last_change(self) -> bool:
+        """Return whether the sample may be unable to tell the last state from the one before it."""
+        for changes in reversed(self._kept_changes):
+            pairs = zip(changes, self._kept_changes[-1], strict=True)
+            if changed_count := sum(int((old != new).sum()) for old, new in pairs):
+                return changed_count < MIN_VALUE_COUNT
+        return True
+
+    def _compute_unrounded_checksum(self, index: int, tensors: Sequence[SubmittedTensor]) -> set[int]:
+        """Adding a delta to its base is inexact, so use the parameter's value if it has the same delta."""
+        shape, parameter = self._shapes[index], self._references[index]()
+        tensors = [
+            item for item in tensors if item.is_delta and item.base is not None and item.values.shape == shape
+        ]
+        if not tensors or parameter is None or parameter.is_meta or parameter.shape != shape:
+            return set()
+        torch, stride = sys.modules["torch"], -(-parameter.numel() // _MAX_KEPT_VALUE_COUNT) | 1
+        values = parameter.detach().cpu().to(torch.promote_types(parameter.dtype, torch.float32))
+        sample = values.reshape(-1)[::stride]
+        tensor = min(
+            tensors,
+            key=lambda item: float((_compute_weights(_sample_tensor(item, stride)) - sample).abs().sum()),
+        )
+        is_own = np.asarray(values.numpy() - tensor.base).astype(tensor.values.dtype) == tensor.values
+        weights = torch.where(torch.as_tensor(is_own), values, _compute_weights(tensor))
+        return {int(compute_checksums([weights.to(parameter.dtype)]))}
 
     def _find_state_by_change(self, states: list[State], tensors: Sequence[SubmittedTensor]) -> State | None:
         torch = sys.modules["torch"]
@@ -202,6 +237,28 @@ class ParameterSample:
                     return states[index]
         return None
 
+    def _find_scaled_state(self, states: list[State], tensors: Sequence[SubmittedTensor]) -> State | None:
+        """Find an earlier state of whose change each submitted tensor is a multiple, up to F32 rounding.
+
+        A larger tolerance would match a moving average with a high decay, which is nearly its first state.
+        """
+        torch, is_match, final_count = sys.modules["torch"], np.ones(len(states), bool), 0
+        value_counts = np.zeros(len(states), int)
+        for position, (index, stride) in enumerate(self._strides.items()):
+            candidates = [tensor for tensor in tensors if tensor.values.shape == self._shapes[index]]
+            if not candidates:
+                continue
+            rows = [changes[position] for changes in self._kept_changes[: len(states)]]
+            changes = torch.stack(rows).cpu().double().numpy()
+            errors = np.array([_compute_scaling_errors(tensor, stride, changes) for tensor in candidates])
+            is_match &= (errors.max(axis=2, initial=0) <= 1).any(axis=0)
+            final_count += (errors[:, -1] > _MIN_FINAL_ERROR_RATIO).sum(axis=1).min()
+            value_counts += np.count_nonzero(changes, axis=1)
+        is_match &= value_counts >= MIN_VALUE_COUNT
+        if final_count < MIN_VALUE_COUNT or not is_match.any():
+            return None
+        return states[int(np.flatnonzero(is_match)[-1])]
+
     def _observe_values(self, step_number: int | None, is_write_allowed: bool) -> None:
         """Once a parameter is freed, moved to the meta device or resized, nothing more is observed."""
         parameters: list[Any] = [reference() for reference in self._references]
@@ -213,6 +270,7 @@ class ParameterSample:
         # The slice replaces an entry that KeyboardInterrupt has left without its observation.
         index, self._changes = len(self._log.observations), changes
         self._change_checksums[index:] = [compute_checksums(changes)]
+        self._kept_changes[index:] = [[_select_kept_values(change).clone() for change in changes]]
         self._log.observations.append(observation)
 
     def _select_values(self, parameters: Sequence[Any]) -> list[Any]:
@@ -243,11 +301,34 @@ def _compute_weights(tensor: SubmittedTensor) -> Any:
     return sys.modules["torch"].from_numpy(values)
 
 
+def _sample_tensor(tensor: SubmittedTensor, stride: int) -> SubmittedTensor:
+    base = None if tensor.base is None else tensor.base.flat[::stride]
+    return tensor._replace(values=tensor.values.flat[::stride], base=base)
+
+
 def _select_delta(tensor: SubmittedTensor, stride: int) -> NDArray[np.float64]:
     values = tensor.values.flat[::stride].astype(np.float64)
     if tensor.is_delta or tensor.base is None:
         return values
     return values - tensor.base.flat[::stride].astype(np.float64)
+
+
+def _select_kept_values(values: Any) -> Any:
+    return values[:: -(-len(values) // _MAX_KEPT_VALUE_COUNT) | 1]
+
+
+def _compute_scaling_errors(
+    tensor: SubmittedTensor, stride: int, changes: NDArray[np.float64]
+) -> NDArray[np.float64]:
+    """Return the delta's distance from the best multiple of each row of `changes`, in rounding errors."""
+    delta = _select_kept_values(_select_delta(tensor, stride))
+    base = 0 if tensor.base is None else _select_kept_values(tensor.base.flat[::stride]).astype(np.float64)
+    tolerance = _ROUNDING_ERROR * (np.abs(delta) + np.abs(base)).max(initial=np.finfo(np.float32).tiny)
+    with np.errstate(all="ignore"):  # A NaN is no match.
+        factors = np.nan_to_num(changes @ delta / np.square(changes).sum(axis=1))
+        errors: NDArray[np.float64] = np.abs(delta - factors[:, None] * changes) / tolerance
+    # A delta of 0 is no multiple of a change. It may be that of another tensor, or have been sparsified.
+    return errors if delta.any() else np.where(changes, np.inf, 0.0)
 
 
 def _normalize_change(change: Any) -> Any:
