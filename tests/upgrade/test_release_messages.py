@@ -23,7 +23,7 @@ def test_new_member_commands_name_the_release_of_old_servers(tmp_path):
         for command in (["exclude"], ["attest", "--output", tmp_path / "statement.json"]):
             assert "0.4.0" in run_command(*command, *arguments, expected_exit_code=2).stderr
         with pytest.raises(InputError, match=r"0\.4\.0"):
-            evaluate_model(credentials, lambda weights: (1.0, 1))
+            evaluate_model(credentials, lambda weights: (1.0, 1), record_count=100)
         assert run_doctor(credentials, 0)["exclusions"]["status"] == "skipped"
 
 
