@@ -1,8 +1,10 @@
 """One stop signal never costs `bodega train` its running task."""
 
 import contextlib
+import json
 import os
 import signal
+import socket
 import subprocess
 import sys
 
@@ -33,11 +35,16 @@ SIGNALLED_WORKER_SOURCE = (
 )
 
 
-def run_trainer(create_member, on_import="", on_batch="pass", **options):
+def create_command(create_member, on_import="", on_batch="pass"):
     credentials, data = create_member("a", range(100))
     (data.parent / "custom.py").write_text(TRAINER_SOURCE.format(on_import=on_import, on_batch=on_batch))
     command = [*BODEGA_COMMAND, "train", "--credentials", credentials, data, "--trainer", "custom:train"]
-    return subprocess.run(command, cwd=data.parent, stdout=subprocess.PIPE, text=True, timeout=60, **options)
+    return command, data.parent
+
+
+def run_trainer(create_member, on_import="", on_batch="pass", **options):
+    command, directory = create_command(create_member, on_import, on_batch)
+    return subprocess.run(command, cwd=directory, stdout=subprocess.PIPE, text=True, timeout=60, **options)
 
 
 @pytest.mark.parametrize(
@@ -62,15 +69,49 @@ def test_task_is_submitted_after_the_reader_of_the_log_has_exited(create_member)
     assert (result.returncode, "trained 32 in 1 updates" in result.stdout) == (1, True)
 
 
-def test_worker_can_print_after_the_reader_of_the_log_has_exited(create_member):
-    read_descriptor, write_descriptor = os.pipe()
-    os.close(read_descriptor)
-    on_batch = "subprocess.run([sys.executable, '-c', 'print(100_000 * \"x\")'], check=True, stdout=log)"
-    with open(write_descriptor, "wb") as pipe:
-        result = run_trainer(
-            create_member, f"log = {write_descriptor}", on_batch, stderr=pipe, pass_fds=[write_descriptor]
-        )
-    assert "trained 100 in 1 updates" in result.stdout
+@pytest.mark.parametrize("log_kind", ["pipe", "socket", "terminal", "full-disk"])
+@pytest.mark.parametrize(
+    "write_log",
+    [
+        pytest.param("logging.getLogger('bodega').warning('outage')", id="warning"),
+        pytest.param("subprocess.run(['head', '-c200000', '/dev/zero'], check=True)", id="worker"),
+    ],
+)
+def test_task_is_submitted_after_the_log_has_become_unwritable(create_member, log_kind, write_log):
+    if log_kind == "full-disk":
+        reader, writer = os.open(os.devnull, os.O_RDONLY), os.open("/dev/full", os.O_WRONLY)
+    elif log_kind == "socket":
+        reader, writer = (end.detach() for end in socket.socketpair())
+    else:
+        reader, writer = os.pipe() if log_kind == "pipe" else os.openpty()
+    on_batch = (
+        f"assert os.isatty(2) == {log_kind == 'terminal'}; print('started', file=open('started', 'w')); "
+        f"sys.stdin.read(); {write_log}; request_stop(signal.SIGINT)"
+    )
+    command, directory = create_command(create_member, on_batch=on_batch)
+    options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": writer}
+    os.mkfifo(directory / "started")
+    with subprocess.Popen([*command, "--json"], cwd=directory, **options) as process:
+        os.close(writer)
+        try:
+            subprocess.run(["cat", "started"], cwd=directory, check=True, timeout=60)
+            os.close(reader)
+            output, _ = process.communicate(timeout=60)
+        finally:
+            process.kill()
+    assert (process.returncode, json.loads(output).get("trained_record_count")) == (1, 32)
+
+
+def test_whole_log_precedes_the_summary(create_member):
+    on_batch = "os.write(2, 300_000 * b'x'); request_stop(signal.SIGINT)"
+    output = run_trainer(create_member, on_batch=on_batch, stderr=subprocess.STDOUT).stdout
+    log, _, ending = output.partition("trained 32 in 1 updates")
+    assert (log.count(1000 * "x"), "stopping after" in log, "Stopped before" in ending) == (300, True, True)
+
+
+def test_log_has_the_last_output_of_a_trainer_that_crashes(create_member):
+    result = run_trainer(create_member, "os.write(2, b'last line'); os._exit(3)", stderr=subprocess.PIPE)
+    assert result.stderr.endswith("last line")
 
 
 @pytest.mark.parametrize("start_method", ["fork", "forkserver"])
