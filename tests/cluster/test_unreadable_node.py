@@ -3,9 +3,14 @@
 import asyncio
 import errno
 import os
+import shutil
+
+import pytest
 
 from bodega.cluster.access.stored_ledger import is_ledger_complete, read_stored_ledgers
+from bodega.cluster.launcher import launch_cluster, stop_cluster, wait_until_serving
 from bodega.cluster.upgrades.initial_version import check_initial_copies
+from bodega.protocol.errors import BodegaError
 
 
 def test_queries_skip_the_unreadable_node(create_cluster, monkeypatch):
@@ -28,3 +33,31 @@ def test_queries_skip_the_unreadable_node(create_cluster, monkeypatch):
     assert [replica.process_name for replica in replicas] == ["server-1-registry-1", "server-2-registry-1"]
     assert is_ledger_complete(cluster, replicas)
     assert not is_ledger_complete(cluster, replicas[:1])
+
+
+def break_data_directory(cluster, node):
+    """Every access below it then raises OSError, also for root."""
+    shutil.rmtree(path := cluster.get_node_directory(node) / "data")
+    path.touch()
+    return path
+
+
+def test_cluster_starts_without_the_node_whose_disk_has_failed(start_new_cluster, monkeypatch, caplog):
+    cluster = start_new_cluster(tag_scheme="shared-key", shard_count=1, registry_process_count=1)
+    stop_cluster(cluster)
+    failed_path = break_data_directory(cluster, "server-2")
+    asyncio.run(launch_cluster(cluster))
+    assert "not waiting for server-2-store, whose disk has failed" in caplog.text
+
+    failed_path.unlink()
+    failed_path.mkdir()
+    monkeypatch.setattr(os, "access", lambda path, mode: path != failed_path)  # A read-only volume.
+    asyncio.run(wait_until_serving(cluster, process_names=cluster.read_topology().processes))
+
+
+def test_start_fails_at_once_if_the_disks_of_a_majority_have_failed(create_cluster):
+    cluster = create_cluster(node_count=1, tag_scheme="shared-key", shard_count=1)
+    break_data_directory(cluster, "server-1")
+    with pytest.raises(BodegaError, match="exited with code 1"):
+        asyncio.run(launch_cluster(cluster))
+    assert cluster.is_stopped()

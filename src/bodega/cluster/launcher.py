@@ -11,6 +11,7 @@ from bodega.cluster.access.roster_exchange import exchange_roster
 from bodega.cluster.audit.temporary_copy import delete_audit_copies
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.initial_quotas import deliver_initial_quotas
+from bodega.cluster.failed_disks import find_failed_processes
 from bodega.cluster.health.status import Observation, iter_observations
 from bodega.cluster.operations.recovery import reconcile_topology
 from bodega.cluster.upgrades.gateways import add_gateways, configure_gateways, needs_gateways
@@ -64,7 +65,13 @@ async def wait_until_serving(
     process_names: Collection[str] | None = None,
     is_serving: Callable[[Observation], bool] = lambda observation: observation.status.is_serving,
 ) -> None:
-    """Wait until the cluster serves and `process_names`, by default all that run here, have caught up."""
+    """Wait until the cluster serves and `process_names`, by default all that run here, have caught up.
+
+    A process whose disk has failed is not awaited.
+    """
+    failed_processes = find_failed_processes(cluster)
+    for name, error in failed_processes.items():
+        logger.warning("not waiting for %s, whose disk has failed: %s", name, error)
     deadline = asyncio.get_running_loop().time() + timeout_seconds
     async with contextlib.aclosing(iter_observations(cluster)) as observations:
         async for observation in observations:
@@ -78,6 +85,7 @@ async def wait_until_serving(
                 process
                 for process in status.processes
                 if (process.pid is not None if process_names is None else process.name in process_names)
+                and process.name not in failed_processes
             ]
             if is_serving(observation) and all(process.is_ready for process in awaited):
                 return
@@ -107,7 +115,7 @@ async def launch_processes(
 ) -> dict[str, int]:
     """Start those of `processes` that are not running, and call `wait_until_ready` with their names.
 
-    If one exits, stop the others started. Return the started pids by process name.
+    If one exits although its disk works, stop the others started. Return the started pids by process name.
     """
     local_processes = {process.name: cluster.get_local_process(process) for process in processes}
     pids = {name: spawn_process(local) for name, local in local_processes.items() if not local.read_pid()}
@@ -118,7 +126,8 @@ async def launch_processes(
             for name, pid in list(pids.items()):
                 if (exit_code := supervisor.poll_exit_code(pid)) is not None:
                     del pids[name]
-                    if local_processes[name].read_pid() is None:  # Otherwise another command started it too.
+                    # With a pid, another command has started it too.
+                    if not local_processes[name].read_pid() and name not in find_failed_processes(cluster):
                         supervisor.terminate_pids(pids.values())
                         raise local_processes[name].describe_exit(exit_code)
         readiness.result()
@@ -133,10 +142,7 @@ async def launch_cluster(
     nodes: Collection[str] | None = None,
     cpus: Collection[int] | None = None,
 ) -> dict[str, int]:
-    """Start what is not running and wait until it serves. If a process exits, stop the others started.
-
-    Return the started pids by process name.
-    """
+    """Start what is not running and wait until it serves, as `launch_processes` does."""
     topology = cluster.read_topology()
     known_nodes = {*topology.removed_nodes, *(process.node for process in topology.processes.values())}
 
