@@ -1,5 +1,6 @@
 """Requests with which one member could overload the ledger."""
 
+import asyncio
 import math
 import tracemalloc
 from unittest import mock
@@ -7,10 +8,13 @@ from unittest import mock
 import msgspec
 import pytest
 
+from bodega.gateway.service import GatewayService
 from bodega.node.registry import RegistryService
 from bodega.protocol.access_messages import RenewCertificate
 from bodega.protocol.attestations import SignAttestation
 from bodega.protocol.curves import read_loss
+from bodega.protocol.errors import AccessDeniedError, RequestRefusedError
+from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import AcceptUpdate
 from tests.ledger.test_ledger import OWNER, build_update
 
@@ -23,6 +27,21 @@ def encode_acceptance(metrics):
 def test_requests_with_signatures_are_queued(member_request):
     service = mock.Mock()
     assert RegistryService.choose_queue(service, OWNER, member_request, False) is service._signature_queue
+
+
+def test_gateway_runs_one_enrollment_of_each_applicant_at_a_time():
+    async def call_leader(request, timeout_seconds):
+        await asyncio.sleep(0)
+        raise AccessDeniedError("the token has been used")
+
+    async def enroll_members(numbers):
+        calls = [GatewayService._enroll_member(gateway, Peer(Role.APPLICANT, "a", n), None) for n in numbers]
+        return [type(error) for error in await asyncio.gather(*calls, return_exceptions=True)]
+
+    gateway = mock.Mock(_enrolling_members=set(), _router=mock.Mock(call_leader=call_leader))
+    refused, forwarded = RequestRefusedError, AccessDeniedError
+    assert asyncio.run(enroll_members([1, 1, 1, 2])) == [forwarded, refused, refused, forwarded]
+    assert asyncio.run(enroll_members([1])) == [forwarded]
 
 
 def test_reading_nested_metrics_takes_memory_in_proportion_to_their_size():

@@ -10,7 +10,7 @@ from bodega.gateway.routes import RouteReporter
 from bodega.gateway.settings import GatewaySettings
 from bodega.protocol.bulk_messages import compute_ticket_prefix
 from bodega.protocol.enrollment_messages import CertifyMember, DescribeRun, EnrollMember, RunDescription
-from bodega.protocol.errors import BodegaError, UnreachableError
+from bodega.protocol.errors import BodegaError, RequestRefusedError, UnreachableError
 from bodega.protocol.gateway_messages import WatchGroups, WatchRecords
 from bodega.protocol.health_messages import Ping
 from bodega.protocol.identity import Peer
@@ -35,6 +35,7 @@ from bodega.transport.service import ServiceContext
 # of claims that are watched from now on, and of a process that has gone silent.
 _MAX_WAIT_SECONDS = 2 * BATCH_INTERVAL_SECONDS
 _MAX_POLLS_PER_SECOND = 32
+_ENROLLMENT_RETRY_SECONDS = 1.0
 _BATCH_OFFSET_SECONDS = 0.1  # Polls end this long after the batch interval, when its updates are saved.
 
 
@@ -44,6 +45,7 @@ class GatewayService:
         self._manifest = context.config.manifest
         self._node_name = context.config.name
         self._registry_count = 0
+        self._enrolling_members: set[int] = set()  # By member number.
         self._leaders = LeaderTable(lambda group: context.router.topology.replicas[group])
         self._notices = Notices(context.router, self._leaders, context.config.manifest.shard_count)
         local_types: list[type] = [
@@ -142,4 +144,14 @@ class GatewayService:
         return RunDescription(self._manifest, self._router.topology, self._router.runtime.get_unix_time())
 
     async def _enroll_member(self, peer: Peer, request: EnrollMember) -> str:
-        return await self._router.call_leader(CertifyMember(peer, request), CALL_TIMEOUT_SECONDS)
+        """The ledger does not queue a gateway's requests, and signs and commits for each."""
+        if peer.member_number in self._enrolling_members:
+            raise RequestRefusedError(
+                f"another enrolment of {peer.name!r} is running",
+                retry_after_seconds=_ENROLLMENT_RETRY_SECONDS,
+            )
+        self._enrolling_members.add(peer.member_number)
+        try:
+            return await self._router.call_leader(CertifyMember(peer, request), CALL_TIMEOUT_SECONDS)
+        finally:
+            self._enrolling_members.remove(peer.member_number)
