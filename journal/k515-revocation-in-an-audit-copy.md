@@ -6,7 +6,7 @@ Found by a model testing audits.
 
 **Cause.** Only commands that use the cluster directory saw the audit's lock.
 
-**Fix.** The ledger of an audit's copy proposes no operator's change, except the directory's topology changes, which the audit needs. The check is where every such change is logged, so it covers new requests too. No other fix was tried.
+**Fix.** The ledger of an audit's copy proposes no operator's change, except the directory's topology changes, which the audit needs. The check is where every such change is logged, so it covers new requests too. [K575](k575-audit-copy-accepts-node-removal.md) has replaced it.
 
 **Cost.** The refused command retries until its timeout.
 

@@ -16,8 +16,11 @@ from bodega.cluster.launcher import stop_cluster
 from bodega.cluster.operations.nodes import remove_nodes, replace_node
 from bodega.cluster.operations.recovery import plan_forced_recovery
 from bodega.node.supervisor import _is_alive
+from bodega.protocol.backup_messages import ReadLedgerCut
 from bodega.protocol.errors import RequestRefusedError, RetryableError
-from bodega.protocol.ledger_messages import RevokeMember
+from bodega.protocol.ledger_messages import RevokeMember, SetTopology
+from bodega.protocol.process_messages import GetTopology
+from bodega.protocol.topology import LEDGER_GROUP
 from bodega.runtime.disk import Disk
 from tests.cluster.commands import check_model, run_command, train_texts, wait_until
 from tests.cluster.test_audit import get_group_directory, run_audit
@@ -73,6 +76,24 @@ def test_audit_copy_refuses_a_named_operators_revocation(start_new_cluster, add_
         await run_checks(self, **options)
 
     monkeypatch.setattr(audit._Audit, "run", revoke_during_audit)
+    run_audit(cluster, 0)
+
+
+def test_audit_copy_answers_no_other_holder_of_the_directorys_identity(start_new_cluster, monkeypatch):
+    cluster = start_new_cluster(node_count=1, tag_scheme="shared-key", shard_count=1)
+    stop_cluster(cluster)
+    run_checks = audit._Audit.run
+
+    async def send_requests_during_audit(self, **options):
+        async with cluster.connect_as_operator() as router:
+            topology = msgspec.structs.replace(router.topology, version=router.topology.version + 1)
+            (leader,) = topology.replicas[LEDGER_GROUP]
+            for request in (ReadLedgerCut(1, 0), SetTopology(topology), GetTopology()):
+                with pytest.raises(RequestRefusedError, match="`bodega audit` is checking"):
+                    await router.call_process(leader, request, 60)
+        await run_checks(self, **options)
+
+    monkeypatch.setattr(audit._Audit, "run", send_requests_during_audit)
     run_audit(cluster, 0)
 
 

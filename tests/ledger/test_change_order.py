@@ -7,6 +7,7 @@ from unittest import mock
 
 import pytest
 
+from bodega.cluster.operations import drain
 from bodega.node.server import ServerProcess
 from bodega.protocol.errors import ConflictError
 from bodega.protocol.identity import Peer, Role
@@ -89,18 +90,37 @@ def test_concurrent_commands_all_succeed(tmp_path):
     asyncio.run(run_scenario())
 
 
-@pytest.mark.parametrize(
-    ("requests", "expected_calls"),
-    [
-        ([(False, 1), (True, 1)], [False]),
-        ([(True, 1), (False, 1), (True, 2), (False, 1)], [True, False, True]),
-    ],
-)
-def test_late_drain_request_is_ignored(requests, expected_calls):
-    server = mock.Mock(_drain_sequence=0)
-    for arguments in requests:
-        asyncio.run(ServerProcess._set_drained(server, OPERATOR, SetDrained(*arguments)))
-    assert [call.args[1] for call in server.context.router.health.report_defect.mock_calls] == expected_calls
+@pytest.mark.parametrize("is_drained", [False, True])
+@pytest.mark.parametrize("is_delivered_first", [False, True])
+def test_delayed_drain_request_does_not_override_a_later_command(is_drained, is_delivered_first):
+    """Both commands have read the same `drain_sequence`."""
+
+    async def call_process(name, request):
+        if isinstance(request, SetDrained):
+            return await ServerProcess._set_drained(server, OPERATOR, request)
+        return read_status()
+
+    def read_status():
+        return SimpleNamespace(drain_sequence=server._drain_sequence, max_cluster_version=5)
+
+    async def deliver_delayed_request():
+        with contextlib.suppress(ConflictError):
+            await call_process("a-store", SetDrained(not is_drained, 1))
+
+    async def run_scenario():
+        poll = SimpleNamespace(statuses={"a-store": read_status()})
+        if is_delivered_first:
+            await deliver_delayed_request()
+        await drain._set_drained(router, poll, ["a"], is_drained)
+        assert server._is_drained == is_drained
+        await deliver_delayed_request()
+
+    server = mock.Mock(_drain_sequence=0, _is_drained=not is_drained)
+    router = mock.Mock(call_process=call_process)
+    router.topology.processes = {"a-store": mock.Mock(node="a")}
+    asyncio.run(run_scenario())
+    calls = [call.args[1] for call in server.context.router.health.report_defect.mock_calls]
+    assert calls == [not is_drained] * is_delivered_first + [is_drained]
 
 
 def test_change_succeeds_although_the_log_ends_with_an_entry_that_is_no_command(tmp_path, monkeypatch):

@@ -18,8 +18,7 @@ from bodega.ledger.leadership_proxy import LeadershipProxy
 from bodega.ledger.live_state import LiveState
 from bodega.protocol.access_messages import Change, MergeAccessRecords
 from bodega.protocol.backup_messages import ChangeBackupRecord
-from bodega.protocol.errors import RequestRefusedError
-from bodega.protocol.identity import DIRECTORY_OPERATOR_NAME, OPERATOR_ROLES, KeyBinding, Peer
+from bodega.protocol.identity import OPERATOR_ROLES, KeyBinding, Peer
 from bodega.protocol.ledger_messages import RevokeMember, SetNormLimits, SetTopology
 from bodega.protocol.member_messages import RecordMemberNames
 from bodega.protocol.request import Request
@@ -31,7 +30,6 @@ from bodega.raft.interface import Leadership
 
 MAX_CHANGE_COUNT = 16_384  # The log is part of every checkpoint.
 _MAX_DETAILS_LENGTH = 400
-_AUDIT_CHANGE = (DIRECTORY_OPERATOR_NAME, SetTopology.__name__)  # The author's name and the action.
 
 # The author, the action and the details.
 _current_change = contextvars.ContextVar[tuple[Peer, str, str] | None]("current_change", default=None)
@@ -69,22 +67,12 @@ def append_change(changes: tuple[Change, ...], change: Change) -> tuple[Change, 
 class LoggingLeadership(LeadershipProxy):
     """A `Leadership` that adds the current change, if there is one, to each command."""
 
-    def __init__(
-        self,
-        leadership: Leadership,
-        live: LiveState,
-        get_unix_time: Callable[[], float],
-        is_audit_copy: bool = False,
-    ) -> None:
-        self._is_audit_copy = is_audit_copy
+    def __init__(self, leadership: Leadership, live: LiveState, get_unix_time: Callable[[], float]) -> None:
         super().__init__(leadership, live)
         self._get_unix_time = get_unix_time
 
     def propose_command(self, command: bytes) -> asyncio.Future[Any]:
         current = _current_change.get()
-        # The audit itself may reconcile the topology. Any other change would be deleted with the copy.
-        if current and self._is_audit_copy and (current[0].name, current[1]) != _AUDIT_CHANGE:
-            raise RequestRefusedError("`bodega audit` is checking the stopped cluster; wait until it ends")
         if current and self._live.cluster_version >= CLUSTER_VERSION_5:
             author, action, details = current
             change = Change(0, int(self._get_unix_time()), author.role, author.name, action, details)

@@ -257,9 +257,7 @@ class LedgerService:
             except RetryableError:
                 await asyncio.sleep(self._settings.tick_seconds)
         leadership = RevocationGate(leadership, self._state.live)
-        leadership = LoggingLeadership(
-            leadership, self._state.live, self._context.runtime.get_unix_time, self._context.is_audit_copy
-        )
+        leadership = LoggingLeadership(leadership, self._state.live, self._context.runtime.get_unix_time)
         self._access = access.AccessControl(self._context, self._state, leadership)
         self._leader = LedgerLeader(
             self._context, self._settings, self._state, self._database, leadership, self._schedule

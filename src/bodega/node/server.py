@@ -20,9 +20,9 @@ from bodega.node.self_check import SelfCheck
 from bodega.node.start_refusals import ReportedRefusals, clear_refusal
 from bodega.protocol.bulk_messages import BulkTicket, IssueBulkTicket
 from bodega.protocol.config import NodeConfig
-from bodega.protocol.errors import InputError
+from bodega.protocol.errors import ConflictError, InputError, RequestRefusedError
 from bodega.protocol.health_messages import Defect, FindLeaders, GetSyncSeconds, HealthReport
-from bodega.protocol.identity import Peer, Role
+from bodega.protocol.identity import OPERATOR_ROLES, Peer, Role
 from bodega.protocol.process_messages import (
     MIN_PARTITION_SECONDS,
     GetNodeSettings,
@@ -39,7 +39,7 @@ from bodega.protocol.versions import CLUSTER_VERSION_5, LATEST_CLUSTER_VERSION, 
 from bodega.runtime.environment import Runtime
 from bodega.runtime.paths import path_exists
 from bodega.transport.router import Router
-from bodega.transport.server import Handlers, RpcServer
+from bodega.transport.server import Handler, Handlers, RpcServer
 from bodega.transport.service import Service, ServiceContext
 
 if TYPE_CHECKING:
@@ -85,15 +85,7 @@ class ServerProcess:
         self._run_id = config.manifest.run_id if config.requires_run_id else ""
         control = load_control_state(self._control_path, config.topology, self._run_id, config.initial_limits)
         router = Router(runtime, control.topology, is_server=True)
-        self.context = ServiceContext(
-            process_name,
-            config,
-            runtime,
-            router,
-            node_directory,
-            data_directory,
-            is_audit_copy=audit_directory is not None,
-        )
+        self.context = ServiceContext(process_name, config, runtime, router, node_directory, data_directory)
         self.context.control.state = control
         router.bulk_channels.is_enabled = lambda: self.context.cluster_version >= CLUSTER_VERSION_5
         self._control_follower = ControlFollower(
@@ -125,6 +117,8 @@ class ServerProcess:
             PinClusterVersion: self._pin_cluster_version,
             SetDrained: self._set_drained,
         }
+        if audit_directory:
+            handlers = {key: _restrict_to_audit(value, audit_directory) for key, value in handlers.items()}
         notification_handlers = self.registry.get_notification_handlers() if self.registry else {}
         self.rpc_server = RpcServer(runtime.network, handlers, notification_handlers, self.context.credits)
         if self.registry:
@@ -215,12 +209,13 @@ class ServerProcess:
         return self.context.runtime.network.issue_ticket(self.info.name, peer, request.expiry_unix_time)
 
     async def _set_drained(self, peer: Peer, request: SetDrained) -> None:
-        # Of two requests with one sequence number, the end of the drain is the later one.
-        if not request.sequence or request.sequence >= self._drain_sequence + request.is_drained:
+        if not request.sequence or request.sequence > self._drain_sequence:
             self._drain_sequence = request.sequence or self._drain_sequence + 1
             self._is_drained = request.is_drained
             if self.info.role != ProcessRole.GATEWAY:  # Its members stay until it stops.
                 self.context.router.health.report_defect(Defect.NO_ROUTE, request.is_drained)
+        elif request.is_drained != self._is_drained:
+            raise ConflictError(f"{request.sequence=} is not above drain_sequence={self._drain_sequence}")
 
     async def _pin_cluster_version(self, peer: Peer, request: PinClusterVersion) -> None:
         await self._control_follower.pin_version(request.version)
@@ -240,6 +235,20 @@ class ServerProcess:
         if self.registry and request.failure_seconds is not None and peer.role == Role.NODE:
             self.registry.topology_controller.set_failure_seconds(request.failure_seconds)
         return self.get_status(request.includes_resource_usage)
+
+
+def _restrict_to_audit(handler: Handler, audit_directory: Path) -> Handler:
+    """Refuse every operator but the audit, whose certificate has the name of `audit_directory`.
+
+    The copy is deleted with its changes, and what it reports is on a history that the stored data never gets.
+    """
+
+    async def handle_request(peer: Peer, request: Any) -> Any:
+        if peer.role in OPERATOR_ROLES and peer.name != audit_directory.name:
+            raise RequestRefusedError("`bodega audit` is checking the stopped cluster; wait until it ends")
+        return await handler(peer, request)
+
+    return handle_request
 
 
 def _measure_resource_usage() -> dict[str, float]:

@@ -87,7 +87,8 @@ class SetDrained(Request[None]):
 
     roles = OPERATORS
     is_drained: bool
-    # One more than the status's `drain_sequence`, so that a late request is ignored. 0 always applies.
+    # One more than the status's `drain_sequence`. The first request with a number applies, and a later one
+    # with another `is_drained` gets ConflictError. 0 always applies.
     sequence: Count = 0
 
 

@@ -43,7 +43,6 @@ class ServiceContext:
     router: Router  # Its topology follows the ledger.
     node_directory: Path  # Configuration. It survives the loss of data_directory.
     data_directory: Path  # This process's own. It exists, and may be empty or old.
-    is_audit_copy: bool = False  # Then `data_directory` is a temporary copy, which the audit deletes.
     # Notified when a group's service starts or stops leading, and when a shard's leader applies an expiry.
     groups_changed: ChangeSignal = dataclasses.field(default_factory=ChangeSignal)
     credits: CreditPool = dataclasses.field(default_factory=CreditPool)

@@ -12,12 +12,16 @@ import shutil
 from collections import Counter
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
 from bodega.node import layout
 from bodega.node.topology_changes import DATA_ROLES
 from bodega.protocol.errors import InputError
+from bodega.protocol.identity import Peer, Role
 from bodega.runtime.disk import Disk
 from bodega.runtime.paths import is_directory, path_exists
+from bodega.transport.certificates import issue_identity
 
 _RESERVED_BYTES = 256 * 2**20  # Per file system, for what the processes write during the audit.
 _SPACE_ADVICE = "Nothing was changed. Free some space, or audit a copy of the directory on a larger disk."
@@ -28,8 +32,11 @@ class AuditCopy(ClusterDirectory):
 
     def __init__(self, cluster: ClusterDirectory) -> None:
         super().__init__(cluster.path)
-        self._config = cluster.read_config()
         self.copy_id = secrets.token_hex(8)  # A reused path would have an earlier audit's high-water marks.
+        # The copy's processes answer no operator with another name.
+        operator = Peer(Role.OPERATOR, layout.get_audit_directory(self.path, self.copy_id).name)
+        config = cluster.read_config()
+        self._config = replace(config, operator_tls=issue_identity(config.authority, operator))
 
     def _read_stored_config(self) -> ClusterConfig:
         return self._config

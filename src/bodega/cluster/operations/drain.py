@@ -5,13 +5,14 @@ journal/rolling-upgrades.md.
 """
 
 import asyncio
+import contextlib
 from collections.abc import Callable, Collection
 
 from bodega.cluster.health.status import poll_cluster
 from bodega.cluster.health.stop_safety import list_stop_blockers
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import ConflictError, InputError, OutcomeUnknownError
-from bodega.protocol.process_messages import SetDrained
+from bodega.protocol.process_messages import GetProcessStatus, ProcessStatus, SetDrained
 from bodega.protocol.topology import ProcessRole, Topology
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.transport.router import Router
@@ -77,9 +78,18 @@ async def _set_drained(
         and poll.statuses[name].max_cluster_version >= CLUSTER_VERSION_5
         and (process.role != ProcessRole.GATEWAY or poll.statuses[name].drain_sequence is not None)
     ]
-    requests = {name: SetDrained(is_drained, (poll.statuses[name].drain_sequence or 0) + 1) for name in names}
-    await asyncio.gather(*(router.call_process(name, request) for name, request in requests.items()))
+    await asyncio.gather(
+        *(_send_drain_state(router, name, poll.statuses[name], is_drained) for name in names)
+    )
     return names
+
+
+async def _send_drain_state(router: Router, name: str, status: ProcessStatus, is_drained: bool) -> None:
+    """Each conflict means that the request of another command has applied since `status` was read."""
+    while True:
+        with contextlib.suppress(ConflictError):
+            return await router.call_process(name, SetDrained(is_drained, (status.drain_sequence or 0) + 1))
+        status = await router.call_process(name, GetProcessStatus())
 
 
 def _check_node_names(topology: Topology, nodes: Collection[str]) -> None:
