@@ -6,7 +6,7 @@
 
 **Fix.** A new key node's `node.toml` has `initial_limits`, which are the limits of its control state until the ledger supplies one. As any limit of the ledger, they raise the node's own quota only with `ledger_may_raise_quota`.
 
-**What remains.** The values are those of `cluster.toml` when the node is created. A later change applies once the node reaches the ledger.
+**What remains.** The values are those of the ledger when the node is created ([K578](k578-new-node-lacks-named-operators-changes.md)), or of `cluster.toml` if the ledger cannot be read. A later change applies once the node reaches the ledger.
 
 **Cost.** One table in a key node's file, which earlier releases ignore.
 

@@ -11,9 +11,12 @@ from safetensors.numpy import save_file
 from bodega.cluster.access.key_usage import import_usage, read_limits
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.launcher import stop_cluster
-from bodega.cluster.operations.nodes import replace_node
+from bodega.cluster.operations.nodes import add_nodes, replace_node
+from bodega.cluster.planning.machines import Machine
 from bodega.cluster.planning.plan import OPERATOR
+from bodega.cluster.planning.ports import reserve_port_range
 from bodega.node import layout
+from bodega.node.supervisor import stop_nodes
 from bodega.protocol.access_messages import (
     AccessRecords,
     GetAccessRecords,
@@ -29,6 +32,7 @@ from bodega.protocol.features import DIFFERENCE_DOWNLOADS
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.member_messages import ListMemberNames
 from bodega.protocol.run_settings import ChangeRunSettings, check_member_quota, get_initial_settings
+from bodega.protocol.topology import ProcessRole
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.transport.certificates import encode_public_key, generate_key
 from tests.cluster.commands import run_command
@@ -193,3 +197,38 @@ def test_next_run_drops_an_edited_member_quota_that_holds_no_two_updates(create_
         "server-2": {"max_pending_update_count": 90, "member_quota_bytes": 10**8},
     }
     assert "node server-1: member_quota_bytes=300000 must hold two updates" in caplog.text
+
+
+def test_next_run_drops_an_insufficient_member_quota_of_cluster_toml(create_cluster, tmp_path, caplog):
+    save_file({"weight": np.ones(200_000, np.float32)}, model_path := tmp_path / "model.safetensors")
+    settings = {"store": {"member_quota_bytes": 300_000, "max_pending_update_count": 90}}
+    previous_run = create_cluster(node_count=1, tag_scheme="shared-key", settings=settings)
+    next_run = create_cluster(previous_run_path=previous_run.path, model_path=model_path)
+    for config in (next_run.read_config().plan, *read_node_configs(next_run).values()):
+        assert "member_quota_bytes" not in config.settings.get("store", {})
+    assert next_run.read_config().plan.settings == {"store": {"max_pending_update_count": 90}}
+    assert "cluster.toml: member_quota_bytes=300000 must hold two updates" in caplog.text
+    with pytest.raises(InputError, match="must hold two updates"):
+        create_cluster(previous_run_path=previous_run.path, model_path=model_path, settings=settings)
+
+
+@pytest.mark.parametrize("operation", ["add", "replace", "replace while stopped"])
+def test_new_key_node_has_the_quota_and_revocations_of_a_named_operator(
+    start_new_cluster, add_holder, operation
+):
+    cluster = start_new_cluster(node_count=1, shard_count=1)
+    add_holder("member", cluster.path, "archive")
+    operator_path = add_holder("operator", cluster.path, "admin")
+    run_command("settings", operator_path, "--max-evaluations-per-member", 300)
+    run_command("member", "revoke", operator_path, "archive")
+    directory = cluster.get_node_directory("key-3" if operation == "add" else "key-1")
+    if operation == "add":
+        roles, port = [ProcessRole.KEY_SERVICE], reserve_port_range(2)
+        machine = Machine("key-3", "127.0.0.1", roles=roles, process_count=1, base_port=port)
+        asyncio.run(add_nodes(cluster, [machine]))
+    else:
+        stop_nodes([directory] if operation == "replace" else cluster.list_node_directories())
+        asyncio.run(replace_node(cluster, "key-1"))
+    config = read_config_file(layout.get_config_path(directory), NodeConfig)
+    assert config.initial_limits == {"max_evaluations_per_member": 300}
+    assert cluster.get_member("archive").number in config.revoked_members

@@ -30,6 +30,7 @@ from bodega.cluster.planning.initial_commands import plan_initial_commands
 from bodega.cluster.planning.initial_model import load_initial_model
 from bodega.cluster.planning.machines import Machine
 from bodega.cluster.planning.next_run import (
+    drop_insufficient_quota,
     drop_insufficient_quotas,
     inherit_ledger_limits,
     keep_chat_identities,
@@ -189,8 +190,9 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
     config = create_cluster_config(plan, machines, tag_key, previous.authority if previous else None)
     store_machine = next(machine for machine in machines if ProcessRole.STORE in machine.roles)
     store_config = plan_node_config(plan, store_machine, config.operator_tls, tag_key)
-    check_member_quota(store_config, plan.settings.get("store", {}).get("member_quota_bytes", 0))
+    check_member_quota(store_config, given_settings.get("store", {}).get("member_quota_bytes", 0))
     if previous is not None:
+        drop_insufficient_quota(store_config, plan.settings, layout.CLUSTER_CONFIG_FILE_NAME)
         run_settings = inherit_ledger_limits(store_config, previous.plan, given_settings)
         plan = msgspec.structs.replace(plan, run_settings=run_settings)
         config = msgspec.structs.replace(config, plan=plan)

@@ -10,11 +10,13 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from bodega.cluster.access.key_usage import inherit_peer_usage, inherit_replaced_usage
-from bodega.cluster.access.revocation import write_revocations_to_nodes
+from bodega.cluster.access.revocation import merge_stopped_ledger, write_revocations_to_nodes
+from bodega.cluster.access.roster_exchange import LEDGER_UNAVAILABLE_ERRORS, pull_roster
 from bodega.cluster.access.tag_keys import find_tag_key
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.status import poll_cluster
 from bodega.cluster.initialize import write_node_directory
+from bodega.cluster.ledger_settings import pull_ledger_settings
 from bodega.cluster.node_settings import NodeSettings, collect_node_settings, inherit_node_settings
 from bodega.cluster.operations.lost_updates import find_lost_updates
 from bodega.cluster.operations.recovery import reconcile_topology
@@ -85,6 +87,7 @@ async def add_nodes(cluster: ClusterDirectory, machines: list[Machine]) -> list[
         return topology_changes.add_processes(topology, processes)
 
     settings = await collect_node_settings(cluster)
+    await _pull_ledger_state(cluster)
     await change_topology(cluster, add_processes)
     for machine in machines:
         _write_empty_node(cluster, machine, settings)
@@ -217,6 +220,8 @@ async def replace_node(cluster: ClusterDirectory, node: str) -> list[ProcessInfo
         raise InputError(
             f"{cluster.config_path} is older than node {node}; add another node, then remove this one"
         )
+    if poll.find_leader(LEDGER_GROUP) or cluster.is_stopped():
+        await _pull_ledger_state(cluster)
     old_directory = _write_empty_node(cluster, machine, await collect_node_settings(cluster))
     if ProcessRole.KEY_SERVICE in machine.roles:
         is_local = cluster.is_local(processes[0])  # Otherwise `old_directory` is an outdated copy.
@@ -226,6 +231,16 @@ async def replace_node(cluster: ClusterDirectory, node: str) -> list[ProcessInfo
         if poll.find_leader(LEDGER_GROUP)
         else list(dict.fromkeys([*processes, *cluster.list_local_processes()]))
     )
+
+
+async def _pull_ledger_state(cluster: ClusterDirectory) -> None:
+    """A new node applies the directory's revocations and limits, which lack a named operator's changes."""
+    await merge_stopped_ledger(cluster)
+    with contextlib.suppress(*LEDGER_UNAVAILABLE_ERRORS):
+        cluster.check_started()
+        async with cluster.connect_as_operator() as router:
+            await pull_roster(cluster, router)
+    await pull_ledger_settings(cluster)
 
 
 def _write_empty_node(

@@ -5,7 +5,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from bodega.cluster.node_settings import NodeSettings
+from bodega.cluster.node_settings import NodeSettings, Settings
 from bodega.cluster.planning.plan import ClusterPlan, place_groups
 from bodega.node.topology_changes import add_processes
 from bodega.protocol.config import NodeConfig
@@ -48,13 +48,18 @@ def inherit_ledger_limits(
 def drop_insufficient_quotas(store_config: NodeConfig, nodes: dict[str, NodeSettings]) -> None:
     """Remove from `nodes` each `member_quota_bytes` that cannot hold two updates of the new model."""
     for name, node in nodes.items():
-        for section in (settings.get("store", {}) for settings in node.files.values()):
-            try:
-                if isinstance(quota := section.get("member_quota_bytes"), int):
-                    check_member_quota(store_config, quota)
-            except InputError as error:
-                logger.warning("node %s: %s, so this run does not inherit it", name, error)
-                del section["member_quota_bytes"]
+        for settings in node.files.values():
+            drop_insufficient_quota(store_config, settings, f"node {name}")
+
+
+def drop_insufficient_quota(store_config: NodeConfig, settings: Settings, source: str) -> None:
+    """The same for one table of inherited `settings`. The warning names `source`."""
+    try:
+        if isinstance(quota := settings.get("store", {}).get("member_quota_bytes"), int):
+            check_member_quota(store_config, quota)
+    except InputError as error:
+        logger.warning("%s: %s, so this run does not inherit it", source, error)
+        del settings["store"]["member_quota_bytes"]
 
 
 def keep_chat_identities(plan: ClusterPlan, previous: ClusterPlan) -> ClusterPlan:
