@@ -224,6 +224,18 @@ def test_restart_during_the_replacement_of_a_dead_voter_needs_no_override(tick_c
     assert set(simulation.get_leader().log.membership.voters) == set("abd")
 
 
+@pytest.mark.parametrize(("lost_type", "max_seconds"), [(AppendResponse, 0.5), (AppendRequest, 3)])
+def test_degraded_leader_is_replaced_without_an_acknowledgement_of_its_last_entry(lost_type, max_seconds):
+    simulation = start_group()
+    leader = simulation.get_leader()
+    simulation.intercept_message = lambda sender, receiver, message: (
+        isinstance(message, lost_type) and leader.name in (sender, receiver)
+    )
+    simulation.propose_command(leader, is_read_only=False)
+    leader.is_degraded = True
+    simulation.run_until(lambda: simulation.get_leader() not in (None, leader), max_seconds)
+
+
 def test_sole_voter_that_is_degraded_still_adds_voters():
     simulation = Simulation(0, voter_count=1, settings=RaftSettings())
     simulation.run_until(simulation.has_converged)

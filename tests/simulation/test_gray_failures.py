@@ -174,7 +174,6 @@ def test_no_claim_or_update_waits_three_seconds(inject_fault):
     check_scenario(scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K517: about 2% of the seeds miss a limit")
 def test_packet_loss_stays_within_the_limits_with_another_seed(monkeypatch):
     monkeypatch.setattr(check_scenario, "__defaults__", (18,))
     test_no_claim_or_update_waits_three_seconds(lose_packets)

@@ -214,7 +214,11 @@ class Leader:
             # local disk, which may be the reason for the transfer.
             state = self._state
             is_drained = state.applied_index == log.last_index or state.is_disk_stalled or state.is_degraded
-            if is_drained and self.followers[self.transfer_target].counted_index == log.last_index:
+            # A degraded leader may be losing packets, so it saves the round trip: `TimeoutNow` follows the
+            # entries on their connection. If those are lost, the target loses its election, which is safe.
+            target = self.followers[self.transfer_target]
+            is_sent = state.is_degraded and not target.is_probing and target.next_index > log.last_index
+            if is_drained and (is_sent or target.counted_index == log.last_index):
                 self._state.send_message(self.transfer_target, TimeoutNow(self.term))
                 self._is_timeout_sent = True
 
