@@ -22,3 +22,5 @@ Holding more connections limits itself, because the balancer turns to another ga
 
 One member covers a deficit of 60 in the test, and the affected members' connections add up. Each holds at most 64, since 256 descriptors are a common limit.
 A balancer that sends 64 simultaneous connections to one gateway leaves a member no route at all. Only its health check of `/readyz` helps then.
+
+**Tried and taken back.** A limit of 256 connections covers a deficit of 80, and fails at 300. A member must hold as many connections as the deficit, so every limit only moves the failure, and 256 would exhaust a common descriptor limit.
