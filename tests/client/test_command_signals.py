@@ -10,6 +10,7 @@ import sys
 
 import pytest
 
+from bodega.client.stopping import handle_stop_signals
 from tests.cluster.commands import BODEGA_COMMAND
 
 # It runs `on_import` while it is loaded, and `on_batch` during its first batch.
@@ -119,6 +120,31 @@ def test_workers_that_start_on_import_survive_signals_to_the_whole_job(create_me
     on_import = f"import multiprocessing; pool = multiprocessing.get_context({start_method!r}).Pool(1)"
     on_batch = "pool.map_async(signal.raise_signal, [signal.SIGUSR1, signal.SIGINT]).get(10)"
     assert "trained 100 in 1 updates" in run_trainer(create_member, on_import, on_batch).stdout
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGUSR1])
+def test_subprocess_that_starts_on_import_survives_a_signal_to_the_whole_job(create_member, signal_number):
+    on_import = "worker = subprocess.Popen(['cat'], stdin=subprocess.PIPE, stdout=subprocess.PIPE)"
+    on_batch = (
+        f"worker.send_signal({signal_number.value}); assert worker.communicate(b'a')[0] == b'a'; "
+        "request_stop(signal.SIGTERM)"
+    )
+    result = run_trainer(create_member, on_import, on_batch)
+    assert "trained 32 in 1 updates" in result.stdout
+
+
+def test_ctrl_c_during_the_import_ends_its_subprocess(create_member):
+    on_import = "subprocess.Popen(['sleep', '90']); os.killpg(0, signal.SIGINT); threading.Event().wait(90)"
+    # A surviving process would keep the pipes open until the timeout.
+    result = run_trainer(create_member, on_import, stderr=subprocess.PIPE, start_new_session=True)
+    assert (result.returncode, result.stderr.strip().endswith("Aborted!")) == (1, True)
+
+
+def test_subprocess_of_a_python_member_survives_the_warning():
+    with handle_stop_signals(lambda: None):
+        subprocess.run(
+            [sys.executable, "-c", "import signal; signal.raise_signal(signal.SIGUSR1)"], check=True
+        )
 
 
 def test_ctrl_c_interrupts_the_import_of_the_trainer(create_member):
