@@ -120,3 +120,21 @@ def test_data_directory_of_a_repository_with_several_splits_is_refused(tmp_path,
     with pytest.raises(InputError, match="holds the splits extra, train"):
         list(iter_texts([tmp_path / pattern]))
     assert list(iter_texts([tmp_path / "data" / f"{name}*" for name in names])) == names
+
+
+@pytest.mark.parametrize("pattern", ["corpus", "corpus/*/*.txt"])
+@pytest.mark.parametrize(
+    ("names", "readme"),
+    [
+        (["train-00000-of-00001", "extra-00000-of-00001"], b""),
+        (["a", "b"], b"---\nconfigs:\n- data_files: {train: data/a.txt, extra: data/b.txt}\n---"),
+    ],
+)
+def test_several_splits_behind_a_link_within_the_source_are_refused(tmp_path, pattern, names, readme):
+    files = {f"repository/data/{name}.txt": name.encode() for name in names}
+    write_tree(tmp_path, files | {"repository/README.md": readme, "corpus/other/c.txt": b"c"})
+    (tmp_path / "corpus/letters").symlink_to("../repository/data")
+    with pytest.raises(InputError, match="holds the splits extra, train"):
+        list(iter_texts(tmp_path / pattern))
+    (tmp_path / f"repository/data/{names[1]}.txt").unlink()
+    assert list(iter_texts(tmp_path / pattern)) == [names[0], "c"]

@@ -1,5 +1,6 @@
 """Which entries of a directory are its data, by the conventions of the program that wrote it."""
 
+import functools
 import os
 import re
 from collections import defaultdict
@@ -63,7 +64,7 @@ def check_split_names(directory: str, root: str, full_paths: Sequence[str]) -> N
     for splits in (
         _find_splits(_SPLIT_IN_PATH, paths),
         _find_splits(_SPLIT_IN_PATH, directories),
-        _find_splits(_SPLIT_IN_SHARD_NAME, full_paths),
+        _find_splits(_SPLIT_IN_SHARD_NAME, {*full_paths, *_resolve_directories(full_paths)}),
         *_group_sibling_splits(relative_paths),
     ):
         if len({split.startswith("train") for split in splits}) > 1:
@@ -139,16 +140,28 @@ def select_declared_paths(pattern: str, root: str, paths: list[str], warnings: l
     return [path for path in paths if path not in undeclared_paths]
 
 
+def _resolve_directories(paths: Iterable[str]) -> list[str]:
+    """Any directory may be a link into a repository. Files are not resolved: the Hub's are links to blobs."""
+    resolve_directory = functools.cache(os.path.realpath)
+    return [os.path.join(resolve_directory(directory), name) for directory, name in map(os.path.split, paths)]
+
+
 def check_enclosing_repositories(pattern: str, root: str, paths: Sequence[str]) -> None:
-    """Refuse files that a README above `root` assigns to several splits."""
-    for directory in map(str, Path(root).parents if len(paths) > 1 else ()):
+    """Refuse files that a README above `root`, or above a link's target, assigns to several splits."""
+    linked_paths = set(_resolve_directories(paths)).difference(paths)
+    for directory, contained_paths in (
+        *((str(parent), paths) for parent in Path(root).parents),
+        *_group_by_ancestor(os.sep, linked_paths).items(),
+    ):
+        if len(contained_paths) < 2:
+            continue
         try:
             card = read_dataset_card(directory)
         except (OSError, InputError):  # The directory is no part of the source, and may be another user's.
             continue
         if card.patterns:
             _check_common_split(
-                pattern, (card.find_splits(os.path.relpath(path, directory)) for path in paths)
+                pattern, (card.find_splits(os.path.relpath(path, directory)) for path in contained_paths)
             )
 
 

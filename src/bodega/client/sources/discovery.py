@@ -149,16 +149,8 @@ class FileFinder:
         if os.path.isdir(root):  # Any directory below it may be a link into a table.
             check_table_ancestors({root, *map(os.path.dirname, paths)})
         split_paths = list(map(self._get_split_part, paths))
-        # `root` may be a link into a repository. Its files are not resolved: the Hub's are links to blobs.
-        for directory in dict.fromkeys([root, os.path.realpath(root)]):
-            check_split_names(
-                root if is_literal else pattern,
-                directory,
-                [directory + path[len(root) :] for path in split_paths],
-            )
-            check_enclosing_repositories(
-                pattern, directory, [directory + path[len(root) :] for path in paths]
-            )
+        check_split_names(root if is_literal else pattern, root, split_paths)
+        check_enclosing_repositories(pattern, root, paths)
         if not is_literal:
             check_declared_splits(pattern, root, split_paths)
         yield from paths
