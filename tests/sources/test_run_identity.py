@@ -180,3 +180,42 @@ def test_a_query_refuses_a_serialized_chat_in_a_source_without_fields(tmp_path, 
         read_identities(source, recipe=(recipe := RecipeFields(("messages",))))
     assert read_identities(source, skip_invalid=True, recipe=recipe) == [b"A plain text."]
     assert len(read_identities(source, recipe=RecipeFields(("text",)))) == 2
+
+
+@pytest.mark.parametrize("is_training", [False, True])
+@pytest.mark.parametrize("text_field", ["messages", "Messages"])
+def test_string_in_the_field_messages_is_invalid(create_source, text_field, is_training):
+    source = create_source([{"messages": CHATS[0]}, {"messages": format_like_dataset_csv(CHATS[1])}])
+    with pytest.raises(InputError, match=r":2: .*messages as a string"):
+        read_identities(source, text_field=text_field, recipe=RecipeFields(("messages",), is_training))
+    assert len(read_identities(source, text_field=text_field, recipe=RecipeFields(("text",)))) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K583: these fields may hold texts")
+def test_chats_from_a_dataset_csv_are_invalid_as_prompt_and_completion():
+    row = dict.fromkeys(paths := ("prompt", "completion"), format_like_dataset_csv(CHATS[1]))
+    with pytest.raises(InputError):
+        read_identities([row], text_field=paths, recipe=RecipeFields(paths, is_training=True))
+
+
+def format_like_dataset_csv(chat):
+    return str(np.array(list(map(json.dumps, chat)), object))
+
+
+@pytest.mark.parametrize(
+    ("valid_row", "invalid_row"),
+    [
+        ({"messages": CHATS[0]}, {"messages": list(map(json.dumps, CHATS[1]))}),
+        ({"chat": CHATS[0]}, {"chat": [{"from": "human", "value": "Hi"}]}),
+        ({"text": "a"}, {"text": {"body": "a"}}),
+        ({"prompt": "2 + 2", "completion": 4}, {"prompt": CHATS[0], "completion": "b"}),
+        ({"prompt": CHATS[0], "completion": CHATS[1]}, {"prompt": ["a"], "completion": ["b"]}),
+    ],
+)
+def test_a_query_refuses_a_form_that_the_recipe_cannot_train(create_source, valid_row, invalid_row):
+    options = {"text_field": list(valid_row), "recipe": RecipeFields(tuple(valid_row))}
+    source = create_source([valid_row, invalid_row])
+    with pytest.raises(InputError, match=r":2: .*the recipe trains only"):
+        read_identities(source, **options)
+    expected = read_identities([valid_row], text_field=list(valid_row))
+    assert read_identities(source, skip_invalid=True, **options) == expected

@@ -11,13 +11,17 @@ from bodega.client.sources.identity import (
     encode_row,
     select_values,
 )
-from bodega.client.sources.options import DEFAULT_TEXT_FIELD, SourceOptions
+from bodega.client.sources.options import DEFAULT_TEXT_FIELD, RecipeFields, SourceOptions
 from bodega.protocol.manifest import TEMPLATE_VARIABLES_IDENTITY_VERSION, Normalization
 
 TEMPLATE_FIELDS = ("chat_template_kwargs", "tools")
 # TRL's names imply the form.
 _IS_CHAT_BY_FIELD: dict[tuple[str, ...], bool] = {(DEFAULT_TEXT_FIELD,): False, ("messages",): True}
 _OBJECT_LIST = re.compile(r"""\s*(\{\s*["']\w+["']\s*:\s*)?\[\s*\{.*\}\s*\]\s*(?(1)\}\s*)""", re.DOTALL)
+_SERIALIZED_REASON = (
+    "{} holds messages as a string, which is another record than the chat; store them as a list, in "
+    "JSON Lines or Parquet"
+)
 _MESSAGE_KEY = re.compile(r"""["'](role|content|from|value)["']\s*:""")
 
 
@@ -32,9 +36,28 @@ def check_not_serialized(values: Sequence[Any], paths: Sequence[str], recipe_pat
     if tuple(recipe_paths) != (DEFAULT_TEXT_FIELD,) and all(
         isinstance(value, str) and is_serialized_chat(value) for value in values
     ):
+        raise InvalidRecordError(_SERIALIZED_REASON.format(list(paths)))
+
+
+def check_row_form(row: Mapping[str, Any], paths: Sequence[str], recipe: RecipeFields) -> None:
+    """Raise InvalidRecordError for values whose tag would not be that of the record that they stand for."""
+    values = [value.decode() if isinstance(value, bytes) else value for value in select_values(row, paths)]
+    check_not_serialized(values, paths, recipe.field_paths)
+    if all(isinstance(value, str) for value in values):
+        folded_paths = tuple(path.strip().casefold() for path in paths)
+        if folded_paths == recipe.field_paths and _IS_CHAT_BY_FIELD.get(folded_paths):
+            raise InvalidRecordError(
+                f"{_SERIALIZED_REASON.format(list(paths))}. If it is a plain text, pass it in a text file or "
+                "in bodega.Texts"
+            )
+    if recipe.is_training or len(paths) != len(recipe.field_paths):
+        return  # A trainer refuses or declines other forms itself.
+    values = list(map(convert_to_tagged_value, values))
+    # A number has the tag of its string, so it can match a text.
+    if any(isinstance(value, list | dict) for value in values) and not all(map(is_chat, values)):
         raise InvalidRecordError(
-            f"{list(paths)} holds messages as a string, which is another record than the chat; store them as "
-            "a list, in JSON Lines or Parquet"
+            f"the recipe trains only texts or lists of messages with 'role' in {list(paths)}, so this row "
+            "matches no trained record; if its messages are strings of JSON, parse each one"
         )
 
 

@@ -7,12 +7,13 @@ from typing import Any
 import msgspec
 
 from bodega.client.sources.byte_order_marks import BYTE_ORDER_MARK, IGNORED_MARK_IDENTITY_VERSION
-from bodega.client.sources.identity import STRUCTURE_PREFIX, InvalidRecordError, encode_row, select_values
+from bodega.client.sources.identity import STRUCTURE_PREFIX, InvalidRecordError, encode_row
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.recipe_rows import (
     TEMPLATE_FIELDS,
     check_not_serialized,
     check_renamed_fields,
+    check_row_form,
     has_chats,
     has_tagged_variables,
     read_template_variables,
@@ -49,9 +50,7 @@ class RunIdentityRules:
                 check_not_serialized([identity.decode()], self._paths, self._recipe.field_paths)
             return identities
         for row in (rows := list(rows)):
-            values = select_values(row, self._paths)
-            texts = [value.decode() if isinstance(value, bytes) else value for value in values]
-            check_not_serialized(texts, self._paths, self._recipe.field_paths)
+            check_row_form(row, self._paths, self._recipe)
             if self._recipe.is_training and self._paths != self._recipe.field_paths:
                 check_renamed_fields(row, self._paths, self._recipe.field_paths, self._normalization)
         return list(map(self._add_template_variables, identities, rows))

@@ -1,0 +1,13 @@
+# K583: chats from `Dataset.to_csv` were trained as raw JSON, and a second time
+
+**Found by** a model testing the client: 8 of 8 done chats were trained again.
+
+**Cause.** A recipe for `messages` took any string in that field for a text, unless a pattern recognized it. `to_csv` writes `['{"role":...}' '{"role":...}']`, which the pattern does not.
+
+**Fix.** Where the recipe says `"messages"`, every string in that field is invalid, for training and for queries. Text files and `bodega.Texts` have no fields, and are trained as before.
+
+**What remains.** Fields of other names, such as `prompt` and `completion`, may hold texts or chats, so only the pattern applies to them. A wider pattern was not tried: each one refuses more texts and misses the next writer.
+
+**Tests.** `test_string_in_the_field_messages_is_invalid` and the xfail after it, in `tests/sources/test_run_identity.py`.
+
+**Cost.** In such a run, plain texts under the name `messages` must be passed as text files or `bodega.Texts`, which gives the same tags.
