@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 import numpy.typing as npt
 
+from bodega.client.sources.dataset_wrappers import create_json_replacer
 from bodega.client.sources.identity import (
     InvalidRecordError,
     LostSpellingError,
@@ -74,7 +75,7 @@ class SequenceSource:
         self._options = options
         self._rules = RunIdentityRules(options, normalization, identity_version)
         self._record_count = self._count_records()
-        self._spelling_check = self._json_columns = None
+        self._spelling_check = self._replace_json_values = None
         has_variables = has_tagged_variables(options, identity_version)
         # With another format, a dataset's values have their own types, which need not be the schema's.
         if schema and format_name is None:
@@ -83,11 +84,9 @@ class SequenceSource:
             self._spelling_check = SpellingCheck(
                 dict(zip(schema.names, schema.types, strict=True)), self._paths, has_variables
             )
-        if schema and format_name != "custom" and identity_version >= _EXACT_JSON_IDENTITY_VERSION:
-            from bodega.client.sources.dataset_columns import DatasetJsonColumns  # It imports pyarrow.
-
+        if identity_version >= _EXACT_JSON_IDENTITY_VERSION:
             paths = [*self._paths, *(TEMPLATE_FIELDS if has_variables else ())]
-            self._json_columns = DatasetJsonColumns(records, paths)
+            self._replace_json_values = create_json_replacer(records, paths)
 
     def _count_records(self) -> int:
         return len(self._records.texts if isinstance(self._records, Texts) else self._records)
@@ -104,10 +103,11 @@ class SequenceSource:
                 return [{self._paths[0]: text} for text in _get_elements(self._records.texts, indexes)]
             if hasattr(self._records, "__getitems__"):  # PyTorch's batch protocol, as in `datasets`.
                 rows = list(self._records.__getitems__(list(indexes))) if indexes else []
-                if self._json_columns:
-                    self._json_columns.replace_values(rows, indexes)
-                return rows
-            return _get_elements(self._records, indexes)
+            else:
+                rows = _get_elements(self._records, indexes)
+            if self._replace_json_values:
+                self._replace_json_values(rows, indexes)
+            return rows
 
     def _encode_rows(self, rows: list[Any]) -> list[bytes]:
         if isinstance(self._records, Texts):
