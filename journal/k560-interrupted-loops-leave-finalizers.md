@@ -7,6 +7,6 @@ so it could hit the same line again and again. With a start at line 1 instead of
 
 **Failed attempt.** b56ce79d removed a finalizer once the exit had been recorded, which left the lines before that.
 
-**Fix.** Each iteration registers the finalizer, and it removes itself whenever it leaves no iteration open. All five offsets now end within 620 rounds.
+**Fix.** Each iteration registers the finalizer, and it removes itself whenever it runs, except in a load that the loop may outlast ([K586](k586-load-after-skipped-step.md)). All five offsets now end within 620 rounds.
 
 **Test.** `test_finished_loops_leave_no_finalizer_although_their_generators_stay_open` in `tests/integrations/test_iter_steps.py`.

@@ -761,3 +761,17 @@ def test_finished_loops_leave_no_finalizer_although_their_generators_stay_open(l
         next(generators[-1])
         loop.dataset, loop.optimizer = start_task(loop.task, loop.model)
     assert len(get_account(loop.task).loop_finalizers) <= 1
+
+
+def test_loop_may_load_and_restore_its_weights_after_a_skipped_fused_step(loop):
+    optimizer = torch.optim.SGD(loop.model.parameters(), lr=1, fused=True)
+    scaler = torch.GradScaler("cpu")
+    for step_index, (ids,) in enumerate(iter_steps(loop.dataset, optimizer, batch_size=5)):
+        scaler.scale(loop.compute_loss(ids) * (1 if step_index else torch.inf)).backward()
+        scaler.step(optimizer)
+        scaler.update()
+        if step_index == 0:
+            trained_weights = copy.deepcopy(loop.model.state_dict())
+            load_weights(loop.task, loop.model)
+            loop.model.load_state_dict(trained_weights)
+    assert loop.submit_and_finish() == RECORD_COUNT - 5

@@ -134,8 +134,10 @@ class StepTracker:
 
     def _finalize_loop(self, keeps_iteration: bool = False) -> None:
         """The next iteration registers it again. An exception can skip the loop's exit."""
-        self._finish_loop(keeps_iteration and not self._has_exited)
-        if self._iteration is None and self._finalize_loop in self._account.loop_finalizers:
+        may_continue = keeps_iteration and not self._has_exited
+        self._finish_loop(may_continue)
+        # The account treats a registered finalizer as a loop that may continue after a load.
+        if not may_continue and self._finalize_loop in self._account.loop_finalizers:
             self._account.loop_finalizers.remove(self._finalize_loop)
 
     def start_iteration(self, batches: list[CollatedBatch]) -> StepBatches:
