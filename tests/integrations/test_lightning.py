@@ -337,6 +337,18 @@ def test_modules_that_would_not_train_their_batches_are_refused(client):
             fit_task(task, create_module(**methods), create_trainer(accumulate_grad_batches=2), get_id)
 
 
+def test_scheduler_with_the_default_interval_is_refused_before_the_first_step(client):
+    def configure_optimizers(self):
+        optimizer = CountingModule.configure_optimizers(self)
+        return [optimizer], [torch.optim.lr_scheduler.StepLR(optimizer, 1)]
+
+    module = create_module(
+        configure_optimizers=configure_optimizers, training_step=lambda self, batch: pytest.fail("a step ran")
+    )
+    with pytest.raises(bodega.InputError, match="StepLR with the interval 'epoch'"):
+        fit_task(next(client.iter_tasks()), module, create_trainer(), get_id)
+
+
 def test_lightning_trains_with_a_timed_validation(counting_run):
     class ValidatingModule(CountingModule):
         def validation_step(self, batch, batch_index):

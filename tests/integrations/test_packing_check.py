@@ -1,12 +1,16 @@
 # ruff: noqa: E402
 """Packing is refused for a model in which an item depends on the previous one."""
 
+import functools
+from contextlib import nullcontext
+
 import pytest
 
 from tests.integrations.extras import require_modules
 
-require_modules("torch", "transformers", "accelerate", "peft", "trl")
+require_modules("torch", "transformers", "accelerate", "peft", "trl", "lightning")
 
+import lightning
 import peft
 import torch
 import transformers
@@ -15,10 +19,12 @@ import trl
 import bodega
 from bodega.integrations.collation import PackingCollator
 from bodega.integrations.huggingface import train_task
+from bodega.integrations.lightning import fit_task
 from bodega.integrations.packing_check import PROBE_PACK_LENGTH, check_packing, disable_cache
-from bodega.integrations.pytorch import save_initial_model, train_model
+from bodega.integrations.pytorch import TaskDataset, iter_steps, load_weights, save_initial_model, train_model
 from tests.integrations.chat_model import create_chat_model, create_tokenizer
 from tests.integrations.counting import open_counting_cluster
+from tests.integrations.lightning_modules import create_trainer
 
 SIZES = {"vocab_size": 16, "hidden_size": 16, "num_hidden_layers": 2, "num_attention_heads": 2}
 
@@ -94,3 +100,64 @@ def test_connectors_refuse_packing_before_the_first_step(tmp_path):
         args = trl.SFTConfig(str(tmp_path), num_train_epochs=1, use_cpu=True, bf16=False, packing=True)
         with pytest.raises(bodega.InputError, match="does not support packing"):
             train_task(task, model, args, encode_row, processing_class=create_tokenizer())
+
+
+def train_with_train_model(task, model, compute_loss, transform):
+    options = {"create_optimizer": torch.optim.SGD, "transform": transform, "pack_length": 8}
+    train_model(task, model, compute_loss=compute_loss, **options)
+
+
+def train_with_iter_steps(task, model, compute_loss, transform, pack_length=8, **options):
+    load_weights(task, model)
+    optimizer, dataset = (
+        torch.optim.SGD(model.parameters()),
+        TaskDataset(task, transform, pack_length=pack_length),
+    )
+    for (batch,) in iter_steps(dataset, optimizer, batch_size=2, **options):
+        compute_loss(model, batch).backward()
+        optimizer.step()
+
+
+def train_with_fit_task(task, model, compute_loss, transform):
+    class Module(lightning.LightningModule):
+        def training_step(self, batch):
+            return compute_loss(self.model, batch)
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters())
+
+    module = Module()
+    module.model = model
+    fit_task(task, module, create_trainer(), transform, submodule="model", pack_length=8)
+
+
+@pytest.mark.filterwarnings("ignore:::lightning")
+@pytest.mark.parametrize(
+    "train",
+    [
+        train_with_train_model,
+        train_with_iter_steps,
+        functools.partial(train_with_iter_steps, pack_length=None, collate_fn=PackingCollator(8)),
+        train_with_fit_task,
+    ],
+)
+@pytest.mark.parametrize("model_type", ["gpt2", "bloom"])
+def test_packed_records_are_separate_without_the_argument_use_cache_or_refused(tmp_path, train, model_type):
+    def compute_loss(model, batch):
+        output = model.eval()(**batch)
+        logits.append((output.logits[:, 3:6], model(input_ids=batch["input_ids"][:, 3:6]).logits))
+        return output.loss
+
+    logits = []
+    save_initial_model(model := create_model(model_type), model_path := tmp_path / "initial.safetensors")
+    with (
+        open_counting_cluster(tmp_path, model_path) as cluster,
+        bodega.Client(cluster.credentials, bodega.Texts(["123", "456"]), tmp_path / "state") as client,
+    ):
+        arguments = next(client.iter_tasks()), model, compute_loss
+        is_refused = model_type == "bloom"
+        with pytest.raises(bodega.InputError, match="support packing") if is_refused else nullcontext():
+            train(*arguments, lambda row: {"input_ids": list(map(int, row["text"]))})
+    assert len(logits) == (not is_refused)
+    for packed_logits, separate_logits in logits:
+        torch.testing.assert_close(packed_logits, separate_logits)

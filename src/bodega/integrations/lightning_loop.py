@@ -22,7 +22,12 @@ from lightning.pytorch.utilities.model_helpers import is_overridden
 
 from bodega.integrations.collation import CollatedBatch
 from bodega.integrations.learning_rate import follow_schedule
-from bodega.integrations.lightning_options import find_run_model, validate_callbacks, validate_optimizer
+from bodega.integrations.lightning_options import (
+    find_run_model,
+    validate_callbacks,
+    validate_optimizer,
+    validate_schedulers,
+)
 from bodega.integrations.model_tensors import list_trainable_parameters, unwrap_model
 from bodega.integrations.optimizer_step import check_learning_rate, has_learning_rate, register_optimizer
 from bodega.integrations.sharding import reshard_model
@@ -119,6 +124,7 @@ class _TaskEpochLoop(_TrainingEpochLoop):
         validate_callbacks(trainer)
         start_attempt(self._dataset.task, find_run_model(module, submodule))
         get_account(self._dataset.task).watch_parameters()
+        self._loader.prepare_packing(module)
         self.recorder = self.automatic_optimization.recorder = StepRecorder(
             self._dataset.task,
             module,
@@ -155,6 +161,7 @@ class _TaskEpochLoop(_TrainingEpochLoop):
         self._set_up_optimizers(self.trainer)
         (optimizer,) = self.trainer.optimizers
         validate_optimizer(optimizer)
+        validate_schedulers(self.trainer)
         parameters = list_trainable_parameters(self.trainer.lightning_module)
         register_optimizer(optimizer, parameters, "return a new optimizer from configure_optimizers")
         follow_schedule(self._dataset.task, optimizer)
@@ -199,7 +206,7 @@ class _TaskEpochLoop(_TrainingEpochLoop):
         return not self.automatic_optimization.is_step_complete
 
     def _num_ready_batches_reached(self) -> bool:
-        """Further steps may follow any batch, so a scheduler with the interval 'epoch' never advances."""
+        """Further steps may follow any batch, so no batch is the last one of the epoch."""
         return False
 
     def _should_check_val_fx(self, data_fetcher: Any) -> bool:

@@ -107,6 +107,16 @@ def validate_optimizer(optimizer: torch.optim.Optimizer) -> None:
         raise _create_refusal("LBFGS", "it trains each batch several times")
 
 
+def validate_schedulers(trainer: Any) -> None:
+    for config in trainer.lr_scheduler_configs:
+        if config.interval != "step":
+            raise _create_refusal(
+                f"{type(config.scheduler).__name__} with the interval {config.interval!r}",
+                "each task is one epoch with a new scheduler, so it would never advance; return "
+                "{'scheduler': scheduler, 'interval': 'step'} from configure_optimizers, or remove it",
+            )
+
+
 def _validate_ranks(strategy: Any, rank_count: int) -> None:
     is_parallel = isinstance(strategy, strategies.ParallelStrategy)
     starts_processes = is_parallel and not (

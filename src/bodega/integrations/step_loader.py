@@ -40,7 +40,7 @@ from bodega.integrations.overflow_history import (
     read_overflows,
     write_overflows,
 )
-from bodega.integrations.packing_check import PROBE_PACK_LENGTH, check_packing
+from bodega.integrations.packing_check import PROBE_PACK_LENGTH, check_packing, disable_cache
 from bodega.integrations.planner import PlannedStep, StepLayout, create_plan, list_split_items, plan_steps
 from bodega.integrations.sharding import is_model_sharded
 from bodega.integrations.task_account import get_account, get_records
@@ -123,9 +123,6 @@ class StepLoader:
         if collate_fn is None:
             collate_fn = PackingCollator(dataset.pack_length) if dataset.pack_length else default_collate
         get_account(dataset.task).start_loop()
-        if type(collate_fn) is PackingCollator:
-            for model in get_account(dataset.task).models:
-                check_packing(model, PackingCollator(PROBE_PACK_LENGTH), batch_size)
         self._dataset = dataset
         self._ranks = dataset.ranks
         self._layout = StepLayout(batch_size, accumulation_steps, dataset.ranks.count, dataset.pack_length)
@@ -135,6 +132,17 @@ class StepLoader:
         self._pending_steps: list[_PendingStep] = []
         self._skipped_step_count = 0
         self._separates_fillers = separates_fillers
+        self._has_packing_collator = type(collate_fn) is PackingCollator
+        self._batch_size = batch_size
+        for model in get_account(dataset.task).models:
+            self.prepare_packing(model)
+
+    def prepare_packing(self, model: torch.nn.Module) -> None:
+        """Make `model` keep packed items apart, or raise InputError. Call it for a model that loads later."""
+        if self._dataset.pack_length or self._has_packing_collator:
+            disable_cache(model)
+        if self._has_packing_collator:
+            check_packing(model, PackingCollator(PROBE_PACK_LENGTH), self._batch_size)
 
     def plan_steps(
         self,
