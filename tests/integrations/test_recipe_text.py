@@ -129,6 +129,78 @@ def test_a_template_must_keep_the_reasoning_of_the_last_message(members, express
     assert render_record([QUESTION, {"role": "assistant", "content": "<think>\n</think>Noon"}])
 
 
+@pytest.mark.parametrize(
+    "content",
+    [
+        "<think>Look</think>Noon<think>Check</think>Sure",
+        "Noon<think>Check</think>Sure",
+        "Look\n</think>Noon<think>Check</think>",
+        "<think>Look</think>Noon</think>Sure",
+        "Noon. The tag </think> ends it",
+        "Noon. The tag `</think>` ends it",
+    ],
+)
+@pytest.mark.parametrize("later_messages", [[], [QUESTION]])
+def test_a_template_must_keep_the_answer_before_a_reasoning_tag(content, later_messages):
+    chat = [QUESTION, {"role": "assistant", "content": content}, *later_messages]
+    with pytest.raises(InvalidRecordError, match=r"omits .* message 1"):
+        render_record(chat)
+    assert "Noon" in render_record(chat, TOOL_TEMPLATE)
+
+
+@pytest.mark.parametrize(
+    "reasoning",
+    ["Look\n</think>", "Look.</think>", " <think> Look </think>\n<think>Look at <think></think>"],
+)
+def test_a_template_may_drop_earlier_reasoning_with_or_without_its_start_tag(reasoning):
+    text = render_record([QUESTION, {"role": "assistant", "content": reasoning + "Noon"}, QUESTION])
+    assert text.count('<assistant>"Noon"') == 1
+
+
+CALL_TEMPLATE = (
+    "{% for m in messages %}{{ m.content }}{% for call in m.tool_calls %}{% set f = call.function or call %}"
+    "{{ f.name }}{% if f.arguments is mapping %}{{ f.arguments.zone }}{% endif %}{% endfor %}{% endfor %}"
+)
+
+
+def create_call_chat(members, is_nested):
+    function = {"name": "get_time", **members}
+    call = {"id": "a", "index": 0, **({"function": function} if is_nested else function)}
+    return [QUESTION, {"role": "assistant", "content": "", "tool_calls": [call]}]
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+@pytest.mark.parametrize(
+    "members",
+    [
+        {"args": {"zone": "UTC"}},
+        {"parameters": {"offset": 2}},
+        {"input": {"id": "UTC"}},
+        {"arguments": '{"zone": "UTC"}'},
+        {"arguments": {"zone": "UTC", "day": "Monday"}},
+    ],
+)
+def test_a_template_must_keep_every_argument_of_a_tool_call(members, is_nested):
+    chat = create_call_chat(members, is_nested)
+    with pytest.raises(InvalidRecordError, match=r"omits .*tool_calls.* message 1"):
+        render_record(chat, CALL_TEMPLATE)
+    assert render_record(chat, TOOL_TEMPLATE)
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+@pytest.mark.parametrize(
+    "members",
+    [
+        {"call_id": "b"},
+        {"args": {}},
+        {"arguments": "{}"},
+        {"arguments": {"zone": 2}, "extra_content": {"signature": "c"}},
+    ],
+)
+def test_a_template_may_drop_the_metadata_and_empty_arguments_of_a_tool_call(members, is_nested):
+    assert "get_time" in render_record(create_call_chat(members, is_nested), CALL_TEMPLATE)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K426: the template's omission is accepted")
 @pytest.mark.parametrize(
     ("members", "expected_text"),

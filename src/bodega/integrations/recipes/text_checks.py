@@ -1,7 +1,9 @@
 """Checks that a tokenizer and a chat template keep the text that they are given."""
 
+import functools
 import itertools
 import json
+import re
 import unicodedata
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -15,6 +17,12 @@ _REASONING_KEYS = ("reasoning", "reasoning_content", "thinking")
 _REASONING_MARKER = "7391reasoning5827"
 _MEDIA_TYPES = ("image", "image_url", "video", "video_url", "audio", "audio_url", "input_audio")
 _METADATA_KEYS = frozenset({"role", "type", "id", "tool_call_id"})
+_CALL_KEYS = ("tool_calls", "function_call")
+_ARGUMENT_KEYS = ("arguments", "args", "input", "parameters")  # They may be serialized as a string.
+# Models omit the start tag of their first block if the prompt has it. An end tag after a space or a quote is
+# then only mentioned.
+_REASONING_BLOCK = re.compile(r"(<think>.*?</think>|\A(?:(?!</?think>).)*(?<![ `'\"(])</think>)", re.DOTALL)
+_REASONING_TAG_START = re.compile(r"(?=</?think>)")
 
 
 def check_vocabulary(tokenizer: Any) -> None:
@@ -43,9 +51,10 @@ def check_messages_rendered(
 ) -> None:
     """Raise InvalidRecordError if the template or the tokenizer omits a message's content or tool call.
 
-    A copy of the chat is rendered with a unique marker at the end of each string. The marker survives a
-    template that trims or escapes the text, or removes the reasoning at its start. With `allows_media`, a
-    processor loads the parts that refer to an image, audio or video, so their addresses are no text.
+    A copy of the chat is rendered with a unique marker at the end of each unit that a template can omit: a
+    content, a part, a text before a reasoning tag, a tool call and an argument. The marker survives a
+    template that trims or escapes the text, or removes reasoning. With `allows_media`, a processor loads
+    the parts that refer to an image, audio or video, so their addresses are no text.
     """
     marker_indexes = itertools.count()
     expected_markers: dict[str, tuple[int, str]] = {}  # The index of its message, and a description.
@@ -58,12 +67,18 @@ def check_messages_rendered(
         expected_markers[marker] = index, description
         return _append_marker(value, marker) if _has_text(value) else _replace_numbers(value, int(marker))
 
+    def mark_item(key: str, item: Any, index: int, description: str) -> Any:
+        mark_unit = functools.partial(mark_value, index=index, description=description)
+        if key not in _CALL_KEYS:
+            return mark_unit(_mark_answers(item, mark_unit))
+        marked_call = _mark_arguments(item, mark_unit)
+        return item if marked_call == item and is_rendered_name(item) else mark_unit(marked_call)
+
     def is_rendered_name(item: Any) -> bool:
         """The only text of a tool call without arguments is its name, which the tools' list has too."""
         function = item.get("function") if isinstance(item, dict) else None
-        if not isinstance(function, dict) or function.get("arguments"):
-            return False
-        return isinstance(name := function.get("name"), str) and name in render_chat(messages)
+        name = function.get("name") if isinstance(function, dict) else None
+        return isinstance(name, str) and name in render_chat(messages)
 
     marked_messages = []
     for index, message in enumerate(messages):
@@ -79,9 +94,9 @@ def check_messages_rendered(
             value, location = message[key], f"the {key} ({type(message[key]).__name__}) of {description}"
             is_list = isinstance(value, list)
             marked[key] = (
-                [item if is_rendered_name(item) else mark_value(item, index, location) for item in value]
+                [mark_item(key, item, index, location) for item in value]
                 if is_list
-                else mark_value(value, index, location)
+                else mark_item(key, value, index, location)
             )
         if not keys:
             other_members = {key: value for key, value in message.items() if key != "name"}
@@ -104,6 +119,34 @@ def check_messages_rendered(
             raise InvalidRecordError(f"the chat template omits {description}")
     _check_parts_extracted(marked_messages, rendered_text)
     _check_last_reasoning(messages, render_chat)
+
+
+def _mark_answers(content: Any, mark_unit: Callable[[Any], Any]) -> Any:
+    """Mark each text that precedes a reasoning tag and is outside the blocks. Templates cut at these tags."""
+    if isinstance(content, dict) and "text" in content:
+        return content | {"text": _mark_answers(content["text"], mark_unit)}
+    if not (isinstance(content, str) and "think>" in content):
+        return content
+    pieces = _REASONING_BLOCK.split(content)  # The blocks have the odd indexes.
+    for index in range(0, len(pieces), 2):
+        texts = _REASONING_TAG_START.split(pieces[index])
+        pieces[index] = "".join(text if text.strip() == "</think>" else mark_unit(text) for text in texts)
+    return "".join(pieces)
+
+
+def _mark_arguments(call: Any, mark_unit: Callable[[Any], Any]) -> Any:
+    """Without `arguments`, any object or list may have them, such as LangChain's `args`."""
+    if not isinstance(call, dict):
+        return call
+    if isinstance(call.get("function"), dict):
+        return call | {"function": _mark_arguments(call["function"], mark_unit)}
+    marked = dict(call)
+    for key in ["arguments"] if "arguments" in call else call.keys() - _METADATA_KEYS - {"name"}:
+        if isinstance(value := call[key], dict):
+            marked[key] = {name: mark_unit(argument) for name, argument in value.items()}
+        elif value != "{}" and (key in _ARGUMENT_KEYS or isinstance(value, list)):
+            marked[key] = mark_unit(value)
+    return marked
 
 
 def _check_parts_extracted(messages: list[dict[str, Any]], rendered_text: str) -> None:
