@@ -25,6 +25,9 @@ Those two forms are accepted although the template omits them, and have an expec
 The list also demands the exact tokens of `apply_chat_template` for both forms, and no declined record. So their text can be neither refused nor kept, for example by a changed template.
 A recipe can select a template that keeps it, such as TRL's `deepseek_r1_distill_training`.
 
+**Reasoning outside the loss.** A model testing the clients found four of TRL's training templates that render the last reasoning before `{% generation %}` unless `enable_thinking` is set.
+With `assistant_only_loss`, the reasoning's marker must now be among the labels if it is rendered. That encodes a chat with reasoning once more.
+
 **Collators.** With images or `skip_prepare_dataset`, the collator renders the chats. `collator_chats.py` observes its calls of `apply_chat_template`, and checks each chat with that call's arguments, before the step.
 Checking the examples with the tokenizer's template would refuse a collator that has its own format. A part of a longer chat is ignored, because collators render prefixes to find a label mask.
 A collator that uses another tokenizer object than `processing_class` is the member's own code, and is not checked. The tests use a processor that ignores the pixels.

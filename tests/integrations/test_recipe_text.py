@@ -17,7 +17,12 @@ require_modules("torch", "transformers", "peft")
 import transformers  # noqa: E402
 
 from bodega.integrations.recipes.checkpoint_files import TOKENIZER_PATTERNS  # noqa: E402
-from bodega.integrations.recipes.encoding import check_record_format, encode_record, select_example  # noqa: E402
+from bodega.integrations.recipes.encoding import (  # noqa: E402
+    check_chat_example,
+    check_record_format,
+    encode_record,
+    select_example,
+)
 from bodega.integrations.recipes.loading import (  # noqa: E402
     LoadedRecipe,
     _check_trainable,
@@ -327,3 +332,24 @@ def test_a_column_that_trl_trains_does_not_become_the_prompt():
 def test_a_tokenized_pair_keeps_the_columns_that_enable_its_mask():
     row = {"prompt": "a", "completion": "b", "input_ids": [97, 98], "completion_mask": [0, 1]}
     assert build_example(["input_ids"], False, row | {"id": 1}) == row
+
+
+@pytest.mark.parametrize(
+    "members", [{"content": "Noon", "reasoning_content": "Look"}, {"content": "<think>Look</think>Noon"}]
+)
+def test_assistant_only_loss_must_include_the_last_reasoning(members):
+    tokenizer, recipe = create_tokenizer(), msgspec.structs.replace(RECIPE, assistant_only_loss=True)
+    tokenizer.chat_template = (
+        "{% for m in messages %}{% set text = m.reasoning_content ~ m.content %}"
+        "{% set index = 0 if enable_thinking else -4 %}"
+        "{{ text[:index] }}{% generation %}{{ text[index:] }}{% endgeneration %}{% endfor %}"
+    )
+    row = {"messages": [QUESTION, {"role": "assistant", **members}]}
+    with pytest.raises(InvalidRecordError, match="leaves the reasoning of message 1"):
+        encode_record(row, ["messages"], recipe, tokenizer)
+    with pytest.raises(InvalidRecordError, match="leaves the reasoning of message 1"):
+        check_chat_example(row, tokenizer, None, list, is_assistant_only=True)
+    assert encode_record(row, ["messages"], RECIPE, tokenizer)
+    row["chat_template_kwargs"] = {"enable_thinking": True}
+    (window,) = encode_record(row, ["messages"], recipe, tokenizer)
+    assert window["labels"] == window["input_ids"]

@@ -144,7 +144,7 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
         examples = []
         for rows in self._iter_datasets_by_form(formatting_func is not None):
             if not (formatting_func or "input_ids" in next(iter(rows))):
-                self._check_chats(rows, processing_class)
+                self._check_chats(rows, processing_class, args.assistant_only_loss)
             examples += super()._prepare_dataset(
                 rows, processing_class, example_args, False, formatting_func, dataset_name
             )
@@ -162,14 +162,20 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
         self._given_dataset, self._has_prepared_examples = dataset, True
         return dataset
 
-    def _check_chats(self, dataset: Any, processing_class: Any) -> None:
+    def _check_chats(self, dataset: Any, processing_class: Any, is_assistant_only: bool) -> None:
         chat_template = self.chat_template or (processing_class.chat_template if self._is_vlm else None)
         prepare_messages = prepare_multimodal_messages if self._is_vlm else list
         for example in dataset:
             try:
                 if is_conversational_from_value(example):
                     example = maybe_convert_to_chatml(example)
-                check_chat_example(example, self._tokenizer, chat_template, prepare_messages)
+                check_chat_example(
+                    example,
+                    self._tokenizer,
+                    chat_template,
+                    prepare_messages,
+                    is_assistant_only=is_assistant_only,
+                )
             except InvalidRecordError as error:
                 raise InputError(
                     f"SFTTrainer cannot train {example!r:.200}: {error}. Convert such examples in a "

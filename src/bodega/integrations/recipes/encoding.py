@@ -5,8 +5,8 @@ a completion that are both texts or both lists of messages.
 """
 
 import dataclasses
-import functools
 import inspect
+import itertools
 import logging
 import re
 from collections.abc import Callable, Mapping, Sequence
@@ -17,7 +17,11 @@ from bodega.client.sources.identity import InvalidRecordError, convert_to_tagged
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.recipe_rows import check_not_serialized, is_chat, read_template_variables
 from bodega.integrations.batch_fields import IGNORED_LABEL
-from bodega.integrations.recipes.text_checks import check_messages_rendered, check_text_encoded
+from bodega.integrations.recipes.text_checks import (
+    check_messages_rendered,
+    check_reasoning_labeled,
+    check_text_encoded,
+)
 from bodega.integrations.task_dataset import TAGGED_FIELD_PATHS
 from bodega.protocol.errors import InputError
 
@@ -111,6 +115,8 @@ def check_chat_example(
     tokenizer: Any,
     chat_template: str | None,
     prepare_messages: Callable[[Any], Any],
+    *,
+    is_assistant_only: bool,
 ) -> None:
     """Raise InvalidRecordError if the template omits text of a chat that TRL is going to render."""
     names = ("prompt", "completion") if "prompt" in example else ("messages",)
@@ -118,11 +124,7 @@ def check_chat_example(
     if messages := [message for chat in chats for message in chat]:
         variables = _read_checked_variables(example, tokenizer)
         variables["chat_template"] = chat_template
-        check_messages_rendered(
-            tokenizer,
-            messages,
-            lambda chat: _apply_template(tokenizer, prepare_messages(chat), variables, tokenize=False),
-        )
+        _check_chat(tokenizer, messages, is_assistant_only, variables, prepare_messages)
 
 
 def split_into_windows(ids: list[int], labels: list[int], length: int) -> list[dict[str, list[int]]]:
@@ -158,7 +160,7 @@ def _encode_chats(
     if not chats[-1]:
         return [], []
     messages = [item for chat in chats for item in chat]
-    _check_chat(tokenizer, messages, variables)
+    _check_chat(tokenizer, messages, is_assistant_only, variables)
     ids, mask = _encode_chat(tokenizer, messages, is_assistant_only, variables)
     if len(chats) == 1 or not chats[0]:
         return ids, mask
@@ -166,9 +168,23 @@ def _encode_chats(
     return ids, _mask_prompt(ids, mask, prompt_ids)
 
 
-def _check_chat(tokenizer: Any, messages: list[Any], variables: Mapping[str, Any]) -> None:
-    render_chat = functools.partial(_apply_template, tokenizer, variables=variables, tokenize=False)
+def _check_chat(
+    tokenizer: Any,
+    messages: list[Any],
+    is_assistant_only: bool,
+    variables: Mapping[str, Any],
+    prepare_messages: Callable[[Any], Any] = list,
+) -> None:
+    def render_chat(chat: list[Any]) -> Any:
+        return _apply_template(tokenizer, prepare_messages(chat), variables, tokenize=False)
+
+    def decode_labels(chat: list[Any]) -> Any:
+        ids, mask = _encode_chat(tokenizer, prepare_messages(chat), True, variables)
+        return tokenizer.decode(list(itertools.compress(ids, mask)))
+
     check_messages_rendered(tokenizer, messages, render_chat)
+    if is_assistant_only:
+        check_reasoning_labeled(messages, render_chat, decode_labels)
 
 
 def _apply_template(tokenizer: Any, messages: list[Any], variables: Mapping[str, Any], **options: Any) -> Any:

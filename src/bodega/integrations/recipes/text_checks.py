@@ -165,10 +165,30 @@ def _check_parts_extracted(messages: list[dict[str, Any]], rendered_text: str) -
             )
 
 
-def _check_last_reasoning(messages: list[dict[str, Any]], render_chat: Callable[[list[Any]], str]) -> None:
-    """A message may have copies of its reasoning for several templates, so one rendered copy suffices."""
-    if (message := messages[-1])["role"] != "assistant":
+def check_reasoning_labeled(
+    messages: list[dict[str, Any]],
+    render_chat: Callable[[list[Any]], str],
+    decode_labels: Callable[[list[Any]], str],
+) -> None:
+    """Raise InvalidRecordError if the last message's reasoning is rendered, but is not in the loss."""
+    if not (marked := _mark_reasoning(messages[-1], marks_block_before_answer=True)):
         return
+    chat = [*messages[:-1], messages[-1] | marked]
+    # A tokenizer may decode with spaces between its tokens.
+    if _REASONING_MARKER in render_chat(chat) and _REASONING_MARKER not in decode_labels(chat).replace(
+        " ", ""
+    ):
+        raise InvalidRecordError(
+            "with assistant_only_loss, the chat template leaves the reasoning of message "
+            f"{len(messages) - 1}, the last one, out of the loss; select its reasoning mode, as with "
+            '"chat_template_kwargs": {"enable_thinking": true}, or remove the reasoning from the record'
+        )
+
+
+def _mark_reasoning(message: dict[str, Any], marks_block_before_answer: bool) -> dict[str, Any]:
+    """Return the members that have an assistant's reasoning, with a marker at its end."""
+    if message["role"] != "assistant":
+        return {}
     marked = {
         key: _append_marker(message[key], _REASONING_MARKER)
         for key in _REASONING_KEYS
@@ -176,10 +196,17 @@ def _check_last_reasoning(messages: list[dict[str, Any]], render_chat: Callable[
     }
     if isinstance(content := message.get("content"), str):
         reasoning, end_tag, answer = content.partition("</think>")
-        # Before an answer, a template may remove it by design, as DeepSeek-R1's does.
-        if end_tag and not answer.strip() and reasoning.rpartition("<think>")[2].strip():
+        has_block = end_tag and reasoning.rpartition("<think>")[2].strip()
+        if has_block and (marks_block_before_answer or not answer.strip()):
             marked["content"] = reasoning + _REASONING_MARKER + end_tag + answer
-    if marked and _REASONING_MARKER not in render_chat([*messages[:-1], message | marked]):
+    return marked
+
+
+def _check_last_reasoning(messages: list[dict[str, Any]], render_chat: Callable[[list[Any]], str]) -> None:
+    """A message may have copies of its reasoning for several templates, so one rendered copy suffices."""
+    # Before an answer, a template may remove a block by design, as DeepSeek-R1's does.
+    marked = _mark_reasoning(messages[-1], marks_block_before_answer=False)
+    if marked and _REASONING_MARKER not in render_chat([*messages[:-1], messages[-1] | marked]):
         raise InvalidRecordError(
             f"the chat template omits the reasoning of message {len(messages) - 1}, the last one, in "
             f"{list(marked)}; use a template that renders it, or remove it from the record"
