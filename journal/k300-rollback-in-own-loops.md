@@ -42,3 +42,6 @@ Two cases are decidable only with a copy of all parameters, per task or per step
 Either the delta is also scaled, or adding it to its base is inexact in a value that those steps changed.
 
 **Tests.** `test_parameter_sample.py`, `test_plain_loops.py`, `test_attempts.py` and `test_rollback_check.py` in `tests/integrations`.
+
+**Rows that the loop or collator removes.** A record is also done untrained if a loop removes its row and bypasses the loaded model object, or if a collator puts a placeholder in an untokenized item's row.
+Bodega sees one gradient per batch, as in a correct program. Both were reproduced: the tests that end in `is_not_done` in `test_iter_steps.py` and `test_train_model.py` are expected failures.

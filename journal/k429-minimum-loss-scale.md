@@ -51,5 +51,7 @@ The first version counted the losses of those 32 steps. A record with a loss of 
 
 **Remaining.** The history ends with the client. If a faulty record is first tried alone in a task that trains nothing else, the model may be at fault, so the client ends with an error.
 An own loop with a new `GradScaler` per task has an unknown scaler in its first step, so there a record without a target is done, as it is in F32.
+Observing that loss would need a patch of the `GradScaler` class, for all threads. A loop that always breaks directly after a skipped step never records it, so the record blocks its batch: a generator may be closed
+long after its step, and by one rank alone. Both were reproduced, and have expected failures in `test_train_model.py`; no fix was tried.
 
 **Tests.** In `tests/integrations/test_train_model.py`, from `test_record_without_a_finite_gradient_is_declined_alone` on, and those with `declined` in their names in `test_huggingface.py`, `test_lightning.py` and `test_distributed.py`.

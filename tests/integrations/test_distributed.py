@@ -77,6 +77,12 @@ def test_statistics_do_not_count_the_substitute_for_an_empty_batch(counting_clus
     assert sorted(re.findall(r"num_batches_tracked=(\d+)", output)) == ["0", "1"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K594: the other ranks get the filler's rows")
+def test_synchronized_statistics_do_not_count_a_filler(counting_cluster, tmp_path):
+    output = run_ranks("synchronizing_member", get_credentials_path(counting_cluster), tmp_path)
+    assert float(output.split()[-1]) == pytest.approx(0.5)  # The unbiased variance of 0 and 1.
+
+
 def test_sigterm_to_rank_1_stops_all_ranks_after_the_step(counting_cluster, counting_run, tmp_path):
     run_ranks("signaled_member", get_credentials_path(counting_cluster), tmp_path)
     assert sum(map(bool, counting_run.fetch_counts())) == 2

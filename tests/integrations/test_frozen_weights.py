@@ -51,3 +51,11 @@ def test_change_is_refused_at_every_check(tensors, name, change_tensor):
     for _ in range(2):
         with pytest.raises(bodega.InputError, match=name):
             frozen.check_unchanged(tensors)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K593: the value is outside the sample")
+def test_write_to_a_single_value_through_data_is_refused(tensors):
+    frozen = FrozenWeights(tensors)
+    tensors["weight"].data[0, 0] += 1
+    with pytest.raises(bodega.InputError, match="weight"):
+        frozen.check_unchanged(tensors)

@@ -775,3 +775,12 @@ def test_loop_may_load_and_restore_its_weights_after_a_skipped_fused_step(loop):
             load_weights(loop.task, loop.model)
             loop.model.load_state_dict(trained_weights)
     assert loop.submit_and_finish() == RECORD_COUNT - 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K300: the model's input is not observed")
+def test_row_that_a_loop_removes_while_it_bypasses_the_model_is_not_done(counting_run, loop):
+    with contextlib.suppress(bodega.InputError):
+        for (ids,) in loop.iter_steps(1):
+            (-loop.model.counts[ids[1:]].sum()).backward()
+            loop.optimizer.step()
+        assert submit_weights(loop.task, loop.model).record_count == sum(counting_run.fetch_counts())

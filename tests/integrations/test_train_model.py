@@ -385,8 +385,16 @@ def train_scaled_loop(task, model, scaler, compute_loss, max_steps=None):
         (compute_mean_loss, False, None),
         (compute_loss_with_nan, True, None),
         (compute_loss_with_nan, False, 8),
+        pytest.param(
+            compute_mean_loss,
+            True,
+            None,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="K429: a task's first step has no known scaler"
+            ),
+        ),
     ],
-    ids=["no target", "a scaler per task", "break"],
+    ids=["no target", "a scaler per task", "break", "no target and a scaler per task"],
 )
 def test_own_loop_trains_all_but_the_faulty_record(counting_run, compute_loss, has_new_scalers, max_steps):
     model, scaler = CountingModel(), torch.GradScaler("cpu", init_scale=1)
@@ -397,6 +405,23 @@ def test_own_loop_trains_all_but_the_faulty_record(counting_run, compute_loss, h
         statistics = client.get_statistics()
     assert (statistics.trained_record_count, statistics.declined_record_count) == (9, 1)
     assert counting_run.fetch_counts() == [5 <= index < 15 and index != 7 for index in range(RECORD_COUNT)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K429: a loop's last step is not observed")
+def test_loop_that_breaks_after_each_skipped_step_trains_the_other_records(counting_run):
+    model, scaler = CountingModel(), torch.GradScaler("cpu", init_scale=1)
+    with counting_run.create_client(range(5, 10)) as client:
+        for task in itertools.islice(client.iter_tasks(), 8):
+            load_weights(task, model)
+            optimizer = torch.optim.SGD(model.parameters(), lr=1)
+            for (ids,) in iter_steps(TaskDataset(task, operator.itemgetter("id")), optimizer, batch_size=5):
+                scaler.scale(loss := compute_loss_with_nan(model, ids)).backward()
+                scaler.step(optimizer)
+                scaler.update()
+                if loss.isnan():
+                    break
+            submit_weights(task, model)
+    assert sum(counting_run.fetch_counts()) == 4
 
 
 def test_own_loop_cannot_submit_after_a_divergence_error(client):
@@ -627,3 +652,17 @@ def test_transform_may_change_a_row_of_a_read_only_source(counting_run, tmp_path
     with bodega.Client(counting_run.credentials, rows, tmp_path / "state") as client:
         train_counters(next(client.iter_tasks()), CountingModel(), transform=lambda row: row.pop("id"))
     assert counting_run.fetch_counts() == ONCE_EACH
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K300: a placeholder looks like an encoded item"
+)
+def test_item_that_a_collator_replaces_with_a_placeholder_is_not_done(counting_run, client):
+    with contextlib.suppress(bodega.InputError):
+        result = train_counters(
+            next(client.iter_tasks()),
+            CountingModel(),
+            collate_fn=lambda ids: torch.tensor([-1 if value == 7 else value for value in ids]),
+            compute_loss=lambda model, ids: -model.counts[ids[ids >= 0]].sum(),
+        )
+        assert result.record_count == sum(counting_run.fetch_counts())
