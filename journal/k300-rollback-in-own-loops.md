@@ -45,3 +45,6 @@ Either the delta is also scaled, or adding it to its base is inexact in a value 
 
 **Rows that the loop or collator removes.** A record is also done untrained if a loop removes its row and bypasses the loaded model object, or if a collator puts a placeholder in an untokenized item's row.
 Bodega sees one gradient per batch, as in a correct program. Both were reproduced: the tests that end in `is_not_done` in `test_iter_steps.py` and `test_train_model.py` are expected failures.
+
+**A moving average that equals a checkpoint.** A model testing the search for scaled checkpoints found that it refuses an average of two steps with a decay of 0.9999, at a rate of 1e-4.
+The second step adds about 1e-8 to each weight, which is within their F32 rounding, so the refusal stays.

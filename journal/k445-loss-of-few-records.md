@@ -9,6 +9,6 @@ The command first counted the records that it had read. It now leaves out those 
 
 **What remains.** The ledger has an update's exact norm, which the outlier limits need. With known training settings it can confirm a guess too, and docs/security.md now says so. A client cannot hide it, because the stores compute it from the update. Rounding it in the ledger would protect nothing, since the same operator can download the update. Only secure aggregation or differential privacy would, and Bodega has neither. The rounded token count gives only a length. An expected failure finds one record among ten guesses by its norm.
 
-**Cost.** A run whose tasks all have fewer than 100 records has no training curve. A program of 0.5.0 that calls `evaluate_model` must add `record_count` to keep its held-out curve.
+**Cost.** A run whose tasks all have fewer than 100 records has no training curve. A program of 0.5.0 that calls `evaluate_model` must add `record_count` to keep its held-out curve. The examples in docs/steering.md lacked it at first, as a model testing this fix found.
 
 **Tests.** `tests/client/test_steering.py`, `tests/cluster/test_steering_commands.py`, `test_known_report_bugs.py` and `test_declined_records_do_not_count_towards_a_reported_evaluation`.

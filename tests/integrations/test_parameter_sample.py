@@ -3,6 +3,7 @@
 # ruff: noqa: E402
 import contextlib
 import functools
+import tracemalloc
 
 import pytest
 
@@ -171,3 +172,22 @@ def test_rounded_delta_of_an_earlier_checkpoint_is_found(has_missing_steps):
 @pytest.mark.parametrize("step_count", [1, 6, 9, 11])
 def test_delta_of_an_earlier_checkpoint_is_found(has_missing_steps, step_count, scale):
     assert has_missing_steps(compute_delta=lambda history: scale * (history[step_count] - history[0]))
+
+
+def test_memory_for_a_scaled_delta_does_not_grow_with_the_number_of_equally_shaped_tensors():
+    def measure_peak_bytes(tensor_count):
+        tensors = [SubmittedTensor(parameter.detach().numpy() / 2, None)] * tensor_count
+        tracemalloc.start()
+        try:
+            assert not counter.find_missing_steps(tensors, False).undone_steps
+            return tracemalloc.get_traced_memory()[1]
+        finally:
+            tracemalloc.stop()
+
+    torch.manual_seed(0)
+    optimizer = torch.optim.SGD([parameter := nn.Parameter(torch.zeros(128))], lr=1)
+    with contextlib.closing(StepCounter()) as counter:
+        counter.start()
+        for parameter.grad in torch.randn(256, 128):
+            optimizer.step()
+        assert measure_peak_bytes(64) < 2 * measure_peak_bytes(2)

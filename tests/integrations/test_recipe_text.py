@@ -29,6 +29,7 @@ from bodega.integrations.recipes.loading import (  # noqa: E402
     build_recipe,
     describe_recipe_model,
 )
+from bodega.integrations.recipes.text_checks import check_messages_rendered  # noqa: E402
 from bodega.integrations.sft_examples import build_example  # noqa: E402
 from tests.integrations.chat_model import create_chat_model, create_tokenizer  # noqa: E402
 
@@ -353,3 +354,13 @@ def test_assistant_only_loss_must_include_the_last_reasoning(members):
     row["chat_template_kwargs"] = {"enable_thinking": True}
     (window,) = encode_record(row, ["messages"], recipe, tokenizer)
     assert window["labels"] == window["input_ids"]
+
+
+def test_a_media_part_without_a_type_is_no_text_unless_it_has_one():
+    def check_part(part):
+        chat = [{"role": "user", "content": [part]}]
+        check_messages_rendered(create_tokenizer(), chat, lambda _: "<image>", allows_media=True)
+
+    check_part({"image": "map.png"})
+    with pytest.raises(InvalidRecordError, match="omits the content"):
+        check_part({"image": "map.png", "text": "Where?"})

@@ -424,6 +424,43 @@ def test_loop_that_breaks_after_each_skipped_step_trains_the_other_records(count
     assert sum(counting_run.fetch_counts()) == 4
 
 
+@pytest.mark.parametrize(
+    ("records_per_task", "batch_size"),
+    [
+        (15, 1),
+        (35, 1),
+        pytest.param(
+            16,
+            4,
+            marks=pytest.mark.xfail(
+                strict=True, raises=bodega.InputError, reason="K621: the separate steps exceed the schedule"
+            ),
+        ),
+    ],
+)
+def test_repetitions_of_a_faulty_record_leave_no_step_beyond_an_own_schedule(
+    counting_run, tmp_path, records_per_task, batch_size
+):
+    model, scaler = CountingModel(), torch.GradScaler("cpu", init_scale=1)
+    rows = [
+        {"text": f"schedule {records_per_task} {index}", "id": index % RECORD_COUNT} for index in range(80)
+    ]
+    rows = [row for index, row in enumerate(rows) if row["id"] != 7 or index == 7]
+    with bodega.Client(counting_run.credentials, rows, tmp_path) as client:
+        for task in client.iter_tasks(records_per_task):
+            load_weights(task, model)
+            optimizer = torch.optim.SGD(model.parameters(), lr=1)
+            dataset = TaskDataset(task, operator.itemgetter("id"))
+            for step_index, (ids,) in enumerate(iter_steps(dataset, optimizer, batch_size=batch_size)):
+                optimizer.param_groups[0]["lr"] = float(step_index * batch_size < len(dataset))
+                scaler.scale(compute_loss_with_nan(model, ids)).backward()
+                scaler.step(optimizer)
+                scaler.update()
+            submit_weights(task, model)
+        assert client.get_statistics().declined_record_count == 1
+    assert sum(counting_run.fetch_counts()) == len(rows) - 1
+
+
 def test_own_loop_cannot_submit_after_a_divergence_error(client):
     def compute_diverging_loss(model, ids):
         return compute_loss(model, ids) * (torch.nan if next(call_numbers) else 1)

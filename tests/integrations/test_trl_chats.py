@@ -1,6 +1,8 @@
 # ruff: noqa: E402
 """`train_task` gives a chat template the record's own values, and refuses a chat that it omits."""
 
+import functools
+
 import pytest
 
 from tests.integrations.extras import require_modules
@@ -86,6 +88,14 @@ def test_a_chat_that_is_omitted_in_a_collator_is_refused(cluster, tmp_path):
         train_with_collator(
             cluster, tmp_path, tokenizer, lambda chat: tokenizer.apply_chat_template(chat, tokenize=False)
         )
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K623: a bound method is not observed")
+def test_a_chat_that_is_omitted_in_a_collator_with_a_bound_method_is_refused(cluster, tmp_path):
+    tokenizer = create_tokenizer()
+    render_chat = functools.partial(tokenizer.apply_chat_template, tokenize=False)
+    with pytest.raises(bodega.InputError, match="template omits"):
+        train_with_collator(cluster, tmp_path, tokenizer, render_chat)
 
 
 @pytest.mark.parametrize("uses_template", [False, True])

@@ -221,13 +221,14 @@ class StepLoader:
             plan = self.plan_steps(indexes) if can_continue else []
 
     def iter_scaled_passes(
-        self, plan: Plan, get_scaler: Callable[[], Any], *, repeats_skipped_plan: bool = True
+        self, plan: Plan, get_scaler: Callable[[], Any], *, is_own_loop: bool = False
     ) -> Iterator[Plan]:
         """Like `iter_passes`, but at the GradScaler's minimum scale, repeat each skipped record separately.
 
         Otherwise a record whose gradient is never finite would return in every task, and keep the scale at
         its minimum and the other records of its step untrained. A later task declines it, because the weights
-        of this one may have diverged.
+        of this one may have diverged. An own loop's schedule advances in those repetitions too, so they
+        replace its plan's last steps.
         """
         overflows, has_marks, self._follows_untrained_task = as_distributed_task(
             self._dataset.task
@@ -235,17 +236,27 @@ class StepLoader:
             lambda task: (read_overflows(task), get_records(task).has_marks, follows_untrained_task(task))
         )
         if record_ids := overflows.keys() & self._get_record_ids(_list_indexes(plan)):
-            self._separate_record_ids = frozenset(record_ids)
+            self._separate_record_ids, probe_step_count = frozenset(record_ids), 0
             if not has_marks:
                 overflows = {record_id: overflows[record_id] for record_id in record_ids}
-                yield from self._iter_probe_passes(plan, overflows, get_scaler)
+                for probe_plan in self._iter_probe_passes(plan, overflows, get_scaler):
+                    probe_step_count += len(probe_plan)
+                    yield probe_plan
             plan = self._separate_records(plan)
+            if is_own_loop and probe_step_count:
+                plan = self._remove_last_steps(plan, probe_step_count)
         try:
-            yield from self._iter_isolating_passes(plan, get_scaler, repeats_skipped_plan)
+            yield from self._iter_isolating_passes(plan, get_scaler, repeats_skipped_plan=not is_own_loop)
         except GeneratorExit:  # Only one rank may have left its loop, so this makes no exchange.
             with contextlib.suppress(InputError):  # The dataset has been replaced.
                 self._save_overflows(get_scaler())
             raise
+
+    def _remove_last_steps(self, plan: Plan, step_count: int) -> Plan:
+        """The result still finishes the records that are partly trained."""
+        if len(plan) > step_count:
+            return self.truncate_plan(plan, len(plan) - step_count)
+        return self.plan_steps(self._dataset.list_required_indexes())
 
     def _iter_probe_passes(
         self, plan: Plan, overflows: dict[int, Overflow], get_scaler: Callable[[], Any]

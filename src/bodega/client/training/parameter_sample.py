@@ -250,9 +250,13 @@ class ParameterSample:
                 continue
             rows = [changes[position] for changes in self._kept_changes[: len(states)]]
             changes = torch.stack(rows).cpu().double().numpy()
-            errors = np.array([_compute_scaling_errors(tensor, stride, changes) for tensor in candidates])
-            is_match &= (errors.max(axis=2, initial=0) <= 1).any(axis=0)
-            final_count += (errors[:, -1] > _MIN_FINAL_ERROR_RATIO).sum(axis=1).min()
+            has_multiple, final_counts = np.zeros(len(states), bool), []
+            for tensor in candidates:  # The errors of all candidates together can take gigabytes.
+                errors = _compute_scaling_errors(tensor, stride, changes)
+                has_multiple |= errors.max(axis=1, initial=0) <= 1
+                final_counts.append(int((errors[-1] > _MIN_FINAL_ERROR_RATIO).sum()))
+            is_match &= has_multiple
+            final_count += min(final_counts)
             value_counts += np.count_nonzero(changes, axis=1)
         is_match &= value_counts >= MIN_VALUE_COUNT
         if final_count < MIN_VALUE_COUNT or not is_match.any():

@@ -60,8 +60,7 @@ def check_messages_rendered(
     expected_markers: dict[str, tuple[int, str]] = {}  # The index of its message, and a description.
 
     def mark_value(value: Any, index: int, description: str) -> Any:
-        is_media = allows_media and isinstance(value, dict) and value.get("type") in _MEDIA_TYPES
-        if is_media or not (_has_text(value) or _is_numeric(value)):
+        if (allows_media and _is_media_part(value)) or not (_has_text(value) or _is_numeric(value)):
             return value
         marker = f"7391{next(marker_indexes):08}5827"
         expected_markers[marker] = index, description
@@ -211,6 +210,15 @@ def _check_last_reasoning(messages: list[dict[str, Any]], render_chat: Callable[
             f"the chat template omits the reasoning of message {len(messages) - 1}, the last one, in "
             f"{list(marked)}; use a template that renders it, or remove it from the record"
         )
+
+
+def _is_media_part(part: Any) -> bool:
+    """Some templates also recognize a part without a `type`, by its key."""
+    if not isinstance(part, dict):
+        return False
+    if "type" in part:
+        return part["type"] in _MEDIA_TYPES
+    return not _has_text(part.get("text")) and any(key in part for key in _MEDIA_TYPES)
 
 
 def _has_text(value: Any) -> bool:
