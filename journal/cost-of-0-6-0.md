@@ -14,4 +14,17 @@ the claim path is `bodega bench`. Every result was exact.
 
 The host's load outweighs any difference, and was higher during the runs of 0.5.0. In the warm-up, the whole job reached 493,000 and 486,000 records per second, and the claim path 4.2 and 3.5 million.
 
-The model cycle, a PyTorch step and a recipe's tagging have not been compared. [K430](k430-rollback-in-connectors.md) has the cost of the checksums in each step, and each bug's file its own waits and refusals.
+The model cycle and a PyTorch step ran alternately on b56ce79d and 6d3e2a40, on the same kind of machine and without a warm-up. The commands were `bodega bench --scenario model --sessions 16 --parameters 20000000 --duration 20`,
+which found no violation, and `OMP_NUM_THREADS=4 python benchmarks/gpu_training.py tiny --device cpu --batch-sizes 2`.
+
+| Per run | 0.5.0 | 0.6.0 |
+|---|---|---|
+| Model cycle: server CPU-ms per million parameters | 16.4, 17.3, 16.0 | 16.7, 15.1, 16.9 |
+| Members' CPU-ms per million parameters | 11.5, 11.7, 10.9 | 11.9, 10.8, 10.6 |
+| Million parameters per second | 376, 321, 306 | 372, 359, 295 |
+| `train_model`, in percent of the plain loop's speed | 102.6, 103.8, 98.6 | 101.8, 99.7, 93.1 |
+| Seconds that the virtual CPUs waited for the host | 1, 4, 50 | 13, 1, 66 |
+
+The model cycle is unchanged within the noise. The step was 1 to 6 points slower in each pair, although the ranges overlap.
+
+A recipe's tagging has not been compared. [K430](k430-rollback-in-connectors.md) has the cost of the checksums in each step, and each bug's file its own waits and refusals.
