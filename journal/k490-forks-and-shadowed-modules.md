@@ -9,14 +9,13 @@ A model testing the connectors then got the same hang from other lazy imports, s
 `runtime/forks.py` now delays a fork, by at most 30 s, while another thread is in an import or a Numba compilation that the library has started.
 The first version also counted indirect imports, so a trainer's module whose `Pool` replaced its workers on import waited 30 s per fork. Now only direct calls count.
 
-That check missed a dependency's own lazy import, a load that began between the check and the fork, and the first access to `bodega.Client`, which installed it.
-Holding the interpreter's import lock would close the second gap, but can deadlock with other libraries' fork hooks. Instead:
+**Still open.** The check misses a dependency's own lazy import, a load that begins between the check and the fork, and the first access to `bodega.Client`, which installs it.
+Holding the interpreter's import lock would close the second gap, but can deadlock with other libraries' fork hooks.
 
-- The child discards the module locks and the unfinished modules of the threads that it lacks, so it imports them again. This includes the member's own imports, which would hang too.
-- The fork holds Numba's compiler lock, so it also waits, for at most 30 s, for a compilation of the member's.
-- The hooks are installed before the rest of `bodega.client` is imported.
+**Failed attempt.** The child discarded the module locks and the unfinished modules of the threads that it lacks, and imported them again. The fork also held Numba's compiler lock, and the hooks were installed before the rest of `bodega.client` was imported.
+A model testing that change found two faults, and it was reverted:
 
-**Still open.** No hook exists before `bodega.runtime.forks` has been imported, so a fork in the first milliseconds of another thread's import of `bodega` or `bodega.client` can still hang the child.
-An extension module that refuses a second initialization would raise `ImportError` in the child; that was not tested.
+- `before` hooks run in the reverse order of their registration. With the earlier installation, the fork held the locks of `logging` and `concurrent.futures.thread` while it waited for the tagging kernel's load, which logs. The parent hung for ever, even if its children never used Bodega.
+- An unfinished package's extension modules were initialized twice. With PyTorch the child got SIGSEGV or corrupt memory in three of three forks, and with PyArrow an `ImportError` in one of two. A hang is the safer failure.
 
-**Tests.** `tests/client/test_child_processes.py`, with an expected failure for the missing hooks.
+**Tests.** `tests/client/test_child_processes.py`, with expected failures for the three gaps, and a test of the hooks' order.

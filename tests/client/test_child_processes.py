@@ -82,32 +82,32 @@ parent_pid, is_importing, may_continue = os.getpid(), threading.Event(), threadi
 sys.meta_path.insert(0, BlockingFinder())
 {setup}
 if not os.fork():
-    signal.alarm({timeout_seconds})
+    signal.alarm(2)
     exec({statement!r})
     os._exit(0)
 os._exit(os.wait()[1] != 0)
 """
-CLIENT_ACCESS_SOURCE = "import bodega; bodega.Client"
 
 
-def fork_during_import(directory, blocked_name, statement, setup, timeout_seconds=60):
+def fork_during_import(directory, blocked_name, statement, setup):
     source = FORK_DURING_BLOCKED_IMPORT_SOURCE.format(
-        blocked_name=blocked_name, statement=statement, setup=setup, timeout_seconds=timeout_seconds
+        blocked_name=blocked_name, statement=statement, setup=setup
     )
     assert subprocess.run([sys.executable, "-c", source], cwd=directory).returncode == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K490: the child inherits a module's lock")
 @pytest.mark.parametrize(
     "setup",
     [
-        pytest.param("import bodega.client; start_load('dependency')", id="by-a-dependency"),
+        pytest.param("import bodega.runtime.forks; start_load('dependency')", id="by-a-dependency"),
         pytest.param(  # Hooks run in the reverse order of their registration.
-            "os.register_at_fork(before=lambda: start_load('bodega.lazy')); import bodega.client",
+            "os.register_at_fork(before=lambda: start_load('bodega.lazy')); import bodega.runtime.forks",
             id="after-the-check",
         ),
     ],
 )
-def test_forked_process_repeats_an_import_that_the_fork_did_not_wait_for(tmp_path, setup):
+def test_forked_process_can_import_a_module_that_the_fork_did_not_wait_for(tmp_path, setup):
     (package := tmp_path / "package").mkdir()
     (package / "__init__.py").write_text("import package.first, package.second\nvalue = first.value\n")
     (package / "first.py").write_text("value = 1\n")
@@ -115,20 +115,36 @@ def test_forked_process_repeats_an_import_that_the_fork_did_not_wait_for(tmp_pat
     fork_during_import(tmp_path, "package.second", "from package import value", setup)
 
 
-def test_process_that_is_forked_during_the_first_access_can_use_the_client(tmp_path):
-    setup = "start_load('member'); sys.setswitchinterval(60); may_continue.set()"
-    fork_during_import(tmp_path, "bodega.client.blocking_client", CLIENT_ACCESS_SOURCE, setup)
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K490: the fork hooks are not installed yet")
 def test_process_that_is_forked_as_the_import_of_bodega_begins_can_import_it(tmp_path):
-    fork_during_import(tmp_path, "bodega", "import bodega", "start_load('member')", timeout_seconds=2)
+    fork_during_import(tmp_path, "bodega", "import bodega", "start_load('member')")
 
 
-def test_module_that_forks_on_import_stays_loaded_in_the_child(tmp_path):
-    (tmp_path / "forking_module.py").write_text("import os\npid = os.fork()\n")
-    source = "import os, bodega.client, forking_module; assert not forking_module.pid or not os.wait()[1]"
-    subprocess.run([sys.executable, "-c", source], check=True, cwd=tmp_path)
+# The load needs the locks that the fork hooks of `logging` and `concurrent.futures.thread` acquire.
+FORK_DURING_LOGGING_LOAD_SOURCE = """
+from bodega import Client
+import concurrent.futures, logging, os, signal, sys, threading, time
+from bodega.runtime import forks
+
+def load_code():
+    with forks.LOAD_LOCK:
+        is_loading.set()
+        main_id = threading.main_thread().ident
+        while sys._current_frames()[main_id].f_code is not forks._wait_for_loads.__code__:
+            time.sleep(0.01)
+        logging.getLogger("kernel")
+        concurrent.futures.ThreadPoolExecutor().submit(int).result()
+
+is_loading = threading.Event()
+threading.Thread(target=load_code).start()
+is_loading.wait()
+signal.alarm(30)
+os._exit(os.fork() and os.wait()[1] != 0)
+"""
+
+
+def test_fork_holds_no_lock_of_the_standard_library_while_it_waits_for_a_load():
+    subprocess.run([sys.executable, "-c", FORK_DURING_LOGGING_LOAD_SOURCE], check=True)
 
 
 def test_fork_does_not_wait_for_the_import_of_a_trainer(tmp_path):
@@ -168,35 +184,6 @@ sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
 
 def test_process_that_is_forked_during_a_compilation_can_call_the_kernel():
     subprocess.run([sys.executable, "-c", FORK_DURING_COMPILATION_SOURCE], check=True)
-
-
-FORK_AS_COMPILATION_BEGINS_SOURCE = """
-import os, signal, sys, threading
-
-def start_compilation():
-    thread.start()
-    is_compiling.wait(1)  # It times out if the fork keeps the compilation from starting.
-
-os.register_at_fork(before=start_compilation)  # It runs after the library's hook.
-import bodega.client, numba
-from numba.core.compiler_lock import global_compiler_lock
-
-def hold_compiler_lock():
-    with global_compiler_lock:
-        is_compiling.set()
-        threading.Event().wait()
-
-is_compiling, thread = threading.Event(), threading.Thread(target=hold_compiler_lock, daemon=True)
-if not os.fork():
-    signal.alarm(60)
-    os._exit(numba.njit(lambda: 0)())
-is_compiling.wait()
-os._exit(os.wait()[1] != 0)
-"""
-
-
-def test_process_that_is_forked_as_a_compilation_begins_can_compile():
-    subprocess.run([sys.executable, "-c", FORK_AS_COMPILATION_BEGINS_SOURCE], check=True)
 
 
 @pytest.mark.parametrize("name", ["types", "logging", "select"])
