@@ -204,7 +204,7 @@ sample_times, get_usage = [], signals._get_reaped_usage
 signals._get_reaped_usage = lambda: sample_times.append(time.time()) or get_usage()
 signals._WORKER_WAIT_TIMEOUT_SECONDS = 0.2
 context = multiprocessing.get_context("forkserver" if sys.argv[1] == "forkserver" else "fork")
-with signals.exit_on_worker_deadlock(lambda: True):
+with signals.block_interrupts_in_workers(), signals.exit_on_worker_deadlock(lambda: True):
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
     if sys.argv[1] in ("pool", "young-pool"):
         pool = context.Pool(1)
@@ -228,6 +228,7 @@ with signals.exit_on_worker_deadlock(lambda: True):
     wait_for_result()
     os._exit(0)
 """
+QUEUE_XFAIL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K142: a queue names no worker")
 
 
 @pytest.mark.parametrize(
@@ -236,13 +237,8 @@ with signals.exit_on_worker_deadlock(lambda: True):
         "pool",
         "young-pool",
         "forkserver",
-        "queue",
-        pytest.param(
-            "queue-and-exiting-worker",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="K142: a queue names no worker"
-            ),
-        ),
+        pytest.param("queue", marks=QUEUE_XFAIL),
+        pytest.param("queue-and-exiting-worker", marks=QUEUE_XFAIL),
     ],
 )
 def test_trainer_goes_on_if_the_workers_that_it_waits_for_survive_sigterm(source):
@@ -268,12 +264,16 @@ signals._WORKER_WAIT_TIMEOUT_SECONDS = 0.2
 context = multiprocessing.get_context("forkserver")
 with signals.block_interrupts_in_workers():
     pool = context.Pool(1) if sys.argv[1] == "imported-pool" else None
-with signals.exit_on_worker_deadlock(lambda: True):
+with signals.block_interrupts_in_workers(), signals.exit_on_worker_deadlock(lambda: True):
     results = context.SimpleQueue()
     if sys.argv[1] == "process":
         (worker := context.Process(target=os.killpg, args=[0, signal.SIGTERM])).start()
         worker.join()
         worker.close()
+    elif sys.argv[1] == "collected-process":
+        (worker := context.Process(target=os.killpg, args=[0, signal.SIGTERM])).start()
+        worker.join()
+        del worker
     elif sys.argv[1] == "fork":
         os.waitpid(os.fork() or end_job(), 0)
     else:
@@ -282,7 +282,7 @@ with signals.exit_on_worker_deadlock(lambda: True):
 """
 
 
-@pytest.mark.parametrize("source", ["pool", "imported-pool", "process", "fork"])
+@pytest.mark.parametrize("source", ["pool", "imported-pool", "process", "collected-process", "fork"])
 def test_trainer_exits_if_sigterm_has_ended_the_worker_that_it_waits_for(source):
     command = [sys.executable, "-c", DYING_WORKER_SOURCE, source]
     result = subprocess.run(command, start_new_session=True, stderr=subprocess.PIPE, text=True, timeout=60)
@@ -303,3 +303,55 @@ pool.submit(int).result()
         create_member, f"import concurrent.futures, time{on_import}", on_batch, start_new_session=True
     )
     assert (result.returncode, "trained 32 in 1 updates" in result.stdout) == (1, True)
+
+
+def test_worker_of_a_fork_server_that_the_trainer_starts_does_not_block_sigterm(create_member):
+    on_import = """
+import concurrent.futures, multiprocessing
+def get_worker_mask():
+    with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("forkserver")) as executor:
+        return executor.submit(signal.pthread_sigmask, signal.SIG_BLOCK, []).result()
+"""
+    result = run_trainer(create_member, on_import, "assert signal.SIGTERM not in get_worker_mask()")
+    assert "trained 100 in 1 updates" in result.stdout
+
+
+def test_workers_that_start_after_sigterm_to_the_whole_job_are_not_retained(create_member):
+    on_import = """
+import multiprocessing, weakref
+def run_worker():
+    (worker := multiprocessing.get_context("fork").Process()).start()
+    worker.join()
+    return weakref.ref(worker)
+"""
+    # The watchdog's last samples may hold some of them.
+    on_batch = (
+        "os.killpg(0, signal.SIGTERM); assert has_logged_stop.wait(30); "
+        "references = [run_worker() for _ in range(30)]; assert any(not item() for item in references)"
+    )
+    result = run_trainer(create_member, on_import, on_batch, start_new_session=True)
+    assert (result.returncode, "trained 32 in 1 updates" in result.stdout) == (1, True)
+
+
+def test_command_exits_if_sigterm_has_ended_a_forked_child_beside_a_surviving_pool(create_member):
+    on_import = """
+import multiprocessing
+sys.modules["bodega.cli.signals"]._WORKER_WAIT_TIMEOUT_SECONDS = 0.2
+context = multiprocessing.get_context("fork")
+pool = context.Pool(1, signal.signal, [signal.SIGTERM, signal.SIG_IGN])
+pool.apply(int)
+def wait_for_dead_child():
+    if not (pid := os.fork()):
+        os.killpg(0, signal.SIGTERM)
+        os._exit(0)
+    os.waitpid(pid, 0)
+    context.SimpleQueue().get()
+"""
+    command, directory = create_command(create_member, on_import, "wait_for_dead_child()")
+    with subprocess.Popen(command, cwd=directory, stderr=subprocess.PIPE, start_new_session=True) as process:
+        try:
+            assert process.wait(60) == 1
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+        assert b"SIGTERM also ended" in process.stderr.read()

@@ -13,6 +13,7 @@ import sys
 import threading
 import time
 import traceback
+import weakref
 from collections.abc import Callable, Coroutine, Iterator
 from multiprocessing import resource_tracker
 from multiprocessing.pool import Pool, ThreadPool
@@ -128,7 +129,10 @@ def block_interrupts_in_workers() -> Iterator[None]:
 
 
 def _block_sigterm_in_fork_server() -> contextlib.AbstractContextManager[None]:
-    """Without its server, `multiprocessing` reports living workers as dead. It exits with its clients."""
+    """Without its server, `multiprocessing` reports living workers as dead. It exits with its clients.
+
+    The block must not be nested: a second prefix would save a mask in which SIGTERM is already blocked.
+    """
 
     def decorate_spawn(spawn: Callable[..., int]) -> Callable[..., int]:
         def spawn_process(path: bytes, arguments: list[Any], descriptors: object) -> int:
@@ -186,17 +190,18 @@ def exit_on_worker_deadlock(is_stopping: Callable[[], bool]) -> Iterator[None]:
     process detects it. The check then outlives the block, since a pool also hangs in its exit handler.
     """
 
-    start_threads: dict[BaseProcess, threading.Thread] = {}  # Of the workers since the oldest sample.
+    # Of the workers since the oldest sample. A strong reference would keep a worker's descriptors open.
+    start_threads: dict[weakref.ref[BaseProcess], threading.Thread] = {}
 
     def record_starts(start: Callable[[BaseProcess], None]) -> Callable[[BaseProcess], None]:
         def start_worker(worker: BaseProcess) -> None:
             start(worker)
             if watcher.is_alive():  # Otherwise, as in a forked worker, nothing removes the entry.
-                start_threads[worker] = threading.current_thread()
+                start_threads[weakref.ref(worker)] = threading.current_thread()
 
         return start_worker
 
-    def take_sample() -> tuple[resource.struct_rusage, set[BaseProcess], set[BaseProcess]]:
+    def take_sample() -> tuple[resource.struct_rusage, set[weakref.ref[BaseProcess]], set[BaseProcess]]:
         return _get_reaped_usage(), set(start_threads), _list_workers()
 
     def watch_calls() -> None:
@@ -205,8 +210,8 @@ def exit_on_worker_deadlock(is_stopping: Callable[[], bool]) -> Iterator[None]:
         # Reaping the sentinel would change the usage, so after SIGTERM it stays a zombie.
         while not (status := os.waitid(os.P_PID, sentinel.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)):
             samples.append(take_sample())
-            for worker in samples[0][1]:
-                start_threads.pop(worker, None)
+            for reference in samples[0][1]:
+                start_threads.pop(reference, None)
             time.sleep(_USAGE_SAMPLE_SECONDS)
         if status.si_status != signal.SIGTERM:
             sentinel.communicate()
@@ -219,9 +224,9 @@ def exit_on_worker_deadlock(is_stopping: Callable[[], bool]) -> Iterator[None]:
         ):
             previous_frames = frames
             time.sleep(_WORKER_WAIT_TIMEOUT_SECONDS)
-        workers = earlier_workers | set(start_threads) | _list_workers()
-        # Without a worker of `multiprocessing`, the wait can only be for another kind of child process.
-        if not (any(map(_has_exited, workers)) if workers else _get_reaped_usage() != usage):
+        workers = earlier_workers | {reference() for reference in list(start_threads)} | _list_workers()
+        # The usage omits a fork server's workers, which are not children of this process.
+        if _get_reaped_usage() == usage and not any(map(_has_exited, workers)):
             return
         logger.error(
             "SIGTERM also ended the trainer's workers, for which multiprocessing still waits; exiting. "
@@ -239,7 +244,7 @@ def exit_on_worker_deadlock(is_stopping: Callable[[], bool]) -> Iterator[None]:
     sentinel_process = psutil.Process(sentinel.pid)  # Unlike `Popen.kill`, its `kill` does not reap.
     (watcher := threading.Thread(target=watch_calls, daemon=True)).start()
     try:
-        with decorate_function(BaseProcess, "start", record_starts), _block_sigterm_in_fork_server():
+        with decorate_function(BaseProcess, "start", record_starts):
             yield
     finally:
         with contextlib.suppress(psutil.NoSuchProcess):
@@ -266,9 +271,10 @@ def _is_intact_pool(pool: object, start_threads: set[threading.Thread]) -> bool:
     )
 
 
-def _has_exited(worker: BaseProcess) -> bool:
+def _has_exited(worker: BaseProcess | None) -> bool:
+    """None stands for a collected worker. `multiprocessing` references each one until it has exited."""
     try:
-        return worker.exitcode is not None
+        return worker is None or worker.exitcode is not None
     except ValueError:  # The trainer has closed it, which needs its exit.
         return True
 
