@@ -21,10 +21,12 @@ A leader that finds the clock at a deadline continues its predecessor's deferral
 
 Considered and not built: gateways report their oldest pending handshake. That measures the queue directly, but a peer without a certificate could then stop all expiries.
 
-**Third fix.** A steady queue that was slower than one renewal per 1.5 s still lost leases. The deferral now lasts at least 1.5 times the interval since the previous overdue renewal, if that was under 6 s, and still at most 6 s.
-Twice the interval was tried first, and delayed a dead member's expiry beyond its test's limit.
+**Failed attempt.** A steady queue that is slower than one renewal per 1.5 s still loses leases. So the deferral was made to last 1.5 times the interval since the previous overdue renewal, if that was under a fifth of a lease.
+(Twice the interval delayed a dead member's expiry beyond its test's limit.) A model testing it resumed two paused members 33 s apart, at a lease of 240 s. They looked like a queue, and a dead member's records were taken over
+39.3 s after its lease's end instead of 3.3 s. And at the default lease, two members that renewed 14 sessions in turn, one per 5.5 s, kept a silent session open for at least 65 s.
+A limit in seconds per deferral would not help, since deferrals chain: whatever rate counts as a queue, late renewals at that rate stop the clock for as long as they last. The change was reverted.
 
-**Tests.** The last seven of tests/simulation/test_lease_scenarios.py.
+**Tests.** The last six of tests/simulation/test_lease_scenarios.py.
 
 **Cost.** A dead member's lease expires later during such a storm, by the storm's length and up to a fifth of a lease. Clients that break the protocol's advice, and renew less than 1.5 times per lease, look like a queue.
-If the whole cluster completes no overdue renewal within that deferral while its gateways still poll the ledger, the clock runs on: nothing then tells a queued member from a dead one.
+If the whole cluster completes no overdue renewal for 1.5 s while its gateways still poll the ledger, the clock runs on: nothing then tells a queued member from a dead one.

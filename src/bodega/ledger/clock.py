@@ -5,7 +5,6 @@ gateway reaches the leader. While overdue renewals keep arriving, more are queue
 stops at the next deadline of a lease. Overdue renewals at any other time delay nothing.
 """
 
-import math
 from collections.abc import Callable
 
 from bodega.ledger.settings import LedgerSettings
@@ -18,7 +17,6 @@ _OVERDUE_LEASE_FRACTION = 2 / 3
 # Expiries are deferred this long after the last overdue renewal. A burst of them earns more than the minimum.
 _MIN_DEFERRAL_LEASE_FRACTION, _MAX_DEFERRAL_LEASE_FRACTION = 0.05, 0.2
 _DEFERRAL_PER_RENEWAL_LEASE_FRACTION = 1 / 300
-_DEFERRAL_INTERVAL_COUNT = 1.5  # So does a slow queue: this many of its intervals, up to the maximum.
 
 
 class LedgerClock:
@@ -30,7 +28,6 @@ class LedgerClock:
         self._get_lease_seconds = get_lease_seconds  # No renewal gets a shorter lease.
         self._deferral_end_time = start_time
         self._last_overdue_member: int | None = None
-        self._last_overdue_time = -math.inf
         self._pending_ms = 0.0  # Rounding each tick would let ledger time drift ahead.
 
     def record_renewal(self, member_number: int, lease_fraction: float, now: float) -> None:
@@ -40,15 +37,12 @@ class LedgerClock:
         after ledger time has advanced.
         """
         if lease_fraction > _OVERDUE_LEASE_FRACTION and member_number != self._last_overdue_member:
+            self._last_overdue_member = member_number
             self.defer_expiries(now)
-            self._last_overdue_member, self._last_overdue_time = member_number, now
 
     def defer_expiries(self, now: float) -> None:
         lease_seconds = self._get_lease_seconds()
         fraction = (self._deferral_end_time - now) / lease_seconds + _DEFERRAL_PER_RENEWAL_LEASE_FRACTION
-        interval_fraction = (now - self._last_overdue_time) / lease_seconds
-        if interval_fraction < _MAX_DEFERRAL_LEASE_FRACTION:
-            fraction = max(fraction, _DEFERRAL_INTERVAL_COUNT * interval_fraction)
         fraction = min(max(_MIN_DEFERRAL_LEASE_FRACTION, fraction), _MAX_DEFERRAL_LEASE_FRACTION)
         self._deferral_end_time = now + fraction * lease_seconds
 
