@@ -131,6 +131,14 @@ def train_with_fit_task(task, model, compute_loss, transform):
     fit_task(task, module, create_trainer(), transform, submodule="model", pack_length=8)
 
 
+@pytest.fixture(scope="module", params=["gpt2", "bloom"])
+def model_run(request, tmp_path_factory):
+    directory = tmp_path_factory.mktemp(request.param)
+    save_initial_model(create_model(request.param), model_path := directory / "initial.safetensors")
+    with open_counting_cluster(directory, model_path) as cluster:
+        yield request.param, cluster.credentials
+
+
 @pytest.mark.filterwarnings("ignore:::lightning")
 @pytest.mark.parametrize(
     "train",
@@ -141,23 +149,19 @@ def train_with_fit_task(task, model, compute_loss, transform):
         train_with_fit_task,
     ],
 )
-@pytest.mark.parametrize("model_type", ["gpt2", "bloom"])
-def test_packed_records_are_separate_without_the_argument_use_cache_or_refused(tmp_path, train, model_type):
+def test_packed_records_are_separate_without_the_argument_use_cache_or_refused(tmp_path, train, model_run):
     def compute_loss(model, batch):
         output = model.eval()(**batch)
         logits.append((output.logits[:, 3:6], model(input_ids=batch["input_ids"][:, 3:6]).logits))
         return output.loss
 
-    logits = []
-    save_initial_model(model := create_model(model_type), model_path := tmp_path / "initial.safetensors")
-    with (
-        open_counting_cluster(tmp_path, model_path) as cluster,
-        bodega.Client(cluster.credentials, bodega.Texts(["123", "456"]), tmp_path / "state") as client,
-    ):
-        arguments = next(client.iter_tasks()), model, compute_loss
+    (model_type, credentials), logits = model_run, []
+    texts = bodega.Texts([f"123 {tmp_path}", f"456 {tmp_path}"])
+    with bodega.Client(credentials, texts, tmp_path / "state") as client:
+        arguments = next(client.iter_tasks()), create_model(model_type), compute_loss
         is_refused = model_type == "bloom"
         with pytest.raises(bodega.InputError, match="support packing") if is_refused else nullcontext():
-            train(*arguments, lambda row: {"input_ids": list(map(int, row["text"]))})
+            train(*arguments, lambda row: {"input_ids": list(map(int, row["text"][:3]))})
     assert len(logits) == (not is_refused)
     for packed_logits, separate_logits in logits:
         torch.testing.assert_close(packed_logits, separate_logits)
