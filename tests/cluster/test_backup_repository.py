@@ -20,7 +20,7 @@ from bodega.cluster.backup.restore_point import BackupObject
 from bodega.cluster.backup.schedule import repeat_backup
 from bodega.cluster.backup.storage import BackupStorage
 from bodega.cluster.directory import ClusterDirectory
-from bodega.protocol.errors import ConflictError, InputError, OutcomeUnknownError
+from bodega.protocol.errors import ConflictError, CorruptionError, InputError, OutcomeUnknownError
 from bodega.runtime.disk import Disk
 from tests.cluster.backups import Member, back_up_cluster, create_texts, export_keys
 from tests.cluster.commands import run_command
@@ -222,6 +222,29 @@ def test_backup_reclaims_the_space_of_killed_backups(
         assert len(os.listdir(tmp_path / "objects")) == 2 * has_earlier_point
     assert len(repository.list_numbers()) == has_earlier_point + bool(leftover_count)
     assert not repository.list_numbers() or not any(repository.verify_points().values())
+
+
+@pytest.mark.parametrize("is_newest_damaged", [False, True])
+def test_full_volume_is_pruned_after_a_backup_was_killed_before_pruning(
+    monkeypatch, tmp_path, is_newest_damaged
+):
+    async def add_point():
+        repository.start_point()
+        if len(os.listdir(tmp_path / "objects")) >= 2:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        repository.write_point(point := SmallPoint(repository.next_number, [repository.write_parts([b"a"])]))
+        return point
+
+    monkeypatch.setattr("bodega.cluster.backup.repository.RestorePoint", SmallPoint)
+    repository = BackupRepository(tmp_path)
+    _, newest = (asyncio.run(add_point()) for _ in range(2))
+    if is_newest_damaged:
+        Path(repository.get_object_location(newest.items[0])).write_bytes(b"b")
+        with pytest.raises(CorruptionError):
+            asyncio.run(reclaim_space_on_failure(repository, add_point, 1))
+    else:
+        asyncio.run(reclaim_space_on_failure(repository, add_point, 1))
+    assert repository.list_numbers() == ([1, 2] if is_newest_damaged else [2, 3])
 
 
 def test_repeated_write_of_a_restore_point_is_no_conflict(start_backup, monkeypatch):

@@ -73,3 +73,11 @@ def test_restore_gets_the_newest_settings_that_a_backup_or_the_previous_run_repo
     run_command(command, backup_path, restored.path, *options, "--previous-run", directory.path)
     for node, expected in {"server-1": {}, "server-2": EXPECTED_SETTINGS, "server-3": edited}.items():
         check_settings(restored, node, expected)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K474: only the node itself has its edits")
+def test_replaced_node_gets_the_settings_that_only_the_lost_node_had(servers, directory):
+    edit_settings(servers.get_node_directory("server-3"), edited := {"ledger": {"tick_seconds": 0.3}})
+    terminate_node_processes([servers.get_node_directory("server-3")])
+    asyncio.run(nodes.replace_node(directory, "server-3"))
+    check_settings(directory, "server-3", edited)

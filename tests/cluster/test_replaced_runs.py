@@ -192,8 +192,10 @@ def test_restore_keeps_the_settings_that_were_edited_in_node_toml(
     back_up_cluster(cluster, tmp_path / "backup")
     run_command("backup", add_holder("operator", cluster.path, "admin"), "--output", tmp_path / "backup")
     edit_settings(cluster.get_node_directory("server-1"), newer := {"ledger": {"tick_seconds": 0.3}})
-    assert list_settings(restore_backup("first", "--trial")) == [saved]
+    assert list_settings(restore_backup("first", "--trial")) == [newer]
     assert list_settings(restore_backup("second", "--previous-run", cluster.path)) == [newer]
+    run_command("down", cluster.path)
+    assert list_settings(restore_backup("third", "--trial", "--trust-backup-members")) == [saved]
 
 
 def test_resumed_run_must_be_read_and_outranks_its_abandoned_successor(cluster, restore_backup, tmp_path):
@@ -358,3 +360,117 @@ def test_killed_restore_of_a_stopped_run_suspends_it_and_leaves_no_successor(clu
     run_command("up", cluster.path, "--detach")
     assert get_status(cluster).are_exclusions_suspended
     restore_backup("restored")
+
+
+def test_next_run_of_an_unfinalized_serving_run_is_recorded(start_new_cluster, add_holder, tmp_path):
+    cluster = start_new_cluster(node_count=1, shard_count=1, tag_scheme="shared-key", cluster_version=4)
+    add_holder("member", cluster.path, "press")
+    run_command("init", tmp_path / "next", "--previous-run", cluster.path)
+    assert "does not reach" in read_refusal("member", "revoke", cluster.path, "press")
+    assert "--this-run-only" in read_refusal("init", tmp_path / "other", "--previous-run", cluster.path)
+
+
+def test_restore_ignores_only_the_invalid_settings_of_cluster_toml(cluster, restore_backup, tmp_path, caplog):
+    settings = {
+        "healing": {"failure_timeout_second": 600},
+        "stor": {"max_pending_bytes": 10**9},
+        "ledger": {"tick_seconds": 0.3, "tick_second": 1},
+        "store": {"max_pending_bytes": "much"},
+    }
+    config = cluster.read_config()
+    cluster.write_config(replace(config, plan=replace(config.plan, settings=settings)))
+    back_up_cluster(cluster, tmp_path / "backup")
+    assert restore_backup("restored").read_config().plan.settings == {"ledger": {"tick_seconds": 0.3}}
+    assert "ignoring the setting failure_timeout_second" in caplog.text
+
+
+def test_abandoned_runs_lift_keeps_the_exclusions_of_an_unread_resumed_run(cluster, restore_backup, tmp_path):
+    exclude_texts(tmp_path / "press.toml", ["a", "b"])
+    back_up_cluster(cluster, tmp_path / "backup")
+    abandoned = restore_backup("abandoned")
+    run_command("up", abandoned.path, "--detach")
+    run_command("exclusions", "lift", abandoned.path, "press")
+    back_up_cluster(abandoned, tmp_path / "backup")
+    run_command("exclusions", "allow", cluster.path)
+    run_command("down", cluster.path)
+    for number in (2, 3):  # The resumed run's restore point, and the abandoned run's.
+        restored = restore_backup(
+            f"r{number}", "--restore-point", number, "--trial", "--trust-backup-members"
+        )
+        assert count_stored_exclusions(restored) == 2
+    assert "lacks the other's lift" in restore_backup("refused", expected_exit_code=2)
+
+
+def test_stopped_run_is_suspended_without_the_markers_that_release_0_5_0_ignores(cluster, restore_backup):
+    run_command("down", cluster.path)
+    restore_backup("restored", "--previous-run", cluster.path)
+    for path in cluster.nodes_path.glob("*/run-*-replaced-by-*"):
+        path.unlink()
+    run_command("up", cluster.path, "--detach")
+    assert get_status(cluster).are_exclusions_suspended
+
+
+def test_resumption_cancels_a_suspension_that_was_not_delivered(cluster, restore_backup):
+    run_command("down", cluster.path)
+    restore_backup("abandoned", "--previous-run", cluster.path)
+    launcher.start_cluster(cluster)  # Unlike `bodega up`, it sends the ledger nothing.
+    asyncio.run(launcher.wait_until_serving(cluster))
+    run_command("exclusions", "allow", cluster.path)
+    run_command("up", cluster.path, "--detach")
+    assert not get_status(cluster).are_exclusions_suspended
+
+
+@pytest.mark.parametrize("is_stopped_again", [False, True])
+def test_restore_fails_if_the_stopped_run_is_started_and_resumed(cluster, restore_backup, is_stopped_again):
+    def resume_run(*_):
+        run_command("up", cluster.path, "--detach")
+        run_command("exclusions", "allow", cluster.path)
+        if is_stopped_again:
+            run_command("down", cluster.path)
+
+    run_command("down", cluster.path)
+    with mock.patch.object(restore, "write_initial_policies", resume_run):
+        refusal = restore_backup("overtaken", "--previous-run", cluster.path, expected_exit_code=2)
+    assert "has ended the suspension" in refusal
+
+
+def test_restore_that_refuses_an_argument_suspends_no_run(cluster, restore_backup):
+    assert "cannot create" in restore_backup("press.toml/restored", expected_exit_code=2)
+    restore_backup("refused", "--revoke", "", expected_exit_code=2)
+    assert not get_status(cluster).are_exclusions_suspended
+
+
+def test_restore_after_a_killed_one_needs_no_abandoned_next_run(cluster, restore_backup, tmp_path):
+    run_command("init", tmp_path / "next", "--previous-run", cluster.path)
+    run_command("exclusions", "allow", cluster.path)
+    Handover("killed").suspend_directory(cluster)
+    restore_backup("restored", "--previous-run", cluster.path)
+
+
+def test_next_run_that_refuses_a_running_key_node_suspends_no_run(start_new_cluster, tmp_path):
+    cluster = start_new_cluster(node_count=1, shard_count=1)
+    assert "is running" in read_refusal("init", tmp_path / "next", "--previous-run", cluster.path)
+    assert not get_status(cluster).are_exclusions_suspended
+
+
+def test_unrecorded_restore_needs_only_one_confirmation(cluster, restore_backup):
+    with mock.patch.object(BackupRepository, "record_restored_run", side_effect=OSError("read-only")):
+        restore_backup("unrecorded")
+    assert "was read-only" in read_refusal("exclusions", "allow", cluster.path)
+    run_command("exclusions", "allow", cluster.path, "--ignore-unavailable-backups")
+    restore_backup("abandoned")
+    run_command("exclusions", "allow", cluster.path)
+
+
+def test_backup_through_a_link_on_an_unmounted_volume_is_refused(cluster, tmp_path):
+    (volume_path := tmp_path / "volume").mkdir()
+    (tmp_path / "alias").symlink_to("volume")
+    for name in ("first", "second"):  # The operator may point the link to a new backup.
+        (volume_path / name).mkdir()
+        (volume_path / "current").unlink(missing_ok=True)
+        (volume_path / "current").symlink_to(name)
+        run_command(*(command := ["backup", cluster.path, "--output", tmp_path / "alias" / "current"]))
+    volume_path.rename(tmp_path / "unmounted")
+    volume_path.mkdir()
+    assert "Mount its volume" in read_refusal(*command)
+    assert not any(volume_path.iterdir())

@@ -2,12 +2,15 @@
 
 import contextlib
 import shutil
+from unittest import mock
 
 import pytest
 
 from bodega.cluster import launcher
 from bodega.node.layout import get_group_directory
+from bodega.protocol.errors import OutcomeUnknownError
 from bodega.runtime.volatile_memory import delete_orphaned_pages
+from bodega.transport.router import Router
 from tests.cluster import test_replaced_runs
 from tests.cluster.backups import back_up_cluster
 from tests.cluster.commands import run_command
@@ -49,6 +52,20 @@ def test_marks_show_a_rollback_to_a_restore_a_next_run_and_an_audit(cluster, res
     test_replaced_runs.start_restored_cluster(cluster)
     run_command("down", cluster.path)
     run_command("audit", cluster.path)  # `force-recovery` has confirmed the loss.
+
+
+def test_rollback_is_reported_while_the_processes_run_without_serving(cluster, restore_backup, tmp_path):
+    with roll_back_directory(cluster, cluster.nodes_path, tmp_path / "image", keeps_marks=True):
+        exclude_texts(tmp_path / "press.toml", ["a"])
+    launcher.start_cluster(cluster)
+    with mock.patch.object(
+        Router, "call_leader", side_effect=OutcomeUnknownError("no leader")
+    ):  # No timeouts.
+        refusal = restore_backup("restored", "--previous-run", cluster.path, expected_exit_code=2)
+        assert "was wiped or rolled back" in refusal
+        assert "--trust-members-file" in read_refusal(
+            "init", tmp_path / "next", "--previous-run", cluster.path
+        )
 
 
 @pytest.mark.parametrize("keeps_marks", [False, True])

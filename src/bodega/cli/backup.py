@@ -11,7 +11,7 @@ from bodega.cluster.backup.download import DEFAULT_SCAN_RATE
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import RestorePoint
 from bodega.cluster.backup.schedule import repeat_backup
-from bodega.cluster.backup.successors import read_backup_locations
+from bodega.cluster.backup.successors import add_backup_link, read_backup_links, read_backup_locations
 from bodega.cluster.directory import ClusterDirectory
 
 _ROW_FORMAT = "{:>6}  {:<20}  {:<16}  {:>13}  {:>12}  {:>15}"
@@ -73,11 +73,16 @@ def back_up_cluster(
     A restore also needs the files of `bodega key export` and `bodega key export-authority`.
     """
     repository = BackupRepository(output)
-    if not is_new_backup and repository.location in read_backup_locations(cluster):
+    # A link on the backup's volume disappears with it, and the path then resolves to itself.
+    known_locations = [*read_backup_locations(cluster), *read_backup_links(cluster)]
+    if not is_new_backup and repository.location in known_locations:
         repository.require_existing_backup()
+    link_paths = repository.list_link_paths()
 
     async def run_backup() -> None:
         point = await create_backup(cluster, repository, keep_count, not trust_earlier_files, scan_rate)
+        for path in link_paths:
+            add_backup_link(cluster, path)
         if as_json:
             print_json(_describe_point(point))
         else:

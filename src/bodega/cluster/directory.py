@@ -4,6 +4,7 @@ cluster.toml               The plan, the certificate authority and the operator'
 run-parameters             The fixed fields of cluster.toml; see bodega.protocol.run_parameters.
 members.toml               Every member that was ever added.
 backup-locations           The backups that it has used; see backup/successors.py.
+backup-links               Their paths through symbolic links.
 replaced-runs              The ids of the runs that this restored one has replaced.
 successor-runs             The ids of those that replaced this one while its ledger did not answer.
 initial-model.safetensors  For aggregator nodes that are added later.
@@ -80,9 +81,12 @@ class ClusterDirectory:
         self.config_path = self.path / layout.CLUSTER_CONFIG_FILE_NAME
         self._members_path = self.path / "members.toml"
         self._unsaved_plan: ClusterPlan | None = None
+        self._unsaved_tls: TlsIdentity | None = None
 
     def read_config(self) -> ClusterConfig:
         config = self._read_stored_config()
+        if self._unsaved_tls and self._unsaved_tls.ca_certificate == config.authority.certificate:
+            config = msgspec.structs.replace(config, operator_tls=self._unsaved_tls)
         return _merge_plan(config, self._unsaved_plan) if self._unsaved_plan else config
 
     def _read_stored_config(self) -> ClusterConfig:
@@ -230,8 +234,7 @@ class ClusterDirectory:
     @contextlib.asynccontextmanager
     async def connect_as_operator(self) -> AsyncIterator[Router]:
         """Yield a router, and afterwards remember any newer topology that it has learned."""
-        with contextlib.suppress(InputError):  # The directory may be a read-only copy.
-            self._renew_own_certificate()
+        self._renew_own_certificate()
         credentials = self.read_operator_credentials()
         network = TlsNetwork(bind_to_run(credentials), Role.OPERATOR)
         # The timeouts of the commands are shorter than the failover to a second name server.
@@ -319,7 +322,11 @@ class ClusterDirectory:
             with self.lock_files():
                 config = self.read_config()
                 tls = issue_identity(config.authority, OPERATOR)
-                self.write_config(msgspec.structs.replace(config, operator_tls=tls))
+                try:
+                    self.write_config(msgspec.structs.replace(config, operator_tls=tls))
+                    self._unsaved_tls = None
+                except InputError:  # The directory may be a read-only copy.
+                    self._unsaved_tls = tls
 
     def _check_initialized(self) -> None:
         if not path_exists(self.config_path):

@@ -14,7 +14,7 @@ import msgspec
 
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME
 from bodega.client.models.model_files import map_file, write_model_file
-from bodega.cluster.access.key_usage import inherit_usage
+from bodega.cluster.access.key_usage import import_usage, inherit_usage
 from bodega.cluster.access.renewal import issue_node_identity
 from bodega.cluster.access.revocation import collect_revocations, write_revocations_to_nodes
 from bodega.cluster.access.roster import Roster
@@ -208,6 +208,7 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
     roster = Roster(members=[])
     with Handover(manifest.run_id) as handover:
         if previous_run is not None and previous is not None:
+            _check_local_usage(previous_run)
             handover.suspend_directory(previous_run)
             roster = _read_previous_roster(previous_run, options)
             policies = plan_next_policies(
@@ -217,6 +218,15 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
             config = msgspec.structs.replace(config, plan=keep_chat_identities(plan, previous.plan))
         write_cluster(cluster, config, tag_key, model_data, roster, inherit_node_state)
     return cluster
+
+
+def _check_local_usage(previous_run: ClusterDirectory) -> None:
+    """Raise the errors of `inherit_usage` before the suspension. An import without a target only checks."""
+    processes = [
+        p for p in previous_run.read_topology().processes.values() if p.role == ProcessRole.KEY_SERVICE
+    ]
+    if all(map(previous_run.is_local, processes)):
+        import_usage(sorted({previous_run.get_node_directory(p.node) for p in processes}), [])
 
 
 def _read_previous_roster(previous_run: ClusterDirectory, options: ClusterOptions) -> Roster:
@@ -330,6 +340,9 @@ def write_gateway_config(cluster: ClusterDirectory, config: ClusterConfig, machi
 def check_empty(path: Path) -> None:
     if path_exists(path) and (not is_directory(path) or any(path.iterdir())):
         raise InputError(f"{path} exists and is not an empty directory; nothing was changed")
+    existing_path = next(filter(path_exists, (path, *path.parents)))
+    if not (is_directory(existing_path) and os.access(existing_path, os.W_OK | os.X_OK)):
+        raise InputError(f"cannot create {path}: {existing_path} is not a writable directory")
 
 
 def validate_options(options: ClusterOptions) -> None:

@@ -51,7 +51,17 @@ async def fetch_node_settings(
     cluster: ClusterDirectory, router: Router, process_names: Container[str]
 ) -> dict[str, NodeSettings]:
     """Read the nodes on this host, and ask those of `process_names` that run on other machines."""
-    processes, result = router.topology.processes.values(), _read_local_settings(cluster)
+    processes = router.topology.processes.values()
+    remote_processes = [p for p in processes if p.name in process_names and not cluster.is_local(p)]
+    return merge_node_settings(
+        _read_local_settings(cluster), await ask_node_settings(router, remote_processes)
+    )
+
+
+async def ask_node_settings(
+    router: Router, asked_processes: Iterable[ProcessInfo]
+) -> dict[str, NodeSettings]:
+    processes, result = router.topology.processes.values(), dict[str, NodeSettings]()
 
     async def ask_process(process: ProcessInfo) -> None:
         with contextlib.suppress(BodegaError):
@@ -61,8 +71,7 @@ async def fetch_node_settings(
             file_name = layout.GATEWAY_CONFIG_FILE_NAME if is_gateway else layout.CONFIG_FILE_NAME
             result.setdefault(process.node, NodeSettings(roles, {})).files[file_name] = settings
 
-    remote_processes = [p for p in processes if p.name in process_names and not cluster.is_local(p)]
-    await asyncio.gather(*map(ask_process, remote_processes))
+    await asyncio.gather(*map(ask_process, asked_processes))
     return result
 
 

@@ -1,4 +1,4 @@
-"""Compares a stopped cluster's logs with the high-water marks that its replicas have left on this host."""
+"""Compares a cluster's stored logs with the high-water marks that its replicas have left on this host."""
 
 import contextlib
 from pathlib import Path
@@ -20,9 +20,10 @@ from bodega.runtime.paths import path_exists
 def list_rolled_back_groups(cluster: ClusterDirectory) -> list[str]:
     """Return the groups whose logs all end before an entry that one of their voters knew to be committed.
 
-    A reboot deletes the marks, and a copy of the directory has none.
+    A reboot deletes the marks, and a copy of the directory has none. The processes may be running, as after
+    `bodega up` has reported the rollback.
     """
-    if not cluster.is_stopped():
+    if not all(map(cluster.is_local, cluster.read_topology().processes.values())):
         return []
     registries = [item for item in cluster.list_local_processes() if item.role == ProcessRole.REGISTRY]
     return [
@@ -39,6 +40,8 @@ def list_rolled_back_groups(cluster: ClusterDirectory) -> list[str]:
 
 def _has_lost_commit(replica_paths: dict[str, Path]) -> bool:
     """`replica_paths` has one group's directory for each process, even if that has no replica."""
+    # The marks come first, because a running replica may commit more entries meanwhile.
+    stored_marks = {name: MarkStore(Disk(), path).load_mark() for name, path in replica_paths.items()}
     logs: list[tuple[LogSummary, str]] = []  # Each with its run_id.
     for path in replica_paths.values():
         log_path = ReplicaDirectory(Disk(), path).log_path
@@ -50,8 +53,8 @@ def _has_lost_commit(replica_paths: dict[str, Path]) -> bool:
         return False
     newest, run_id = max(logs, key=lambda item: item[0].position)
     marks = [
-        select_mark(MarkStore(Disk(), path).load_mark(), run_id, newest.position)
-        for name, path in replica_paths.items()
+        select_mark(mark, run_id, newest.position)
+        for name, mark in stored_marks.items()
         if name in newest.membership.voters
     ]
     return any(mark.commit_position > newest.position for mark in marks)

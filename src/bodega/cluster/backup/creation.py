@@ -46,11 +46,15 @@ async def create_backup(
             lambda: add_restore_point(
                 cluster, router, repository, keep_count, reads_history, scan_rate, settings
             ),
+            keep_count,
         )
 
 
 async def reclaim_space_on_failure(
-    repository: BackupRepository, add_point: Callable[[], Awaitable[RestorePoint]], may_retry: bool = True
+    repository: BackupRepository,
+    add_point: Callable[[], Awaitable[RestorePoint]],
+    keep_count: int | None = None,
+    may_retry: bool = True,
 ) -> RestorePoint:
     """If the volume is full, delete the files of unfinished backups, and call `add_point` once more.
 
@@ -59,11 +63,20 @@ async def reclaim_space_on_failure(
     try:
         return await add_point()
     except OSError as error:
-        has_freed_space = is_volume_full(error) and await run_blocking(repository.discard_unfinished_points)
+        has_freed_space = is_volume_full(error) and await run_blocking(_free_space, repository, keep_count)
         if not (has_freed_space and may_retry):
             raise
     logger.warning("%s is full; starting again without the files of unfinished backups", repository.location)
-    return await reclaim_space_on_failure(repository, add_point, may_retry=False)
+    return await reclaim_space_on_failure(repository, add_point, keep_count, may_retry=False)
+
+
+def _free_space(repository: BackupRepository, keep_count: int | None) -> bool:
+    """Return whether a file was deleted. A backup may also have been killed just before it pruned."""
+    has_freed_space = repository.discard_unfinished_points()
+    if keep_count and len(repository.list_numbers()) > keep_count:
+        repository.check_point(repository.read_newest_point())
+        has_freed_space |= bool(repository.prune_points(keep_count))
+    return has_freed_space
 
 
 async def add_restore_point(

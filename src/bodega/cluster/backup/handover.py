@@ -20,13 +20,16 @@ from bodega.cluster.backup.successors import (
     Succession,
     add_successor,
     fetch_succession,
+    find_ledger_succession,
 )
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.inheritance import Connector
+from bodega.cluster.exclusions.initial_quotas import save_suspension
 from bodega.ledger.suspensions import get_suspension_path
 from bodega.protocol.backup_messages import BackupRecord, ChangeBackupRecord
 from bodega.protocol.errors import InputError
 from bodega.protocol.exclusion_messages import GetExclusionPolicies, SuspendExclusions
+from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.disk import Disk
 from bodega.transport.ordered_changes import send_change
 from bodega.transport.router import Router
@@ -56,6 +59,7 @@ class Handover:
         self._pending_markers = contextlib.ExitStack()
         self._completion_steps: list[Callable[[], None]] = []
         self._suspensions: list[tuple[Connector, int]] = []  # With the change number of each.
+        self._stopped_clusters: list[ClusterDirectory] = []  # Those that have a marker on every node.
 
     def __enter__(self) -> Self:
         return self
@@ -65,6 +69,8 @@ class Handover:
             for record_successor in self._completion_steps:
                 record_successor()
             self.check_suspensions()  # An earlier `exclusions allow` was unaware of this successor.
+            for cluster in self._stopped_clusters:
+                _suspend_earlier_release(cluster)
             return
         self._pending_markers.close()
         if self._has_requested_suspension:
@@ -105,7 +111,10 @@ class Handover:
         if self._is_trial:
             return
         cluster.check_no_audit()
-        if not cluster.is_stopped() and self.suspend_servers(cluster.connect_as_operator, cluster):
+        succession = None
+        if not cluster.is_stopped():
+            succession = self.suspend_servers(cluster.connect_as_operator, cluster)
+        if succession is not None and succession.can_be_suspended:
             return
         self._completion_steps.append(lambda: add_successor(cluster, self._recorded_id))
         old_run_id, problem = cluster.read_config().plan.manifest.run_id, ""
@@ -114,26 +123,36 @@ class Handover:
                 self._write_marker(node_directory, old_run_id)
             except OSError as error:  # The volume may be read-only.
                 problem = str(error)
-        if not cluster.is_stopped():  # A process reads the marker only at its start.
+        if succession is not None:
+            problem = "its upgrade to cluster version 5 is not finalized"
+        elif not cluster.is_stopped():  # A process reads the marker only at its start.
             problem = "its ledger does not answer"
         if problem:
             logger.warning(
-                "cannot suspend the run in %s: %s. If it serves again, the new run lacks its later "
-                "exclusions and revocations",
+                "cannot suspend the run in %s: %s. The new run lacks any later exclusion or revocation there",
                 cluster.path,
                 problem,
             )
+        else:
+            self._stopped_clusters.append(cluster)
 
     def check_suspensions(self) -> None:
         """Call it last. The change number differs if another command has suspended a resumed run again."""
+        has_ended = False
         for connect, change_number in self._suspensions:
             current_number = _call_ledger(connect, _fetch_suspension_number)
-            if current_number is not None and (current_number != change_number or current_number < 0):
-                raise InputError(
-                    "`bodega exclusions allow` has ended the suspension of the old run, or a concurrent "
-                    "command has set it again, so the new run may lack its last changes. Delete the new "
-                    "directory, and repeat this command"
-                )
+            has_ended |= current_number is not None and (
+                current_number != change_number or current_number < 0
+            )
+        for cluster in self._stopped_clusters:  # It may have been started since.
+            succession = asyncio.run(find_ledger_succession(cluster))
+            has_ended |= succession.can_be_suspended and not succession.is_suspended
+        if has_ended:
+            raise InputError(
+                "`bodega exclusions allow` has ended the suspension of the old run, or a concurrent "
+                "command has set it again, so the new run may lack its last changes. Delete the new "
+                "directory, and repeat this command"
+            )
 
     def _write_marker(self, node_directory: Path, old_run_id: str) -> None:
         """The marker names the successor only once that exists, because this command may be killed."""
@@ -148,6 +167,15 @@ class Handover:
         self._pending_markers.callback(path.unlink, missing_ok=True)
         Disk().sync_directory(node_directory)
         self._completion_steps.append(complete_marker)
+
+
+def _suspend_earlier_release(cluster: ClusterDirectory) -> None:
+    """Release 0.5.0 ignores the markers. Its `bodega up` delivers a suspension from the directory."""
+    if cluster.read_config().plan.known_cluster_version >= CLUSTER_VERSION_5 and cluster.is_stopped():
+        try:
+            save_suspension(cluster, is_suspended=True)
+        except (OSError, InputError) as error:
+            logger.warning("release 0.5.0 would start the run in %s unsuspended: %s", cluster.path, error)
 
 
 async def _fetch_suspension_number(router: Router) -> int:

@@ -4,6 +4,7 @@ The lineage decides both which runs must have been read and whose lifts, quotas 
 """
 
 import functools
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -22,6 +23,8 @@ class BackupContent(NamedTuple):
     is_suspended: bool  # At the cut of `newest`.
     exclusions: list[MemberExclusions] | None  # Of `newest`. None if they are damaged.
     chosen_exclusions: list[MemberExclusions]  # Of the point to restore.
+    # By run id: those of the last restore point of each resumed run, other than the writer of `newest`.
+    resumed_exclusions: Mapping[str, list[MemberExclusions]] = {}
 
 
 class Inheritance(NamedTuple):
@@ -39,7 +42,8 @@ def merge_old_runs(
     newest_id = newest.manifest.run_id
     for run in runs:
         lineage.add_run(run.run_id, run.predecessor_ids)
-        for successor_id in run.succession.successor_ids - run.succession.abandoned_ids:
+        abandoned_ids = run.succession.abandoned_ids | lineage.list_abandoned_successors(run.run_id)
+        for successor_id in run.succession.successor_ids - abandoned_ids:
             lineage.add_run(successor_id, [run.run_id])
 
     def is_in_use(run_id: str) -> bool:
@@ -61,17 +65,22 @@ def merge_old_runs(
         is_continued = is_in_use(run_id) and (is_resumed or lineage.is_backed_up_after_replacement(run_id))
         return is_in_use(run_id), is_continued, len(lineage.list_predecessors(run_id))
 
-    run_ids = sorted(dict.fromkeys([*runs_by_id, newest_id]), key=get_rank, reverse=True)
+    saved_members = {
+        newest_id: backup.exclusions or [],
+        **{run_id: members for run_id, members in backup.resumed_exclusions.items() if is_in_use(run_id)},
+    }
+    run_ids = sorted(dict.fromkeys([*runs_by_id, *saved_members]), key=get_rank, reverse=True)
     roster = functools.reduce(lambda merged, run: run.roster.merge_roster(merged), runs, newest.roster)
 
     members_by_run = {run.run_id: run.exclusions.members for run in runs}
-    parts = [*members_by_run.get(newest_id, []), *(backup.exclusions or [])]
-    if (writer := runs_by_id.get(newest_id)) and not (writer.exclusions.is_complete or writer.is_rolled_back):
-        parts = sort_newest_first(parts)  # A minority of the replicas may be older than the restore point.
-    members_by_run[newest_id] = merge_exclusions(parts)
     complete_ids = {run.run_id for run in runs if run.exclusions.is_complete}
-    if writer and count_tags(members_by_run[newest_id]) > count_tags(writer.exclusions.members):
-        complete_ids.discard(newest_id)  # A shard that has lost some may have lost later ones too.
+    for run_id, members in saved_members.items():
+        parts, writer = [*members_by_run.get(run_id, []), *members], runs_by_id.get(run_id)
+        if writer and not (writer.exclusions.is_complete or writer.is_rolled_back):
+            parts = sort_newest_first(parts)  # A minority of the replicas may be older than the point.
+        members_by_run[run_id] = merge_exclusions(parts)
+        if writer and count_tags(members_by_run[run_id]) > count_tags(writer.exclusions.members):
+            complete_ids.discard(run_id)  # A shard that has lost some may have lost later ones too.
     losses = _revert_disputed_lifts(members_by_run, list(filter(is_in_use, run_ids)), roster)
     exclusions = merge_exclusions(
         [

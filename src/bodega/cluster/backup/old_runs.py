@@ -30,6 +30,7 @@ from bodega.cluster.exclusions.inheritance import (
     collect_served_exclusions,
 )
 from bodega.cluster.health.history_check import describe_stale_ledger
+from bodega.cluster.node_settings import NodeSettings, ask_node_settings
 from bodega.cluster.planning.plan import OPERATOR
 from bodega.cluster.run_options import RunOptions, get_state_options
 from bodega.ledger.live_state import LiveState
@@ -86,6 +87,14 @@ def read_serving_run(
     )
 
 
+async def fetch_serving_settings(
+    newest: RestorePoint, authority: CertificateAuthority
+) -> dict[str, NodeSettings]:
+    """Return the settings of those nodes of the run that wrote `newest` which answer."""
+    async with _connect_to_old_run(newest, authority) as router:
+        return await ask_node_settings(router, router.topology.processes.values())
+
+
 def read_previous_run(handover: Handover, newest: RestorePoint, cluster: ClusterDirectory) -> OldRun:
     """Suspend and read the run of `cluster`, from its servers or else from its files."""
     run_id, succession = cluster.read_config().plan.manifest.run_id, asyncio.run(find_succession(cluster))
@@ -99,7 +108,7 @@ def read_previous_run(handover: Handover, newest: RestorePoint, cluster: Cluster
         has_all_revocations and controls is not None,
         collect_directory_exclusions(cluster),
         controls,
-        is_rolled_back or LEDGER_GROUP in list_rolled_back_groups(cluster),
+        is_rolled_back,
         succession,
         tuple(read_predecessors(cluster)),
     )
@@ -126,12 +135,13 @@ async def _fetch_ledger(connect: Connector) -> tuple[Roster, LiveState | None] |
 
 
 async def _collect_controls(cluster: ClusterDirectory, mark: HistoryMark) -> tuple[RunControls | None, bool]:
-    """Also tell whether the ledger lacks `mark`."""
+    """Also tell whether the ledger lacks `mark`, or an entry that one of its voters knew to be committed."""
     if not cluster.is_stopped() and (ledger := await _fetch_ledger(cluster.connect_as_operator)):
         _, state = ledger
         return (get_controls(state), not state.contains_mark(mark)) if state else (None, False)
     if replica := find_newest_replica(await read_stored_ledgers(cluster)):
-        return RunControls(replica.steering, replica.options), not replica.contains_mark(mark)
+        is_rolled_back = not replica.contains_mark(mark) or LEDGER_GROUP in list_rolled_back_groups(cluster)
+        return RunControls(replica.steering, replica.options), is_rolled_back
     return None, False
 
 

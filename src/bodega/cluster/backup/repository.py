@@ -103,6 +103,10 @@ class BackupRepository:
         """Make `start_point` raise InputError if the backup's directories are missing."""
         self._storage.may_create_directories = False
 
+    def list_link_paths(self) -> list[str]:
+        """Return what the location would be if one of the symbolic links in its path disappeared."""
+        return self._storage.link_paths
+
     def start_point(self) -> RestorePoint | None:
         """Prepare to write the next restore point. Return the newest one, whose objects it may share."""
         self._storage.create_directories(_POINTS_DIRECTORY, _OBJECTS_DIRECTORY)

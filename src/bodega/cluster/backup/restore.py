@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 import logging
 import os
+import pkgutil
 import secrets
 import time
 from pathlib import Path
@@ -24,6 +25,7 @@ from bodega.cluster.backup.node_data import NodeDataWriter
 from bodega.cluster.backup.old_runs import (
     OldRun,
     are_addresses_taken,
+    fetch_serving_settings,
     get_controls,
     read_previous_run,
     read_serving_run,
@@ -40,14 +42,20 @@ from bodega.cluster.directory import ClusterConfig, ClusterDirectory
 from bodega.cluster.directory_view import DirectoryView
 from bodega.cluster.exclusions.initial_quotas import write_initial_policies
 from bodega.cluster.initialize import ClusterOptions
-from bodega.cluster.node_settings import collect_node_settings, inherit_node_settings
+from bodega.cluster.node_settings import (
+    Settings,
+    collect_node_settings,
+    inherit_node_settings,
+    merge_node_settings,
+)
 from bodega.cluster.planning.machines import Machine
 from bodega.cluster.planning.plan import OPERATOR, ClusterPlan
+from bodega.cluster.planning.settings import SETTINGS_TYPES
 from bodega.cluster.run_options import get_state_options, list_reverted_options
 from bodega.ledger.change_log import append_change
 from bodega.ledger.live_state import LiveState
 from bodega.protocol.access_messages import Change
-from bodega.protocol.config import remove_retired_settings
+from bodega.protocol.config import convert_settings, remove_retired_settings
 from bodega.protocol.errors import CorruptionError, InputError, TagKeyMismatchError
 from bodega.protocol.exclusions import ExclusionPolicy, MemberExclusions
 from bodega.protocol.identity import Role
@@ -110,6 +118,8 @@ def restore_cluster(
     config = plan_restored_cluster(point, newest, state, options, authority_file, tag_key)
     if OPERATOR.name in options.revoked_operator_names:
         raise InputError(f"--revoke-operator {OPERATOR.name} names the directory, which cannot be revoked")
+    for name in options.revoked_names:
+        newest.roster.add_unlisted_name(name)  # It refuses an invalid name, before any suspension.
     previous_run = DirectoryView(options.previous_run_path) if options.previous_run_path else None
     if previous_run is not None:
         previous = previous_run.read_config()
@@ -131,6 +141,9 @@ def restore_cluster(
         node_settings = newest.node_settings
         if previous_run:
             node_settings = asyncio.run(collect_node_settings(previous_run, node_settings))
+        elif serving_run:
+            current_settings = asyncio.run(fetch_serving_settings(newest, authority_file.authority))
+            node_settings = merge_node_settings(node_settings, current_settings)
         inherit_node_settings(cluster, config.machines.values(), node_settings, options.settings)
         if previous_run and previous_run.is_stopped():
             _inherit_readable_usage(previous_run, cluster, config.plan)
@@ -142,7 +155,9 @@ def restore_cluster(
         resumptions, is_complete = read_known_resumptions(previous_run) if previous_run else (set(), True)
         resumptions |= repository.read_resumptions()
         lineage = RunLineage(repository.read_restored_runs(), newest, resumptions, is_complete)
-        inheritance = merge_old_runs(runs, backup, lineage, options.awaits_exclusions)
+        resumed_ids = {resumed_id for resumed_id, _ in resumptions} - {newest.manifest.run_id}
+        content = backup._replace(resumed_exclusions=_read_last_exclusions(repository, resumed_ids))
+        inheritance = merge_old_runs(runs, content, lineage, options.awaits_exclusions)
         _confirm_losses(inheritance.possible_losses, options)
         return serving_run, lineage, inheritance
 
@@ -190,6 +205,20 @@ def _read_backup_content(
     return BackupContent(
         newest, get_controls(state), state.exclusions.is_suspended, exclusions, chosen_exclusions
     )
+
+
+def _read_last_exclusions(
+    repository: BackupRepository, run_ids: set[str]
+) -> dict[str, list[MemberExclusions]]:
+    """Return, by run id, the exclusions of the last intact restore point that each run has written."""
+    exclusions: dict[str, list[MemberExclusions]] = {}
+    for point in reversed(list(repository.iter_points())) if run_ids else ():
+        if point.manifest.run_id in run_ids - exclusions.keys():
+            try:
+                exclusions[point.manifest.run_id] = repository.read_exclusions(point)
+            except CorruptionError as error:
+                logger.warning("cannot read the exclusions of restore point %d: %s", point.number, error)
+    return exclusions
 
 
 def _add_previous_run(
@@ -280,6 +309,33 @@ def _read_tag_key(options: RestoreOptions, tags: TagManifest) -> bytes:
     return b""
 
 
+def _select_valid_settings(point: RestorePoint) -> Settings:
+    """The operator may have edited cluster.toml, and cannot correct the copy in a restore point."""
+
+    def find_problem(section: str, values: dict[str, Any]) -> str:
+        if section not in SETTINGS_TYPES:
+            return f"[plan.settings.{section}] is unknown"
+        try:
+            convert_settings(
+                values, pkgutil.resolve_name(SETTINGS_TYPES[section]), f"[plan.settings.{section}]"
+            )
+        except InputError as error:
+            return str(error)
+        return ""
+
+    settings = Settings()
+    for section, values in remove_retired_settings(point.settings).items():
+        if not find_problem(section, values):
+            settings[section] = values
+            continue
+        for name, value in values.items():
+            if problem := find_problem(section, settings.get(section, {}) | {name: value}):
+                logger.warning("ignoring the setting %s of restore point %d: %s", name, point.number, problem)
+            else:
+                settings.setdefault(section, {})[name] = value
+    return settings
+
+
 def plan_restored_cluster(
     point: RestorePoint,
     newest: RestorePoint,
@@ -315,7 +371,7 @@ def plan_restored_cluster(
         receipt_key=secrets.token_bytes(32),
         fake_trainer_seed=authority_file.fake_trainer_seed,
         shared_tag_key=tag_key if is_key_shared else b"",
-        settings=initialize.merge_settings(remove_retired_settings(newest.settings), options.settings),
+        settings=initialize.merge_settings(_select_valid_settings(newest), options.settings),
         requires_run_id=True,
         run_settings=state.settings,
         enabled_features=state.enabled_features,

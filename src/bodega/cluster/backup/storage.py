@@ -83,12 +83,19 @@ class BackupStorage:
         self._store: Any = None
         self._progress_time = 0.0
         self.may_create_directories = True
+        self.link_paths: list[str] = []
         self._resolve_directory()
 
     @_fail_on_hung_volume
     def _resolve_directory(self) -> None:
         if self._directory is not None:
-            self._directory = self._directory.resolve()
+            path = self._directory.absolute()
+            self.link_paths = [
+                os.path.normpath(link.parent.resolve() / path.relative_to(link.parent))
+                for link in (path, *path.parents)
+                if os.path.islink(link)
+            ]
+            self._directory = path.resolve()
             self.location = str(self._directory)
 
     @_fail_on_hung_volume

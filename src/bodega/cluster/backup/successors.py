@@ -34,6 +34,7 @@ logger = logging.getLogger(__name__)
 
 # Each of these files has one value per line.
 _LOCATIONS_FILE_NAME = "backup-locations"
+_LINKS_FILE_NAME = "backup-links"  # The paths of backups as they were given, if those have a symbolic link.
 _PREDECESSORS_FILE_NAME = "replaced-runs"
 _SUCCESSORS_FILE_NAME = "successor-runs"
 
@@ -58,6 +59,14 @@ def read_backup_locations(cluster: ClusterDirectory) -> list[str]:
     return _read_lines(_get_locations_path(cluster))
 
 
+def add_backup_link(cluster: ClusterDirectory, path: str) -> None:
+    _add_line(cluster, _get_locations_path(cluster, _LINKS_FILE_NAME), path)
+
+
+def read_backup_links(cluster: ClusterDirectory) -> list[str]:
+    return _read_lines(_get_locations_path(cluster, _LINKS_FILE_NAME))
+
+
 def add_successor(cluster: ClusterDirectory, recorded_id: str) -> None:
     _add_line(cluster, cluster.path / _SUCCESSORS_FILE_NAME, recorded_id)
 
@@ -79,14 +88,18 @@ async def fetch_succession(router: Router) -> Succession:
     return _create_succession(policies.is_suspended, record.restored_run_ids)
 
 
-async def find_succession(cluster: ClusterDirectory, added_locations: Iterable[str] = ()) -> Succession:
-    """Combine the records of the ledger, the directory, its backups and `added_locations`."""
-    run_id, succession = cluster.read_config().plan.manifest.run_id, None
+async def find_ledger_succession(cluster: ClusterDirectory) -> Succession:
+    """Ask the ledger, or else read its files and the markers on this host."""
     with contextlib.suppress(*LEDGER_UNAVAILABLE_ERRORS):
         cluster.check_started()
         async with cluster.connect_as_operator() as router:
-            succession = await fetch_succession(router)
-    succession = succession or await _read_stored_succession(cluster, run_id)
+            return await fetch_succession(router)
+    return await _read_stored_succession(cluster, cluster.read_config().plan.manifest.run_id)
+
+
+async def find_succession(cluster: ClusterDirectory, added_locations: Iterable[str] = ()) -> Succession:
+    """Combine the records of the ledger, the directory, its backups and `added_locations`."""
+    run_id, succession = cluster.read_config().plan.manifest.run_id, await find_ledger_succession(cluster)
     local = _create_succession(True, _read_lines(cluster.path / _SUCCESSORS_FILE_NAME))
     successor_ids = {*succession.successor_ids, *local.successor_ids}
     for location in [*read_backup_locations(cluster), *added_locations]:
@@ -142,13 +155,16 @@ async def record_resumption(
         try:
             repository = await run_blocking(BackupRepository, location)
             unknown_ids = unknown_ids.difference(await run_blocking(repository.read_restored_runs))
+            # An earlier command has checked the successors of a recorded resumption.
+            resumptions = await run_blocking(repository.read_resumptions)
+            unknown_ids -= {successor_id for resumed_id, successor_id in resumptions if resumed_id == run_id}
             repositories.append(repository)
         except (OSError, InputError) as error:
             report_problem(f"{location} cannot record the resumption ({error})")
     if unknown_ids and succession.is_suspended:
         report_problem(
             f"{cluster.path} does not know the backup from which run {', '.join(sorted(unknown_ids))} was "
-            "restored"
+            "restored, or that backup was read-only then and has no record of the restore"
         )
     for repository in repositories:
         try:
@@ -187,12 +203,12 @@ def _create_succession(is_suspended: bool, recorded_ids: Collection[str]) -> Suc
     return Succession(is_suspended, run_ids, abandoned_ids, next_run_ids=run_ids.difference(recorded_ids))
 
 
-def _get_locations_path(cluster: ClusterDirectory) -> Path:
+def _get_locations_path(cluster: ClusterDirectory, file_name: str = _LOCATIONS_FILE_NAME) -> Path:
     """A named operator's file outlasts its run, so the list beside it has the run's id in its name."""
     if cluster.is_directory:
-        return cluster.path / _LOCATIONS_FILE_NAME
+        return cluster.path / file_name
     run_id = cluster.read_config().plan.manifest.run_id
-    return cluster.path.with_name(f"{cluster.path.name}.{_LOCATIONS_FILE_NAME}-{run_id}")
+    return cluster.path.with_name(f"{cluster.path.name}.{file_name}-{run_id}")
 
 
 def _add_line(cluster: ClusterDirectory, path: Path, line: str) -> None:

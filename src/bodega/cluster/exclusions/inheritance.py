@@ -40,19 +40,20 @@ def collect_directory_exclusions(cluster: ClusterDirectory) -> CollectedExclusio
     # It loads Numba, which a first run's `init` does not need.
     from bodega.cluster.exclusions.stopped_cluster import read_stored_exclusions
 
+    is_served = False
     if cluster.is_stopped():
         members, is_complete = read_stored_exclusions(cluster)
         has_all_members = is_complete
     else:
         members, is_complete, has_all_members, _ = collect_served_exclusions(cluster.connect_as_operator)
-        if not is_complete:  # The files that are on this host still name the members.
+        if not (is_served := is_complete):  # The files that are on this host still name the members.
             members += read_stored_exclusions(cluster)[0]
     policies = [*cluster.read_config().plan.exclusion_policies, *read_initial_policies(cluster)]
     if not has_all_members:  # Only the ledger records whom a named operator has permitted.
         replicas = asyncio.run(read_stored_ledgers(cluster))
         policies += [policy for replica in replicas for policy in replica.exclusion_policies]
         has_all_members = is_ledger_complete(cluster, replicas)
-    if groups := list_rolled_back_groups(cluster):
+    if not is_served and (groups := list_rolled_back_groups(cluster)):
         logger.warning("the disks of %s in %s were rolled back", ", ".join(groups), cluster.path)
         is_complete, has_all_members = False, has_all_members and LEDGER_GROUP not in groups
     return CollectedExclusions(merge_exclusions(members), is_complete, has_all_members, tuple(policies))

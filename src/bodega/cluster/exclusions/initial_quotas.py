@@ -20,7 +20,7 @@ _FILE_NAME = "exclusion-quotas.toml"
 
 class _QuotasFile(msgspec.Struct):
     format_version: int = CONFIG_FORMAT_VERSION
-    is_suspended: bool = False  # Only release 0.5.0 sets it, instead of ledger/suspensions.py.
+    is_suspended: bool = False  # For release 0.5.0, which lacks ledger/suspensions.py.
     policies: list[ExclusionPolicy] = []
 
 
@@ -47,9 +47,11 @@ def has_undelivered_suspension(cluster: ClusterDirectory) -> bool:
     return _read_file(cluster).is_suspended
 
 
-def _clear_suspension(cluster: ClusterDirectory) -> None:
+def save_suspension(cluster: ClusterDirectory, is_suspended: bool) -> None:
+    if not cluster.is_directory or has_undelivered_suspension(cluster) == is_suspended:
+        return
     with cluster.lock_files():
-        content = msgspec.structs.replace(_read_file(cluster), is_suspended=False)
+        content = msgspec.structs.replace(_read_file(cluster), is_suspended=is_suspended)
         write_config_file(cluster.path / _FILE_NAME, content)
 
 
@@ -62,8 +64,9 @@ async def deliver_initial_quotas(cluster: ClusterDirectory, timeout_seconds: flo
     async with cluster.connect_as_operator() as router:
         known = await router.call_leader(GetExclusionPolicies(), timeout_seconds)
         if content.is_suspended:
-            await send_change(router, SuspendExclusions(), timeout_seconds)
-            _clear_suspension(cluster)
+            if not known.is_suspended:
+                await send_change(router, SuspendExclusions(), timeout_seconds)
+            save_suspension(cluster, is_suspended=False)
         for policy in content.policies:
             if policy.member_number not in known.by_member:
                 request = SetExclusionQuota(policy.member_number, policy.quota, is_initial=True)

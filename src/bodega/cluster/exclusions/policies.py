@@ -6,7 +6,7 @@ import msgspec
 
 from bodega.cluster.access.roster_exchange import fetch_merged_roster
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.exclusions.initial_quotas import save_initial_quota
+from bodega.cluster.exclusions.initial_quotas import save_initial_quota, save_suspension
 from bodega.cluster.exclusions.snapshot import fetch_policies, fetch_shard_counts
 from bodega.cluster.upgrades.releases import require_cluster_version
 from bodega.protocol.errors import InputError
@@ -51,6 +51,7 @@ async def set_member_quota(
             quota = policy.quota if policy and policy.quota else DEFAULT_EXCLUSION_QUOTA
         if record_resumption is not None:
             await record_resumption()
+            save_suspension(cluster, is_suspended=False)
         if cluster.is_directory:
             cluster.merge_roster({member.number: member.name}, ())
             save_initial_quota(cluster, [name], quota)
@@ -67,6 +68,7 @@ async def resume_exclusions(
     async with cluster.connect_as_operator() as router:
         await require_cluster_version(router, CLUSTER_VERSION_5, "excluding records", COMMAND_TIMEOUT_SECONDS)
         await record_resumption()
+        save_suspension(cluster, is_suspended=False)
         await send_change(router, SuspendExclusions(is_suspended=False), COMMAND_TIMEOUT_SECONDS)
 
 

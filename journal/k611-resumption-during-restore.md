@@ -1,0 +1,13 @@
+# K611: a stopped run was resumed during its restore, unnoticed
+
+Found by a model testing the fixes of restores.
+
+**Symptom.** The old run was started and resumed while the restore ran. The restore succeeded, and lacked the exclusions since then.
+
+**Cause.** The final check covered only suspensions by a request, not those by a marker.
+
+**Fix.** It also asks the ledger, or reads the files, of each run that got markers.
+
+**Cost.** The stored ledger is read twice more. As for a serving run, a resumption that follows the first check fails the command after the directory is written. A resumption followed by another command's suspension is noticed only for a run that served at the start.
+
+**Tests.** `test_restore_fails_if_the_stopped_run_is_started_and_resumed`.

@@ -1,0 +1,63 @@
+"""Open bugs of backups and of the records in them; see docs/known-bugs.md."""
+
+import shutil
+from unittest import mock
+
+import pytest
+from click.testing import CliRunner
+
+from bodega.cli.main import main
+from bodega.cluster.backup.repository import BackupRepository
+from tests.cluster import test_replaced_runs
+from tests.cluster.backups import back_up_cluster
+from tests.cluster.commands import run_command
+from tests.cluster.test_exclusions import exclude_texts
+
+cluster, restore_backup = test_replaced_runs.cluster, test_replaced_runs.restore_backup
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K541: that backup lacks the resumption")
+def test_restore_from_an_abandoned_runs_own_backup_needs_the_resumed_run(cluster, restore_backup, tmp_path):
+    abandoned = restore_backup("abandoned")
+    run_command("up", abandoned.path, "--detach")
+    back_up_cluster(abandoned, tmp_path / "other")
+    run_command("exclusions", "allow", cluster.path)
+    exclude_texts(tmp_path / "press.toml", ["a"])
+    restore_backup("refused", backup_name="other", expected_exit_code=2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K541: only the copy has the resumption")
+def test_restore_from_the_original_backup_needs_a_run_that_was_resumed_in_a_copy(
+    cluster, restore_backup, tmp_path
+):
+    (cluster.path / "backup-locations").unlink()  # As if a named operator had made the backup.
+    abandoned = restore_backup("abandoned")
+    copy_path = shutil.copytree(tmp_path / "backup", tmp_path / "copy")
+    run_command("exclusions", "allow", cluster.path, "--backup", copy_path)
+    exclude_texts(tmp_path / "press.toml", ["a"])
+    run_command("down", cluster.path)
+    restore_backup("refused", "--previous-run", abandoned.path, expected_exit_code=2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K545: the location has never been used")
+def test_first_backup_writes_nothing_below_the_mount_point_of_an_unmounted_volume(cluster, tmp_path):
+    (mount_path := tmp_path / "volume").mkdir()
+    CliRunner().invoke(main, ["backup", str(cluster.path), "--output", str(mount_path / "backups" / "run-1")])
+    assert not any(mount_path.iterdir())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K615: no record shows that it is the source")
+def test_resumption_accepts_the_backup_that_was_read_only_during_the_restore(
+    cluster, restore_backup, tmp_path
+):
+    with mock.patch.object(BackupRepository, "record_restored_run", side_effect=OSError("read-only")):
+        restore_backup("abandoned")
+    run_command("exclusions", "allow", cluster.path, "--backup", tmp_path / "backup")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K616: it cannot be told from an outdated copy")
+def test_restore_from_a_moved_backup_needs_no_confirmation(cluster, restore_backup, tmp_path):
+    first = restore_backup("first")
+    run_command("down", cluster.path)
+    (tmp_path / "backup").rename(tmp_path / "moved")
+    restore_backup("second", "--previous-run", first.path, backup_name="moved")
