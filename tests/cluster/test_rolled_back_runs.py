@@ -5,7 +5,9 @@ import shutil
 from unittest import mock
 
 import pytest
+from click.testing import CliRunner
 
+from bodega.cli.main import main
 from bodega.cluster import launcher
 from bodega.node.layout import get_group_directory
 from bodega.protocol.errors import OutcomeUnknownError
@@ -57,10 +59,11 @@ def test_marks_show_a_rollback_to_a_restore_a_next_run_and_an_audit(cluster, res
 def test_rollback_is_reported_while_the_processes_run_without_serving(cluster, restore_backup, tmp_path):
     with roll_back_directory(cluster, cluster.nodes_path, tmp_path / "image", keeps_marks=True):
         exclude_texts(tmp_path / "press.toml", ["a"])
-    launcher.start_cluster(cluster)
-    with mock.patch.object(
-        Router, "call_leader", side_effect=OutcomeUnknownError("no leader")
-    ):  # No timeouts.
+    result = CliRunner().invoke(main, ["up", str(cluster.path), "--detach"], catch_exceptions=False)
+    assert "were rolled back" in result.stderr
+    assert not cluster.is_stopped()
+    # Each call to the ledger would otherwise wait for its timeout.
+    with mock.patch.object(Router, "call_leader", side_effect=OutcomeUnknownError("no leader")):
         refusal = restore_backup("restored", "--previous-run", cluster.path, expected_exit_code=2)
         assert "was wiped or rolled back" in refusal
         assert "--trust-members-file" in read_refusal(
