@@ -18,3 +18,6 @@ records are matched with them in sorted batches (`test_loading_client_takes_over
 
 **Still open.** After a restart, a record is taken over only once it is loaded again, since a claim needs its tag. Without the saved record states it must also be registered again.
 Closing that needs an index that outlives the process, and a corpus that can verify and read a record before those in front of it. Neither was built.
+
+No client can keep the 30 s in every such restart. With an empty state directory it has to tag the record again, at the key service's rate, and nothing tells it which record a freed fingerprint belongs to.
+With a tag cache the bound is possible, but `Corpus.iter_tags` yields in source order and `read_records` serves only yielded records, so the change spans the sources, the cache and the backlog. It has not been attempted.

@@ -29,3 +29,9 @@ An [index by fingerprint](takeover-index.md) has replaced them, with their delay
 
 **Still open.** Beside a trainer that runs Python code, each overflowed shard's filter takes about 5 s to receive. `test_takeover_after_overflows_meets_its_deadline_beside_a_python_trainer` models that rate
 in virtual time: two shards meet the 30 s, and eight do not.
+
+Two small fixes were examined in isolation, and neither was built:
+
+- **Compress the filter.** With random tags, zlib reduces its 4 MiB to 0.4 MiB after an overflow of 100,000 tags, 2.0 MiB after 1 million, and 3.6 MiB after 4 million. A large overflow would gain almost nothing.
+- **Read TLS with fewer releases of the GIL.** A bare uvloop connection on loopback received 4 MiB in 0.07 to 0.42 s beside a thread that held the GIL for 20 ms at a time, and in 0.02 to 0.12 s without TLS (three runs each, on three busy cores).
+  That does not reproduce the 5 s, so the [guess](takeover-index.md) of one wait per TLS record is still unconfirmed. The next step is a trace of `_fetch_filter` in `benchmarks/large_takeover.py`.
