@@ -101,3 +101,15 @@ def test_several_revisions_in_the_cache_of_the_hub_are_refused(tmp_path):
         with pytest.raises(InputError, match="2 revisions"):
             list(iter_texts(source))
     assert list(iter_texts(snapshot)) == ["b.jsonl"]
+
+
+@pytest.mark.parametrize("pattern", ["corpus", "corpus/letters", "corpus/letters/*/*.jsonl"])
+def test_several_revisions_behind_a_link_are_refused(tmp_path, pattern):
+    snapshots = tmp_path / "datasets--library--letters" / "snapshots"
+    create_repository(snapshots / ("1" * 40), "license: mit", ["a.jsonl"])
+    (tmp_path / "corpus").mkdir()
+    (tmp_path / "corpus/letters").symlink_to(snapshots)
+    assert list(iter_texts(tmp_path / pattern)) == ["a.jsonl"]
+    create_repository(snapshots / ("2" * 40), "license: mit", ["b.jsonl"])
+    with pytest.raises(InputError, match="2 revisions"):
+        list(iter_texts(tmp_path / pattern))

@@ -138,3 +138,12 @@ def test_several_splits_behind_a_link_within_the_source_are_refused(tmp_path, pa
         list(iter_texts(tmp_path / pattern))
     (tmp_path / f"repository/data/{names[1]}.txt").unlink()
     assert list(iter_texts(tmp_path / pattern)) == [names[0], "c"]
+
+
+@pytest.mark.parametrize("pattern", ["corpus", "corpus/*/*.txt"])
+def test_links_to_repositories_with_one_split_each_are_accepted(tmp_path, pattern):
+    (tmp_path / "corpus").mkdir()
+    for name, split in (("letters", "train"), ("newspapers", "english")):
+        write_tree(tmp_path, {f"{name}/data/{split}-00000-of-00001.txt": name.encode()})
+        (tmp_path / "corpus" / name).symlink_to(f"../{name}/data")
+    assert list(iter_texts(tmp_path / pattern)) == ["letters", "newspapers"]

@@ -28,7 +28,7 @@ _TABLE_LOGS = {
 _DATASET_METADATA_NAMES = ("dataset_info.json", "dataset_infos.json")
 _TEMPORARY_FILE_NAME = re.compile(r"tmp[a-z0-9_]{8}")  # From the tempfile module.
 # Hugging Face `datasets` takes a repository's splits from its README's front matter, or else from names.
-_SPLIT_IN_SHARD_NAME = re.compile(r"/data/(\w+)-\d{5}-of-\d{5}[^/]*$")
+_SPLIT_IN_SHARD_NAME = re.compile(r"(.*)/data/(\w+)-\d{5}-of-\d{5}[^/]*$")
 _CACHED_REVISION = re.compile(r"(.*/datasets--[^/]+/snapshots)/([0-9a-f]{40})/")
 _SPLIT_WORDS = "training|train|validation|valid|val|dev|testing|test|evaluation|eval"
 _SPLIT_IN_PATH = re.compile(rf"(?<![^-._/\d])({_SPLIT_WORDS})(?=[-._/\d])")
@@ -64,11 +64,19 @@ def check_split_names(directory: str, root: str, full_paths: Sequence[str]) -> N
     for splits in (
         _find_splits(_SPLIT_IN_PATH, paths),
         _find_splits(_SPLIT_IN_PATH, directories),
-        _find_splits(_SPLIT_IN_SHARD_NAME, {*full_paths, *_resolve_directories(full_paths)}),
+        *_group_shard_splits([*full_paths, *_resolve_directories(full_paths)]),
         *_group_sibling_splits(relative_paths),
     ):
         if len({split.startswith("train") for split in splits}) > 1:
             _check_single_split(directory, splits, _GLOB_REMEDY)
+
+
+def _group_shard_splits(paths: Iterable[str]) -> Iterable[list[str]]:
+    """Group the splits in the names of shards by repository."""
+    groups: defaultdict[str, set[str]] = defaultdict(set)
+    for match in filter(None, map(_SPLIT_IN_SHARD_NAME.match, paths)):
+        groups[match[1]].add(match[2])
+    return map(sorted, groups.values())
 
 
 def _group_sibling_splits(paths: Iterable[str]) -> Iterable[list[str]]:
@@ -102,10 +110,10 @@ def _check_table_log(directory: str, names: Sequence[str]) -> None:
         raise _create_table_error(directory, "an Iceberg table")
 
 
-def check_cached_revisions(paths: Iterable[str]) -> None:
+def check_cached_revisions(paths: Sequence[str]) -> None:
     """The Hub's cache keeps every downloaded revision, with the records that a later one has removed."""
     revisions = defaultdict(set)
-    for match in filter(None, map(_CACHED_REVISION.match, paths)):
+    for match in filter(None, map(_CACHED_REVISION.match, [*paths, *_resolve_directories(paths)])):
         revisions[match[1]].add(match[2])
     for directory, names in revisions.items():
         if len(names) > 1:
