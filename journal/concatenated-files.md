@@ -37,6 +37,13 @@ Still unnoticed: a header that shares no name, and one without a mark that share
 **Cost.** Rows whose text has at most 64 characters are searched for the column's name. Parsing a million such rows took 2.08-2.38 CPU-s against 1.77-2.01, and a million of 330
 characters 3.43-4.15 against 3.51-4.11 (three alternating runs each, on busy cores).
 
+### K596: a second header that does not name `text_field` (open)
+
+A model checking the documents found that the lines `id,text`, `1,a`, `key,body` and `2,b` give the records `a`, `body` and `b`. The rows after such a header are read by the first one.
+
+No check can decide it: the same bytes are a valid table whose second record has the id `key` and the text `body`. The only evidence is a word in a column of numbers. Valid tables have that too (`NA`, `unknown`, mixed ids), and a table without numbers
+has no evidence at all. So no fix was tried. Pass the parts as separate files. The expected failure is `test_a_second_header_without_the_text_field_is_refused` in `tests/sources/test_appended_parts.py`.
+
 ## A part without a final line break
 
 Its last record and the next part's first became one, with the mark between them. Splitting there would be wrong for scraped text, in which U+FEFF is common, and would give a done record two new tags. So plain text and

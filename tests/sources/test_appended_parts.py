@@ -80,6 +80,12 @@ def test_a_different_second_header_is_always_refused(tmp_path, header, options):
         read_texts(tmp_path / "a.csv", f"id,text\n1,a\n{header}\nb,2\n".encode(), **options)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K596: the header is also a valid row")
+def test_a_second_header_without_the_text_field_is_refused(tmp_path):
+    with pytest.raises(InputError):
+        read_texts(tmp_path / "a.csv", b"id,text\n1,a\nkey,body\n2,b\n")
+
+
 @pytest.mark.parametrize("header", ["id,text", "ID,Text", '\ufeff"id","text"', "\ufeffsep=,\nid,text"])
 def test_a_repeated_header_is_an_invalid_record(tmp_path, header):
     path, data = tmp_path / "a.csv", f"id,text\n1,a\n{header}\n2,b\n".encode()
