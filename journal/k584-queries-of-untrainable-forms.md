@@ -4,8 +4,13 @@
 
 **Cause.** Queries tagged any list or object, although the recipe trains only texts and chats.
 
-**Fix.** In a run with a recipe, a query refuses a row that has a list or an object unless all its selected values are chats, as the trainer does. A number still passes, since it has the tag of its string.
+**First fix, replaced.** A query refused every list or object that the recipe's trainer refuses. A model testing that fix found that ShareGPT chats, which a member trained with its own `split_row`, could not be excluded at all: 8 of 8 were trained.
+The recipe does not limit what members train, so no refusal of a query may be final.
 
-**Test.** `test_a_query_refuses_a_form_that_the_recipe_cannot_train` in `tests/sources/test_run_identity.py`.
+**Fix.** In a run with a recipe, a query refuses only serialized messages: a chat as one string, or a list that has a JSON object as a string. `--allow-other-fields` confirms both, and the error names it. Training ignores that option.
 
-**Cost.** Records of other forms, which only a member's own conversion can train in such a run, cannot be queried there.
+**Tests.** `test_a_query_accepts_any_form_without_serialized_messages` and the two tests after it in `tests/sources/test_run_identity.py`, and `tests/sources/test_query_confirmation.py`.
+
+**What remains.** A query in another form than the trained one, such as ShareGPT's where members store `role` and `content`, succeeds and matches nothing. A query cannot know which form members hold.
+
+**Cost.** A query that passes the option for a renamed field also loses this check.

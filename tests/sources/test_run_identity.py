@@ -191,7 +191,6 @@ def test_string_in_the_field_messages_is_invalid(create_source, text_field, is_t
     assert len(read_identities(source, text_field=text_field, recipe=RecipeFields(("text",)))) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K583: these fields may hold texts")
 def test_chats_from_a_dataset_csv_are_invalid_as_prompt_and_completion():
     row = dict.fromkeys(paths := ("prompt", "completion"), format_like_dataset_csv(CHATS[1]))
     with pytest.raises(InputError):
@@ -202,20 +201,50 @@ def format_like_dataset_csv(chat):
     return str(np.array(list(map(json.dumps, chat)), object))
 
 
+def test_training_refuses_a_plain_text_in_the_field_messages():
+    with pytest.raises(InputError, match=r"messages as a string.*bodega\.Texts"):
+        read_identities([{"messages": "Dear reader"}], text_field="messages", recipe=CHAT_RECIPE)
+
+
 @pytest.mark.parametrize(
-    ("valid_row", "invalid_row"),
+    "row",
     [
-        ({"messages": CHATS[0]}, {"messages": list(map(json.dumps, CHATS[1]))}),
-        ({"chat": CHATS[0]}, {"chat": [{"from": "human", "value": "Hi"}]}),
-        ({"text": "a"}, {"text": {"body": "a"}}),
-        ({"prompt": "2 + 2", "completion": 4}, {"prompt": CHATS[0], "completion": "b"}),
-        ({"prompt": CHATS[0], "completion": CHATS[1]}, {"prompt": ["a"], "completion": ["b"]}),
+        {"messages": "Dear reader"},  # Release 0.5.0 trains it. A custom `split_row` can train the others.
+        {"messages": "[Draft] {name}"},
+        {"conversations": [{"from": "human", "value": "Hi"}]},
+        {"text": {"body": "a"}},
+        {"prompt": "2 + 2", "completion": 4},
+        {"prompt": CHATS[0], "completion": "b"},
+        {"prompt": ["a"], "completion": "b"},
     ],
 )
-def test_a_query_refuses_a_form_that_the_recipe_cannot_train(create_source, valid_row, invalid_row):
-    options = {"text_field": list(valid_row), "recipe": RecipeFields(tuple(valid_row))}
-    source = create_source([valid_row, invalid_row])
-    with pytest.raises(InputError, match=r":2: .*the recipe trains only"):
+def test_a_query_accepts_any_form_without_serialized_messages(create_source, row):
+    source, paths = create_source([row]), tuple(row)
+    expected = read_identities(source, text_field=paths)
+    assert read_identities(source, text_field=paths, recipe=RecipeFields(paths)) == expected
+
+
+@pytest.mark.parametrize(
+    "serialize",
+    [
+        json.dumps,
+        format_like_dataset_csv,
+        lambda chat: list(map(json.dumps, chat)),
+        lambda chat: json.dumps(list(map(json.dumps, chat))),
+    ],
+)
+@pytest.mark.parametrize("paths", [("messages",), ("chat",), ("prompt", "completion")])
+def test_a_query_of_serialized_messages_needs_confirmation(create_source, paths, serialize):
+    source = create_source([dict.fromkeys(paths, CHATS[0]), dict.fromkeys(paths, serialize(CHATS[1]))])
+    options = {"text_field": paths, "recipe": RecipeFields(paths)}
+    with pytest.raises(InputError, match=r":2: .*messages as .*--allow-other-fields"):
         read_identities(source, **options)
-    expected = read_identities([valid_row], text_field=list(valid_row))
-    assert read_identities(source, skip_invalid=True, **options) == expected
+    expected = read_identities(source, text_field=paths)
+    assert read_identities(source, skip_invalid=True, **options) == expected[:1]
+    recipe = RecipeFields(paths, allows_serialized_messages=True)
+    assert read_identities(source, text_field=paths, recipe=recipe) == expected
+
+
+def test_a_confirmed_query_accepts_a_serialized_chat_in_a_source_without_fields():
+    recipe = RecipeFields(("messages",), allows_serialized_messages=True)
+    assert read_identities(Texts([text := json.dumps(CHATS[0])]), recipe=recipe) == [text.encode()]

@@ -86,7 +86,9 @@ def look_up_records(
     try:
         records = [sys.stdin.buffer.read().decode() if text == "-" else text for text in texts]
         groups = [
-            _list_identities(text, is_structured, field_paths, member.manifest, tag_manifest)
+            _list_identities(
+                text, is_structured, field_paths, allow_other_fields, member.manifest, tag_manifest
+            )
             for text in records
         ]
     except (UnicodeError, InvalidRecordError) as error:
@@ -108,13 +110,15 @@ def _list_identities(
     text: str,
     is_structured: bool,
     field_paths: tuple[str, ...],
+    allow_other_fields: bool,
     manifest: RunManifest,
     tag_manifest: TagManifest,
 ) -> list[bytes]:
     """Return the identity of each row that `text` stands for."""
 
     def encode_identity(row: Any, paths: tuple[str, ...]) -> bytes:
-        options, normalization = create_source_options(paths, manifest), tag_manifest.normalization
+        options = create_source_options(paths, manifest, allow_other_fields=allow_other_fields)
+        normalization = tag_manifest.normalization
         rules = RunIdentityRules(options, normalization, tag_manifest.identity_version)
         return rules.apply_rules([encode_row(row, paths, normalization)], [row])[0]
 

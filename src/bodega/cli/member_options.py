@@ -30,7 +30,7 @@ state_directory_option = click.option(
 other_fields_option = click.option(
     "--allow-other-fields",
     is_flag=True,
-    help="Confirm a --text-field that differs from that of the run's recipe.",
+    help="Confirm a --text-field that differs from that of the run's recipe, or messages stored as strings.",
 )
 
 

@@ -34,7 +34,9 @@ async def open_tagged_corpus(
     logging.basicConfig(level=logging.INFO, format="%(message)s")
     path, credentials = get_credentials_path(credentials), load_credentials(credentials)
     check_query_fields(text_field, credentials.manifest, allow_other_fields)
-    options = create_source_options(text_field, credentials.manifest, **format_options)
+    options = create_source_options(
+        text_field, credentials.manifest, allow_other_fields=allow_other_fields, **format_options
+    )
     print_fields(options, credentials.manifest.tags)
     async with (
         open_member_corpus(

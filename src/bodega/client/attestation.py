@@ -64,7 +64,13 @@ async def attest_records_async(
     """Write the statement to `output`, as `bodega attest` does. The source's options are `AsyncClient`'s."""
     credentials = load_credentials(credentials)
     check_query_fields(text_field, credentials.manifest, allow_other_fields)
-    options = create_source_options(text_field, credentials.manifest, encoding=encoding, format=format)
+    options = create_source_options(
+        text_field,
+        credentials.manifest,
+        allow_other_fields=allow_other_fields,
+        encoding=encoding,
+        format=format,
+    )
     async with (
         open_member_corpus(credentials, source, options, state_directory, tagging_worker_count) as member,
         contextlib.aclosing(member.corpus.iter_tags()) as windows,

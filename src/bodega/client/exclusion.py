@@ -75,7 +75,9 @@ async def exclude_records_async(
     credentials = load_credentials(credentials)
     manifest = credentials.manifest
     check_query_fields(text_field, manifest, allow_other_fields)
-    options = create_source_options(text_field, manifest, encoding=encoding, format=format)
+    options = create_source_options(
+        text_field, manifest, allow_other_fields=allow_other_fields, encoding=encoding, format=format
+    )
     async with (
         open_member_corpus(credentials, source, options, state_directory, tagging_worker_count) as member,
         contextlib.aclosing(member.corpus.iter_tags()) as windows,

@@ -151,11 +151,14 @@ def create_source_options(
     manifest: RunManifest,
     *,
     is_training: bool = False,
+    allow_other_fields: bool = False,
     **options: Any,
 ) -> SourceOptions:
     """Members deduplicate only if they select the same fields, so a run's recipe sets the default."""
     if pinned := find_pinned_recipe(manifest.model_metadata):
-        options["recipe"] = RecipeFields(pinned.recipe.field_paths, is_training)
+        options["recipe"] = RecipeFields(
+            pinned.recipe.field_paths, is_training, allow_other_fields and not is_training
+        )
         if text_field is None:
             return _RecipeSourceOptions(pinned.recipe.text_field, **options)
     return SourceOptions(DEFAULT_TEXT_FIELD if text_field is None else text_field, **options)

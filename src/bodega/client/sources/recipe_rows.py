@@ -17,12 +17,16 @@ from bodega.protocol.manifest import TEMPLATE_VARIABLES_IDENTITY_VERSION, Normal
 TEMPLATE_FIELDS = ("chat_template_kwargs", "tools")
 # TRL's names imply the form.
 _IS_CHAT_BY_FIELD: dict[tuple[str, ...], bool] = {(DEFAULT_TEXT_FIELD,): False, ("messages",): True}
-_OBJECT_LIST = re.compile(r"""\s*(\{\s*["']\w+["']\s*:\s*)?\[\s*\{.*\}\s*\]\s*(?(1)\}\s*)""", re.DOTALL)
+# The objects may be strings of JSON, as in the output of `Dataset.to_csv`.
+_OBJECT_LIST = re.compile(
+    r"""\s*(\{\s*["']\w+["']\s*:\s*)?\[\s*["']?\{.*\}["']?\s*\]\s*(?(1)\}\s*)""", re.DOTALL
+)
+_JSON_OBJECT = re.compile(r'\s*\{\s*".*\}\s*', re.DOTALL)
 _SERIALIZED_REASON = (
     "{} holds messages as a string, which is another record than the chat; store them as a list, in "
     "JSON Lines or Parquet"
 )
-_MESSAGE_KEY = re.compile(r"""["'](role|content|from|value)["']\s*:""")
+_MESSAGE_KEY = re.compile(r"""["'](role|content|from|value)\\?["']\s*:""")
 
 
 def is_serialized_chat(text: str) -> bool:
@@ -31,34 +35,51 @@ def is_serialized_chat(text: str) -> bool:
     return keys >= {"role", "content"} or keys >= {"from", "value"}
 
 
-def check_not_serialized(values: Sequence[Any], paths: Sequence[str], recipe_paths: Sequence[str]) -> None:
+def _has_serialized_chats(values: Sequence[Any], recipe_paths: Sequence[str]) -> bool:
     """In a recipe for plain texts, a string of messages may be a record of source code."""
-    if tuple(recipe_paths) != (DEFAULT_TEXT_FIELD,) and all(
+    return tuple(recipe_paths) != (DEFAULT_TEXT_FIELD,) and all(
         isinstance(value, str) and is_serialized_chat(value) for value in values
-    ):
+    )
+
+
+def check_not_serialized(values: Sequence[Any], paths: Sequence[str], recipe_paths: Sequence[str]) -> None:
+    if _has_serialized_chats(values, recipe_paths):
         raise InvalidRecordError(_SERIALIZED_REASON.format(list(paths)))
 
 
 def check_row_form(row: Mapping[str, Any], paths: Sequence[str], recipe: RecipeFields) -> None:
     """Raise InvalidRecordError for values whose tag would not be that of the record that they stand for."""
     values = [value.decode() if isinstance(value, bytes) else value for value in select_values(row, paths)]
-    check_not_serialized(values, paths, recipe.field_paths)
-    if all(isinstance(value, str) for value in values):
+    check_serialized_messages(values, paths, recipe)
+    if recipe.is_training and all(isinstance(value, str) for value in values):
         folded_paths = tuple(path.strip().casefold() for path in paths)
         if folded_paths == recipe.field_paths and _IS_CHAT_BY_FIELD.get(folded_paths):
             raise InvalidRecordError(
                 f"{_SERIALIZED_REASON.format(list(paths))}. If it is a plain text, pass it in a text file or "
                 "in bodega.Texts"
             )
-    if recipe.is_training or len(paths) != len(recipe.field_paths):
-        return  # A trainer refuses or declines other forms itself.
-    values = list(map(convert_to_tagged_value, values))
-    # A number has the tag of its string, so it can match a text.
-    if any(isinstance(value, list | dict) for value in values) and not all(map(is_chat, values)):
+
+
+def check_serialized_messages(values: Sequence[Any], paths: Sequence[str], recipe: RecipeFields) -> None:
+    """A query can confirm such `values`, since release 0.5.0 or a custom `split_row` may train them."""
+    if recipe.is_training:  # A trainer refuses or declines a list of strings itself.
+        check_not_serialized(values, paths, recipe.field_paths)
+    elif not recipe.allows_serialized_messages and (
+        _has_serialized_chats(values, recipe.field_paths) or any(map(_is_json_object_list, values))
+    ):
         raise InvalidRecordError(
-            f"the recipe trains only texts or lists of messages with 'role' in {list(paths)}, so this row "
-            "matches no trained record; if its messages are strings of JSON, parse each one"
+            f"{_SERIALIZED_REASON.format(list(paths))}, and parse each message that is a string of JSON. If "
+            "members train these strings as they are, pass --allow-other-fields (allow_other_fields=True) to "
+            "exclude, attest, lookup or overlap"
         )
+
+
+def _is_json_object_list(value: Any) -> bool:
+    """Whether `value` is a list of JSON objects as strings, which pandas makes of a Dataset's messages."""
+    items = convert_to_tagged_value(value)
+    return isinstance(items, list) and any(
+        isinstance(item, str) and _JSON_OBJECT.fullmatch(item) for item in items
+    )
 
 
 def is_chat(value: object) -> bool:

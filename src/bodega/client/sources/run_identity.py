@@ -11,9 +11,9 @@ from bodega.client.sources.identity import STRUCTURE_PREFIX, InvalidRecordError,
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.recipe_rows import (
     TEMPLATE_FIELDS,
-    check_not_serialized,
     check_renamed_fields,
     check_row_form,
+    check_serialized_messages,
     has_chats,
     has_tagged_variables,
     read_template_variables,
@@ -47,7 +47,7 @@ class RunIdentityRules:
             return identities
         if rows is None:
             for identity in identities:
-                check_not_serialized([identity.decode()], self._paths, self._recipe.field_paths)
+                check_serialized_messages([identity.decode()], self._paths, self._recipe)
             return identities
         for row in (rows := list(rows)):
             check_row_form(row, self._paths, self._recipe)

@@ -1,0 +1,50 @@
+"""In a run with a recipe, `allow_other_fields` lets every query take messages that are strings of JSON."""
+
+import json
+from types import SimpleNamespace
+
+import pytest
+
+import bodega
+from bodega.client import recipe
+from tests.cluster.commands import run_command
+
+ROW = {"id": 1, "messages": [json.dumps({"role": "user", "content": "Where?"})]}
+
+
+@pytest.fixture(autouse=True)
+def pin_chat_recipe(monkeypatch):
+    pinned = SimpleNamespace(recipe=SimpleNamespace(text_field="messages", field_paths=("messages",)))
+    monkeypatch.setattr(recipe, "find_pinned_recipe", lambda model_metadata: pinned)
+
+
+def test_each_query_accepts_serialized_messages_only_with_a_confirmation(
+    start_new_cluster, tmp_path, monkeypatch
+):
+    cluster = start_new_cluster(node_count=1)
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    run_command("member", "add", cluster.path, "owner", "--output", "owner.toml", "--may-exclude")
+    (tmp_path / "chats.jsonl").write_text(json.dumps(ROW) + "\n")
+    for arguments in (
+        ["overlap", "chats.jsonl"],
+        ["attest", "chats.jsonl", "--output", "statement.json"],
+        ["exclude", "chats.jsonl"],
+        ["lookup", "--text-field", "messages", json.dumps(ROW)],
+    ):
+        arguments += ["--credentials", "owner.toml"]
+        assert "--allow-other-fields" in run_command(*arguments, expected_exit_code=2).stderr
+        result = run_command(*arguments, "--allow-other-fields")
+    assert result.stdout.startswith("excluded")
+
+    for query, outputs in ((bodega.exclude_records, []), (bodega.attest_records, ["statement.json"])):
+        with pytest.raises(bodega.InputError, match="allow_other_fields=True"):
+            query("owner.toml", [ROW], *outputs)
+        query("owner.toml", [ROW], *outputs, allow_other_fields=True)
+
+
+def test_the_confirmation_does_not_affect_training():
+    """`bodega tag` always confirms, and must fill the tag cache that `bodega train` reads."""
+    manifest = SimpleNamespace(model_metadata={})
+    expected = recipe.create_source_options(None, manifest, is_training=True)
+    assert recipe.create_source_options(None, manifest, is_training=True, allow_other_fields=True) == expected
