@@ -4,7 +4,7 @@
 
 | Cause | Fix |
 |---|---|
-| Ctrl-C also ends `tee`, and Rich exits on a broken pipe. | The command redirects a broken standard error to the null device, for the trainer's `print` too. |
+| Ctrl-C also ends `tee`, and Rich exits on a broken pipe. | `cli/log_pipe.py` redirects a broken standard error to the null device, for the trainer's `print` too. |
 | `timeout` delivers its signal twice, and the second meant "exit at once". | A signal within 0.5 s of the first is the same request. |
 | Workers of a fork server inherit no handler, so SIGUSR1 to the job ended them. | The trainer's thread blocks SIGUSR1, as it did SIGINT. The mask survives `exec`. |
 | SIGUSR1 had no handler while a model or the trainer's module was loaded. | It is recorded from the command's start, and stops the client once that exists. |
@@ -20,4 +20,4 @@ A model testing the members then found three remainders, mostly with Python 3.14
 **Tests.** `tests/client/test_command_signals.py`.
 
 **Cost.** A worker that handles SIGUSR1 itself must unblock it. Two functions of `multiprocessing` are wrapped, since it has no hook. A fork server that has started before the client's block has no mask.
-A relay process has since replaced both fixes for the pipe ([K600](k600-unwritable-log.md)).
+A worker's write still fails in the moment before the pipe is opened again, or if the pipe is another user's.

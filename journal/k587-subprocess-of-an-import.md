@@ -4,8 +4,10 @@
 
 **Cause.** The fix of [K481](k481-one-signal-discards-task.md) blocked the signals only in the trainer's thread and in `multiprocessing`.
 
-**Fix.** They are also blocked while `subprocess.Popen` starts a process; with `stop_on_signals=True`, only SIGUSR1. Ctrl-C during the import terminates those processes, since it no longer reaches them.
+**Failed attempt.** c992c691 also blocked them while `subprocess.Popen` started a process. A model testing that change found that a module which stops its program with SIGINT and waits for it then hung the command's exit.
+The program inherits the mask, and a third party's program cannot be changed to unblock it. The change was reverted, and the bug is open.
 
-**Tests.** `test_subprocess_that_starts_on_import_survives_a_signal_to_the_whole_job` and the two after it, in `tests/client/test_command_signals.py`.
+**Workaround.** Start the process with `start_new_session=True`, which a signal to the process group does not reach, or in the trainer's first call.
 
-**Cost.** A subprocess that handles these signals itself must unblock them. `os.system` and `os.posix_spawn` are not covered on import.
+**Tests.** In `tests/client/test_command_signals.py`, `test_subprocess_that_starts_on_import_survives_a_signal_to_the_whole_job` and `test_subprocess_of_a_python_member_survives_the_warning` are strict xfails.
+`test_trainer_can_interrupt_a_subprocess_that_starts_on_import` covers the regression.

@@ -1,6 +1,7 @@
 """One stop signal never costs `bodega train` its running task."""
 
 import contextlib
+import itertools
 import json
 import os
 import signal
@@ -34,6 +35,10 @@ def train(weights, batches):
 SIGNALLED_WORKER_SOURCE = (
     "subprocess.run([sys.executable, '-c', 'import signal; signal.raise_signal(signal.SIGUSR1)'], check=True)"
 )
+SUBPROCESS_SOURCE = """
+signal.signal(signal.SIGINT, signal.default_int_handler)  # A background job inherits SIG_IGN.
+worker = subprocess.Popen(['cat'], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+"""
 
 
 def create_command(create_member, on_import="", on_batch="pass"):
@@ -70,12 +75,48 @@ def test_task_is_submitted_after_the_reader_of_the_log_has_exited(create_member)
     assert (result.returncode, "trained 32 in 1 updates" in result.stdout) == (1, True)
 
 
-@pytest.mark.parametrize("log_kind", ["pipe", "socket", "terminal", "full-disk"])
+def test_worker_can_print_after_the_reader_of_the_log_has_exited(create_member):
+    read_descriptor, write_descriptor = os.pipe()
+    os.close(read_descriptor)
+    on_batch = "subprocess.run([sys.executable, '-c', 'print(100_000 * \"x\")'], check=True, stdout=log)"
+    with open(write_descriptor, "wb") as pipe:
+        result = run_trainer(
+            create_member, f"log = {write_descriptor}", on_batch, stderr=pipe, pass_fds=[write_descriptor]
+        )
+    assert "trained 100 in 1 updates" in result.stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K588: the pipe has no reader for a moment")
+def test_worker_can_print_before_the_reader_of_the_log_is_replaced():
+    source = """
+import os, subprocess, threading
+from bodega.cli import log_pipe
+
+os.dup2((pipe := os.pipe())[1], 2)
+log_pipe._replace_reader = lambda *_: threading.Event().wait()  # The thread has not been scheduled yet.
+with log_pipe.ignore_log_errors():
+    os.close(pipe[0])
+    print(subprocess.run(["echo", "step"], stdout=2).returncode)
+"""
+    assert subprocess.check_output([sys.executable, "-c", source], timeout=60) == b"0\n"
+
+
+SUBPROCESS_LOG_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K600: only writes to sys.stdout and sys.stderr are guarded"
+)
+
+
 @pytest.mark.parametrize(
-    "write_log",
+    ("log_kind", "write_log"),
     [
-        pytest.param("logging.getLogger('bodega').warning('outage')", id="warning"),
-        pytest.param("subprocess.run(['head', '-c200000', '/dev/zero'], check=True)", id="worker"),
+        *itertools.product(
+            ["pipe", "socket", "terminal", "full-disk"],
+            ["logging.getLogger('bodega').warning('outage')", "print('step', flush=True)"],
+        ),
+        *(
+            pytest.param(kind, "subprocess.run(['echo', 'step'], check=True)", marks=SUBPROCESS_LOG_XFAIL)
+            for kind in ["socket", "terminal", "full-disk"]
+        ),
     ],
 )
 def test_task_is_submitted_after_the_log_has_become_unwritable(create_member, log_kind, write_log):
@@ -103,6 +144,22 @@ def test_task_is_submitted_after_the_log_has_become_unwritable(create_member, lo
     assert (process.returncode, json.loads(output).get("trained_record_count")) == (1, 32)
 
 
+def test_trainer_can_reconfigure_and_sync_a_log_file(create_member, tmp_path):
+    on_import, on_batch = "sys.stdout.reconfigure(encoding='utf-8')", "print('step'); os.fsync(1)"
+    with open(tmp_path / "log", "w") as log_file:
+        result = run_trainer(create_member, on_import, on_batch, stderr=log_file)
+    assert (result.returncode, "step" in (tmp_path / "log").read_text()) == (0, True)
+
+
+def test_log_resumes_after_a_temporary_write_error(create_member):
+    on_batch = (
+        "log = os.dup(2); os.dup2(os.open('/dev/full', os.O_WRONLY), 2); print('step', flush=True); "
+        "assert os.path.samefile('/dev/full', '/proc/self/fd/2'); os.dup2(log, 2); print('resumed')"
+    )
+    result = run_trainer(create_member, on_batch=on_batch, stderr=subprocess.PIPE)
+    assert (result.returncode, "resumed" in result.stderr) == (0, True)
+
+
 def test_whole_log_precedes_the_summary(create_member):
     on_batch = "os.write(2, 300_000 * b'x'); request_stop(signal.SIGINT)"
     output = run_trainer(create_member, on_batch=on_batch, stderr=subprocess.STDOUT).stdout
@@ -122,15 +179,21 @@ def test_workers_that_start_on_import_survive_signals_to_the_whole_job(create_me
     assert "trained 100 in 1 updates" in run_trainer(create_member, on_import, on_batch).stdout
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K587: the subprocess has no signal mask")
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGUSR1])
 def test_subprocess_that_starts_on_import_survives_a_signal_to_the_whole_job(create_member, signal_number):
-    on_import = "worker = subprocess.Popen(['cat'], stdin=subprocess.PIPE, stdout=subprocess.PIPE)"
     on_batch = (
         f"worker.send_signal({signal_number.value}); assert worker.communicate(b'a')[0] == b'a'; "
         "request_stop(signal.SIGTERM)"
     )
-    result = run_trainer(create_member, on_import, on_batch)
+    result = run_trainer(create_member, SUBPROCESS_SOURCE, on_batch)
     assert "trained 32 in 1 updates" in result.stdout
+
+
+def test_trainer_can_interrupt_a_subprocess_that_starts_on_import(create_member):
+    on_import = f"{SUBPROCESS_SOURCE}worker.send_signal(signal.SIGINT)"
+    result = run_trainer(create_member, on_import, "assert worker.wait(30) == -signal.SIGINT")
+    assert "trained 100 in 1 updates" in result.stdout
 
 
 def test_ctrl_c_during_the_import_ends_its_subprocess(create_member):
@@ -140,6 +203,9 @@ def test_ctrl_c_during_the_import_ends_its_subprocess(create_member):
     assert (result.returncode, result.stderr.strip().endswith("Aborted!")) == (1, True)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=subprocess.CalledProcessError, reason="K587: the subprocess has no signal mask"
+)
 def test_subprocess_of_a_python_member_survives_the_warning():
     with handle_stop_signals(lambda: None):
         subprocess.run(

@@ -24,7 +24,7 @@ from typing import Any, Self, TypeVar
 import click
 import psutil
 
-from bodega.client.stopping import WARNING_SIGNAL, decorate_function, mask_signals
+from bodega.client.stopping import decorate_function, mask_warning_signal
 
 logger = logging.getLogger(__name__)
 
@@ -98,7 +98,7 @@ def isolate_forked_processes() -> Iterator[None]:
 @contextlib.contextmanager
 def block_interrupts() -> Iterator[None]:
     """Keep Ctrl-C and a scheduler's warning from the processes that this thread starts."""
-    with mask_signals(WARNING_SIGNAL):  # It restores the whole mask.
+    with mask_warning_signal():  # It restores the whole mask.
         resource_tracker.ensure_running()  # Its start unblocks SIGINT, so it must not happen later.
         signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
         yield
@@ -106,22 +106,17 @@ def block_interrupts() -> Iterator[None]:
 
 @contextlib.contextmanager
 def block_interrupts_in_workers() -> Iterator[None]:
-    """Block the signals only while a worker or a subprocess is started, so that Ctrl-C ends a long import."""
+    """Apply `block_interrupts` only while `multiprocessing` starts a worker, so Ctrl-C ends a long import."""
 
     def handle_interrupt(signal_number: int, frame: FrameType | None) -> None:
         if _list_workers():  # They do not get the signal, and an exception's cleanup would wait for them.
             exit_with_children(signal_number, frame)
-        _terminate_children()
         raise KeyboardInterrupt
 
     if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
         signal.signal(signal.SIGINT, handle_interrupt)
     try:
-        with (
-            decorate_function(BaseProcess, "start", block_interrupts()),
-            decorate_function(subprocess.Popen, "__init__", mask_signals(signal.SIGINT, WARNING_SIGNAL)),
-            _block_sigterm_in_fork_server(),
-        ):
+        with decorate_function(BaseProcess, "start", block_interrupts()), _block_sigterm_in_fork_server():
             yield
     finally:
         if signal.getsignal(signal.SIGINT) is handle_interrupt:

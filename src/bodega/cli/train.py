@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 import click
 import msgspec
 
-from bodega.cli.log_relay import relay_log
+from bodega.cli.log_pipe import ignore_log_errors
 from bodega.cli.member_options import add_source_options, credentials_option, print_fields
 from bodega.cli.options import json_option
 from bodega.cli.recipes import base_model_option, require_huggingface_extra
@@ -142,7 +142,7 @@ def train_records(
     """
     if trainer_name and delay_seconds_per_record:
         raise click.UsageError("--delay-seconds-per-record applies only to the fake trainer")
-    flush_log = click.get_current_context().with_resource(relay_log())
+    click.get_current_context().with_resource(ignore_log_errors())  # Also for the lines after the summary.
     with (
         redirect_stdout_to_stderr(),
         block_interrupts_in_workers(),
@@ -205,7 +205,6 @@ def train_records(
 
         with watchdog, isolate_forked_processes():
             summary = asyncio.run(run_client())
-    flush_log()
     click.echo(json.dumps(summary) if as_json else _format_summary(summary))
     if unconfirmed_count := summary["unconfirmed_update_count"]:
         click.echo(f"{unconfirmed_count} more updates got no verdict, and may have been accepted.", err=True)

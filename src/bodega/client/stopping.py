@@ -6,7 +6,6 @@ import multiprocessing.util
 import numbers
 import os
 import signal
-import subprocess
 import threading
 from collections.abc import Callable, Iterator
 from typing import Any, TypeAlias
@@ -33,9 +32,9 @@ def convert_deadline(deadline: Deadline) -> float:
 
 
 @contextlib.contextmanager
-def mask_signals(*signal_numbers: int, how: signal.Sigmasks = signal.SIG_BLOCK) -> Iterator[None]:
+def mask_warning_signal(how: signal.Sigmasks = signal.SIG_BLOCK) -> Iterator[None]:
     """Change this thread's mask within the block. Unlike a handler, a child's mask survives `exec`."""
-    previous_mask = signal.pthread_sigmask(how, signal_numbers)
+    previous_mask = signal.pthread_sigmask(how, [WARNING_SIGNAL])
     try:
         yield
     finally:
@@ -71,12 +70,11 @@ def handle_stop_signals(request_stop: Callable[[], object]) -> Iterator[None]:
 
     previous_handlers = {number: signal.signal(number, handle_signal) for number in STOP_SIGNALS}
     try:
-        # Subprocesses, spawned workers and a fork server inherit no handler, so they start with the warning
-        # blocked. This process may be such a worker itself.
+        # Spawned workers and a fork server inherit no handler, so they start with the warning blocked. This
+        # process may be such a worker itself.
         with (
-            decorate_function(multiprocessing.util, "spawnv_passfds", mask_signals(WARNING_SIGNAL)),
-            decorate_function(subprocess.Popen, "__init__", mask_signals(WARNING_SIGNAL)),
-            mask_signals(WARNING_SIGNAL, how=signal.SIG_UNBLOCK),
+            decorate_function(multiprocessing.util, "spawnv_passfds", mask_warning_signal()),
+            mask_warning_signal(signal.SIG_UNBLOCK),
         ):
             yield
     finally:
