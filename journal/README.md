@@ -547,8 +547,52 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K531: a new key node ignored the ledger's quota](k531-new-key-node-ignores-ledger-quota.md)
 - [K546: a member's duplicates counted as distinct registered records](k546-duplicates-in-registered-count.md)
 - [K560: interrupted loops left their finalizers behind](k560-interrupted-loops-leave-finalizers.md)
+- [K570: one failed data disk kept `up` from starting the cluster](k570-failed-disk-blocks-up.md)
+- [K571: one member's enrolments kept the ledger in elections](k571-enrolment-overload.md)
+- [K572: a late `node drain --cancel` ended a later drain](k572-late-drain-cancel.md)
+- [K573: the next run of an unfinalized run was not recorded](k573-next-run-of-unfinalized-run.md)
+- [K574: a misspelled setting made every restore point unrestorable](k574-misspelled-setting-in-backup.md)
+- [K575: `node remove` succeeded in an audit's copy](k575-audit-copy-accepts-node-removal.md)
+- [K576: a scheduled backup read an audit's copy](k576-backup-of-audit-copy.md)
+- [K577: release 0.5.0 started a replaced run unsuspended](k577-suspension-under-0-5-0.md)
+- [K578: a new node lacked a named operator's quota and revocations](k578-new-node-lacks-named-operators-changes.md)
+- [K579: an inherited member quota refused the next run](k579-inherited-quota-refuses-next-run.md)
+- [K580: a backup that was killed before it pruned blocked all later ones](k580-backup-killed-before-pruning.md)
+- [K581: a chat was done without an answer that precedes a reasoning tag](k581-answer-before-reasoning-tag.md)
+- [K582: a tool call was done without its arguments](k582-tool-arguments.md)
+- [K583: chats from `Dataset.to_csv` were trained as raw JSON, and a second time](k583-string-in-the-field-messages.md)
+- [K584: `exclude` reported chats as excluded that were then trained](k584-queries-of-untrainable-forms.md)
+- [K585: a Dataset behind `random_split` got other tags](k585-dataset-behind-a-wrapper.md)
+- [K586: a load after a skipped fused step made a correct loop fail](k586-load-after-skipped-step.md)
+- [K587: one signal ended a subprocess that the trainer's module had started](k587-subprocess-of-an-import.md)
+- [K588: Ctrl-C under `tee` discarded the task of a trainer whose workers print](k588-worker-writes-to-broken-pipe.md)
+- [K589: a directory of links trained a held-out split](k589-links-within-a-source.md)
+- [K590: packed records attended to each other without `use_cache=False`](k590-packed-items-with-cache.md)
+- [K592: a scheduler with the interval "epoch" never advanced in `fit_task`](k592-epoch-scheduler.md)
+- [K593: a write to a single frozen value through `.data` is not noticed](k593-frozen-value-through-data.md)
+- [K594: `SyncBatchNorm` counts a filler](k594-synchronized-filler.md)
+- [K600: a warning after the terminal had closed discarded the task](k600-unwritable-log.md)
+- [K601: a new key node served a member that a named operator had revoked](k601-new-key-node-admits-revoked-member.md)
+- [K602: an abandoned run's lift removed the exclusions of a lost, resumed run](k602-lift-of-abandoned-run.md)
+- [K603: a read-only directory with an expired certificate reported lost machines](k603-expired-read-only-directory.md)
+- [K610: a restore trusted a cluster whose `up` had reported a rollback](k610-rollback-of-running-cluster.md)
+- [K611: a stopped run was resumed during its restore, unnoticed](k611-resumption-during-restore.md)
+- [K612: a refused `init --previous-run` left the serving run suspended](k612-refused-next-run-suspends.md)
+- [K613: a restore that refused an argument left the run suspended](k613-refused-argument-suspends.md)
+- [K614: a repeated restore asked for an abandoned next run](k614-abandoned-next-run-after-failed-restore.md)
+- [K615: `exclusions allow` refuses a backup that was read-only during the restore](k615-resumption-after-read-only-restore.md)
+- [K616: a restore from a moved backup needs a confirmation](k616-moved-backup-needs-confirmation.md)
+- [K617: a restore of a serving run reverted edited settings](k617-restore-of-serving-run-reverts-settings.md)
+- [K618: a path through a link on an unmounted volume began a second backup](k618-backup-through-link-on-volume.md)
+- [K620: submitting a scaled delta took gigabytes](k620-scaled-delta-memory.md)
+- [K621: the tries of a faulty record used up an own loop's schedule](k621-probe-steps-and-schedule.md)
+- [K622: a collator's chat with an untyped image part was refused](k622-untyped-media-part.md)
+- [K623: a collator that holds the bound `apply_chat_template` is not checked](k623-bound-template-method.md)
 - [A claim was delayed while the trainer waited for it](claims-for-an-incomplete-batch.md)
-- [Contradictions in the documents of 0.3.0](contradictions.md)
+- [Contradictions in the documents](contradictions.md)
 - [What the fixes of 0.4.0 cost](cost-of-the-fixes.md)
 - [What the fixes of 0.6.0 cost](cost-of-0-6-0.md)
 - [A ping's reply overwrote a newer defect report](ping-overwrites-defect-report.md)
+- [A Dataset's format changed the numbers of its JSON columns](dataset-formats-and-json-numbers.md)
+- [A stop discarded a slow upload that had failed once](stale-upload-error.md)
+- [A test of rotated uploads failed in about one run of a hundred](unseeded-rotation-in-tests.md)
