@@ -7,5 +7,6 @@
 **Fix.** Both commands first copy the ledger's settings and revocations into the directory. For a cluster that is stopped on this host, they read its stored replicas.
 
 **What remains.** `node replace` must work while a running ledger has no leader. It then uses the directory's values, until the node reaches the ledger.
+The test's case `replace without a leader` is a strict xfail. A refusal would block the recovery that needs this command.
 
 **Test.** `test_new_key_node_has_the_quota_and_revocations_of_a_named_operator`.

@@ -374,3 +374,25 @@ def test_a_replaced_directory_reports_that_its_revocation_misses_the_restored_ru
     config_path.write_bytes(config_path.read_bytes()[:300])
     second = restore_backup("second", *keys, "--nodes", 1, "--previous-run", restored.path)
     assert (second.get_node_directory("key-1") / IMPORT_MARKER_FILE_NAME).exists()
+
+
+def test_restore_refuses_a_member_quota_that_holds_no_two_updates(
+    start_new_cluster, restore_backup, tmp_path
+):
+    cluster = start_new_cluster(node_count=1, tag_scheme="shared-key", shard_count=1)
+    back_up_cluster(cluster, tmp_path / "backup")
+    machines_path = tmp_path / "machines.toml"
+    arguments = *export_keys(cluster, tmp_path), "--machines", machines_path, "--previous-run", cluster.path
+    stop_cluster(cluster)
+    machines = (
+        '[[machines]]\nname = "a"\nhost = "127.0.0.1"\n'
+        'roles = ["registry", "store", "gateway", "aggregator"]\n[settings.store]\nmember_quota_bytes = '
+    )
+    machines_path.write_text(f"{machines}1")
+    result = run_command(
+        "restore", tmp_path / "backup", tmp_path / "refused", *arguments, expected_exit_code=2
+    )
+    assert "member_quota_bytes=1 must hold two updates" in result.stderr
+    assert not (tmp_path / "refused").exists()
+    machines_path.write_text(f"{machines}{2**30}")
+    restore_backup("restored", *arguments)

@@ -212,7 +212,18 @@ def test_next_run_drops_an_insufficient_member_quota_of_cluster_toml(create_clus
         create_cluster(previous_run_path=previous_run.path, model_path=model_path, settings=settings)
 
 
-@pytest.mark.parametrize("operation", ["add", "replace", "replace while stopped"])
+@pytest.mark.parametrize(
+    "operation",
+    [
+        "add",
+        "replace",
+        "replace while stopped",
+        pytest.param(
+            "replace without a leader",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K578: it asks only a leader"),
+        ),
+    ],
+)
 def test_new_key_node_has_the_quota_and_revocations_of_a_named_operator(
     start_new_cluster, add_holder, operation
 ):
@@ -227,7 +238,9 @@ def test_new_key_node_has_the_quota_and_revocations_of_a_named_operator(
         machine = Machine("key-3", "127.0.0.1", roles=roles, process_count=1, base_port=port)
         asyncio.run(add_nodes(cluster, [machine]))
     else:
-        stop_nodes([directory] if operation == "replace" else cluster.list_node_directories())
+        stop_nodes(cluster.list_node_directories() if operation == "replace while stopped" else [directory])
+        if operation == "replace without a leader":
+            stop_nodes([cluster.get_node_directory("server-1")])  # key-2 keeps running.
         asyncio.run(replace_node(cluster, "key-1"))
     config = read_config_file(layout.get_config_path(directory), NodeConfig)
     assert config.initial_limits == {"max_evaluations_per_member": 300}

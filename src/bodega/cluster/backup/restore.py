@@ -49,7 +49,7 @@ from bodega.cluster.node_settings import (
     merge_node_settings,
 )
 from bodega.cluster.planning.machines import Machine
-from bodega.cluster.planning.plan import OPERATOR, ClusterPlan
+from bodega.cluster.planning.plan import OPERATOR, ClusterPlan, plan_node_config
 from bodega.cluster.planning.settings import SETTINGS_TYPES
 from bodega.cluster.run_options import get_state_options, list_reverted_options
 from bodega.ledger.change_log import append_change
@@ -60,8 +60,10 @@ from bodega.protocol.errors import CorruptionError, InputError, TagKeyMismatchEr
 from bodega.protocol.exclusions import ExclusionPolicy, MemberExclusions
 from bodega.protocol.identity import Role
 from bodega.protocol.manifest import TagManifest, TagScheme
+from bodega.protocol.run_settings import check_member_quota
 from bodega.protocol.steering import Steering
 from bodega.protocol.tensors import count_tensor_bytes
+from bodega.protocol.topology import ProcessRole
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.config_file import read_config_file
 from bodega.tagging.keys import check_tag_key
@@ -376,4 +378,8 @@ def plan_restored_cluster(
         run_settings=state.settings,
         enabled_features=state.enabled_features,
     )
-    return initialize.create_cluster_config(plan, machines, tag_key, authority_file.authority)
+    config = initialize.create_cluster_config(plan, machines, tag_key, authority_file.authority)
+    store_machine = next(machine for machine in machines if ProcessRole.STORE in machine.roles)
+    store_config = plan_node_config(plan, store_machine, config.operator_tls, tag_key)
+    check_member_quota(store_config, options.settings.get("store", {}).get("member_quota_bytes", 0))
+    return config
