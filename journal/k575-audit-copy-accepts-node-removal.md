@@ -6,6 +6,6 @@
 
 **Fix.** The audit issues itself a certificate with the copy's name, and the copy's processes refuse every other operator's requests, reads included. That replaces the check in the ledger.
 
-**Cost.** `status` gets no answer from the copy.
+**Cost.** `status` gets no answer from the copy ([K595](k595-status-during-an-audit.md)).
 
 **Test.** `test_audit_copy_answers_no_other_holder_of_the_directorys_identity`.

@@ -12,6 +12,8 @@ import pytest
 
 from bodega.cluster.access.operator_file import OperatorFile
 from bodega.cluster.audit import checks as audit
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.health.status import fetch_confirmed_status
 from bodega.cluster.launcher import stop_cluster
 from bodega.cluster.operations.nodes import remove_nodes, replace_node
 from bodega.cluster.operations.recovery import plan_forced_recovery
@@ -94,6 +96,30 @@ def test_audit_copy_answers_no_other_holder_of_the_directorys_identity(start_new
         await run_checks(self, **options)
 
     monkeypatch.setattr(audit._Audit, "run", send_requests_during_audit)
+    run_audit(cluster, 0)
+
+
+def test_status_and_node_commands_name_the_audit_from_elsewhere(
+    start_new_cluster, add_holder, monkeypatch, tmp_path
+):
+    cluster = start_new_cluster(node_count=1, tag_scheme="shared-key", shard_count=1)
+    operator = OperatorFile(add_holder("operator", cluster.path, "admin"))
+    stop_cluster(cluster)
+    other = ClusterDirectory(shutil.copytree(cluster.path, tmp_path / "other", ignore=lambda *_: ["nodes"]))
+    run_checks = audit._Audit.run
+
+    async def run_commands_during_audit(self, **options):
+        for directory in (operator, other, cluster):
+            (problem,) = (await fetch_confirmed_status(directory)).problems
+            assert "`bodega audit` is checking" in problem.description
+            assert "bodega" not in problem.action
+        with pytest.raises(RequestRefusedError, match="`bodega audit` is checking"):
+            await replace_node(other, "server-1")
+        with pytest.raises(RequestRefusedError, match="`bodega audit` is checking"):
+            await plan_forced_recovery(other, [])
+        await run_checks(self, **options)
+
+    monkeypatch.setattr(audit._Audit, "run", run_commands_during_audit)
     run_audit(cluster, 0)
 
 

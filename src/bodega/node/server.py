@@ -18,6 +18,7 @@ from bodega.node.process_config import read_process_config
 from bodega.node.run_identity import check_stored_run
 from bodega.node.self_check import SelfCheck
 from bodega.node.start_refusals import ReportedRefusals, clear_refusal
+from bodega.node.status_poll import AUDIT_REFUSAL_MESSAGE
 from bodega.protocol.bulk_messages import BulkTicket, IssueBulkTicket
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import ConflictError, InputError, RequestRefusedError
@@ -245,7 +246,7 @@ def _restrict_to_audit(handler: Handler, audit_directory: Path) -> Handler:
 
     async def handle_request(peer: Peer, request: Any) -> Any:
         if peer.role in OPERATOR_ROLES and peer.name != audit_directory.name:
-            raise RequestRefusedError("`bodega audit` is checking the stopped cluster; wait until it ends")
+            raise RequestRefusedError(AUDIT_REFUSAL_MESSAGE)
         return await handler(peer, request)
 
     return handle_request

@@ -15,6 +15,8 @@ from bodega.transport.router import Router
 
 # A store refuses uploads while one of these is not 0.
 UPLOAD_REFUSAL_METRICS = ("has_lost_ledger_contact", "lacks_update_space", "is_disk_full", "has_hung_reads")
+# The refusal with which an audit's temporary copy answers every other operator.
+AUDIT_REFUSAL_MESSAGE = "`bodega audit` is checking the stopped cluster; wait until it ends"
 
 
 class Replica(NamedTuple):
@@ -74,6 +76,14 @@ class StatusPoll:
             for name, error in self.errors.items()
             if isinstance(error, RequestRefusedError) and error.retry_after_seconds
         ]
+
+    def has_audit_refusal(self) -> bool:
+        return any(AUDIT_REFUSAL_MESSAGE in str(error) for error in self.errors.values())
+
+    def check_no_audit(self) -> None:
+        """Only the audited directory has the audit's lock, and a refusal must not pass for a lost node."""
+        if self.has_audit_refusal():
+            raise RequestRefusedError(AUDIT_REFUSAL_MESSAGE)
 
     def list_absent_peers(self, group: str) -> list[str]:
         """Return the processes that a replica waits for, and that have not reported a replica of `group`."""

@@ -117,6 +117,8 @@ class Diagnosis:
         self._running_names = running_names
 
     def list_problems(self, summary: LedgerSummary | None, control: ControlState | None) -> list[Problem]:
+        if self._poll.has_audit_refusal():
+            return [Problem("`bodega audit` is checking the stopped cluster.", "Wait until it ends.")]
         if not self._poll.statuses:
             return [*self._check_processes(), *self._check_certificate()]
         return [

@@ -210,6 +210,7 @@ async def replace_node(cluster: ClusterDirectory, node: str) -> list[ProcessInfo
     cluster.check_no_audit()
     async with cluster.connect_as_operator() as router:
         poll = await poll_cluster(router)
+    poll.check_no_audit()
     processes = [process for process in router.topology.processes.values() if process.node == node]
     if not processes:
         raise InputError(f"the cluster in {cluster.path} has no node {node!r}")

@@ -35,6 +35,7 @@ async def plan_forced_recovery(
     requests = []
     async with cluster.connect_as_operator() as router:
         poll = await poll_cluster(router, CALL_TIMEOUT_SECONDS)
+        poll.check_no_audit()
         if unknown_groups := [group for group in groups if group not in router.topology.replicas]:
             raise InputError(f"the cluster has no group {unknown_groups[0]!r}")
         for group in groups or router.topology.replicas:
