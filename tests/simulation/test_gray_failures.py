@@ -13,7 +13,7 @@ from bodega.node.self_check import describe_packet_loss
 from bodega.protocol.errors import OutcomeUnknownError
 from bodega.protocol.health_messages import Ping
 from bodega.protocol.ledger_messages import GetModelVersion
-from bodega.protocol.process_messages import GetProcessStatus
+from bodega.protocol.process_messages import GetProcessStatus, RequestCredit
 from bodega.protocol.store_messages import ReadChunk
 from bodega.protocol.tags import compute_shards
 from bodega.protocol.tensors import encode_update
@@ -394,5 +394,25 @@ def test_store_whose_reads_hang_reports_a_defect(monkeypatch, read_seconds, is_d
             for _ in range(6):
                 await cluster.router.call_process(store, ReadChunk(*location.key, 0))
         assert list_defective_nodes(cluster) == [server.peer.name] * is_defective
+
+    check_scenario(scenario)
+
+
+@pytest.mark.parametrize("are_all_disks_slow", [False, True])
+def test_queued_call_leaves_a_hung_disk_unless_all_disks_are_as_slow(are_all_disks_slow):
+    """The call starts after the report, and no other store recovers during it."""
+
+    async def scenario(cluster):
+        store = cluster.router.topology.active_stores[0]
+        context = cluster.servers[store].server.context
+        for name in cluster.router.topology.active_stores if are_all_disks_slow else [store]:
+            cluster.servers[name].disk.sync_seconds = 60.0
+        context.credits.buffer.add_running_item(object(), context.credits.buffer.capacity)
+        await cluster.router.call_process(store, GetProcessStatus())
+        await asyncio.sleep(5)
+        call = cluster.router.start_call(store, RequestCredit(2**20), 3.0)
+        await asyncio.wait([call], timeout=30)
+        assert call.done() != are_all_disks_slow
+        assert call.cancel() or isinstance(call.exception(), OutcomeUnknownError)
 
     check_scenario(scenario)

@@ -139,8 +139,15 @@ class SelfCheck:
                         self.metrics["is_disk_failing"] = 1.0
                     if slow_seconds + waited_seconds >= _SLOW_DISK_SECONDS:
                         await record_slow_disk(waited_seconds)
+                    # If the other disks are as slow, a timeout would only cost a call its queue position.
+                    self._context.credits.is_stalled = (
+                        self._process.role == ProcessRole.STORE
+                        and waited_seconds >= _HUNG_SYNC_SECONDS
+                        and Defect.SLOW_DISK in self._router.health.own_report.defects
+                    )
             finally:
                 cancel_futures([probe])
+                self._context.credits.is_stalled = False
             self._probe_start_time = math.inf
             self.metrics["is_disk_failing"] = float(probe.result() is None)
             self._sync_samples.append(sync_seconds := probe.result() or 0.0)

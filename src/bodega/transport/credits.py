@@ -9,8 +9,8 @@ all members, and holds a few bytes per waiting request. A bulk request passes th
 3. The process's scheduler chooses the moment at which the handler starts.
 
 Small bulk requests need no credit, and wait only in `small_queue`. Callers get PROGRESS frames while they
-wait, so waiting never ends in a timeout and a second copy. A request without credit is still served: the
-credit may have expired on a slow link, or have come from the group's previous leader.
+wait, so only at a store with a hung disk does waiting end in a timeout and a second copy. A request without
+credit is still served: the credit may have expired on a slow link, or have come from a previous leader.
 """
 
 import asyncio
@@ -100,6 +100,7 @@ class CreditPool:
         self.bulk_queue: CallQueue = FairQueue(_RUNNING_BYTES, self._schedule_call)
         self.small_queue = self.create_queue(_RUNNING_BYTES)
         self.max_suspended_bytes = 0  # Suspended requests beyond this keep their share of `buffer`.
+        self.is_stalled = False  # Then waiting calls get no PROGRESS frames, and time out at their callers.
         self._suspended_byte_count = 0
         self._accounts: dict[Hashable, _Account] = collections.defaultdict(_Account)
         self._granted: dict[QueuedCall, None] = {}  # In the order of expiry.
@@ -315,7 +316,7 @@ class CreditPool:
         while self._granted and (credit := next(iter(self._granted))).expiry_time <= now:
             self._counters["expired_credits_total"] += 1
             self._drop_credit(credit)
-        for connection, waiting in self._waiting.items():
+        for connection, waiting in () if self.is_stalled else self._waiting.items():
             interval_seconds = waiting.min_timeout_seconds / _REPORTS_PER_TIMEOUT
             if now + _CHECK_INTERVAL_SECONDS >= waiting.report_time + interval_seconds:
                 waiting.report_time = now

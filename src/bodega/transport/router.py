@@ -447,7 +447,7 @@ class Router:
             self._check_timer = loop.call_later(CHECK_INTERVAL_SECONDS, self._check_attempts)
 
     def _has_better_store(self, attempt: Attempt, now: float) -> bool:
-        """A store with a hung disk confirms its queued calls for ever, so they never time out."""
+        """A store confirms its queued calls unless its disk hangs, so on a slow one they never time out."""
         if not attempt.was_store_reported:
             return True
         is_waiting = now - max(attempt.due_time, attempt.channel.transfer_due_time) >= attempt.timeout_seconds
