@@ -45,3 +45,11 @@ After these fixes, in the run of `docs/dashboard.png`, with four members of whic
 A member that returns with other files that are all registered already still looks like one that resumes; the reports have only counts. That hides records only if three or more sessions share others.
 
 **A failed attempt.** Scaling a member's unsubmitted records by the ratio of the two rates lowered the range in runs without declines.
+
+## The lower end is removed
+
+A model testing these fixes saw a lower end of 484 s when 54 s remained, after a member had waited for another's declined claims.
+No rate that the cluster measures bounds the time from below: a trainer may decline all of its remaining records at once, and a member that waits may continue at any rate.
+The page now shows only the upper end, and the code that estimated the lower one is deleted. The stranded records are still a range.
+
+**Cost.** The time left is unknown while a member tags or has no rate, and with n members on one file it is n times the truth.

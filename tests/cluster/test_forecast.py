@@ -34,10 +34,10 @@ def forecast_run(tracker, time, summary, registered_count=10**8):
     )
 
 
-def get_time_range(forecast):
+def get_max_seconds(forecast):
     """Without the tolerance for the rates."""
     max_seconds = forecast.max_remaining_seconds
-    return round(forecast.min_remaining_seconds / 0.9), max_seconds and round(max_seconds / 1.1)
+    return max_seconds and round(max_seconds / 1.1)
 
 
 def get_stranded_range(forecast):
@@ -54,12 +54,14 @@ def test_rate_and_progress_are_within_a_fifth_at_any_update_interval(interval_se
     ]
     expected_rate, tracker, time = sum(member[0] for member in members), ProgressTracker(), 0.0
     while (time := time + generator.uniform(2.0, 2.4)) < 120 + 5 * interval_seconds:
-        forecast = forecast_run(tracker, time, summarize_run(members, time))
+        summary = summarize_run(members, time)
+        progress = tracker.add_summary(time, summary)
+        forecast = compute_forecast(progress, 10**8, summary.accepted_record_count)
         if forecast.unmeasured_member_count:
             assert time < 30 + 2.5 * interval_seconds
         else:
             assert forecast.records_per_second == pytest.approx(expected_rate, rel=0.2)
-            trained_count = 10**8 - forecast.min_remaining_seconds / 0.9 * forecast.records_per_second
+            trained_count = summary.accepted_record_count + sum(m.unsubmitted_record_count for m in progress)
             assert trained_count == pytest.approx(sum(r * (time - start) for r, _, start in members), rel=0.2)
 
 
@@ -123,19 +125,15 @@ def test_a_backlog_outlasts_a_change_of_leader_and_shrinks_with_later_updates():
 @pytest.mark.parametrize(
     ("members", "remaining_count", "expected_seconds", "expected_stranded_count"),
     [
-        pytest.param([(10, 2400, 2400), (10, 800, 800), (10, 800, 800)], 4000, (240, 240), 0, id="uneven"),
-        pytest.param([(10, 0, 4000), (30, 0, 4000)], 4000, (100, 400), 0, id="shared"),
-        pytest.param(
-            [(10, 0, 4000), (10, 0, 4000), (1000, 0, 1000)], 4000, (150, 400), 0, id="partly shared"
-        ),
-        pytest.param(2 * [(200, 0, 20_000), (10, 0, 4000)], 24_000, (57, 400), 0, id="two pairs, 200 s"),
-        pytest.param([(10, 0, math.inf), (10, 800, 800)], 4000, (320, None), 0, id="tagging"),
-        pytest.param([(10, 800, 800)], 4000, (80, 80), 3200, id="departed"),
-        pytest.param([(10, 8000, 8000)], 4000, (400, 400), 0, id="local duplicates"),
-        pytest.param(
-            [(10, 8000, 8000), *2 * [(100, 0, 9000)]], 13_000, (400, 800), 0, id="duplicates and shared"
-        ),
-        pytest.param([(10, 0, 6000), (None, 1000, 1000)], 4000, (300, None), 0, id="unmeasured"),
+        pytest.param([(10, 2400, 2400), (10, 800, 800), (10, 800, 800)], 4000, 240, 0, id="uneven"),
+        pytest.param([(10, 0, 4000), (30, 0, 4000)], 4000, 400, 0, id="shared"),
+        pytest.param([(10, 0, 4000), (10, 0, 4000), (1000, 0, 1000)], 4000, 400, 0, id="partly shared"),
+        pytest.param(2 * [(200, 0, 20_000), (10, 0, 4000)], 24_000, 400, 0, id="two pairs, 200 s"),
+        pytest.param([(10, 0, math.inf), (10, 800, 800)], 4000, None, 0, id="tagging"),
+        pytest.param([(10, 800, 800)], 4000, 80, 3200, id="departed"),
+        pytest.param([(10, 8000, 8000)], 4000, 400, 0, id="local duplicates"),
+        pytest.param([(10, 8000, 8000), *2 * [(100, 0, 9000)]], 13_000, 800, 0, id="duplicates and shared"),
+        pytest.param([(10, 0, 6000), (None, 1000, 1000)], 4000, None, 0, id="unmeasured"),
     ],
 )
 def test_each_member_trains_only_its_own_records(
@@ -143,19 +141,19 @@ def test_each_member_trains_only_its_own_records(
 ):
     members = [MemberProgress(rate, 0, *bounds, has_reported=True) for rate, *bounds in members]
     forecast = compute_forecast(members, remaining_count + 7, 7)
-    assert get_time_range(forecast) == expected_seconds
+    assert get_max_seconds(forecast) == expected_seconds
     assert forecast.min_stranded_record_count == expected_stranded_count
 
 
 def test_member_without_a_report_may_hold_every_record():
     members = [MemberProgress(rate, 0, 0, math.inf, has_reported=False) for rate in (10, 30)]
-    assert get_time_range(compute_forecast(members, 4000, 0)) == (100, 400)
+    assert get_max_seconds(compute_forecast(members, 4000, 0)) == 400
 
 
 def test_one_members_exclusions_do_not_shorten_anothers_time():
     members = [MemberProgress(100, 0, 50_000, 50_000, True), MemberProgress(10, 0, 3000, 3000, True)]
     forecast = compute_forecast(members, 4000, 0, excluded_count=49_000)
-    assert forecast.min_remaining_seconds <= 3000 / 10 <= forecast.max_remaining_seconds
+    assert 3000 / 10 <= forecast.max_remaining_seconds
 
 
 def summarize_sessions(sessions, time):
@@ -177,11 +175,11 @@ def summarize_sessions(sessions, time):
         pytest.param({1: (7, 100, 5000, 0), 2: (7, 10, 4000, 0)}, 9000, 400, id="two files"),
     ],
 )
-def test_range_contains_the_time_left_of_a_member_with_two_processes(sessions, registered_count, end_time):
+def test_bound_covers_the_time_left_of_a_member_with_two_processes(sessions, registered_count, end_time):
     tracker = ProgressTracker()
     for time in range(0, 42, 2):
         forecast = forecast_run(tracker, time, summarize_sessions(sessions, time), registered_count)
-    assert forecast.min_remaining_seconds <= end_time - time <= forecast.max_remaining_seconds
+    assert end_time - time <= forecast.max_remaining_seconds
     assert get_stranded_range(forecast) == (0, 0)
 
 
@@ -204,14 +202,14 @@ def test_member_that_resumes_strands_no_record():
     assert tracker.abandoned_record_count == 0
 
 
-@pytest.mark.parametrize(("first_time", "expected_min_seconds"), [(0, 50), (14, 0)])
-def test_ranges_contain_the_truth_after_a_member_has_left(first_time, expected_min_seconds):
+@pytest.mark.parametrize("first_time", [0, 14])
+def test_ranges_contain_the_truth_after_a_member_has_left(first_time):
     tracker, pair = ProgressTracker(), {1: (1, 10, 0, 2000), 2: (2, 10, 0, 2000)}
     for time in range(first_time, 52, 2):
         summary = summarize_sessions(pair | ({3: (3, 0, 9000, 0)} if time < 12 else {}), time)
         summary.members[3] = MemberTotals()
         forecast = forecast_run(tracker, time, summary, 11_000)
-    assert get_time_range(forecast) == (expected_min_seconds, 150)  # 50 s remain.
+    assert get_max_seconds(forecast) == 150  # 50 s remain.
     assert forecast.min_stranded_record_count <= 9000 <= forecast.max_stranded_record_count
 
 
@@ -239,11 +237,10 @@ async def test_clients_reports_give_the_time_left_before_the_slowest_has_submitt
         time = harness.get_time() - start_time
         forecast = forecast_run(tracker, time, await harness.fetch_summary(), 3200)
         if time > 30 and forecast.state != RunState.FINISHED:
-            end_times.append([time + seconds for seconds in get_time_range(forecast)])
+            end_times.append(time + get_max_seconds(forecast))
     assert len(end_times) > 20
     end_time = harness.get_time() - start_time
-    for earliest_time, latest_time in end_times:  # The 400 shared records take one member 20 s.
-        assert 0.9 * end_time - 20 <= earliest_time <= end_time + 2
+    for latest_time in end_times:  # The 400 shared records take one member 20 s.
         assert end_time - 2 <= latest_time <= 1.1 * end_time + 20
     assert forecast_run(tracker, time + 2, await harness.fetch_summary(), 3200).state == RunState.FINISHED
 
@@ -257,15 +254,15 @@ def test_run_can_finish_during_a_pause(accepted_count, expected_state):
     assert (progress.forecast.state, progress.excluded_tag_count) == (expected_state, 3)
 
 
-def test_range_contains_the_time_left_with_duplicates_and_an_unseen_departure():
+def test_stranded_range_contains_the_truth_with_duplicates_and_an_unseen_departure():
     member = MemberProgress(10, 0, 8000, 8000, True)  # It has 4,000 distinct records.
     forecast = compute_forecast([member], 4000 + 5000, 0, abandoned_count=math.inf)
-    assert forecast.min_remaining_seconds <= 4000 / 10
+    assert forecast.min_stranded_record_count <= 5000 <= forecast.max_stranded_record_count
 
 
 @pytest.mark.parametrize(("member_count", "max_records"), [(1, 100), (1, 10_000), (2, 100), (2, 10_000)])
 @simulate(shard_count=1)
-async def test_range_contains_the_time_left_if_trainers_decline_most_records(
+async def test_bound_covers_the_time_left_if_trainers_decline_most_records(
     harness, member_count, max_records
 ):
     async def train_records():
@@ -282,11 +279,11 @@ async def test_range_contains_the_time_left_if_trainers_decline_most_records(
     tracker, end_times = ProgressTracker(), []
     while not (await asyncio.wait([training], timeout=2))[0]:
         forecast = forecast_run(tracker, harness.get_time(), await harness.fetch_summary(), 1600)
-        if forecast.min_remaining_seconds:
-            end_times.append(harness.get_time() + forecast.min_remaining_seconds)
+        if forecast.max_remaining_seconds:
+            end_times.append(harness.get_time() + forecast.max_remaining_seconds)
     await training
     assert len(end_times) > 10
-    assert max(end_times) <= harness.get_time() + 2  # One interval between samples.
+    assert min(end_times) >= harness.get_time() - 2  # One interval between samples.
 
 
 @pytest.mark.parametrize(

@@ -1,7 +1,6 @@
 """Bounds the time until the live members have trained the registered records that they hold."""
 
 import enum
-import math
 
 import msgspec
 
@@ -23,7 +22,7 @@ class Forecast(msgspec.Struct):
 
     state: RunState
     records_per_second: float | None = 0.0  # None if no member's rate has been measured, or in a pause.
-    min_remaining_seconds: float = 0.0
+    # There is no lower bound, since a trainer may decline all of its remaining records at once.
     max_remaining_seconds: float | None = None  # None while a member is tagging or has no measured rate.
     unmeasured_member_count: int = 0
     # Of the remaining records that no live member holds.
@@ -64,35 +63,11 @@ def compute_forecast(
     return Forecast(
         RunState.TRAINING,
         records_per_second=sum(rates) if rates else None,
-        min_remaining_seconds=_compute_min_seconds(members, min_held_count, excess_count),
         max_remaining_seconds=_compute_max_seconds(sessions, max_held_count),
         unmeasured_member_count=len(members) - len(rates),
         min_stranded_record_count=round(remaining_count - max_held_count),
         max_stranded_record_count=round(remaining_count - min_held_count),
     )
-
-
-def _compute_min_seconds(members: list[MemberProgress], record_count: float, excess_count: float) -> float:
-    """Return the least time in which the members finish `record_count` records, each within its bounds."""
-    seconds = 0.0
-    limits: list[tuple[float, float]] = []  # When a member has no records left, and its rate until then.
-    for member in members:
-        if not member.records_per_second or member.backlog_rate == math.inf:
-            record_count -= member.max_record_count  # It may have any rate.
-            continue
-        rate = max(member.records_per_second, member.backlog_rate)
-        trained_count = min(member.unsubmitted_record_count, member.max_record_count)
-        record_count -= trained_count
-        seconds = max(seconds, (member.min_record_count - excess_count - trained_count) / rate)
-        limits.append(((member.max_record_count - trained_count) / rate, rate))
-    total_rate = sum(rate for _, rate in limits)
-    for limit_seconds, rate in sorted(limits):
-        seconds = max(seconds, min(limit_seconds, record_count / max(total_rate, rate)))
-        if record_count <= total_rate * limit_seconds:
-            break
-        record_count -= rate * limit_seconds
-        total_rate -= rate
-    return (1 - _RATE_TOLERANCE) * seconds
 
 
 def _compute_max_seconds(sessions: list[MemberProgress], record_count: float) -> float | None:

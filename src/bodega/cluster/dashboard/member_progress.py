@@ -18,8 +18,6 @@ class MemberProgress(NamedTuple):
     max_record_count: float  # Infinite while the member is tagging, or if it has not reported its backlog.
     has_reported: bool
     sessions: tuple["MemberProgress", ...] = ()  # The progress of each, if the member has several.
-    # Records per second that leave its backlog, also by a decline or as duplicates. Infinite if unmeasured.
-    backlog_rate: float = 0.0
 
     @property
     def is_tagging(self) -> bool:
@@ -32,7 +30,6 @@ class _SessionsTracker:
     def __init__(self) -> None:
         self._accepted_rate = StepRate()
         self._reported_rate = StepRate()  # Of the trained records. It is known before the first update.
-        self._backlog_rate: StepRate | None = None  # None until the first report, which 0.4.0 never sends.
         # By session id. They are kept here because a new leader has none until the next renewals.
         self._backlogs: dict[int, SessionBacklog] = {}
 
@@ -58,8 +55,7 @@ class _SessionsTracker:
         self._accepted_rate.add_sample(now, record_count)
         if has_reported := len(self._backlogs) == len(sessions):
             self._reported_rate.add_sample(now, record_count + trained_count)
-        backlog_rate = self._measure_backlog_rate(now, max_count - trained_count)
-        progress = MemberProgress(None, 0, min_count, max_count, has_reported, backlog_rate=backlog_rate)
+        progress = MemberProgress(None, 0, min_count, max_count, has_reported)
         if estimate := self._accepted_rate.estimate_rate(now):
             rate, unsubmitted_count = estimate
         elif estimate := self._reported_rate.estimate_rate(now):
@@ -67,21 +63,6 @@ class _SessionsTracker:
         else:
             return progress
         return progress._replace(records_per_second=rate, unsubmitted_record_count=unsubmitted_count)
-
-    def _measure_backlog_rate(self, now: SampleTime, untrained_count: float) -> float:
-        if self._backlog_rate is None and not self._backlogs:
-            return 0.0
-        # Tagging hides the decrease, and a member that waits for others' claims may continue at any rate.
-        if (
-            self._backlog_rate is None
-            or untrained_count == math.inf
-            or self._backlog_rate.compute_lateness(now) > 1
-        ):
-            self._backlog_rate = StepRate()
-        if untrained_count < math.inf:
-            self._backlog_rate.add_sample(now, -round(untrained_count))
-        estimate = self._backlog_rate.estimate_rate(now)
-        return estimate[0] if estimate else math.inf
 
 
 class ProgressTracker:

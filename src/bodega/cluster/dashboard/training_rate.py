@@ -51,22 +51,13 @@ class StepRate:
         ):
             self._span_seconds -= self._intervals.popleft().seconds
 
-    def compute_lateness(self, now: SampleTime) -> float:
-        """Return a value above 1 if the next step is overdue."""
-        if self._step_time is None or not self._intervals:
-            return 0.0
-        interval_seconds = max(self._span_seconds / len(self._intervals), _MIN_SPAN_SECONDS / 2)
-        return (now.serving_seconds - self._step_time.serving_seconds) / (
-            _LATE_STEP_FACTOR * interval_seconds
-        )
-
     def estimate_rate(self, now: SampleTime) -> tuple[float, float] | None:
         """Return the increase per second, and the increase since the last step that the count lacks."""
         if self._step_time is None or self._span_seconds < _MIN_SPAN_SECONDS:
             return None
         age_seconds = now.serving_seconds - self._step_time.serving_seconds
         interval_seconds = self._span_seconds / len(self._intervals)
-        lateness = self.compute_lateness(now)
+        lateness = age_seconds / (_LATE_STEP_FACTOR * max(interval_seconds, _MIN_SPAN_SECONDS / 2))
         rate = (
             sum(interval.increase for interval in self._intervals) / self._span_seconds / max(1.0, lateness)
         )

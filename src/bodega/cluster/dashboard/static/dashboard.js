@@ -24,14 +24,10 @@ function formatDuration(seconds) {
   return `${Math.round(seconds / size)}\u00a0${name}`;
 }
 
-function formatTimeLeft({ state, min_remaining_seconds, max_remaining_seconds }) {
+function formatTimeLeft({ state, max_remaining_seconds }) {
   if (state in RUN_STATES) return RUN_STATES[state];
-  const hasMinimum = min_remaining_seconds >= 1;
-  const minimum = formatDuration(min_remaining_seconds);
-  if (max_remaining_seconds === null) return hasMinimum ? `over ${minimum}` : "unknown";
-  const maximum = formatDuration(Math.max(1, max_remaining_seconds));
-  if (!hasMinimum) return `up to ${maximum}`;
-  return minimum === maximum ? minimum : `${minimum} to ${maximum}`;
+  if (max_remaining_seconds === null) return "unknown";
+  return `up to ${formatDuration(Math.max(1, max_remaining_seconds))}`;
 }
 
 const createCard = (title, content) => createElement("section", "card", createElement("h2", "", title), content);
