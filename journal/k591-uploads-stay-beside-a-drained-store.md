@@ -7,6 +7,8 @@
 **Fix.** A store stops confirming its queued calls once a sync has hung for 10 s and it reports a slow disk. They time out, whatever the caller knows about the other stores, and the caller tries the next one.
 If the other disks are as slow, it reports none, and the calls keep their queue positions.
 
+**A failed attempt.** The first version stopped only the members' queue. The real case still failed, because the stuck calls were another store's, which have their own.
+
 **Cost.** A call to a store whose disk has just hung can wait 10 s plus its timeout. A store compares itself with the median of up to four others, so it keeps its queue if half of those hang too.
 
 **Test.** `test_queued_call_leaves_a_hung_disk_unless_all_disks_are_as_slow`.

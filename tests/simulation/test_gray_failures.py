@@ -400,19 +400,26 @@ def test_store_whose_reads_hang_reports_a_defect(monkeypatch, read_seconds, is_d
 
 @pytest.mark.parametrize("are_all_disks_slow", [False, True])
 def test_queued_call_leaves_a_hung_disk_unless_all_disks_are_as_slow(are_all_disks_slow):
-    """The call starts after the report, and no other store recovers during it."""
+    """The calls of an operator and of a store start after the report, and no store recovers during them."""
+
+    async def request_credit(router, store):
+        await router.call_process(store, Ping())
+        await asyncio.sleep(5)
+        call = router.start_call(store, RequestCredit(2**20), 3.0)
+        await asyncio.wait([call], timeout=30)
+        has_timed_out.append(not call.cancel() and isinstance(call.exception(), OutcomeUnknownError))
 
     async def scenario(cluster):
-        store = cluster.router.topology.active_stores[0]
-        context = cluster.servers[store].server.context
-        for name in cluster.router.topology.active_stores if are_all_disks_slow else [store]:
+        stores = cluster.router.topology.active_stores
+        rpc_server, peer = cluster.servers[stores[0]].server.rpc_server, cluster.servers[stores[1]]
+        for name in stores if are_all_disks_slow else stores[:1]:
             cluster.servers[name].disk.sync_seconds = 60.0
-        context.credits.buffer.add_running_item(object(), context.credits.buffer.capacity)
-        await cluster.router.call_process(store, GetProcessStatus())
-        await asyncio.sleep(5)
-        call = cluster.router.start_call(store, RequestCredit(2**20), 3.0)
-        await asyncio.wait([call], timeout=30)
-        assert call.done() != are_all_disks_slow
-        assert call.cancel() or isinstance(call.exception(), OutcomeUnknownError)
+        for pool in (rpc_server.credits, rpc_server.node_credits):
+            pool.buffer.add_running_item(object(), pool.buffer.capacity)
+        peer_task = peer.endpoint.loop.create_task(request_credit(peer.server.context.router, stores[0]))
+        await request_credit(cluster.router, stores[0])
+        await cluster.wait_until(peer_task.done)
 
+    has_timed_out = []
     check_scenario(scenario)
+    assert has_timed_out == [not are_all_disks_slow] * 2

@@ -25,7 +25,7 @@ from bodega.runtime.network import TCP_INFO
 from bodega.runtime.tasks import cancel_futures
 from bodega.transport.framing import FramedConnection
 from bodega.transport.health import CHECK_INTERVAL_SECONDS, HealthTable
-from bodega.transport.server import ServerConnection
+from bodega.transport.server import RpcServer
 from bodega.transport.service import ServiceContext
 
 logger = logging.getLogger(__name__)
@@ -84,14 +84,12 @@ class DefectLatch:
 
 
 class SelfCheck:
-    def __init__(
-        self, context: ServiceContext, list_connections: Callable[[], Iterable[ServerConnection]]
-    ) -> None:
+    def __init__(self, context: ServiceContext, get_rpc_server: Callable[[], RpcServer]) -> None:
         self.metrics: dict[str, float] = {}
         self._context = context
         self._router = context.router
         self._process = context.config.topology.processes[context.process_name]
-        self._list_connections = list_connections
+        self._get_rpc_server = get_rpc_server
         self._loop = asyncio.get_running_loop()
         self._sync_samples: collections.deque[float] = collections.deque(
             [0.0], maxlen=_METRIC_WINDOW_INTERVALS
@@ -140,14 +138,14 @@ class SelfCheck:
                     if slow_seconds + waited_seconds >= _SLOW_DISK_SECONDS:
                         await record_slow_disk(waited_seconds)
                     # If the other disks are as slow, a timeout would only cost a call its queue position.
-                    self._context.credits.is_stalled = (
+                    self._set_stalled(
                         self._process.role == ProcessRole.STORE
                         and waited_seconds >= _HUNG_SYNC_SECONDS
                         and Defect.SLOW_DISK in self._router.health.own_report.defects
                     )
             finally:
                 cancel_futures([probe])
-                self._context.credits.is_stalled = False
+                self._set_stalled(False)
             self._probe_start_time = math.inf
             self.metrics["is_disk_failing"] = float(probe.result() is None)
             self._sync_samples.append(sync_seconds := probe.result() or 0.0)
@@ -165,6 +163,10 @@ class SelfCheck:
                 latch.record_sample(self._loop.time(), f"{disk.pending_read_count} reads of blobs hang")
             else:
                 latch.record_sample(self._loop.time(), None)
+
+    def _set_stalled(self, is_stalled: bool) -> None:
+        server = self._get_rpc_server()
+        server.credits.is_stalled = server.node_credits.is_stalled = is_stalled
 
     def _update_sync_metric(self, running_seconds: float = 0.0) -> None:
         """Report the fastest of the last probes in the metric window, but never a single probe.
@@ -255,7 +257,8 @@ class SelfCheck:
         links: list[tuple[FramedConnection, str]]
         links = [(channel, channel.process.node) for channel in self._router.list_channels()]
         if self._process.role not in _MEMBER_FACING_ROLES:
-            links += [(c, c.peer.name) for c in self._list_connections() if c.peer.role in _SERVER_ROLES]
+            connections = self._get_rpc_server().connections
+            links += [(c, c.peer.name) for c in connections if c.peer.role in _SERVER_ROLES]
         min_time = self._loop.time() - BATCH_INTERVAL_SECONDS - CHECK_INTERVAL_SECONDS
         nodes = {node for connection, node in links if connection.receive_time >= min_time} - {
             self._process.node

@@ -98,7 +98,7 @@ class ServerProcess:
         self._refusals = ReportedRefusals(router)
         self.service: Service = pkgutil.resolve_name(_SERVICE_CLASSES[info.role])(self.context)
         self.registry = cast("RegistryService", self.service) if info.role == ProcessRole.REGISTRY else None
-        self._self_check = SelfCheck(self.context, lambda: self.rpc_server.connections)
+        self._self_check = SelfCheck(self.context, lambda: self.rpc_server)
         service_handlers = self.service.get_handlers()
         if info.role == ProcessRole.STORE:
             service_handlers = {**service_handlers, IssueBulkTicket: self._issue_bulk_ticket}
