@@ -153,7 +153,7 @@ def test_member_without_a_report_may_hold_every_record():
 def test_one_members_exclusions_do_not_shorten_anothers_time():
     members = [MemberProgress(100, 0, 50_000, 50_000, True), MemberProgress(10, 0, 3000, 3000, True)]
     forecast = compute_forecast(members, 4000, 0, excluded_count=49_000)
-    assert 3000 / 10 <= forecast.max_remaining_seconds
+    assert forecast.max_remaining_seconds >= 3000 / 10
 
 
 def summarize_sessions(sessions, time):

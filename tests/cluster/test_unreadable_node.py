@@ -4,13 +4,17 @@ import asyncio
 import errno
 import os
 import shutil
+import threading
 
 import pytest
 
+from bodega.cluster import failed_disks
 from bodega.cluster.access.stored_ledger import is_ledger_complete, read_stored_ledgers
 from bodega.cluster.launcher import launch_cluster, stop_cluster, wait_until_serving
 from bodega.cluster.upgrades.initial_version import check_initial_copies
 from bodega.protocol.errors import BodegaError
+from bodega.runtime.disk import Disk
+from tests.cluster.commands import run_command, wait_until
 
 
 def test_queries_skip_the_unreadable_node(create_cluster, monkeypatch):
@@ -61,3 +65,46 @@ def test_start_fails_at_once_if_the_disks_of_a_majority_have_failed(create_clust
     with pytest.raises(BodegaError, match="exited with code 1"):
         asyncio.run(launch_cluster(cluster))
     assert cluster.is_stopped()
+
+
+@pytest.mark.parametrize("nodes", [["key-1", "key-2"], ["aggregator"]])
+def test_start_fails_if_the_disks_of_all_processes_of_a_role_have_failed(start_new_cluster, nodes):
+    cluster = start_new_cluster(shard_count=1, registry_process_count=1)
+    stop_cluster(cluster)
+    for node in nodes:
+        break_data_directory(cluster, node)
+    with pytest.raises(BodegaError, match="exited with code 1"):
+        asyncio.run(launch_cluster(cluster))
+
+
+def test_hung_sync_does_not_block_the_wait_for_a_cluster(start_new_cluster, monkeypatch):
+    def hang_sync(self, path):
+        if path.is_relative_to(cluster.nodes_path):
+            assert threading.current_thread().daemon, "the sync blocks the event loop or the command's exit"
+            synced_paths.append(path)
+            has_test_ended.wait()
+
+    cluster = start_new_cluster(node_count=1, tag_scheme="shared-key", shard_count=1)
+    synced_paths, has_test_ended = [], threading.Event()
+    with monkeypatch.context() as patch:
+        patch.setattr(Disk, "sync_directory", hang_sync)
+        patch.setattr(failed_disks, "_PROBE_TIMEOUT_SECONDS", 0.1)
+        try:
+            asyncio.run(launch_cluster(cluster))
+            assert not synced_paths  # Every process runs.
+            stop_cluster(cluster)
+            with pytest.raises(BodegaError, match="does not serve"):
+                asyncio.run(wait_until_serving(cluster, 0, ["server-1-store"]))
+            wait_until(lambda: synced_paths)
+        finally:
+            has_test_ended.set()
+
+
+def test_stored_ledger_of_another_run_is_not_read(create_cluster, tmp_path):
+    options = {"tag_scheme": "shared-key", "shard_count": 1, "registry_process_count": 1}
+    cluster = create_cluster(**options)
+    run_command("init", tmp_path / "other", "--tag-scheme", "shared-key", "--registry-processes", 1)
+    shutil.rmtree(path := cluster.get_node_directory("server-2") / "data")
+    shutil.copytree(tmp_path / "other/nodes/server-2/data", path)
+    replicas = asyncio.run(read_stored_ledgers(cluster))
+    assert [replica.process_name for replica in replicas] == ["server-1-registry-1", "server-3-registry-1"]

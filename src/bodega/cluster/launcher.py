@@ -11,7 +11,7 @@ from bodega.cluster.access.roster_exchange import exchange_roster
 from bodega.cluster.audit.temporary_copy import delete_audit_copies
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.initial_quotas import deliver_initial_quotas
-from bodega.cluster.failed_disks import find_failed_processes
+from bodega.cluster.failed_disks import can_serve_without, find_disk_error
 from bodega.cluster.health.status import Observation, iter_observations
 from bodega.cluster.operations.recovery import reconcile_topology
 from bodega.cluster.upgrades.gateways import add_gateways, configure_gateways, needs_gateways
@@ -69,9 +69,7 @@ async def wait_until_serving(
 
     A process whose disk has failed is not awaited.
     """
-    failed_processes = find_failed_processes(cluster)
-    for name, error in failed_processes.items():
-        logger.warning("not waiting for %s, whose disk has failed: %s", name, error)
+    failed_names: set[str] = set()
     deadline = asyncio.get_running_loop().time() + timeout_seconds
     async with contextlib.aclosing(iter_observations(cluster)) as observations:
         async for observation in observations:
@@ -81,18 +79,34 @@ async def wait_until_serving(
                     async with cluster.connect_as_operator() as router:
                         await reconcile_topology(router)
             _check_no_rollback(cluster, observation)
-            awaited = [
-                process
+            unready_names = {
+                process.name
                 for process in status.processes
                 if (process.pid is not None if process_names is None else process.name in process_names)
-                and process.name not in failed_processes
-            ]
-            if is_serving(observation) and all(process.is_ready for process in awaited):
+                and not process.is_ready
+            }
+            if unprobed_names := unready_names - failed_names:
+                failed_names |= await _find_failed_processes(cluster, unprobed_names)
+            if (
+                is_serving(observation)
+                and unready_names <= failed_names
+                and (not unready_names or can_serve_without(cluster.read_topology(), unready_names))
+            ):
                 return
             if asyncio.get_running_loop().time() > deadline:
                 details = "".join(f"\n- {problem.description}" for problem in status.problems)
                 raise OutcomeUnknownError(f"the cluster does not serve after {timeout_seconds:g} s:{details}")
             await asyncio.sleep(supervisor.POLL_SECONDS)
+
+
+async def _find_failed_processes(cluster: ClusterDirectory, names: Collection[str]) -> set[str]:
+    """Return those of `names` whose local disk has failed, and warn of each."""
+    processes = [process for process in cluster.list_local_processes() if process.name in names]
+    errors = await asyncio.gather(*(find_disk_error(cluster, process) for process in processes))
+    failures = {process.name: error for process, error in zip(processes, errors, strict=True) if error}
+    for name, error in failures.items():
+        logger.warning("not waiting for %s, whose disk has failed: %s", name, error)
+    return set(failures)
 
 
 def _check_no_rollback(cluster: ClusterDirectory, observation: Observation) -> None:
@@ -117,7 +131,9 @@ async def launch_processes(
 
     If one exits although its disk works, stop the others started. Return the started pids by process name.
     """
-    local_processes = {process.name: cluster.get_local_process(process) for process in processes}
+    processes_by_name = {process.name: process for process in processes}
+    local_processes = {name: cluster.get_local_process(p) for name, p in processes_by_name.items()}
+    exited_names: set[str] = set()
     pids = {name: spawn_process(local) for name, local in local_processes.items() if not local.read_pid()}
     readiness = asyncio.ensure_future(wait_until_ready(list(pids)))
     try:
@@ -126,8 +142,13 @@ async def launch_processes(
             for name, pid in list(pids.items()):
                 if (exit_code := supervisor.poll_exit_code(pid)) is not None:
                     del pids[name]
-                    # With a pid, another command has started it too.
-                    if not local_processes[name].read_pid() and name not in find_failed_processes(cluster):
+                    if local_processes[name].read_pid():  # Another command has started it too.
+                        continue
+                    exited_names.add(name)
+                    if not (
+                        can_serve_without(cluster.read_topology(), exited_names)
+                        and await find_disk_error(cluster, processes_by_name[name])
+                    ):
                         supervisor.terminate_pids(pids.values())
                         raise local_processes[name].describe_exit(exit_code)
         readiness.result()

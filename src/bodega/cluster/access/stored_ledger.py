@@ -20,7 +20,7 @@ from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.steering import Steering
 from bodega.protocol.topology import LEDGER_GROUP
-from bodega.raft.segments import METADATA_NAME, SegmentStore
+from bodega.raft.segments import METADATA_NAME, SegmentStore, read_metadata
 from bodega.raft.settings import RaftSettings
 from bodega.raft.storage import ReplicaDirectory
 from bodega.runtime.disk import Disk
@@ -54,12 +54,21 @@ async def read_stored_ledgers(cluster: ClusterDirectory) -> list[StoredLedger]:
         )
         for process in cluster.read_topology().processes.values()
     }
+    run_id = cluster.read_config().plan.manifest.run_id
     replicas = []
     for name, path in paths.items():
+        directory = ReplicaDirectory(Disk(), path)
         with contextlib.suppress(OSError):  # Like a missing replica, it does not count toward a majority.
-            if path_exists(path):
-                replicas.append(await _read_replica(name, ReplicaDirectory(Disk(), path)))
+            if path_exists(path) and not _is_from_other_run(directory, run_id):
+                replicas.append(await _read_replica(name, directory))
     return replicas
+
+
+def _is_from_other_run(directory: ReplicaDirectory, run_id: str) -> bool:
+    """A damaged log, or one of release 0.3.0, names no run. Its revocations must still be read."""
+    with contextlib.suppress(OSError, BodegaError):
+        return read_metadata(directory.log_path).run_id not in ("", run_id)
+    return False
 
 
 def find_newest_replica(replicas: list[StoredLedger]) -> StoredLedger | None:
