@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import shutil
 
 import numpy as np
 import pytest
@@ -218,6 +219,7 @@ def test_next_run_drops_an_insufficient_member_quota_of_cluster_toml(create_clus
         "add",
         "replace",
         "replace while stopped",
+        "replace a lost directory while stopped",
         pytest.param(
             "replace without a leader",
             marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K578: it asks only a leader"),
@@ -238,7 +240,9 @@ def test_new_key_node_has_the_quota_and_revocations_of_a_named_operator(
         machine = Machine("key-3", "127.0.0.1", roles=roles, process_count=1, base_port=port)
         asyncio.run(add_nodes(cluster, [machine]))
     else:
-        stop_nodes(cluster.list_node_directories() if operation == "replace while stopped" else [directory])
+        stop_nodes(cluster.list_node_directories() if "stopped" in operation else [directory])
+        if "lost" in operation:
+            shutil.rmtree(directory)
         if operation == "replace without a leader":
             stop_nodes([cluster.get_node_directory("server-1")])  # key-2 keeps running.
         asyncio.run(replace_node(cluster, "key-1"))

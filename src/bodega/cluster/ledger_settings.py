@@ -21,6 +21,10 @@ async def pull_ledger_settings(cluster: ClusterDirectory) -> None:
                 settings = await router.call_leader(ChangeRunSettings({}), LEDGER_TIMEOUT_SECONDS)
                 _save_settings(cluster, settings, control.enabled_features)
         return
+    await pull_stored_settings(cluster)
+
+
+async def pull_stored_settings(cluster: ClusterDirectory) -> None:
     replicas = await read_stored_ledgers(cluster)
     if is_ledger_complete(cluster, replicas) and (replica := find_newest_replica(replicas)):
         plan = cluster.read_config().plan  # A ledger that has never started lacks the inherited limits.

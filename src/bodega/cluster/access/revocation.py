@@ -146,8 +146,8 @@ async def collect_revocations(cluster: ClusterDirectory) -> bool:
 
 
 async def merge_stopped_ledger(cluster: ClusterDirectory) -> None:
-    """Add the named operators' changes to members.toml, if the cluster is stopped on this host."""
-    if _is_finalized(cluster) and cluster.is_stopped():
+    """Add the named operators' changes to members.toml, if this host's nodes are all stopped or lost."""
+    if _is_finalized(cluster) and cluster.is_idle(cluster.read_topology()):
         await _merge_stored_ledgers(cluster)
 
 

@@ -16,7 +16,7 @@ from bodega.cluster.access.tag_keys import find_tag_key
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.status import poll_cluster
 from bodega.cluster.initialize import write_node_directory
-from bodega.cluster.ledger_settings import pull_ledger_settings
+from bodega.cluster.ledger_settings import pull_ledger_settings, pull_stored_settings
 from bodega.cluster.node_settings import NodeSettings, collect_node_settings, inherit_node_settings
 from bodega.cluster.operations.lost_updates import find_lost_updates
 from bodega.cluster.operations.recovery import reconcile_topology
@@ -221,8 +221,11 @@ async def replace_node(cluster: ClusterDirectory, node: str) -> list[ProcessInfo
         raise InputError(
             f"{cluster.config_path} is older than node {node}; add another node, then remove this one"
         )
-    if poll.find_leader(LEDGER_GROUP) or cluster.is_stopped():
+    if poll.find_leader(LEDGER_GROUP):
         await _pull_ledger_state(cluster)
+    elif cluster.is_idle(router.topology):  # `is_stopped` would need the node's lost directory.
+        await merge_stopped_ledger(cluster)
+        await pull_stored_settings(cluster)
     old_directory = _write_empty_node(cluster, machine, await collect_node_settings(cluster))
     if ProcessRole.KEY_SERVICE in machine.roles:
         is_local = cluster.is_local(processes[0])  # Otherwise `old_directory` is an outdated copy.
