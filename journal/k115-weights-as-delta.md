@@ -20,6 +20,6 @@ A test of linear regression from zeros did hit that refusal. The manifest of an 
 
 **Decision.** `task.submit(weights=...)` subtracts the base itself, and the guides use it. A delta is [the caller's statement](task-attempts.md#what-is-the-callers-statement).
 
-**Tests.** `tests/client/test_weights_as_delta.py`.
+**Tests.** `tests/client/test_weights_as_delta.py`. A start at zero and a `sum` run are expected failures in `tests/client/test_known_client_bugs.py`.
 
 **Cost.** A sample of each tensor is compared in every `submit`.

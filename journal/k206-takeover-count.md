@@ -21,3 +21,4 @@ The set also removes the Bloom filter's false positives from `freed_flags`, for 
 `freed_flags` falls back to the filter, so P4 does not depend on it. A 0.4.0 shard sends no such field, and the client then counts as before.
 
 **Tests.** The one above, and `test_saturated_filter_makes_no_other_tag_count_as_freed`.
+Both limits are expected failures: the capacity in `tests/client/test_known_client_bugs.py`, and the restart in `tests/shard/test_known_shard_bugs.py`.

@@ -10,4 +10,4 @@ Found by a model testing the operator's commands.
 
 **Cost.** After a resumption, a restore reads the description of every restore point. If the abandoned run has pruned all of the resumed run's, its lift applies; the refusal says that the resumed run's exclusions can be lost.
 
-**Tests.** `test_abandoned_runs_lift_keeps_the_exclusions_of_an_unread_resumed_run`.
+**Tests.** `test_abandoned_runs_lift_keeps_the_exclusions_of_an_unread_resumed_run`. The pruned case is an expected failure in `tests/cluster/test_known_backup_bugs.py`.

@@ -10,4 +10,4 @@ Found by a model testing the fixes of restores.
 
 **Cost.** The stored ledger is read twice more. As for a serving run, a resumption that follows the first check fails the command after the directory is written. A resumption followed by another command's suspension is noticed only for a run that served at the start.
 
-**Tests.** `test_restore_fails_if_the_stopped_run_is_started_and_resumed`.
+**Tests.** `test_restore_fails_if_the_stopped_run_is_started_and_resumed`. The second suspension is an expected failure in `tests/cluster/test_known_backup_bugs.py`; the restored run lacks the exclusion between the two.

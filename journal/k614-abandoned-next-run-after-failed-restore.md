@@ -10,4 +10,4 @@ Found by a model testing the fixes of restores.
 
 **Cost.** None.
 
-**Tests.** `test_restore_after_a_killed_one_needs_no_abandoned_next_run`.
+**Tests.** `test_restore_after_a_killed_one_needs_no_abandoned_next_run`. The run without a backup is an expected failure in `tests/cluster/test_known_backup_bugs.py`.

@@ -7,11 +7,14 @@ import pytest
 from click.testing import CliRunner
 
 from bodega.cli.main import main
+from bodega.cluster.backup import restore
+from bodega.cluster.backup.handover import Handover
 from bodega.cluster.backup.repository import BackupRepository
 from tests.cluster import test_replaced_runs
-from tests.cluster.backups import back_up_cluster
+from tests.cluster.backups import back_up_cluster, export_keys
 from tests.cluster.commands import run_command
 from tests.cluster.test_exclusions import exclude_texts
+from tests.cluster.test_replaced_runs import count_stored_exclusions
 
 cluster, restore_backup = test_replaced_runs.cluster, test_replaced_runs.restore_backup
 
@@ -61,3 +64,46 @@ def test_restore_from_a_moved_backup_needs_no_confirmation(cluster, restore_back
     run_command("down", cluster.path)
     (tmp_path / "backup").rename(tmp_path / "moved")
     restore_backup("second", "--previous-run", first.path, backup_name="moved")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K602: its restore points were pruned")
+def test_abandoned_runs_lift_keeps_the_exclusions_of_a_resumed_run_without_a_restore_point(
+    cluster, restore_backup, tmp_path
+):
+    exclude_texts(tmp_path / "press.toml", ["a", "b"])
+    back_up_cluster(cluster, tmp_path / "backup")
+    abandoned = restore_backup("abandoned")
+    run_command("up", abandoned.path, "--detach")
+    run_command("exclusions", "lift", abandoned.path, "press")
+    back_up_cluster(abandoned, tmp_path / "backup", "--keep", 1)
+    run_command("exclusions", "allow", cluster.path)
+    run_command("down", cluster.path)
+    assert count_stored_exclusions(restore_backup("restored", "--trust-backup-members")) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K611: the new suspension hides the resumption")
+def test_restore_fails_if_the_stopped_run_is_resumed_and_suspended_again(cluster, restore_backup, tmp_path):
+    def exclude_between_suspensions(*_):
+        run_command("up", cluster.path, "--detach")
+        run_command("exclusions", "allow", cluster.path)
+        exclude_texts(tmp_path / "press.toml", ["a"])
+        Handover("concurrent").suspend_directory(cluster)
+
+    run_command("down", cluster.path)
+    with mock.patch.object(restore, "write_initial_policies", exclude_between_suspensions):
+        refusal = restore_backup("overtaken", "--previous-run", cluster.path, expected_exit_code=2)
+    assert "has ended the suspension" in refusal
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K614: no backup records the resumption")
+def test_restore_after_a_killed_one_needs_no_next_run_that_was_abandoned_before_the_first_backup(
+    start_new_cluster, tmp_path
+):
+    cluster = start_new_cluster(node_count=1, shard_count=1, tag_scheme="shared-key")
+    run_command("init", tmp_path / "next", "--previous-run", cluster.path)
+    run_command("exclusions", "allow", cluster.path)
+    back_up_cluster(cluster, tmp_path / "backup")
+    options = [*export_keys(cluster, tmp_path), "--nodes", 1, "--previous-run", cluster.path]
+    run_command("restore", tmp_path / "backup", tmp_path / "trial", *options, "--trial")
+    Handover("killed").suspend_directory(cluster)
+    run_command("restore", tmp_path / "backup", tmp_path / "restored", *options)
