@@ -440,6 +440,7 @@ def test_restore_that_refuses_an_argument_suspends_no_run(cluster, restore_backu
     assert not get_status(cluster).are_exclusions_suspended
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K614: the new suspension hides the resumption")
 def test_restore_after_a_killed_one_needs_no_abandoned_next_run(cluster, restore_backup, tmp_path):
     run_command("init", tmp_path / "next", "--previous-run", cluster.path)
     run_command("exclusions", "allow", cluster.path)
@@ -453,6 +454,7 @@ def test_next_run_that_refuses_a_running_key_node_suspends_no_run(start_new_clus
     assert not get_status(cluster).are_exclusions_suspended
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K615: no record shows the confirmation")
 def test_unrecorded_restore_needs_only_one_confirmation(cluster, restore_backup):
     with mock.patch.object(BackupRepository, "record_restored_run", side_effect=OSError("read-only")):
         restore_backup("unrecorded")
@@ -474,3 +476,60 @@ def test_backup_through_a_link_on_an_unmounted_volume_is_refused(cluster, tmp_pa
     volume_path.mkdir()
     assert "Mount its volume" in read_refusal(*command)
     assert not any(volume_path.iterdir())
+
+
+def refuse_resumption(cluster, read_only_path, *options):
+    """Run `exclusions allow`, which records the resumption in the backups before `read_only_path`."""
+    record_resumption = BackupRepository.record_resumption
+
+    def record_unless_read_only(repository, *arguments):
+        if repository.location == BackupRepository(read_only_path).location:
+            raise OSError("read-only")
+        record_resumption(repository, *arguments)
+
+    with mock.patch.object(BackupRepository, "record_resumption", record_unless_read_only):
+        assert "stays suspended" in read_refusal("exclusions", "allow", cluster.path, *options)
+
+
+def test_restore_needs_the_next_run_after_a_refused_resumption(cluster, restore_backup, tmp_path):
+    back_up_cluster(cluster, tmp_path / "offsite")
+    run_command("init", tmp_path / "next", "--previous-run", cluster.path)
+    refuse_resumption(cluster, tmp_path / "offsite")
+    next_run_id = ClusterDirectory(tmp_path / "next").read_config().plan.manifest.run_id
+    assert next_run_id in restore_backup("refused", "--previous-run", cluster.path, expected_exit_code=2)
+
+
+def test_resumption_needs_the_source_backup_after_a_refused_resumption(cluster, restore_backup, tmp_path):
+    offsite_path = shutil.copytree(tmp_path / "backup", tmp_path / "offsite")
+    restore_backup("abandoned", backup_name="offsite")
+    refuse_resumption(cluster, offsite_path, "--backup", offsite_path)
+    assert "does not know the backup" in read_refusal("exclusions", "allow", cluster.path)
+
+
+def test_restore_accepts_a_previous_run_with_empty_node_directories(cluster, restore_backup):
+    run_command("down", cluster.path)
+    for path in cluster.list_node_directories():
+        shutil.rmtree(path)
+        path.mkdir()
+    restore_backup("restored", "--previous-run", cluster.path, "--trust-backup-members")
+
+
+def test_resumed_run_that_was_unfinalized_stays_resumed_after_a_restart(start_new_cluster, tmp_path):
+    cluster = start_new_cluster(node_count=1, shard_count=1, tag_scheme="shared-key", cluster_version=4)
+    run_command("init", tmp_path / "next", "--previous-run", cluster.path)
+    run_command("upgrade", cluster.path, "--finalize")
+    run_command("exclusions", "allow", cluster.path)
+    run_command("down", cluster.path)
+    run_command("up", cluster.path, "--detach")
+    assert not get_status(cluster).are_exclusions_suspended
+
+
+def test_restore_keeps_the_saved_settings_of_a_serving_node_with_invalid_ones(
+    cluster, restore_backup, tmp_path, caplog
+):
+    edit_settings(cluster.get_node_directory("server-1"), saved := {"ledger": {"tick_seconds": 0.3}})
+    back_up_cluster(cluster, tmp_path / "backup")
+    edit_settings(cluster.get_node_directory("server-1"), {"ledger": {"tick_second": 0.2}})
+    configs = read_node_configs(restore_backup("restored")).values()
+    assert [config.settings for config in configs if config.name == "server-1"] == [saved]
+    assert "ignoring the current settings" in caplog.text

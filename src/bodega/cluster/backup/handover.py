@@ -118,7 +118,9 @@ class Handover:
             return
         self._completion_steps.append(lambda: add_successor(cluster, self._recorded_id))
         old_run_id, problem = cluster.read_config().plan.manifest.run_id, ""
-        for node_directory in cluster.list_node_directories():
+        # A serving, unfinalized ledger would read a marker at its next start, even after a resumption.
+        node_directories = cluster.list_node_directories() if succession is None else []
+        for node_directory in node_directories:
             try:
                 self._write_marker(node_directory, old_run_id)
             except OSError as error:  # The volume may be read-only.
@@ -133,7 +135,7 @@ class Handover:
                 cluster.path,
                 problem,
             )
-        else:
+        elif node_directories:
             self._stopped_clusters.append(cluster)
 
     def check_suspensions(self) -> None:

@@ -42,8 +42,8 @@ def merge_old_runs(
     newest_id = newest.manifest.run_id
     for run in runs:
         lineage.add_run(run.run_id, run.predecessor_ids)
-        abandoned_ids = run.succession.abandoned_ids | lineage.list_abandoned_successors(run.run_id)
-        for successor_id in run.succession.successor_ids - abandoned_ids:
+        # A backup's resumption record proves no abandonment: a refused `exclusions allow` may have left it.
+        for successor_id in run.succession.successor_ids - run.succession.abandoned_ids:
             lineage.add_run(successor_id, [run.run_id])
 
     def is_in_use(run_id: str) -> bool:

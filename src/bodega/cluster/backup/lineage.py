@@ -50,10 +50,9 @@ class RunLineage:
     def is_resumed(self, run_id: str) -> bool:
         """Tell whether the operator has abandoned all of its successors. Their backups do not undo that."""
         successors = self.list_successors(run_id)
-        return bool(successors) and successors <= self.list_abandoned_successors(run_id)
-
-    def list_abandoned_successors(self, run_id: str) -> set[str]:
-        return {successor_id for resumed_id, successor_id in self._resumptions if resumed_id == run_id}
+        return bool(successors) and all(
+            (run_id, successor_id) in self._resumptions for successor_id in successors
+        )
 
     def list_latest_runs(self) -> set[str]:
         """Return the runs that may be in use. A restore must read all of them."""

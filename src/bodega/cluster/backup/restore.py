@@ -43,6 +43,7 @@ from bodega.cluster.directory_view import DirectoryView
 from bodega.cluster.exclusions.initial_quotas import write_initial_policies
 from bodega.cluster.initialize import ClusterOptions
 from bodega.cluster.node_settings import (
+    NodeSettings,
     Settings,
     collect_node_settings,
     inherit_node_settings,
@@ -145,7 +146,7 @@ def restore_cluster(
             node_settings = asyncio.run(collect_node_settings(previous_run, node_settings))
         elif serving_run:
             current_settings = asyncio.run(fetch_serving_settings(newest, authority_file.authority))
-            node_settings = merge_node_settings(node_settings, current_settings)
+            node_settings = merge_node_settings(node_settings, _select_valid_files(current_settings))
         inherit_node_settings(cluster, config.machines.values(), node_settings, options.settings)
         if previous_run and previous_run.is_stopped():
             _inherit_readable_usage(previous_run, cluster, config.plan)
@@ -311,27 +312,41 @@ def _read_tag_key(options: RestoreOptions, tags: TagManifest) -> bytes:
     return b""
 
 
+def _find_settings_problem(section: str, values: dict[str, Any], table: str = "plan.settings") -> str:
+    if section not in SETTINGS_TYPES:
+        return f"[{table}.{section}] is unknown"
+    try:
+        convert_settings(values, pkgutil.resolve_name(SETTINGS_TYPES[section]), f"[{table}.{section}]")
+    except InputError as error:
+        return str(error)
+    return ""
+
+
+def _select_valid_files(nodes: dict[str, NodeSettings]) -> dict[str, NodeSettings]:
+    """A serving node reports its files' current settings, which no process may have validated yet."""
+
+    def is_valid_file(node_name: str, file_name: str, settings: Settings) -> bool:
+        for section, values in remove_retired_settings(settings).items():
+            if problem := _find_settings_problem(section, values, "settings"):
+                logger.warning("ignoring the current settings in %s of %s: %s", file_name, node_name, problem)
+                return False
+        return True
+
+    return {
+        name: NodeSettings(node.roles, dict(f for f in node.files.items() if is_valid_file(name, *f)))
+        for name, node in nodes.items()
+    }
+
+
 def _select_valid_settings(point: RestorePoint) -> Settings:
     """The operator may have edited cluster.toml, and cannot correct the copy in a restore point."""
-
-    def find_problem(section: str, values: dict[str, Any]) -> str:
-        if section not in SETTINGS_TYPES:
-            return f"[plan.settings.{section}] is unknown"
-        try:
-            convert_settings(
-                values, pkgutil.resolve_name(SETTINGS_TYPES[section]), f"[plan.settings.{section}]"
-            )
-        except InputError as error:
-            return str(error)
-        return ""
-
     settings = Settings()
     for section, values in remove_retired_settings(point.settings).items():
-        if not find_problem(section, values):
+        if not _find_settings_problem(section, values):
             settings[section] = values
             continue
         for name, value in values.items():
-            if problem := find_problem(section, settings.get(section, {}) | {name: value}):
+            if problem := _find_settings_problem(section, settings.get(section, {}) | {name: value}):
                 logger.warning("ignoring the setting %s of restore point %d: %s", name, point.number, problem)
             else:
                 settings.setdefault(section, {})[name] = value

@@ -155,9 +155,6 @@ async def record_resumption(
         try:
             repository = await run_blocking(BackupRepository, location)
             unknown_ids = unknown_ids.difference(await run_blocking(repository.read_restored_runs))
-            # An earlier command has checked the successors of a recorded resumption.
-            resumptions = await run_blocking(repository.read_resumptions)
-            unknown_ids -= {successor_id for resumed_id, successor_id in resumptions if resumed_id == run_id}
             repositories.append(repository)
         except (OSError, InputError) as error:
             report_problem(f"{location} cannot record the resumption ({error})")
