@@ -13,4 +13,7 @@ The recipe does not limit what members train, so no refusal of a query may be fi
 
 **What remains.** A query in another form than the trained one, such as ShareGPT's where members store `role` and `content`, succeeds and matches nothing. A query cannot know which form members hold.
 
-**Cost.** A query that passes the option for a renamed field also loses this check.
+**Regressions of this fix.** A model testing it found three. The option, which a renamed field requires, also disabled this check, so 8 records that were reported as excluded were trained; it now confirms serialized messages only under the recipe's field names.
+Escaped keys within any JSON value counted as a message's; they now count only if the list's items are quoted. Both have tests in `tests/sources/test_query_confirmation.py`. `evaluate --scorer`, which tags nothing, now implies the confirmation.
+
+**Cost.** Serialized messages in a renamed field must be renamed before a query takes them.

@@ -147,3 +147,10 @@ def test_links_to_repositories_with_one_split_each_are_accepted(tmp_path, patter
         write_tree(tmp_path, {f"{name}/data/{split}-00000-of-00001.txt": name.encode()})
         (tmp_path / "corpus" / name).symlink_to(f"../{name}/data")
     assert list(iter_texts(tmp_path / pattern)) == ["letters", "newspapers"]
+
+
+def test_held_out_shards_in_another_data_directory_are_refused(tmp_path):
+    names = ["2025/data/train-00000-of-00001.txt", "2026/data/holdout-00000-of-00001.txt"]
+    write_tree(tmp_path, dict.fromkeys(names, b"a"))
+    with pytest.raises(InputError, match="holdout, train"):
+        list(iter_texts(tmp_path))

@@ -7,6 +7,8 @@ import pytest
 
 import bodega
 from bodega.client import recipe
+from bodega.client.sources.identity import InvalidRecordError
+from bodega.client.sources.recipe_rows import check_row_form, is_serialized_chat
 from tests.cluster.commands import run_command
 
 ROW = {"id": 1, "messages": [json.dumps({"role": "user", "content": "Where?"})]}
@@ -48,3 +50,14 @@ def test_the_confirmation_does_not_affect_training():
     manifest = SimpleNamespace(model_metadata={})
     expected = recipe.create_source_options(None, manifest, is_training=True)
     assert recipe.create_source_options(None, manifest, is_training=True, allow_other_fields=True) == expected
+
+
+def test_the_confirmation_of_a_renamed_field_does_not_cover_serialized_messages():
+    manifest = SimpleNamespace(model_metadata={})
+    options = recipe.create_source_options("conversation", manifest, allow_other_fields=True)
+    with pytest.raises(InvalidRecordError, match="under the recipe's field names"):
+        check_row_form({"conversation": ROW["messages"]}, options.field_paths, options.recipe)
+
+
+def test_escaped_keys_within_a_value_are_no_messages():
+    assert not is_serialized_chat(json.dumps([{"payload": json.dumps({"from": "branch", "value": 1})}]))

@@ -69,7 +69,9 @@ def evaluate_versions(
     member = load_credentials(credentials)
     if not (scorer_name or find_pinned_recipe(member.manifest.model_metadata)):
         raise click.UsageError("this run has no recipe, so pass --scorer MODULE:FUNCTION")
-    options = create_source_options(text_field, member.manifest, **format_options)
+    options = create_source_options(
+        text_field, member.manifest, allow_other_fields=bool(scorer_name), **format_options
+    )
     print_fields(options, member.manifest.tags)
     texts: list[str] = []
     rows = read_rows(list(data), options, texts.extend)

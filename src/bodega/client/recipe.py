@@ -156,9 +156,11 @@ def create_source_options(
 ) -> SourceOptions:
     """Members deduplicate only if they select the same fields, so a run's recipe sets the default."""
     if pinned := find_pinned_recipe(manifest.model_metadata):
-        options["recipe"] = RecipeFields(
-            pinned.recipe.field_paths, is_training, allow_other_fields and not is_training
-        )
+        # With other fields, `allow_other_fields` confirms only those, and not serialized messages.
+        paths = pinned.recipe.field_paths
+        selected_paths = paths if text_field is None else SourceOptions(text_field).field_paths
+        is_confirmed = allow_other_fields and _fold_paths(selected_paths) == _fold_paths(paths)
+        options["recipe"] = RecipeFields(paths, is_training, is_confirmed and not is_training)
         if text_field is None:
             return _RecipeSourceOptions(pinned.recipe.text_field, **options)
     return SourceOptions(DEFAULT_TEXT_FIELD if text_field is None else text_field, **options)

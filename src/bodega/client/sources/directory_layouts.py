@@ -28,7 +28,7 @@ _TABLE_LOGS = {
 _DATASET_METADATA_NAMES = ("dataset_info.json", "dataset_infos.json")
 _TEMPORARY_FILE_NAME = re.compile(r"tmp[a-z0-9_]{8}")  # From the tempfile module.
 # Hugging Face `datasets` takes a repository's splits from its README's front matter, or else from names.
-_SPLIT_IN_SHARD_NAME = re.compile(r"(.*)/data/(\w+)-\d{5}-of-\d{5}[^/]*$")
+_SPLIT_IN_SHARD_NAME = re.compile(r"/data/(\w+)-\d{5}-of-\d{5}[^/]*$")
 _CACHED_REVISION = re.compile(r"(.*/datasets--[^/]+/snapshots)/([0-9a-f]{40})/")
 _SPLIT_WORDS = "training|train|validation|valid|val|dev|testing|test|evaluation|eval"
 _SPLIT_IN_PATH = re.compile(rf"(?<![^-._/\d])({_SPLIT_WORDS})(?=[-._/\d])")
@@ -64,7 +64,8 @@ def check_split_names(directory: str, root: str, full_paths: Sequence[str]) -> N
     for splits in (
         _find_splits(_SPLIT_IN_PATH, paths),
         _find_splits(_SPLIT_IN_PATH, directories),
-        *_group_shard_splits([*full_paths, *_resolve_directories(full_paths)]),
+        _find_splits(_SPLIT_IN_SHARD_NAME, full_paths),
+        *_group_shard_splits(_resolve_directories(full_paths)),
         *_group_sibling_splits(relative_paths),
     ):
         if len({split.startswith("train") for split in splits}) > 1:
@@ -74,8 +75,8 @@ def check_split_names(directory: str, root: str, full_paths: Sequence[str]) -> N
 def _group_shard_splits(paths: Iterable[str]) -> Iterable[list[str]]:
     """Group the splits in the names of shards by repository."""
     groups: defaultdict[str, set[str]] = defaultdict(set)
-    for match in filter(None, map(_SPLIT_IN_SHARD_NAME.match, paths)):
-        groups[match[1]].add(match[2])
+    for match in filter(None, map(_SPLIT_IN_SHARD_NAME.search, paths)):
+        groups[match.string[: match.start()]].add(match[1])
     return map(sorted, groups.values())
 
 
@@ -117,7 +118,10 @@ def check_cached_revisions(paths: Sequence[str]) -> None:
         revisions[match[1]].add(match[2])
     for directory, names in revisions.items():
         if len(names) > 1:
-            raise InputError(f"{directory} holds {len(names)} revisions; pass the directory of one")
+            raise InputError(
+                f"{directory} holds {len(names)} revisions; pass the directory of one, or the parts to train "
+                "as separate sources"
+            )
 
 
 def _group_by_ancestor(root: str, paths: Iterable[str]) -> dict[str, list[str]]:

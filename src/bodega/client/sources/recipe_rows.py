@@ -19,19 +19,21 @@ TEMPLATE_FIELDS = ("chat_template_kwargs", "tools")
 _IS_CHAT_BY_FIELD: dict[tuple[str, ...], bool] = {(DEFAULT_TEXT_FIELD,): False, ("messages",): True}
 # The objects may be strings of JSON, as in the output of `Dataset.to_csv`.
 _OBJECT_LIST = re.compile(
-    r"""\s*(\{\s*["']\w+["']\s*:\s*)?\[\s*["']?\{.*\}["']?\s*\]\s*(?(1)\}\s*)""", re.DOTALL
+    r"""\s*(\{\s*["']\w+["']\s*:\s*)?\[\s*(?P<quote>["'])?\{.*\}["']?\s*\]\s*(?(1)\}\s*)""", re.DOTALL
 )
 _JSON_OBJECT = re.compile(r'\s*\{\s*".*\}\s*', re.DOTALL)
 _SERIALIZED_REASON = (
     "{} holds messages as a string, which is another record than the chat; store them as a list, in "
     "JSON Lines or Parquet"
 )
-_MESSAGE_KEY = re.compile(r"""["'](role|content|from|value)\\?["']\s*:""")
+_MESSAGE_KEY = re.compile(r"""["'](role|content|from|value)["']\s*:""")
 
 
 def is_serialized_chat(text: str) -> bool:
     """Whether `text` is a list of messages, or an object that has only one, in JSON or in Python's syntax."""
-    keys = set(_MESSAGE_KEY.findall(text)) if _OBJECT_LIST.fullmatch(text) else set()
+    if not (match := _OBJECT_LIST.fullmatch(text)):
+        return False
+    keys = set(_MESSAGE_KEY.findall(text.replace("\\", "") if match["quote"] else text))
     return keys >= {"role", "content"} or keys >= {"from", "value"}
 
 
@@ -69,8 +71,8 @@ def check_serialized_messages(values: Sequence[Any], paths: Sequence[str], recip
     ):
         raise InvalidRecordError(
             f"{_SERIALIZED_REASON.format(list(paths))}, and parse each message that is a string of JSON. If "
-            "members train these strings as they are, pass --allow-other-fields (allow_other_fields=True) to "
-            "exclude, attest, lookup or overlap"
+            "members train these strings as they are, give them to exclude, attest, lookup or overlap "
+            "under the recipe's field names, with --allow-other-fields (allow_other_fields=True)"
         )
 
 
