@@ -27,6 +27,8 @@ A recipe can select a template that keeps it, such as TRL's `deepseek_r1_distill
 
 **Reasoning outside the loss.** A model testing the clients found four of TRL's training templates that render the last reasoning before `{% generation %}` unless `enable_thinking` is set.
 With `assistant_only_loss`, the reasoning's marker must now be among the labels if it is rendered. That encodes a chat with reasoning once more.
+The first version missed a `<think>` block in a text part, as a model testing recipes found; parts now get the marker too.
+It also found a rendered block refused because the template omitted a copy in `reasoning_content`. A block that contains the text of those keys now counts as a copy.
 
 **Collators.** With images or `skip_prepare_dataset`, the collator renders the chats. `collator_chats.py` observes its calls of `apply_chat_template`, and checks each chat with that call's arguments, before the step.
 Checking the examples with the tokenizer's template would refuse a collator that has its own format. A part of a longer chat is ignored, because collators render prefixes to find a label mask.

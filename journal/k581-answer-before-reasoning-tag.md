@@ -10,5 +10,6 @@
 finds no such answer lost, and the chats that it newly refuses are those that lost one.
 
 **Remaining.** Models omit the first `<think>` if the prompt has it, so text before a lone `</think>` is reasoning, which an earlier message may lose. Only a tag after a space, a quote or a parenthesis counts as mentioned.
+A model testing recipes found that this refuses `reasoning. </think> answer` in an earlier message. The input is ambiguous, so the refusal stays, and its message advises adding the opening `<think>`.
 
 **Tests.** `test_a_template_must_keep_the_answer_before_a_reasoning_tag` and the next one in `tests/integrations/test_recipe_text.py`.

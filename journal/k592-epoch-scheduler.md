@@ -4,8 +4,10 @@
 
 **Cause.** Each task is one epoch with a new scheduler. The interval is Lightning's default, so a warmup or decay silently kept its first rate.
 
-**Fix.** `fit_task` refuses such a scheduler before the first step. Advancing it per task was rejected, because members have different numbers of tasks; the run's schedule serves that purpose.
+**Fix.** `fit_task` refuses to submit a task of several steps in which such a scheduler has not advanced. Advancing it per task was rejected, because members have different numbers of tasks; the run's schedule serves that purpose.
 
-**Cost.** A program of 0.5.0 with such a scheduler must remove it, or use the interval `"step"`.
+**Failed attempt.** A refusal before the first step also refused a module that steps its scheduler itself, as a model testing the connectors found.
 
-**Test.** `test_scheduler_with_the_default_interval_is_refused_before_the_first_step` in `tests/integrations/test_lightning.py`.
+**Cost.** The refusal comes after one task's training. It also applies to a task that is shorter than the period at which the module steps its scheduler. A program of 0.5.0 with such a scheduler must remove it, or use the interval `"step"`.
+
+**Test.** `test_scheduler_with_the_default_interval_is_refused_unless_the_module_steps_it` in `tests/integrations/test_lightning.py`.

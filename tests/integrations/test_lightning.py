@@ -337,16 +337,22 @@ def test_modules_that_would_not_train_their_batches_are_refused(client):
             fit_task(task, create_module(**methods), create_trainer(accumulate_grad_batches=2), get_id)
 
 
-def test_scheduler_with_the_default_interval_is_refused_before_the_first_step(client):
+def test_scheduler_with_the_default_interval_is_refused_unless_the_module_steps_it(client):
     def configure_optimizers(self):
         optimizer = CountingModule.configure_optimizers(self)
         return [optimizer], [torch.optim.lr_scheduler.StepLR(optimizer, 1)]
 
-    module = create_module(
-        configure_optimizers=configure_optimizers, training_step=lambda self, batch: pytest.fail("a step ran")
-    )
+    def step_scheduler(self, *_):
+        rates.append(self.optimizers().param_groups[0]["lr"])
+        self.lr_schedulers().step()
+
+    task, rates = next(client.iter_tasks()), []
+    module = create_module(configure_optimizers=configure_optimizers)
     with pytest.raises(bodega.InputError, match="StepLR with the interval 'epoch'"):
-        fit_task(next(client.iter_tasks()), module, create_trainer(), get_id)
+        fit_task(task, module, create_trainer(max_steps=2), get_id, batch_size=1)
+    module = create_module(configure_optimizers=configure_optimizers, on_train_batch_end=step_scheduler)
+    fit_task(task, module, create_trainer(max_steps=2), get_id, batch_size=1)
+    assert rates == [1, 0.1]
 
 
 def test_lightning_trains_with_a_timed_validation(counting_run):

@@ -158,10 +158,32 @@ def test_packed_records_are_separate_without_the_argument_use_cache_or_refused(t
     (model_type, credentials), logits = model_run, []
     texts = bodega.Texts([f"123 {tmp_path}", f"456 {tmp_path}"])
     with bodega.Client(credentials, texts, tmp_path / "state") as client:
-        arguments = next(client.iter_tasks()), create_model(model_type), compute_loss
+        arguments = next(client.iter_tasks()), (model := create_model(model_type)), compute_loss
         is_refused = model_type == "bloom"
         with pytest.raises(bodega.InputError, match="support packing") if is_refused else nullcontext():
             train(*arguments, lambda row: {"input_ids": list(map(int, row["text"][:3]))})
+    assert model.config.use_cache
     assert len(logits) == (not is_refused)
     for packed_logits, separate_logits in logits:
         torch.testing.assert_close(packed_logits, separate_logits)
+
+
+@pytest.mark.filterwarnings("ignore:::lightning")
+@pytest.mark.parametrize("train", [train_with_train_model, train_with_iter_steps, train_with_fit_task])
+def test_use_cache_is_restored_after_an_error(tmp_path, train):
+    save_initial_model(model := create_model("gpt2"), model_path := tmp_path / "initial.safetensors")
+    with (
+        open_counting_cluster(tmp_path, model_path) as cluster,
+        bodega.Client(cluster.credentials, bodega.Texts(["123"]), tmp_path / "state") as client,
+    ):
+        with pytest.raises(ZeroDivisionError) as error_info:
+            train(next(client.iter_tasks()), model, lambda *_: 1 / 0, lambda row: {"input_ids": [1, 2, 3]})
+        assert model.config.use_cache, error_info  # The traceback still refers to the loop's frames.
+
+
+def test_an_earlier_loop_does_not_enable_the_cache_during_a_later_one():
+    earlier_restorer = disable_cache(model := create_model("gpt2"))
+    with disable_cache(model):
+        earlier_restorer.close()
+        assert not model.config.use_cache
+    assert model.config.use_cache

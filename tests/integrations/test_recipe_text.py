@@ -163,6 +163,22 @@ def test_a_template_may_drop_earlier_reasoning_with_or_without_its_start_tag(rea
     assert text.count('<assistant>"Noon"') == 1
 
 
+def test_a_rendered_block_suffices_only_for_a_copy_of_its_reasoning():
+    answer = {"role": "assistant", "content": "<think>Look</think>Noon"}
+    assert "Look" in render_record([QUESTION, answer | {"reasoning_content": "Look"}], TOOL_TEMPLATE)
+    with pytest.raises(InvalidRecordError, match="omits the reasoning of message 1"):
+        render_record([QUESTION, answer | {"reasoning_content": "Check"}], TOOL_TEMPLATE)
+
+
+def test_ambiguous_reasoning_is_refused_until_it_has_its_start_tag():
+    content = "Look. </think> Noon"
+    with pytest.raises(InvalidRecordError, match="add the opening <think>"):
+        render_record([QUESTION, {"role": "assistant", "content": content}, QUESTION])
+    assert "Noon" in render_record(
+        [QUESTION, {"role": "assistant", "content": "<think>" + content}, QUESTION]
+    )
+
+
 CALL_TEMPLATE = (
     "{% for m in messages %}{{ m.content }}{% for call in m.tool_calls %}{% set f = call.function or call %}"
     "{{ f.name }}{% if f.arguments is mapping %}{{ f.arguments.zone }}{% endif %}{% endfor %}{% endfor %}"
@@ -336,12 +352,18 @@ def test_a_tokenized_pair_keeps_the_columns_that_enable_its_mask():
 
 
 @pytest.mark.parametrize(
-    "members", [{"content": "Noon", "reasoning_content": "Look"}, {"content": "<think>Look</think>Noon"}]
+    "members",
+    [
+        {"content": "Noon", "reasoning_content": "Look"},
+        {"content": "<think>Look</think>Noon"},
+        {"content": [{"type": "text", "text": "<think>Look</think>Noon"}]},
+    ],
 )
 def test_assistant_only_loss_must_include_the_last_reasoning(members):
     tokenizer, recipe = create_tokenizer(), msgspec.structs.replace(RECIPE, assistant_only_loss=True)
     tokenizer.chat_template = (
-        "{% for m in messages %}{% set text = m.reasoning_content ~ m.content %}"
+        "{% for m in messages %}"
+        "{% set text = m.reasoning_content ~ (m.content if m.content is string else m.content[0].text) %}"
         "{% set index = 0 if enable_thinking else -4 %}"
         "{{ text[:index] }}{% generation %}{{ text[index:] }}{% endgeneration %}{% endfor %}"
     )

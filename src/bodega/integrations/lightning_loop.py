@@ -24,6 +24,7 @@ from bodega.integrations.collation import CollatedBatch
 from bodega.integrations.learning_rate import follow_schedule
 from bodega.integrations.lightning_options import (
     find_run_model,
+    list_scheduler_states,
     validate_callbacks,
     validate_optimizer,
     validate_schedulers,
@@ -141,10 +142,13 @@ class _TaskEpochLoop(_TrainingEpochLoop):
         for plan in self._loader.iter_scaled_passes(self._plan, lambda: self.trainer.scaler):
             if not self._dataset.trained_item_count:
                 self._start_schedule()
+                scheduler_states, first_step = list_scheduler_states(self.trainer), self.global_step
             for step in self._loader.iter_steps(plan):
                 self._run_step(step)
         if not self.global_step:
             raise StopIteration  # The fit loop then omits the epoch's last hooks, which may expect a batch.
+        if self._dataset.trained_item_count and self.global_step > first_step + 1:
+            validate_schedulers(self.trainer, scheduler_states)
         if self._validates_at_end() and self._should_check_val_epoch():
             self.trainer.validating = True
             self.trainer.lightning_module.on_validation_model_zero_grad()
@@ -161,7 +165,6 @@ class _TaskEpochLoop(_TrainingEpochLoop):
         self._set_up_optimizers(self.trainer)
         (optimizer,) = self.trainer.optimizers
         validate_optimizer(optimizer)
-        validate_schedulers(self.trainer)
         parameters = list_trainable_parameters(self.trainer.lightning_module)
         register_optimizer(optimizer, parameters, "return a new optimizer from configure_optimizers")
         follow_schedule(self._dataset.task, optimizer)

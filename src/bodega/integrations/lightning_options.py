@@ -107,12 +107,20 @@ def validate_optimizer(optimizer: torch.optim.Optimizer) -> None:
         raise _create_refusal("LBFGS", "it trains each batch several times")
 
 
-def validate_schedulers(trainer: Any) -> None:
-    for config in trainer.lr_scheduler_configs:
-        if config.interval != "step":
+def list_scheduler_states(trainer: Any) -> list[Any]:
+    """Return each scheduler's `last_epoch`, or the learning rates for a class without that attribute."""
+    rates = [float(group.get("lr") or 0) for group in trainer.optimizers[0].param_groups]
+    return [getattr(config.scheduler, "last_epoch", rates) for config in trainer.lr_scheduler_configs]
+
+
+def validate_schedulers(trainer: Any, initial_states: list[Any]) -> None:
+    """Call it after the task's steps, because the module may step a scheduler itself."""
+    states = zip(trainer.lr_scheduler_configs, initial_states, list_scheduler_states(trainer), strict=True)
+    for config, initial_state, state in states:
+        if config.interval != "step" and state == initial_state:
             raise _create_refusal(
                 f"{type(config.scheduler).__name__} with the interval {config.interval!r}",
-                "each task is one epoch with a new scheduler, so it would never advance; return "
+                "each task is one epoch with a new scheduler, so it has not advanced; return "
                 "{'scheduler': scheduler, 'interval': 'step'} from configure_optimizers, or remove it",
             )
 

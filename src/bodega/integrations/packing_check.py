@@ -23,6 +23,7 @@ _MAX_RELATIVE_EFFECT = 0.05
 _IDS, _OTHER_IDS, _LAST_ID = [3, 4, 5, 6], [7, 8, 9, 10], 11
 
 _checked_models: weakref.WeakSet[torch.nn.Module] = weakref.WeakSet()
+_cache_restorers = weakref.WeakKeyDictionary[torch.nn.Module, contextlib.ExitStack]()
 
 
 def check_packing(model: torch.nn.Module, collate_items: Collator, batch_size: int) -> None:
@@ -44,16 +45,28 @@ def check_packing(model: torch.nn.Module, collate_items: Collator, batch_size: i
             raise InputError(
                 f"{type(module).__name__} does not support packing: it does not separate the items of a row "
                 "by their position_ids, so a record's loss would depend on other records. Train without "
-                "pack_length, or without packing and padding_free in SFTConfig"
+                "pack_length, or without packing and padding_free in SFTConfig. If your code builds the "
+                "attention mask itself, pass a collate_fn of your own, which is not checked"
             )
     _checked_models.add(model)
 
 
-def disable_cache(model: torch.nn.Module) -> None:
-    """With a cache, Transformers ignores the items' boundaries. Trainer sets only the outer configuration."""
+def disable_cache(model: torch.nn.Module) -> contextlib.ExitStack:
+    """With a cache, Transformers ignores the items' boundaries. Trainer sets only the outer configuration.
+
+    Closing the result restores `use_cache`, unless a later call for `model` has superseded it.
+    """
+    if model in _cache_restorers:  # An abandoned generator may be finalized during a later loop.
+        _cache_restorers[model].close()
+    restorer = _cache_restorers[model] = contextlib.ExitStack()
     for module in model.modules():
         if isinstance(module, _get_class("transformers.modeling_utils", "PreTrainedModel")):
+            if hasattr(module.config, "use_cache"):
+                restorer.callback(setattr, module.config, "use_cache", module.config.use_cache)
+            else:
+                restorer.callback(delattr, module.config, "use_cache")
             module.config.use_cache = False
+    return restorer
 
 
 def _get_class(module_name: str, class_name: str) -> Any:

@@ -134,13 +134,14 @@ class StepLoader:
         self._separates_fillers = separates_fillers
         self._has_packing_collator = type(collate_fn) is PackingCollator
         self._batch_size = batch_size
+        self._packed_models: list[torch.nn.Module] = []
         for model in get_account(dataset.task).models:
             self.prepare_packing(model)
 
     def prepare_packing(self, model: torch.nn.Module) -> None:
         """Make `model` keep packed items apart, or raise InputError. Call it for a model that loads later."""
         if self._dataset.pack_length or self._has_packing_collator:
-            disable_cache(model)
+            self._packed_models.append(model)
         if self._has_packing_collator:
             check_packing(model, PackingCollator(PROBE_PACK_LENGTH), self._batch_size)
 
@@ -228,8 +229,16 @@ class StepLoader:
         Otherwise a record whose gradient is never finite would return in every task, and keep the scale at
         its minimum and the other records of its step untrained. A later task declines it, because the weights
         of this one may have diverged. An own loop's schedule advances in those repetitions too, so they
-        replace its plan's last steps.
+        replace its plan's last steps. With packing, the models' cache is disabled until the iteration ends.
         """
+        with contextlib.ExitStack() as restorers:
+            for model in self._packed_models:
+                restorers.enter_context(disable_cache(model))
+            yield from self._iter_overflow_passes(plan, get_scaler, is_own_loop)
+
+    def _iter_overflow_passes(
+        self, plan: Plan, get_scaler: Callable[[], Any], is_own_loop: bool
+    ) -> Iterator[Plan]:
         overflows, has_marks, self._follows_untrained_task = as_distributed_task(
             self._dataset.task
         ).call_task(

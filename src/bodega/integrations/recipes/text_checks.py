@@ -115,7 +115,11 @@ def check_messages_rendered(
             "tool_calls" in message or not _has_text(message.get("content"))
         )
         if not (may_be_reasoning and marker in render_chat(marked_messages[: index + 1])):
-            raise InvalidRecordError(f"the chat template omits {description}")
+            has_end_tag = any("</think>" in text for text in _iter_strings(message.get("content")))
+            advice = (
+                "; if the text before </think> is reasoning, add the opening <think>" if has_end_tag else ""
+            )
+            raise InvalidRecordError(f"the chat template omits {description}{advice}")
     _check_parts_extracted(marked_messages, rendered_text)
     _check_last_reasoning(messages, render_chat)
 
@@ -193,12 +197,29 @@ def _mark_reasoning(message: dict[str, Any], marks_block_before_answer: bool) ->
         for key in _REASONING_KEYS
         if _has_text(message.get(key))
     }
-    if isinstance(content := message.get("content"), str):
-        reasoning, end_tag, answer = content.partition("</think>")
-        has_block = end_tag and reasoning.rpartition("<think>")[2].strip()
-        if has_block and (marks_block_before_answer or not answer.strip()):
-            marked["content"] = reasoning + _REASONING_MARKER + end_tag + answer
+    content = message.get("content")
+    reasoning, end_tag, answer = "".join(_iter_strings(content)).partition("</think>")
+    has_block = end_tag and reasoning.rpartition("<think>")[2].strip()
+    is_copy = marked and all(
+        text.strip() in reasoning for key in marked for text in _iter_strings(message[key])
+    )
+    if has_block and (marks_block_before_answer or is_copy or not answer.strip()):
+        marked_content = _mark_reasoning_end(content)
+        marked |= {} if marked_content == content else {"content": marked_content}
     return marked
+
+
+def _mark_reasoning_end(content: Any) -> Any:
+    """Insert the marker before the first `</think>` of a string, or of each text part."""
+    if isinstance(content, list):
+        return list(map(_mark_reasoning_end, content))
+    if isinstance(content, dict) and "text" in content:
+        return content | {"text": _mark_reasoning_end(content["text"])}
+    return (
+        content.replace("</think>", _REASONING_MARKER + "</think>", 1)
+        if isinstance(content, str)
+        else content
+    )
 
 
 def _check_last_reasoning(messages: list[dict[str, Any]], render_chat: Callable[[list[Any]], str]) -> None:
