@@ -568,9 +568,12 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K588: Ctrl-C under `tee` discarded the task of a trainer whose workers print](k588-worker-writes-to-broken-pipe.md)
 - [K589: a directory of links trained a held-out split](k589-links-within-a-source.md)
 - [K590: packed records attended to each other without `use_cache=False`](k590-packed-items-with-cache.md)
+- [K591: uploads stayed at a hung disk beside a drained store](k591-uploads-stay-beside-a-drained-store.md)
 - [K592: a scheduler with the interval "epoch" never advanced in `fit_task`](k592-epoch-scheduler.md)
 - [K593: a write to a single frozen value through `.data` is not noticed](k593-frozen-value-through-data.md)
 - [K594: `SyncBatchNorm` counts a filler](k594-synchronized-filler.md)
+- [K595: `status` advised `node replace` during an audit](k595-status-during-an-audit.md)
+- [K597: an export that renames tensors fails the verification of its own version](k597-verification-of-renamed-tensors.md)
 - [K600: a warning after the terminal had closed discarded the task](k600-unwritable-log.md)
 - [K601: a new key node served a member that a named operator had revoked](k601-new-key-node-admits-revoked-member.md)
 - [K602: an abandoned run's lift removed the exclusions of a lost, resumed run](k602-lift-of-abandoned-run.md)
@@ -588,6 +591,10 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K621: the tries of a faulty record used up an own loop's schedule](k621-probe-steps-and-schedule.md)
 - [K622: a collator's chat with an untyped image part was refused](k622-untyped-media-part.md)
 - [K623: a collator that holds the bound `apply_chat_template` is not checked](k623-bound-template-method.md)
+- [K630: a hung disk blocked `up` and its supervisor](k630-hung-disk-blocks-up.md)
+- [K631: `node replace` imported another run's revocations](k631-revocations-from-another-runs-disk.md)
+- [K632: `up` succeeded without any key service](k632-up-without-a-key-service.md)
+- [K633: the replacement of a lost key node admitted a revoked member](k633-replaced-lost-key-node.md)
 - [A claim was delayed while the trainer waited for it](claims-for-an-incomplete-batch.md)
 - [Contradictions in the documents](contradictions.md)
 - [What the fixes of 0.4.0 cost](cost-of-the-fixes.md)
