@@ -591,6 +591,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K621: the tries of a faulty record used up an own loop's schedule](k621-probe-steps-and-schedule.md)
 - [K622: a collator's chat with an untyped image part was refused](k622-untyped-media-part.md)
 - [K623: a collator that holds the bound `apply_chat_template` is not checked](k623-bound-template-method.md)
+- [K624: reasoning in both a `<think>` block and `reasoning_content` was refused although it was rendered](k624-copied-reasoning-is-refused.md)
 - [K630: a hung disk blocked `up` and its supervisor](k630-hung-disk-blocks-up.md)
 - [K631: `node replace` imported another run's revocations](k631-revocations-from-another-runs-disk.md)
 - [K632: `up` succeeded without any key service](k632-up-without-a-key-service.md)

@@ -40,7 +40,7 @@ A member that returns now counts as holding its records again (`test_member_that
 | A member had local duplicates, and another had left before the command started. | The unknown number of stranded records no longer counts as 0. | Such a page has no lower end. |
 | A member returned with other files, which hid the records that it had left. | Those count as held again only if no record was registered between its return and the end of its tagging. | If it or another member registers records just then, the page keeps saying that some may be stranded. |
 
-After these fixes, in the run of `docs/dashboard.png`, with four members of which one was killed, the page showed 13 to 101 s when 54 s remained.
+After these fixes, in a run with four members of which one was killed, the page showed 13 to 101 s when 54 s remained.
 
 A member that returns with other files that are all registered already still looks like one that resumes; the reports have only counts. That hides records only if three or more sessions share others.
 

@@ -1,4 +1,4 @@
-# K624: reasoning in both a `<think>` block and `reasoning_content` is refused although it is rendered
+# K624: reasoning in both a `<think>` block and `reasoning_content` was refused although it was rendered
 
 Found by a model testing the recipes' checks of chat templates.
 
@@ -9,6 +9,6 @@ The same record without `reasoning_content` is accepted.
 **Cause.** `_check_last_reasoning` marks the copies of the reasoning, and requires one marker in the rendered chat.
 It does not mark a block before an answer, because a template may remove that by design, so the rendered copy does not count.
 
-**Fix.** None has been tried. The check could also mark the block whenever a reasoning key has the same text.
+**Fix.** The check also marks the block if it contains the text of the reasoning keys. It costs nothing.
 
-**Tests.** `tests/integrations/test_known_recipe_bugs.py` has an expected failure.
+**Tests.** `test_a_rendered_block_suffices_only_for_a_copy_of_its_reasoning` in `tests/integrations/test_recipe_text.py`.
