@@ -596,6 +596,10 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K631: `node replace` imported another run's revocations](k631-revocations-from-another-runs-disk.md)
 - [K632: `up` succeeded without any key service](k632-up-without-a-key-service.md)
 - [K633: the replacement of a lost key node admitted a revoked member](k633-replaced-lost-key-node.md)
+- [K640: a run whose node volumes are unmounted is not suspended](k640-unmounted-nodes-are-not-suspended.md)
+- [K641: a module that steps its scheduler periodically cannot train a short task](k641-periodic-scheduler-is-refused.md)
+- [K642: `evaluate --scorer` refuses lists of JSON strings in a renamed field](k642-scorer-with-renamed-field.md)
+- [K643: Lightning's validation at a task's end mixes packed items](k643-final-validation-with-cache.md)
 - [A claim was delayed while the trainer waited for it](claims-for-an-incomplete-batch.md)
 - [Contradictions in the documents](contradictions.md)
 - [What the fixes of 0.4.0 cost](cost-of-the-fixes.md)

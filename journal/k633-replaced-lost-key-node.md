@@ -7,3 +7,5 @@
 **Fix.** It is read if nothing runs from the directories that are present.
 
 **Test.** The case `replace a lost directory while stopped` of K578's test.
+
+**What remains.** The stored settings are read only if every ledger replica's directory is present. The expected failure is `test_new_key_node_has_a_named_operators_quota_beside_a_lost_server`.

@@ -249,3 +249,17 @@ def test_new_key_node_has_the_quota_and_revocations_of_a_named_operator(
     config = read_config_file(layout.get_config_path(directory), NodeConfig)
     assert config.initial_limits == {"max_evaluations_per_member": 300}
     assert cluster.get_member("archive").number in config.revoked_members
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K633: it needs every server's directory")
+def test_new_key_node_has_a_named_operators_quota_beside_a_lost_server(start_new_cluster, add_holder):
+    cluster = start_new_cluster(shard_count=1)
+    run_command(
+        "settings", add_holder("operator", cluster.path, "admin"), "--max-evaluations-per-member", 300
+    )
+    stop_nodes(cluster.list_node_directories())
+    for node in ("key-1", "server-1"):
+        shutil.rmtree(cluster.get_node_directory(node))
+    asyncio.run(replace_node(cluster, "key-1"))
+    config = read_config_file(layout.get_config_path(cluster.get_node_directory("key-1")), NodeConfig)
+    assert config.initial_limits == {"max_evaluations_per_member": 300}

@@ -533,3 +533,16 @@ def test_restore_keeps_the_saved_settings_of_a_serving_node_with_invalid_ones(
     configs = read_node_configs(restore_backup("restored")).values()
     assert [config.settings for config in configs if config.name == "server-1"] == [saved]
     assert "ignoring the current settings" in caplog.text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K640: no node directory gets a marker")
+def test_run_with_unmounted_node_volumes_is_suspended_once_they_return(cluster, restore_backup, tmp_path):
+    run_command("down", cluster.path)
+    for path in (paths := cluster.list_node_directories()):
+        path.rename(tmp_path / f"volume-{path.name}")
+        path.mkdir()
+    restore_backup("restored", "--previous-run", cluster.path, "--trust-backup-members")
+    for path in paths:
+        (tmp_path / f"volume-{path.name}").rename(path)
+    run_command("up", cluster.path, "--detach")
+    assert get_status(cluster).are_exclusions_suspended

@@ -364,3 +364,18 @@ def test_lightning_trains_with_a_timed_validation(counting_run):
     with counting_run.create_client() as client:
         result = fit_task(next(client.iter_tasks()), ValidatingModule(), trainer, get_id, val_dataloaders=[0])
     assert result.record_count == RECORD_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=bodega.InputError, reason="K641: the scheduler has not advanced yet")
+def test_module_that_steps_its_scheduler_periodically_trains_a_short_task(client):
+    def configure_optimizers(self):
+        optimizer = CountingModule.configure_optimizers(self)
+        return [optimizer], [torch.optim.lr_scheduler.StepLR(optimizer, 1)]
+
+    def step_scheduler(self, *_):
+        if self.global_step % 3 == 0:
+            self.lr_schedulers().step()
+
+    module = create_module(configure_optimizers=configure_optimizers, on_train_batch_end=step_scheduler)
+    result = fit_task(next(client.iter_tasks()), module, create_trainer(max_steps=2), get_id, batch_size=1)
+    assert result.record_count == 2

@@ -187,3 +187,29 @@ def test_an_earlier_loop_does_not_enable_the_cache_during_a_later_one():
         earlier_restorer.close()
         assert not model.config.use_cache
     assert model.config.use_cache
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K643: the cache is enabled again by then")
+@pytest.mark.filterwarnings("ignore:::lightning")
+def test_cache_is_disabled_in_the_validation_at_the_end_of_a_packed_task(tmp_path):
+    class Module(lightning.LightningModule):
+        def training_step(self, batch):
+            return self.model(**batch).loss
+
+        def validation_step(self, batch):
+            cache_settings.append(self.model.config.use_cache)
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters())
+
+    module, cache_settings = Module(), []
+    module.model = create_model("gpt2")
+    save_initial_model(module.model, model_path := tmp_path / "initial.safetensors")
+    with (
+        open_counting_cluster(tmp_path, model_path) as cluster,
+        bodega.Client(cluster.credentials, bodega.Texts(["123"]), tmp_path / "state") as client,
+    ):
+        task, trainer = next(client.iter_tasks()), create_trainer(num_sanity_val_steps=0)
+        options = {"submodule": "model", "pack_length": 8, "val_dataloaders": [0]}
+        fit_task(task, module, trainer, lambda row: {"input_ids": [1, 2, 3]}, **options)
+    assert cache_settings == [False]
