@@ -608,3 +608,4 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [A Dataset's format changed the numbers of its JSON columns](dataset-formats-and-json-numbers.md)
 - [A stop discarded a slow upload that had failed once](stale-upload-error.md)
 - [A test of rotated uploads failed in about one run of a hundred](unseeded-rotation-in-tests.md)
+- [A test of log retention raced the leader's tick](log-retention-test-raced-a-tick.md)

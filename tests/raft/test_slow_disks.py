@@ -6,7 +6,7 @@ import random
 import pytest
 
 from bodega.raft.messages import VoteResponse
-from tests.raft.host_cluster import HostCluster
+from tests.raft.host_cluster import GROUP, HostCluster
 from tests.raft.scripted_group import create_append, start_led_group
 from tests.raft.test_host import list_segments, run_async
 from tests.waiting import wait_until
@@ -106,6 +106,10 @@ async def test_replica_frees_the_log_of_a_lagging_follower_when_its_own_disk_fil
         await cluster.wait_for_leader("a")
         await cluster.check_convergence()
         cluster.disks["c"].write_error = errno.ENOSPC
+        # The leader notices the lag at its next tick. Until then "b" keeps only `min_retained_log_bytes`.
+        await cluster.commit_commands(1)
+        leader = cluster.hosts["a"]._supervisors[GROUP].replica.core.leader
+        await wait_until(lambda: leader.followers["c"].stalled_ticks > 0)
         await cluster.commit_commands(600)
         for name in "ab":
             assert len(list_segments(tmp_path / name)) >= 25
