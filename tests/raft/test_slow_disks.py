@@ -106,10 +106,12 @@ async def test_replica_frees_the_log_of_a_lagging_follower_when_its_own_disk_fil
         await cluster.wait_for_leader("a")
         await cluster.check_convergence()
         cluster.disks["c"].write_error = errno.ENOSPC
-        # The leader notices the lag at its next tick. Until then "b" keeps only `min_retained_log_bytes`.
+        # "b" keeps only `min_retained_log_bytes` until the leader notices the lag. That happens at the first
+        # tick after it has sent an entry to "c", which it may defer.
         await cluster.commit_commands(1)
         leader = cluster.hosts["a"]._supervisors[GROUP].replica.core.leader
-        await wait_until(lambda: leader.followers["c"].stalled_ticks > 0)
+        await wait_until(lambda: leader.followers["c"].next_index > leader._log.last_index)
+        await wait_until(lambda: leader._announced_retained_index is not None)
         await cluster.commit_commands(600)
         for name in "ab":
             assert len(list_segments(tmp_path / name)) >= 25
