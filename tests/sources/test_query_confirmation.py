@@ -63,13 +63,16 @@ def test_escaped_keys_within_a_value_are_no_messages():
     assert not is_serialized_chat(json.dumps([{"payload": json.dumps({"from": "branch", "value": 1})}]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K642: another field cannot be confirmed")
-def test_a_scorer_gets_serialized_messages_of_a_renamed_field(start_new_cluster, tmp_path, monkeypatch):
+@pytest.mark.parametrize("field", ["messages", "conversation"])
+def test_a_scorer_gets_serialized_messages(start_new_cluster, tmp_path, monkeypatch, field):
     cluster = start_new_cluster(node_count=1)
     monkeypatch.chdir(tmp_path)
     monkeypatch.syspath_prepend(tmp_path)
     run_command("member", "add", cluster.path, "owner", "--output", "owner.toml")
-    (tmp_path / "chats.jsonl").write_text(json.dumps({"id": 1, "conversation": ROW["messages"]}) + "\n")
-    (tmp_path / "constant_scorer.py").write_text("def score(weights, rows):\n    return 1.5, 1\n")
-    options = ["--scorer", "constant_scorer:score", "--text-field", "conversation"]
-    run_command("evaluate", "chats.jsonl", "--credentials", "owner.toml", *options)
+    (tmp_path / "chats.jsonl").write_text(json.dumps({"id": 1, field: ROW["messages"]}) + "\n")
+    (tmp_path / f"{field}_scorer.py").write_text(
+        f"def score(weights, rows):\n    return len(rows[0][{field!r}][0]), 1\n"
+    )
+    options = ["--scorer", f"{field}_scorer:score", "--text-field", field, "--json"]
+    result = run_command("evaluate", "chats.jsonl", "--credentials", "owner.toml", *options)
+    assert json.loads(result.stdout)["loss"] == len(ROW["messages"][0])

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 import click
+from msgspec.structs import replace
 
 from bodega.cli.member_options import add_format_options, credentials_option, print_fields
 from bodega.cli.options import json_option, print_json, print_progress
@@ -69,9 +70,9 @@ def evaluate_versions(
     member = load_credentials(credentials)
     if not (scorer_name or find_pinned_recipe(member.manifest.model_metadata)):
         raise click.UsageError("this run has no recipe, so pass --scorer MODULE:FUNCTION")
-    options = create_source_options(
-        text_field, member.manifest, allow_other_fields=bool(scorer_name), **format_options
-    )
+    options = create_source_options(text_field, member.manifest, **format_options)
+    if scorer_name and options.recipe:  # Nothing is tagged, and a scorer may parse the strings itself.
+        options = replace(options, recipe=replace(options.recipe, allows_serialized_messages=True))
     print_fields(options, member.manifest.tags)
     texts: list[str] = []
     rows = read_rows(list(data), options, texts.extend)

@@ -33,7 +33,7 @@ PLAIN_TEXT_FORMATS = (SourceFormat.TEXT_LINES, SourceFormat.TEXT_FILE)
 class RecipeFields(msgspec.Struct, frozen=True):
     field_paths: tuple[str, ...]
     is_training: bool = False  # A query may select any fields.
-    allows_serialized_messages: bool = False  # Set in a query with `allow_other_fields`.
+    allows_serialized_messages: bool = False  # Set for a scorer, and in a query with `allow_other_fields`.
 
 
 class SourceOptions(msgspec.Struct, frozen=True):
