@@ -6,10 +6,10 @@ Found by a model testing the fixes of restores.
 
 **Cause.** The final check covered only suspensions by a request, not those by a marker.
 
-**Fix.** It also asks the ledger, or reads the files, of each run that got markers.
+**Fix.** A run that was stopped at the start of a restore or a next run must still be stopped at its end, with the same last entry in each of the ledger's logs.
 
-**Regression.** A model testing that fix found that it refused every restore whose stopped `--previous-run` had empty node directories. Such a run gets no marker, so it appeared to be resumed. The check now covers only a run that got a marker.
+**Failed attempts.** The first fix checked that the run was still suspended. That missed a resumption followed by another command's suspension, and at first refused a run with empty node directories. The change log cannot replace it: it omits suspensions by a marker, and merges equal consecutive entries.
 
-**Cost.** The stored ledger is read twice more. As for a serving run, a resumption that follows the first check fails the command after the directory is written. A resumption followed by another command's suspension is noticed only for a run that served at the start.
+**Cost.** The stored ledger is read three times more. A start without a resumption fails the command too, and its repetition then reads the serving run. A start that follows the first check fails the command after the directory is written.
 
-**Tests.** `test_restore_fails_if_the_stopped_run_is_started_and_resumed`. The second suspension is an expected failure in `tests/cluster/test_known_backup_bugs.py`; the restored run lacks the exclusion between the two. `test_restore_accepts_a_previous_run_with_empty_node_directories` covers the regression.
+**Tests.** `test_restore_fails_if_the_stopped_run_is_started_and_resumed`, `test_restore_fails_if_the_stopped_run_is_resumed_and_suspended_again` and `test_restore_accepts_a_previous_run_with_empty_node_directories`.

@@ -4,6 +4,8 @@
 
 **Cause.** Without a node directory, `suspend_directory` writes no marker, records no problem and skips the suspension that `bodega up` would deliver.
 
-**Fix.** None has been tried. It could report the problem, and save the suspension in the cluster directory.
+**Fix.** Every stopped run gets the suspension in its cluster directory, and a warning names the nodes without a directory. Such a node cannot be marked, so the run can accept exclusions until `bodega up` has finished, or if its nodes are started in another way.
 
-**Test.** The expected failure `test_run_with_unmounted_node_volumes_is_suspended_once_they_return`.
+**Cost.** The warning also appears for a node whose disk is lost.
+
+**Test.** `test_run_with_unmounted_node_volumes_is_suspended_once_they_return`.

@@ -7,7 +7,6 @@ import pytest
 from click.testing import CliRunner
 
 from bodega.cli.main import main
-from bodega.cluster.backup import restore
 from bodega.cluster.backup.handover import Handover
 from bodega.cluster.backup.repository import BackupRepository
 from tests.cluster import test_replaced_runs
@@ -79,20 +78,6 @@ def test_abandoned_runs_lift_keeps_the_exclusions_of_a_resumed_run_without_a_res
     run_command("exclusions", "allow", cluster.path)
     run_command("down", cluster.path)
     assert count_stored_exclusions(restore_backup("restored", "--trust-backup-members")) == 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K611: the new suspension hides the resumption")
-def test_restore_fails_if_the_stopped_run_is_resumed_and_suspended_again(cluster, restore_backup, tmp_path):
-    def exclude_between_suspensions(*_):
-        run_command("up", cluster.path, "--detach")
-        run_command("exclusions", "allow", cluster.path)
-        exclude_texts(tmp_path / "press.toml", ["a"])
-        Handover("concurrent").suspend_directory(cluster)
-
-    run_command("down", cluster.path)
-    with mock.patch.object(restore, "write_initial_policies", exclude_between_suspensions):
-        refusal = restore_backup("overtaken", "--previous-run", cluster.path, expected_exit_code=2)
-    assert "has ended the suspension" in refusal
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K614: no backup records the resumption")

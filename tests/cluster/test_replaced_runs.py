@@ -434,6 +434,20 @@ def test_restore_fails_if_the_stopped_run_is_started_and_resumed(cluster, restor
     assert "has ended the suspension" in refusal
 
 
+def test_restore_fails_if_the_stopped_run_is_resumed_and_suspended_again(cluster, restore_backup, tmp_path):
+    def exclude_between_suspensions(*_):
+        run_command("up", cluster.path, "--detach")
+        run_command("exclusions", "allow", cluster.path)
+        exclude_texts(tmp_path / "press.toml", ["a"])
+        Handover("concurrent").suspend_directory(cluster)
+
+    run_command("down", cluster.path)
+    with mock.patch.object(restore, "write_initial_policies", exclude_between_suspensions):
+        refusal = restore_backup("overtaken", "--previous-run", cluster.path, expected_exit_code=2)
+    assert "has ended the suspension" in refusal
+    assert count_stored_exclusions(restore_backup("restored", "--previous-run", cluster.path)) == 1
+
+
 def test_restore_that_refuses_an_argument_suspends_no_run(cluster, restore_backup):
     assert "cannot create" in restore_backup("press.toml/restored", expected_exit_code=2)
     restore_backup("refused", "--revoke", "", expected_exit_code=2)
@@ -535,8 +549,9 @@ def test_restore_keeps_the_saved_settings_of_a_serving_node_with_invalid_ones(
     assert "ignoring the current settings" in caplog.text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K640: no node directory gets a marker")
-def test_run_with_unmounted_node_volumes_is_suspended_once_they_return(cluster, restore_backup, tmp_path):
+def test_run_with_unmounted_node_volumes_is_suspended_once_they_return(
+    cluster, restore_backup, tmp_path, caplog
+):
     run_command("down", cluster.path)
     for path in (paths := cluster.list_node_directories()):
         path.rename(tmp_path / f"volume-{path.name}")
@@ -546,3 +561,4 @@ def test_run_with_unmounted_node_volumes_is_suspended_once_they_return(cluster, 
         (tmp_path / f"volume-{path.name}").rename(path)
     run_command("up", cluster.path, "--detach")
     assert get_status(cluster).are_exclusions_suspended
+    assert "cannot suspend the nodes aggregator, server-1" in caplog.text

@@ -14,18 +14,19 @@ from pathlib import Path
 from typing import Self, TypeVar
 
 from bodega.cluster.access.roster_exchange import LEDGER_TIMEOUT_SECONDS, LEDGER_UNAVAILABLE_ERRORS
+from bodega.cluster.access.stored_ledger import read_stored_ledgers
 from bodega.cluster.backup.successors import (
     NEXT_RUN_PREFIX,
     PENDING_PREFIX,
     Succession,
     add_successor,
     fetch_succession,
-    find_ledger_succession,
 )
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.inheritance import Connector
 from bodega.cluster.exclusions.initial_quotas import save_suspension
 from bodega.ledger.suspensions import get_suspension_path
+from bodega.node.stopped_replica import LogSummary
 from bodega.protocol.backup_messages import BackupRecord, ChangeBackupRecord
 from bodega.protocol.errors import InputError
 from bodega.protocol.exclusion_messages import GetExclusionPolicies, SuspendExclusions
@@ -59,7 +60,7 @@ class Handover:
         self._pending_markers = contextlib.ExitStack()
         self._completion_steps: list[Callable[[], None]] = []
         self._suspensions: list[tuple[Connector, int]] = []  # With the change number of each.
-        self._stopped_clusters: list[ClusterDirectory] = []  # Those that have a marker on every node.
+        self._stopped_clusters: list[tuple[ClusterDirectory, list[LogSummary | None]]] = []
 
     def __enter__(self) -> Self:
         return self
@@ -69,8 +70,8 @@ class Handover:
             for record_successor in self._completion_steps:
                 record_successor()
             self.check_suspensions()  # An earlier `exclusions allow` was unaware of this successor.
-            for cluster in self._stopped_clusters:
-                _suspend_earlier_release(cluster)
+            for cluster, _logs in self._stopped_clusters:
+                _save_directory_suspension(cluster)
             return
         self._pending_markers.close()
         if self._has_requested_suspension:
@@ -117,6 +118,8 @@ class Handover:
         if succession is not None and succession.can_be_suspended:
             return
         self._completion_steps.append(lambda: add_successor(cluster, self._recorded_id))
+        if is_stopped := succession is None and cluster.is_stopped():
+            self._stopped_clusters.append((cluster, _read_ledger_logs(cluster)))
         old_run_id, problem = cluster.read_config().plan.manifest.run_id, ""
         # A serving, unfinalized ledger would read a marker at its next start, even after a resumption.
         node_directories = cluster.list_node_directories() if succession is None else []
@@ -127,7 +130,7 @@ class Handover:
                 problem = str(error)
         if succession is not None:
             problem = "its upgrade to cluster version 5 is not finalized"
-        elif not cluster.is_stopped():  # A process reads the marker only at its start.
+        elif not is_stopped:  # A process reads the marker only at its start.
             problem = "its ledger does not answer"
         if problem:
             logger.warning(
@@ -135,8 +138,17 @@ class Handover:
                 cluster.path,
                 problem,
             )
-        elif node_directories:
-            self._stopped_clusters.append(cluster)
+        elif missing_nodes := {
+            process.node
+            for process in cluster.list_local_processes()
+            if cluster.get_node_directory(process.node) not in node_directories
+        }:
+            logger.warning(
+                "cannot suspend the nodes %s in %s, whose directories are missing or empty. If they return, "
+                "that run can accept exclusions that the new run lacks until `bodega up` has finished",
+                ", ".join(sorted(missing_nodes)),
+                cluster.path,
+            )
 
     def check_suspensions(self) -> None:
         """Call it last. The change number differs if another command has suspended a resumed run again."""
@@ -146,14 +158,14 @@ class Handover:
             has_ended |= current_number is not None and (
                 current_number != change_number or current_number < 0
             )
-        for cluster in self._stopped_clusters:  # It may have been started since.
-            succession = asyncio.run(find_ledger_succession(cluster))
-            has_ended |= succession.can_be_suspended and not succession.is_suspended
+        # The ledger does not log a suspension by a marker, so any start may hide a resumption.
+        for cluster, logs in self._stopped_clusters:
+            has_ended |= not cluster.is_stopped() or _read_ledger_logs(cluster) != logs
         if has_ended:
             raise InputError(
-                "`bodega exclusions allow` has ended the suspension of the old run, or a concurrent "
-                "command has set it again, so the new run may lack its last changes. Delete the new "
-                "directory, and repeat this command"
+                "the old run was started during this command, or `bodega exclusions allow` has ended the "
+                "suspension of that run, or a concurrent command has set it again, so the new run may lack "
+                "its last changes. Delete the new directory, and repeat this command"
             )
 
     def _write_marker(self, node_directory: Path, old_run_id: str) -> None:
@@ -171,13 +183,17 @@ class Handover:
         self._completion_steps.append(complete_marker)
 
 
-def _suspend_earlier_release(cluster: ClusterDirectory) -> None:
-    """Release 0.5.0 ignores the markers. Its `bodega up` delivers a suspension from the directory."""
+def _read_ledger_logs(cluster: ClusterDirectory) -> list[LogSummary | None]:
+    return [replica.log for replica in asyncio.run(read_stored_ledgers(cluster))]
+
+
+def _save_directory_suspension(cluster: ClusterDirectory) -> None:
+    """`bodega up` delivers it. Release 0.5.0 ignores the markers, and an unmounted node gets none."""
     if cluster.read_config().plan.known_cluster_version >= CLUSTER_VERSION_5 and cluster.is_stopped():
         try:
             save_suspension(cluster, is_suspended=True)
         except (OSError, InputError) as error:
-            logger.warning("release 0.5.0 would start the run in %s unsuspended: %s", cluster.path, error)
+            logger.warning("cannot save the suspension for `bodega up` in %s: %s", cluster.path, error)
 
 
 async def _fetch_suspension_number(router: Router) -> int:
