@@ -4,8 +4,7 @@
 
 **Cause.** Only the Raft groups had to keep enough processes.
 
-**Fix.** Each role must also keep one.
+**Fix.** Each role must also keep one. The first version counted a process whose node directory was lost as remaining; it now counts as failed.
+Counting only ready processes would block `audit`, which starts no key service.
 
-**Test.** `test_start_fails_if_the_disks_of_all_processes_of_a_role_have_failed`.
-
-**What remains.** A process whose node directory is lost counts as remaining. The expected failure is `test_start_fails_if_one_key_node_is_lost_and_the_disk_of_the_other_has_failed`.
+**Tests.** `test_start_fails_if_the_disks_of_all_processes_of_a_role_have_failed` and `test_start_fails_if_one_key_node_is_lost_and_the_disk_of_the_other_has_failed`.

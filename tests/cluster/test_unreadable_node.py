@@ -110,7 +110,6 @@ def test_stored_ledger_of_another_run_is_not_read(create_cluster, tmp_path):
     assert [replica.process_name for replica in replicas] == ["server-1-registry-1", "server-3-registry-1"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K632: an unstarted process counts")
 def test_start_fails_if_one_key_node_is_lost_and_the_disk_of_the_other_has_failed(start_new_cluster):
     cluster = start_new_cluster(node_count=1, shard_count=1)
     stop_cluster(cluster)

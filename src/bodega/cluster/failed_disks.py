@@ -9,9 +9,11 @@ from collections.abc import Collection
 from pathlib import Path
 
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.planning.machines import is_loopback_host
 from bodega.node.layout import get_data_directory
-from bodega.protocol.topology import ProcessInfo, Topology
+from bodega.protocol.topology import ProcessInfo
 from bodega.runtime.disk import Disk
+from bodega.transport.tls import split_address
 
 _PROBE_TIMEOUT_SECONDS = 10.0
 
@@ -38,9 +40,18 @@ async def find_disk_error(cluster: ClusterDirectory, process: ProcessInfo) -> OS
         return None
 
 
-def can_serve_without(topology: Topology, failed_names: Collection[str]) -> bool:
-    """Tell whether the other processes include a majority of each group, and one of each role."""
+def can_serve_without(cluster: ClusterDirectory, failed_names: Collection[str]) -> bool:
+    """Tell whether the other processes include a majority of each group, and one of each role.
+
+    A process with a loopback address and no node directory cannot be started, so it counts as failed.
+    """
+    topology = cluster.read_topology()
     processes = topology.processes.values()
+    failed_names = set(failed_names) | {
+        process.name
+        for process in processes
+        if is_loopback_host(split_address(process.address)[0]) and not cluster.is_local(process)
+    }
     remaining_roles = {process.role for process in processes if process.name not in failed_names}
     return all(process.role in remaining_roles for process in processes) and all(
         2 * sum(name in failed_names for name in voters) < len(voters)

@@ -90,7 +90,7 @@ async def wait_until_serving(
             if (
                 is_serving(observation)
                 and unready_names <= failed_names
-                and (not unready_names or can_serve_without(cluster.read_topology(), unready_names))
+                and (not unready_names or can_serve_without(cluster, unready_names))
             ):
                 return
             if asyncio.get_running_loop().time() > deadline:
@@ -146,7 +146,7 @@ async def launch_processes(
                         continue
                     exited_names.add(name)
                     if not (
-                        can_serve_without(cluster.read_topology(), exited_names)
+                        can_serve_without(cluster, exited_names)
                         and await find_disk_error(cluster, processes_by_name[name])
                     ):
                         supervisor.terminate_pids(pids.values())
