@@ -4,8 +4,6 @@
 
 **Cause.** The stored ledger was read only if every node's directory was present and stopped.
 
-**Fix.** It is read if nothing runs from the directories that are present.
+**Fix.** It is read if nothing runs from the directories that are present. Its settings then still needed every replica's directory; a majority of the voters now suffices.
 
-**Test.** The case `replace a lost directory while stopped` of K578's test.
-
-**What remains.** The stored settings are read only if every ledger replica's directory is present. The expected failure is `test_new_key_node_has_a_named_operators_quota_beside_a_lost_server`.
+**Tests.** The case `replace a lost directory while stopped` of K578's test, and `test_new_key_node_has_a_named_operators_quota_beside_a_lost_server`.

@@ -220,16 +220,19 @@ def test_next_run_drops_an_insufficient_member_quota_of_cluster_toml(create_clus
         "replace",
         "replace while stopped",
         "replace a lost directory while stopped",
+        "replace without a leader",
+        "replace beside a running follower",
         pytest.param(
-            "replace without a leader",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K578: it asks only a leader"),
+            "replace on another host without a leader",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K578: no replica is local"),
         ),
     ],
 )
 def test_new_key_node_has_the_quota_and_revocations_of_a_named_operator(
-    start_new_cluster, add_holder, operation
+    start_new_cluster, add_holder, monkeypatch, operation
 ):
-    cluster = start_new_cluster(node_count=1, shard_count=1)
+    node_count = 2 if "follower" in operation else 1
+    cluster = start_new_cluster(node_count=node_count, shard_count=1, registry_process_count=1)
     add_holder("member", cluster.path, "archive")
     operator_path = add_holder("operator", cluster.path, "admin")
     run_command("settings", operator_path, "--max-evaluations-per-member", 300)
@@ -243,15 +246,16 @@ def test_new_key_node_has_the_quota_and_revocations_of_a_named_operator(
         stop_nodes(cluster.list_node_directories() if "stopped" in operation else [directory])
         if "lost" in operation:
             shutil.rmtree(directory)
-        if operation == "replace without a leader":
+        if "leader" in operation or "follower" in operation:
             stop_nodes([cluster.get_node_directory("server-1")])  # key-2 keeps running.
+        if "another host" in operation:
+            monkeypatch.setattr(ClusterDirectory, "is_local", lambda *_: False)
         asyncio.run(replace_node(cluster, "key-1"))
     config = read_config_file(layout.get_config_path(directory), NodeConfig)
     assert config.initial_limits == {"max_evaluations_per_member": 300}
     assert cluster.get_member("archive").number in config.revoked_members
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K633: it needs every server's directory")
 def test_new_key_node_has_a_named_operators_quota_beside_a_lost_server(start_new_cluster, add_holder):
     cluster = start_new_cluster(shard_count=1)
     run_command(

@@ -4,7 +4,7 @@ import contextlib
 from collections.abc import Iterable
 
 from bodega.cluster.access.roster_exchange import LEDGER_TIMEOUT_SECONDS, LEDGER_UNAVAILABLE_ERRORS
-from bodega.cluster.access.stored_ledger import find_newest_replica, is_ledger_complete, read_stored_ledgers
+from bodega.cluster.access.stored_ledger import find_newest_replica, has_local_majority, read_stored_ledgers
 from bodega.cluster.directory import ClusterDirectory
 from bodega.protocol.ledger_messages import WatchControlState
 from bodega.protocol.run_settings import ChangeRunSettings, RunSettings, apply_changes, get_initial_settings
@@ -26,7 +26,7 @@ async def pull_ledger_settings(cluster: ClusterDirectory) -> None:
 
 async def pull_stored_settings(cluster: ClusterDirectory) -> None:
     replicas = await read_stored_ledgers(cluster)
-    if is_ledger_complete(cluster, replicas) and (replica := find_newest_replica(replicas)):
+    if has_local_majority(cluster, replicas) and (replica := find_newest_replica(replicas)):
         plan = cluster.read_config().plan  # A ledger that has never started lacks the inherited limits.
         settings = plan.run_settings or get_initial_settings(plan.manifest)
         _save_settings(cluster, apply_changes(settings, replica.setting_changes), replica.enabled_features)

@@ -147,7 +147,13 @@ async def collect_revocations(cluster: ClusterDirectory) -> bool:
 
 async def merge_stopped_ledger(cluster: ClusterDirectory) -> None:
     """Add the named operators' changes to members.toml, if this host's nodes are all stopped or lost."""
-    if _is_finalized(cluster) and cluster.is_idle(cluster.read_topology()):
+    if cluster.is_idle(cluster.read_topology()):
+        await merge_local_ledger(cluster)
+
+
+async def merge_local_ledger(cluster: ClusterDirectory) -> None:
+    """Like `merge_stopped_ledger`, but the replicas may be running, for a ledger that has no leader."""
+    if _is_finalized(cluster) and cluster.list_local_processes():
         await _merge_stored_ledgers(cluster)
 
 

@@ -81,7 +81,13 @@ def is_ledger_complete(cluster: ClusterDirectory, replicas: list[StoredLedger]) 
     """Tell whether the ledger runs on this host, and `replicas` hold all of its committed entries."""
     topology = cluster.read_topology()
     is_local = all(cluster.is_local(topology.processes[name]) for name in topology.replicas[LEDGER_GROUP])
-    return is_local and has_voter_majority({item.process_name: item.log for item in replicas if item.log})
+    return is_local and has_local_majority(cluster, replicas)
+
+
+def has_local_majority(cluster: ClusterDirectory, replicas: list[StoredLedger]) -> bool:
+    """Only local replicas count: the directory of a node on another host is an outdated copy."""
+    names = {process.name for process in cluster.list_local_processes()}
+    return has_voter_majority({r.process_name: r.log for r in replicas if r.log and r.process_name in names})
 
 
 async def _read_replica(process_name: str, directory: ReplicaDirectory) -> StoredLedger:

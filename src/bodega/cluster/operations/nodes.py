@@ -10,7 +10,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from bodega.cluster.access.key_usage import inherit_peer_usage, inherit_replaced_usage
-from bodega.cluster.access.revocation import merge_stopped_ledger, write_revocations_to_nodes
+from bodega.cluster.access.revocation import merge_local_ledger, write_revocations_to_nodes
 from bodega.cluster.access.roster_exchange import LEDGER_UNAVAILABLE_ERRORS, pull_roster
 from bodega.cluster.access.tag_keys import find_tag_key
 from bodega.cluster.directory import ClusterDirectory
@@ -223,8 +223,8 @@ async def replace_node(cluster: ClusterDirectory, node: str) -> list[ProcessInfo
         )
     if poll.find_leader(LEDGER_GROUP):
         await _pull_ledger_state(cluster)
-    elif cluster.is_idle(router.topology):  # `is_stopped` would need the node's lost directory.
-        await merge_stopped_ledger(cluster)
+    else:  # A refusal could block the repair that gives the ledger a leader.
+        await merge_local_ledger(cluster)
         await pull_stored_settings(cluster)
     old_directory = _write_empty_node(cluster, machine, await collect_node_settings(cluster))
     if ProcessRole.KEY_SERVICE in machine.roles:
@@ -239,11 +239,12 @@ async def replace_node(cluster: ClusterDirectory, node: str) -> list[ProcessInfo
 
 async def _pull_ledger_state(cluster: ClusterDirectory) -> None:
     """A new node applies the directory's revocations and limits, which lack a named operator's changes."""
-    await merge_stopped_ledger(cluster)
-    with contextlib.suppress(*LEDGER_UNAVAILABLE_ERRORS):
+    try:
         cluster.check_started()
         async with cluster.connect_as_operator() as router:
             await pull_roster(cluster, router)
+    except LEDGER_UNAVAILABLE_ERRORS:  # Also if the leader has just lost its majority.
+        await merge_local_ledger(cluster)
     await pull_ledger_settings(cluster)
 
 
