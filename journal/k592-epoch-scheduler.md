@@ -8,6 +8,6 @@
 
 **Failed attempt.** A refusal before the first step also refused a module that steps its scheduler itself, as a model testing the connectors found.
 
-**Cost.** The refusal comes after one task's training. It also applies to a task that is shorter than the period at which the module steps its scheduler. A program of 0.5.0 with such a scheduler must remove it, or use the interval `"step"`.
+**Cost.** The refusal comes after one task's training. [K641](k641-periodic-scheduler-is-refused.md) exempts a module that may step its scheduler periodically. A program of 0.5.0 with such a scheduler must remove it, or use the interval `"step"`.
 
 **Test.** `test_scheduler_with_the_default_interval_is_refused_unless_the_module_steps_it` in `tests/integrations/test_lightning.py`.

@@ -2,8 +2,11 @@
 
 **Found by** a model testing [K592](k592-epoch-scheduler.md)'s fix, which caused it. A module that steps every third batch had its last task, of two steps, trained and then refused, also after a restart.
 
-**Cause.** `fit_task` refuses a task of several steps in which a scheduler with the interval `"epoch"` has not advanced.
+**Cause.** `fit_task` refused a task of several steps in which a scheduler with the interval `"epoch"` had not advanced.
 
-**Fix.** None has been tried. The check could end once the module's scheduler has advanced in any task. K592's fix stays, because it affects Lightning's default and was silent.
+**Fix.** A short task of such a module makes the same calls as one whose scheduler never advances, so the check reads the code. It refuses only if no method of the module or of a callback,
+other than Lightning's and PyTorch's, refers to `step` or `lr_scheduler_step`. Otherwise it logs a warning. Remembering an earlier task's advance was rejected, because the short task is the first after a restart.
 
-**Test.** The expected failure `test_module_that_steps_its_scheduler_periodically_trains_a_short_task`.
+**Remaining.** A periodic call from a function outside those classes is still refused in a short task. A module that calls another object's `step` gets only the warning for K592.
+
+**Test.** `test_module_that_steps_its_scheduler_periodically_trains_a_short_task` in `tests/integrations/test_lightning.py`.

@@ -366,8 +366,7 @@ def test_lightning_trains_with_a_timed_validation(counting_run):
     assert result.record_count == RECORD_COUNT
 
 
-@pytest.mark.xfail(strict=True, raises=bodega.InputError, reason="K641: the scheduler has not advanced yet")
-def test_module_that_steps_its_scheduler_periodically_trains_a_short_task(client):
+def test_module_that_steps_its_scheduler_periodically_trains_a_short_task(client, caplog):
     def configure_optimizers(self):
         optimizer = CountingModule.configure_optimizers(self)
         return [optimizer], [torch.optim.lr_scheduler.StepLR(optimizer, 1)]
@@ -379,3 +378,4 @@ def test_module_that_steps_its_scheduler_periodically_trains_a_short_task(client
     module = create_module(configure_optimizers=configure_optimizers, on_train_batch_end=step_scheduler)
     result = fit_task(next(client.iter_tasks()), module, create_trainer(max_steps=2), get_id, batch_size=1)
     assert result.record_count == 2
+    assert "has not advanced in this task" in caplog.text

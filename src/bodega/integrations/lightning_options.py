@@ -4,6 +4,7 @@ journal/lightning-connector.md has the review of the options.
 """
 
 import inspect
+import logging
 from typing import Any
 
 import torch
@@ -12,6 +13,9 @@ from lightning.pytorch import LightningModule, Trainer, callbacks, plugins, stra
 from bodega.integrations.model_tensors import unwrap_model
 from bodega.protocol.errors import InputError
 
+_logger = logging.getLogger(__name__)
+
+_SCHEDULER_STEP_NAMES = frozenset({"step", "lr_scheduler_step"})
 _STRATEGIES = (strategies.SingleDeviceStrategy, strategies.DDPStrategy, strategies.ModelParallelStrategy)
 _PRECISIONS = (plugins.Precision, plugins.MixedPrecision, plugins.HalfPrecision, plugins.DoublePrecision)
 _REFUSED_CALLBACKS = {
@@ -117,12 +121,26 @@ def validate_schedulers(trainer: Any, initial_states: list[Any]) -> None:
     """Call it after the task's steps, because the module may step a scheduler itself."""
     states = zip(trainer.lr_scheduler_configs, initial_states, list_scheduler_states(trainer), strict=True)
     for config, initial_state, state in states:
-        if config.interval != "step" and state == initial_state:
+        if config.interval == "step" or state != initial_state:
+            continue
+        option = f"{type(config.scheduler).__name__} with the interval {config.interval!r}"
+        if not any(map(_may_step_scheduler, [trainer.lightning_module, *trainer.callbacks])):
             raise _create_refusal(
-                f"{type(config.scheduler).__name__} with the interval {config.interval!r}",
+                option,
                 "each task is one epoch with a new scheduler, so it has not advanced; return "
                 "{'scheduler': scheduler, 'interval': 'step'} from configure_optimizers, or remove it",
             )
+        _logger.warning("%s has not advanced in this task, and the next task gets a new scheduler", option)
+
+
+def _may_step_scheduler(owner: Any) -> bool:
+    """A task may end before a periodic call of `step`, so only the code of the member's methods shows it."""
+    methods = (value for _, value in inspect.getmembers_static(owner) if inspect.isfunction(value))
+    return any(
+        _SCHEDULER_STEP_NAMES.intersection(function.__code__.co_names)
+        for function in filter(inspect.isfunction, map(inspect.unwrap, methods))
+        if not str(function.__module__).startswith(("lightning.", "torch."))
+    )
 
 
 def _validate_ranks(strategy: Any, rank_count: int) -> None:
