@@ -189,7 +189,6 @@ def test_an_earlier_loop_does_not_enable_the_cache_during_a_later_one():
     assert model.config.use_cache
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K643: the cache is enabled again by then")
 @pytest.mark.filterwarnings("ignore:::lightning")
 def test_cache_is_disabled_in_the_validation_at_the_end_of_a_packed_task(tmp_path):
     class Module(lightning.LightningModule):
@@ -209,7 +208,8 @@ def test_cache_is_disabled_in_the_validation_at_the_end_of_a_packed_task(tmp_pat
         open_counting_cluster(tmp_path, model_path) as cluster,
         bodega.Client(cluster.credentials, bodega.Texts(["123"]), tmp_path / "state") as client,
     ):
-        task, trainer = next(client.iter_tasks()), create_trainer(num_sanity_val_steps=0)
+        task, trainer = next(client.iter_tasks()), create_trainer(num_sanity_val_steps=1)
         options = {"submodule": "model", "pack_length": 8, "val_dataloaders": [0]}
         fit_task(task, module, trainer, lambda row: {"input_ids": [1, 2, 3]}, **options)
-    assert cache_settings == [False]
+    assert cache_settings == [False, False]
+    assert module.model.config.use_cache

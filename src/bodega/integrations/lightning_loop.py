@@ -73,11 +73,13 @@ def run_fit(
         with patch.object(unwrap_model(module), "cpu", lambda: None):
             tear_down_strategy()
 
+    def start_task(_: Any) -> None:
+        epoch_loop.start_task(submodule)
+        patches.enter_context(loader.disable_caches())  # Also for validations outside the steps.
+
     with contextlib.ExitStack() as patches:
         patches.enter_context(patch.object(trainer, "fit_loop", fit_loop))
-        patches.enter_context(
-            patch.object(strategy, "setup_optimizers", lambda _: epoch_loop.start_task(submodule))
-        )
+        patches.enter_context(patch.object(strategy, "setup_optimizers", start_task))
         patches.enter_context(patch.object(strategy, "teardown", tear_down_on_device))
         # Under Slurm or with OnExceptionCheckpoint, Lightning would resume an earlier task's optimizer.
         patches.enter_context(

@@ -145,6 +145,13 @@ class StepLoader:
         if self._has_packing_collator:
             check_packing(model, PackingCollator(PROBE_PACK_LENGTH), self._batch_size)
 
+    def disable_caches(self) -> contextlib.ExitStack:
+        """With packing, disable the models' cache until the result is closed. Later calls have no effect."""
+        restorers = contextlib.ExitStack()
+        while self._packed_models:
+            restorers.enter_context(disable_cache(self._packed_models.pop()))
+        return restorers
+
     def plan_steps(
         self,
         order: Iterable[int] | None = None,
@@ -231,9 +238,7 @@ class StepLoader:
         of this one may have diverged. An own loop's schedule advances in those repetitions too, so they
         replace its plan's last steps. With packing, the models' cache is disabled until the iteration ends.
         """
-        with contextlib.ExitStack() as restorers:
-            for model in self._packed_models:
-                restorers.enter_context(disable_cache(model))
+        with self.disable_caches():
             yield from self._iter_overflow_passes(plan, get_scaler, is_own_loop)
 
     def _iter_overflow_passes(
