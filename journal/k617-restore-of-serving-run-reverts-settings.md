@@ -8,7 +8,7 @@ Found by a model testing the fixes of restores.
 
 **Fix.** The restore also asks them through its own connection to the serving run.
 
-**Regression.** A model testing that fix found that it copied a misspelled setting which no process had read yet, so the restored cluster did not start. If a serving node reports a file with an invalid setting, the restore now warns and uses the backup's settings for that file. Settings from the backup's node files or from `--previous-run` are not validated.
+**Regression.** A model testing that fix found that it copied a misspelled setting which no process had read yet, so the restored cluster did not start. If a serving node reports a file with an invalid setting, the restore now warns and uses the backup's settings for that file. [K650](k650-invalid-node-settings-are-restored.md) covers the other sources.
 
 **Cost.** None.
 

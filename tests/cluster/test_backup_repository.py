@@ -63,6 +63,30 @@ def finish_backup(repository, point):
     assert repository.verify_points() == {point.number: []}
 
 
+@pytest.mark.xfail(strict=True, raises=CorruptionError, reason="K654: an empty file reserves the name")
+@pytest.mark.parametrize("start_backup", ["directory"], indirect=True)
+def test_backup_that_is_killed_on_a_volume_without_hard_links_blocks_no_later_one(start_backup):
+    repository, point = start_backup(b"first")
+    with (
+        mock.patch("os.link", side_effect=OSError(errno.EPERM, "Operation not permitted")),
+        mock.patch("os.rename", side_effect=SystemExit),
+        pytest.raises(SystemExit),
+    ):
+        repository.write_point(point)
+    finish_backup(*start_backup(b"second"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K655: the copy is not atomic")
+@pytest.mark.parametrize("start_backup", ["directory"], indirect=True)
+def test_copy_beside_a_schedule_has_an_intact_restore_point(start_backup, tmp_path):
+    repository, point = start_backup(b"first")
+    finish_backup(repository, point)
+    shutil.copytree(Path(repository.location, "objects"), tmp_path / "copy/objects")
+    finish_backup(*start_backup(b"second"))
+    shutil.copytree(Path(repository.location, "restore-points"), tmp_path / "copy/restore-points")
+    assert [] in BackupRepository(tmp_path / "copy").verify_points().values()
+
+
 def test_pruning_keeps_the_objects_of_a_running_backup(start_backup):
     finish_backup(*start_backup(b"first"))
     repository, point = start_backup(b"second")

@@ -1,5 +1,6 @@
 """Open bugs of backups and of the records in them; see docs/known-bugs.md."""
 
+import asyncio
 import shutil
 from unittest import mock
 
@@ -9,6 +10,7 @@ from click.testing import CliRunner
 from bodega.cli.main import main
 from bodega.cluster.backup.handover import Handover
 from bodega.cluster.backup.repository import BackupRepository
+from bodega.protocol.backup_messages import BackupRecord, ChangeBackupRecord
 from tests.cluster import test_replaced_runs
 from tests.cluster.backups import back_up_cluster, export_keys
 from tests.cluster.commands import run_command
@@ -92,3 +94,13 @@ def test_restore_after_a_killed_one_needs_no_next_run_that_was_abandoned_before_
     run_command("restore", tmp_path / "backup", tmp_path / "trial", *options, "--trial")
     Handover("killed").suspend_directory(cluster)
     run_command("restore", tmp_path / "backup", tmp_path / "restored", *options)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K652: no suspension looks like a resumption")
+def test_restore_needs_a_successor_that_release_0_5_recorded_without_a_suspension(cluster, restore_backup):
+    async def record_successor():
+        async with cluster.connect_as_operator() as router:
+            await router.call_leader(ChangeBackupRecord(BackupRecord(restored_run_ids=("successor",))), 60)
+
+    asyncio.run(record_successor())
+    restore_backup("refused", "--previous-run", cluster.path, expected_exit_code=2)

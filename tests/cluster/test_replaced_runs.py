@@ -1,6 +1,7 @@
 """The handover from a run to the one that replaces it."""
 
 import asyncio
+import errno
 import shutil
 from unittest import mock
 
@@ -11,6 +12,7 @@ from bodega.cluster import initialize, launcher
 from bodega.cluster.backup import restore
 from bodega.cluster.backup.handover import Handover
 from bodega.cluster.backup.repository import BackupRepository
+from bodega.cluster.backup.storage import BackupStorage
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.stopped_cluster import read_stored_exclusions
 from bodega.protocol.errors import InputError
@@ -562,3 +564,31 @@ def test_run_with_unmounted_node_volumes_is_suspended_once_they_return(
     run_command("up", cluster.path, "--detach")
     assert get_status(cluster).are_exclusions_suspended
     assert "cannot suspend the nodes aggregator, server-1" in caplog.text
+
+
+@pytest.mark.parametrize("has_previous_run", [False, True])
+def test_restore_ignores_an_invalid_node_setting_of_the_backup(
+    cluster, restore_backup, tmp_path, caplog, has_previous_run
+):
+    edit_settings(cluster.get_node_directory("server-1"), {"ledger": {"tick_seconds": 0.3, "tick": 1}})
+    back_up_cluster(cluster, tmp_path / "backup")
+    run_command("down", cluster.path)
+    options = ["--previous-run", cluster.path] if has_previous_run else ["--trust-backup-members"]
+    configs = read_node_configs(restore_backup("restored", *options)).values()
+    assert [c.settings for c in configs if c.name == "server-1"] == [{"ledger": {"tick_seconds": 0.3}}]
+    assert "ignoring the setting tick of node.toml of server-1" in caplog.text
+
+
+def test_restore_after_a_resumption_needs_no_outdated_restore_point(cluster, restore_backup, tmp_path):
+    def read_unless_first(storage, name, read_file=BackupStorage.read_file):
+        if name == "restore-points/00000001":
+            raise OSError(errno.EIO, "Input/output error")
+        return read_file(storage, name)
+
+    back_up_cluster(cluster, tmp_path / "backup")
+    abandoned = restore_backup("abandoned")
+    run_command("up", abandoned.path, "--detach")
+    back_up_cluster(abandoned, tmp_path / "backup")
+    run_command("exclusions", "allow", cluster.path)
+    with mock.patch.object(BackupStorage, "read_file", read_unless_first):
+        restore_backup("restored", "--previous-run", cluster.path)

@@ -133,9 +133,9 @@ class BackupRepository:
         sizes = self._storage.list_sizes(_POINTS_DIRECTORY)
         return {int(name): size for name, size in sizes.items() if _match_point_name(name)}
 
-    def iter_points(self) -> Iterator[RestorePoint]:
-        """Yield the restore points, oldest first. Skip a damaged or just pruned one, with a warning."""
-        for number in self._require_numbers():
+    def iter_points(self, is_newest_first: bool = False) -> Iterator[RestorePoint]:
+        """Yield the restore points in order. Skip a damaged or just pruned one, with a warning."""
+        for number in sorted(self._require_numbers(), reverse=is_newest_first):
             try:
                 yield self.read_point(number)
             except (CorruptionError, InputError) as error:

@@ -141,12 +141,12 @@ def restore_cluster(
         )
         if not options.is_trial:
             write_predecessors(cluster, lineage.list_run_ids())
-        node_settings = newest.node_settings
+        saved_settings, current_settings = _select_valid_node_settings(newest), {}
         if previous_run:
-            node_settings = asyncio.run(collect_node_settings(previous_run, node_settings))
+            current_settings = asyncio.run(collect_node_settings(previous_run, saved_settings))
         elif serving_run:
             current_settings = asyncio.run(fetch_serving_settings(newest, authority_file.authority))
-            node_settings = merge_node_settings(node_settings, _select_valid_files(current_settings))
+        node_settings = merge_node_settings(saved_settings, _select_valid_files(current_settings))
         inherit_node_settings(cluster, config.machines.values(), node_settings, options.settings)
         if previous_run and previous_run.is_stopped():
             _inherit_readable_usage(previous_run, cluster, config.plan)
@@ -215,12 +215,14 @@ def _read_last_exclusions(
 ) -> dict[str, list[MemberExclusions]]:
     """Return, by run id, the exclusions of the last intact restore point that each run has written."""
     exclusions: dict[str, list[MemberExclusions]] = {}
-    for point in reversed(list(repository.iter_points())) if run_ids else ():
+    for point in repository.iter_points(is_newest_first=True) if run_ids else ():
         if point.manifest.run_id in run_ids - exclusions.keys():
             try:
                 exclusions[point.manifest.run_id] = repository.read_exclusions(point)
             except CorruptionError as error:
                 logger.warning("cannot read the exclusions of restore point %d: %s", point.number, error)
+        if exclusions.keys() == run_ids:
+            break
     return exclusions
 
 
@@ -312,7 +314,7 @@ def _read_tag_key(options: RestoreOptions, tags: TagManifest) -> bytes:
     return b""
 
 
-def _find_settings_problem(section: str, values: dict[str, Any], table: str = "plan.settings") -> str:
+def _find_settings_problem(section: str, values: dict[str, Any], table: str) -> str:
     if section not in SETTINGS_TYPES:
         return f"[{table}.{section}] is unknown"
     try:
@@ -323,7 +325,7 @@ def _find_settings_problem(section: str, values: dict[str, Any], table: str = "p
 
 
 def _select_valid_files(nodes: dict[str, NodeSettings]) -> dict[str, NodeSettings]:
-    """A serving node reports its files' current settings, which no process may have validated yet."""
+    """No process may have validated the current settings in a node's files yet."""
 
     def is_valid_file(node_name: str, file_name: str, settings: Settings) -> bool:
         for section, values in remove_retired_settings(settings).items():
@@ -338,16 +340,26 @@ def _select_valid_files(nodes: dict[str, NodeSettings]) -> dict[str, NodeSetting
     }
 
 
-def _select_valid_settings(point: RestorePoint) -> Settings:
-    """The operator may have edited cluster.toml, and cannot correct the copy in a restore point."""
+def _select_valid_node_settings(point: RestorePoint) -> dict[str, NodeSettings]:
+    nodes = {}
+    for node_name, node in point.node_settings.items():
+        nodes[node_name] = NodeSettings(node.roles, {})
+        for name, settings in node.files.items():
+            source = f"{name} of {node_name} in restore point {point.number}"
+            nodes[node_name].files[name] = _select_valid_settings(settings, source, "settings")
+    return nodes
+
+
+def _select_valid_settings(saved_settings: Settings, source: str, table: str = "plan.settings") -> Settings:
+    """The operator may have edited a file, and cannot correct the copy in a restore point."""
     settings = Settings()
-    for section, values in remove_retired_settings(point.settings).items():
-        if not _find_settings_problem(section, values):
+    for section, values in remove_retired_settings(saved_settings).items():
+        if not _find_settings_problem(section, values, table):
             settings[section] = values
             continue
         for name, value in values.items():
-            if problem := _find_settings_problem(section, settings.get(section, {}) | {name: value}):
-                logger.warning("ignoring the setting %s of restore point %d: %s", name, point.number, problem)
+            if problem := _find_settings_problem(section, settings.get(section, {}) | {name: value}, table):
+                logger.warning("ignoring the setting %s of %s: %s", name, source, problem)
             else:
                 settings.setdefault(section, {})[name] = value
     return settings
@@ -381,6 +393,7 @@ def plan_restored_cluster(
         shard_count=len(topology.replicas) - 1,
         initial_cluster_version=state.cluster_version,
     )
+    saved_settings = _select_valid_settings(newest.settings, f"restore point {newest.number}")
     plan = ClusterPlan(
         manifest,
         topology,
@@ -388,7 +401,7 @@ def plan_restored_cluster(
         receipt_key=secrets.token_bytes(32),
         fake_trainer_seed=authority_file.fake_trainer_seed,
         shared_tag_key=tag_key if is_key_shared else b"",
-        settings=initialize.merge_settings(_select_valid_settings(newest), options.settings),
+        settings=initialize.merge_settings(saved_settings, options.settings),
         requires_run_id=True,
         run_settings=state.settings,
         enabled_features=state.enabled_features,

@@ -1,0 +1,9 @@
+# K651: a member of 0.4.0 never trains lifted records
+
+**Found by** a model checking the documented exceptions. Of 30 records, that member trained the 20 that were not excluded. Started again after the lift, it trained none and succeeded.
+
+**Cause.** That release knows no excluded state. It is told that the record is done, saves the answer, and never asks again ([K473](k473-lift-and-earlier-clients.md)).
+
+**Fix.** None has been tried. No server can correct the saved answer. `exclusions lift` names the members that must upgrade or delete `record-states`.
+
+**Test.** An expected failure in `tests/upgrade/test_lift_for_old_member.py`, with the real release.
