@@ -1,7 +1,8 @@
 // From a text to its tag and shard, for the ristretto255 scheme.
 
-import { createCipheriv, hash } from "node:crypto";
-import { ristretto255_oprf } from "@noble/curves/ed25519.js";
+import { createCipheriv, hash, randomInt } from "node:crypto";
+import { pippenger } from "@noble/curves/abstract/curve.js";
+import { ristretto255, ristretto255_oprf } from "@noble/curves/ed25519.js";
 
 const TEST_RECORD = "Bodega test record: a\u{10EFD}\u0301 \u212B q\u0307\u0323 \u1112\u1161\u11AB";
 const WHITE_SPACE =
@@ -14,6 +15,7 @@ const ELEMENT_BYTES = 32;
 const BATCH_SIZE = 256;
 const UNASSIGNED_CHARACTER = /[\p{Unassigned}--\p{Noncharacter_Code_Point}]/v;
 const { oprf } = ristretto255_oprf;
+const { Point } = ristretto255;
 
 /** Return the form of `text` that is tagged, or throw if this runtime's NFC might differ from the run's. */
 export function normalizeText(text, tagManifest) {
@@ -73,7 +75,7 @@ export async function computeTags(router, tagManifest, texts) {
   for (let start = 0; start < texts.length; start += BATCH_SIZE) {
     const batchTags = await evaluateBatch(router, tagManifest, [...texts.slice(start, start + BATCH_SIZE), testText]);
     if (!batchTags.pop().equals(Buffer.from(tagManifest.test_tag, "base64"))) {
-      throw new Error("the test record's tag differs from manifest.tags.test_tag: the key service has another key");
+      throw new Error("the test record's tag differs from manifest.tags.test_tag: this client normalizes or hashes differently");
     }
     tags.push(...batchTags);
   }
@@ -87,12 +89,29 @@ export function computeShard(tag, shardCount) {
 async function evaluateBatch(router, tagManifest, texts) {
   const inputs = texts.map((text) => hash("sha256", text, "buffer"));
   const blindings = inputs.map((input) => oprf.blind(input));
-  const elements = Buffer.concat(blindings.map(({ blinded }) => blinded));
-  const evaluated = await router.callKeyService({ type: "EvaluateElements", elements });
+  const answers = await evaluateElements(router, tagManifest, blindings.map(({ blinded }) => blinded));
   const cipher = createCipheriv("aes-128-ecb", Buffer.from(tagManifest.run_salt, "base64"), null);
   return inputs.map((input, index) => {
-    const element = evaluated.subarray(index * ELEMENT_BYTES, (index + 1) * ELEMENT_BYTES);
-    const recordKey = oprf.finalize(input, blindings[index].blind, element).subarray(0, TAG_BYTES);
+    const recordKey = oprf.finalize(input, blindings[index].blind, answers[index]).subarray(0, TAG_BYTES);
     return cipher.update(recordKey).map((byte, byteIndex) => byte ^ recordKey[byteIndex]);
   });
+}
+
+/**
+ * Return the key service's answer to each element, or throw if one is wrong. The check element is a linear
+ * combination of the others, with secret coefficients, plus a secret multiple of the generator.
+ */
+async function evaluateElements(router, tagManifest, blindedElements) {
+  const coefficients = blindedElements.map(() => BigInt(randomInt(2 ** 32)));
+  const blind = Point.Fn.fromBytes(oprf.generateKeyPair().secretKey);
+  const combineElements = (elements, base) =>
+    pippenger(Point, elements.map((element) => Point.fromBytes(element)), coefficients).add(base.multiply(blind)).toBytes();
+  const elements = Buffer.concat([...blindedElements, combineElements(blindedElements, Point.BASE)]);
+  const evaluated = await router.callKeyService({ type: "EvaluateElements", elements });
+  const answers = blindedElements.map((_, index) => evaluated.subarray(index * ELEMENT_BYTES, (index + 1) * ELEMENT_BYTES));
+  const expectedElement = combineElements(answers, Point.fromBytes(Buffer.from(tagManifest.public_key, "base64")));
+  if (Buffer.compare(evaluated.subarray(answers.length * ELEMENT_BYTES), expectedElement) !== 0) {
+    throw new Error("the key service's check element does not match its other elements and manifest.tags.public_key");
+  }
+  return answers;
 }

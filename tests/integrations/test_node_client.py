@@ -285,3 +285,32 @@ def test_node_client_claims_in_the_order_of_its_tags(start_new_cluster, tmp_path
     lines = [line for line in errors.splitlines() if line.startswith("claimed")]
     assert len(lines) == 1500
     assert all(map(str.__lt__, lines, lines[1:]))
+
+
+@pytest.mark.parametrize(
+    "corruption",
+    [
+        "request.elements.copy(answer, 32, 32, 64)",
+        "answer.set(Buffer.concat([answer.subarray(32, 64), answer.subarray(0, 32)]))",
+    ],
+    ids=["one-wrong-element", "two-swapped-elements"],
+)
+def test_node_client_trains_no_duplicate_after_a_wrong_element(cluster, tmp_path, monkeypatch, corruption):
+    lines = format_lines(create_texts(range(5)))
+    with start_node_client(cluster, "first", lines) as process:
+        wait_for_counts(process)
+    (tmp_path / "corrupt_answers.mjs").write_text(
+        f'import {{ Router }} from "{(CLIENT_PATH / "router.js").as_uri()}";'
+        "const { callKeyService } = Router.prototype;"
+        "Router.prototype.callKeyService = async function (request) {"
+        "  const answer = Buffer.from(await callKeyService.call(this, request));"
+        f" {corruption};"
+        "  return answer;"
+        "};"
+    )
+    monkeypatch.setenv("NODE_OPTIONS", f"--import={(tmp_path / 'corrupt_answers.mjs').as_uri()}")
+    with start_node_client(cluster, "second", lines) as process:
+        errors = process.communicate(timeout=200)[1]
+    check_model(cluster, 5)
+    assert process.returncode == 1
+    assert "check element" in errors
