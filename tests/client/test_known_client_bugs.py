@@ -83,12 +83,18 @@ async def test_takeovers_are_counted_beyond_the_capacity_of_the_freed_set(harnes
         assert survivor.get_statistics().taken_over_record_count == len(SHARED_TEXTS)
 
 
-@pytest.mark.xfail(strict=True, raises=bodega.VerificationError, reason="K597: the export renames tensors")
 @pytest.mark.parametrize(
     ("tensor_name", "metadata", "file_name"),
     [
         (LORA_NAME, ADAPTER_METADATA, "adapter_model.safetensors"),
-        ("layer._checkpoint_wrapped_module.weight", {BUFFER_NAMES_KEY: "[]"}, "exported.safetensors"),
+        pytest.param(
+            "layer._checkpoint_wrapped_module.weight",
+            {BUFFER_NAMES_KEY: "[]"},
+            "exported.safetensors",
+            marks=pytest.mark.xfail(
+                strict=True, raises=bodega.VerificationError, reason="K597: the export renames tensors"
+            ),
+        ),
     ],
     ids=["adapter", "checkpoint-prefix"],
 )
@@ -104,3 +110,22 @@ def test_export_of_the_attested_version_is_verified(start_run, tmp_path, tensor_
     )
     run_command("model", "export", cluster.path, "--output", tmp_path / file_name)
     bodega.verify_attestation(path, fingerprint, model=tmp_path / file_name)
+
+
+def test_an_altered_adapter_is_not_verified(start_run, tmp_path):
+    name_a, name_b = LORA_NAME, LORA_NAME.replace("lora_A", "lora_B")
+    _, credentials = start_run({name_a: MATRIX, name_b: -MATRIX})
+    path, model_path = tmp_path / "attestation.json", tmp_path / "adapter_model.safetensors"
+    bodega.attest_records(credentials, bodega.Texts(["a"]), path, state_directory=tmp_path / "state")
+    saved_a, saved_b = (name.replace(".default", "") for name in (name_a, name_b))
+    model_path.write_bytes(encode_tensors({saved_a: MATRIX, saved_b: -MATRIX}))
+    bodega.verify_attestation(path, credentials, model=model_path)
+    for tensors in (
+        {saved_a: -MATRIX, saved_b: MATRIX},
+        {saved_a: MATRIX, name_b: -MATRIX},
+        {saved_a: MATRIX, saved_b: -MATRIX, name_a: MATRIX},
+        {saved_a: MATRIX, saved_b: -MATRIX, "base_model.model.score.weight": MATRIX},
+    ):
+        model_path.write_bytes(encode_tensors(tensors))
+        with pytest.raises(bodega.VerificationError, match="does not have the tensors"):
+            bodega.verify_attestation(path, credentials, model=model_path)

@@ -21,11 +21,12 @@ from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import BodegaError, InputError
 from bodega.protocol.slices import ModelLayout
 from bodega.protocol.tags import TagArray, decode_tags, find_tag_indexes, select_distinct_tags
-from bodega.protocol.tensors import describe_tensors, view_file, view_tensors
+from bodega.protocol.tensors import Tensors, describe_tensors, view_file, view_tensors
 from bodega.transport.certificates import PARSE_ERRORS, read_public_key
 from bodega.transport.ledger_keys import ISSUER_NAME
 
 _STATE_NAMES = np.array([*(state.name.lower() for state in Inclusion), "unlisted"], object)
+_SAVED_LORA_NAME = re.compile(r"(.+\.lora_[AB])\.(weight|bias)")
 
 
 class VerificationError(BodegaError):
@@ -82,7 +83,7 @@ def verify_attestation(
     try:
         attestation = decode_attestation(Path(path).read_bytes(), authority)
         expected = attestation.statement.model
-        if model is not None and not _has_digest(Path(model), expected.digest):
+        if model is not None and not _has_model(Path(model), expected.digest):
             raise VerificationError(f"{model} does not have the tensors of model version {expected.version}")
     except OSError as error:
         raise InputError(f"cannot read {error.filename or model}: {error.strerror}") from error
@@ -144,12 +145,22 @@ def _verify_signature(file: AttestationFile, trusted_fingerprints: list[str]) ->
     raise VerificationError(f"the attestation is not from the authority {', '.join(trusted_fingerprints)}")
 
 
-def _has_digest(path: Path, digest: bytes) -> bool:
-    """Hash the tensors as the servers store them, because an export adds metadata to the header."""
+def _has_model(path: Path, digest: bytes) -> bool:
     if not path.stat().st_size:  # `mmap` refuses an empty file.
         return False
     with path.open("rb") as file:
         tensors = view_tensors(memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)))
+    # PEFT's file omits the adapter's name. Restoring it in all names or in none lets no two collide.
+    adapter = {
+        match.expand(r"\1.default.\2"): tensor
+        for name, tensor in tensors.items()
+        if (match := _SAVED_LORA_NAME.fullmatch(name))
+    }
+    return _has_digest(tensors, digest) or (len(adapter) == len(tensors) and _has_digest(adapter, digest))
+
+
+def _has_digest(tensors: Tensors, digest: bytes) -> bool:
+    """Hash the tensors as the servers store them, because an export adds metadata to the header."""
     layout = ModelLayout(describe_tensors(tensors))
     if len(layout.slices) > 1:
         slices = (layout.encode_slice(i, layout.select_slice(i, tensors)) for i in range(len(layout.slices)))
