@@ -16,5 +16,5 @@ A model testing this fix found both.
 
 - **A regression.** Links to two repositories with one split each, `train` and `english`, were refused, because the shard names of all resolved paths were compared together. Behind links, they are now compared per `data` directory. Doing that without links too let `2026/data/holdout-*` pass beside `2025/data/train-*`, which `test_held_out_shards_in_another_data_directory_are_refused` now prevents. Names such as `test` are still compared across the whole source.
   Test: `test_links_to_repositories_with_one_split_each_are_accepted` in `tests/sources/test_globs.py`.
-- **The same mistake elsewhere.** A link to `snapshots` in the Hub's cache trained every revision, including a removed record. `check_cached_revisions` now also gets the resolved directories, so links to two revisions of one dataset must be passed as separate sources. Links to single files are still not resolved.
+- **The same mistake elsewhere.** A link to `snapshots` in the Hub's cache trained every revision, including a removed record. `check_cached_revisions` now also resolves links to directories; at first that refused [links that each select one revision](k682-links-to-two-revisions.md). Links to single files are still not resolved.
   Test: `test_several_revisions_behind_a_link_are_refused` in `tests/sources/test_dataset_repositories.py`.

@@ -113,3 +113,13 @@ def test_several_revisions_behind_a_link_are_refused(tmp_path, pattern):
     create_repository(snapshots / ("2" * 40), "license: mit", ["b.jsonl"])
     with pytest.raises(InputError, match="2 revisions"):
         list(iter_texts(tmp_path / pattern))
+
+
+@pytest.mark.parametrize("pattern", ["corpus", "corpus/*", "corpus/*/*.jsonl"])
+def test_links_that_each_select_one_revision_are_accepted(tmp_path, pattern):
+    snapshots = tmp_path / "datasets--library--letters" / "snapshots"
+    (tmp_path / "corpus").mkdir()
+    for language, revision in (("en", "1" * 40), ("fr", "2" * 40)):
+        create_repository(snapshots / revision, "license: mit", [f"{language}/a.jsonl"])
+        (tmp_path / "corpus" / language).symlink_to(snapshots / revision / language)
+    assert list(iter_texts(tmp_path / pattern)) == ["en/a.jsonl", "fr/a.jsonl"]

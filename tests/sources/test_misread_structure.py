@@ -213,6 +213,11 @@ def test_a_document_with_the_extension_of_plain_text_is_refused(tmp_path, conten
     assert read_texts(tmp_path / "a.txt", b"<html> starts a page.\n") == ["<html> starts a page."]
 
 
+def test_a_line_of_spaces_is_a_value_in_a_table_of_one_column(tmp_path):
+    """The csv module and pandas write such a value without quotation marks."""
+    assert read_texts(tmp_path / "a.csv", b'text\na\n   \n\n""\nb\n') == ["a", "   ", "", "b"]
+
+
 def test_page_breaks_and_other_blank_lines_are_not_records(tmp_path):
     assert read_texts(tmp_path / "a.txt", "a\n\f\n\xa0\n\u3000 \nb\r\n\x1a".encode()) == ["a", "b"]
 

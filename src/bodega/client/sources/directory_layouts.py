@@ -29,7 +29,8 @@ _DATASET_METADATA_NAMES = ("dataset_info.json", "dataset_infos.json")
 _TEMPORARY_FILE_NAME = re.compile(r"tmp[a-z0-9_]{8}")  # From the tempfile module.
 # Hugging Face `datasets` takes a repository's splits from its README's front matter, or else from names.
 _SPLIT_IN_SHARD_NAME = re.compile(r"/data/(\w+)-\d{5}-of-\d{5}[^/]*$")
-_CACHED_REVISION = re.compile(r"(.*/datasets--[^/]+/snapshots)/([0-9a-f]{40})/")
+_SNAPSHOTS_DIRECTORY = re.compile(r".*/datasets--[^/]+/snapshots")
+_REVISION_IN_PATH = re.compile(r"/([0-9a-f]{40})(?=/)")
 _SPLIT_WORDS = "training|train|validation|valid|val|dev|testing|test|evaluation|eval"
 _SPLIT_IN_PATH = re.compile(rf"(?<![^-._/\d])({_SPLIT_WORDS})(?=[-._/\d])")
 _SPLIT_IN_NAME = re.compile(rf"(?i:{_SPLIT_WORDS})(?=[^a-z]|set|data)")
@@ -112,10 +113,17 @@ def _check_table_log(directory: str, names: Sequence[str]) -> None:
 
 
 def check_cached_revisions(paths: Sequence[str]) -> None:
-    """The Hub's cache keeps every downloaded revision, with the records that a later one has removed."""
+    """The Hub's cache keeps every downloaded revision, with the records that a later one has removed.
+
+    A link to one revision, or into one, selects it deliberately, like a separate source.
+    """
+    resolve_directory = functools.cache(os.path.realpath)
     revisions = defaultdict(set)
-    for match in filter(None, map(_CACHED_REVISION.match, [*paths, *_resolve_directories(paths)])):
-        revisions[match[1]].add(match[2])
+    for path in paths:
+        for match in _REVISION_IN_PATH.finditer(path):
+            parent = path[: match.start()]
+            for directory in filter(_SNAPSHOTS_DIRECTORY.fullmatch, (parent, resolve_directory(parent))):
+                revisions[directory].add(match[1])
     for directory, names in revisions.items():
         if len(names) > 1:
             raise InputError(
