@@ -11,9 +11,9 @@ The recipe does not limit what members train, so no refusal of a query may be fi
 
 **Tests.** `test_a_query_accepts_any_form_without_serialized_messages` and the two tests after it in `tests/sources/test_run_identity.py`, and `tests/sources/test_query_confirmation.py`.
 
-**What remains.** A query in another form than the trained one, such as ShareGPT's where members store `role` and `content`, succeeds and matches nothing. A query cannot know which form members hold.
+**What remains.** A query in another form than the trained one, such as ShareGPT's where members store `role` and `content`, succeeds and matches nothing. A query cannot know which form members hold ([K683](k683-query-in-another-form.md)).
 
 **Regressions of this fix.** A model testing it found three. The option, which a renamed field requires, also disabled this check, so 8 records that were reported as excluded were trained; it now confirms serialized messages only under the recipe's field names.
-Escaped keys within any JSON value counted as a message's; they now count only if the list's items are quoted. Both have tests in `tests/sources/test_query_confirmation.py`. `evaluate --scorer`, which tags nothing, now implies the confirmation.
+Escaped keys within any JSON value counted as a message's; they now count only if the list's items are quoted. Both have tests in `tests/sources/test_query_confirmation.py`. `evaluate --scorer`, which tags nothing, now [skips the check](k642-scorer-with-renamed-field.md).
 
 **Cost.** Serialized messages in a renamed field must be renamed before a query takes them.
