@@ -42,7 +42,10 @@ characters 3.43-4.15 against 3.51-4.11 (three alternating runs each, on busy cor
 A model checking the documents found that the lines `id,text`, `1,a`, `key,body` and `2,b` give the records `a`, `body` and `b`. The rows after such a header are read by the first one.
 
 No check can decide it: the same bytes are a valid table whose second record has the id `key` and the text `body`. The only evidence is a word in a column of numbers. Valid tables have that too (`NA`, `unknown`, mixed ids), and a table without numbers
-has no evidence at all. So no fix was tried. Pass the parts as separate files. The expected failure is `test_a_second_header_without_the_text_field_is_refused` in `tests/sources/test_appended_parts.py`.
+has no evidence at all.
+
+One attempt was reverted: refusing a row that has only identifiers, one of them in a column of numbers. It refused the example, but also all three ordinary tables that were tried (the rows `NA,Thanks` and `Boring,unknown`, and
+hexadecimal ids), and it missed a second header in a table without numbers. Pass the parts as separate files. The expected failure is `test_a_second_header_without_the_text_field_is_refused` in `tests/sources/test_appended_parts.py`.
 
 ## A part without a final line break
 
