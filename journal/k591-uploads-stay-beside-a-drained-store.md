@@ -10,5 +10,6 @@ If the other disks are as slow, it reports none, and the calls keep their queue 
 **A failed attempt.** The first version stopped only the members' queue. The real case still failed, because the stuck calls were another store's, which have their own.
 
 **Cost.** A call to a store whose disk has just hung can wait 10 s plus its timeout. A store compares itself with the median of up to four others, so it keeps its queue if half of those hang too.
+Each comparison draws other stores, so that lasts only while a majority of the responding stores hang. In the test's simulation, the calls timed out with two or three of six hung, and stayed with four.
 
 **Test.** `test_queued_call_leaves_a_hung_disk_unless_all_disks_are_as_slow`.

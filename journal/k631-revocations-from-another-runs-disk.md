@@ -6,6 +6,7 @@
 
 **Fix.** It skips a replica whose log names another run.
 
-**What remains.** A replica whose log metadata is unreadable, or from release 0.3.0, names no run and is still read.
+**What remains.** A replica whose log metadata is unreadable, or from release 0.3.0, names no run and is still read (K662), because skipping this run's damaged replica could lose a revocation.
+The process's other logs could name the run; that was not tried. The test's damaged case is an expected failure.
 
 **Test.** `test_stored_ledger_of_another_run_is_not_read`.

@@ -81,6 +81,11 @@ With equal inputs they revoke the same ids, so they need a clock, a record that 
 | Each revocation leaves only a random part of the remaining epochs valid | It needs no order. But a miss rate of 2⁻ᵏ spends k of the 40 bits, and ids are never removed, so a name could be revoked only a few times. |
 | Each revocation adds a random id, and a key is valid only if its certificate lists all of its name's | This needs no clock, and has no such limit. Every server must evaluate it, so it needs a new certificate format and cluster version; 0.5.0 would admit the lost key. It is the candidate for the next cluster version. |
 
+One change was built and taken back: `restore --revoke` left its revocation pending, so that its delivery extended it to the ledger's time. K274's expected failure then passed.
+But on several machines nothing delivers it when the restored run starts. With correct clocks, a named operator added the name again, and the directory's next `up` revoked that new member; without the change it stayed valid.
+At delivery, the key that the restore lost and the key issued since both have an epoch between the restore's time and the ledger's. Only the restored ledger's first leader could extend the revocation before any key is issued,
+and that needs a new log entry. It would still depend on that leader's clock.
+
 Ranges of a name also refused new members with that name (K335):
 
 - An offline `member add` lacked a named operator's reissue. It now reads the stopped ledger's replicas, as `member revoke` does. Replicas on other hosts cannot be read (K334), so there a listed name is refused if a named operator can revoke.

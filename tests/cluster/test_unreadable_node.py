@@ -4,15 +4,22 @@ import asyncio
 import errno
 import os
 import shutil
+import signal
 import threading
 
 import pytest
 
-from bodega.cluster import failed_disks
+from bodega.cluster import failed_disks, launcher
 from bodega.cluster.access.stored_ledger import is_ledger_complete, read_stored_ledgers
+from bodega.cluster.health.status import observe_cluster
 from bodega.cluster.launcher import launch_cluster, stop_cluster, wait_until_serving
 from bodega.cluster.upgrades.initial_version import check_initial_copies
-from bodega.protocol.errors import BodegaError
+from bodega.node.layout import get_control_path, get_group_directory
+from bodega.node.supervisor import stop_nodes
+from bodega.protocol.errors import BodegaError, OutcomeUnknownError
+from bodega.protocol.topology import LEDGER_GROUP
+from bodega.raft.segments import METADATA_NAME
+from bodega.raft.storage import ReplicaDirectory
 from bodega.runtime.disk import Disk
 from tests.cluster.commands import run_command, wait_until
 
@@ -100,12 +107,19 @@ def test_hung_sync_does_not_block_the_wait_for_a_cluster(start_new_cluster, monk
             has_test_ended.set()
 
 
-def test_stored_ledger_of_another_run_is_not_read(create_cluster, tmp_path):
+@pytest.mark.parametrize(
+    "is_metadata_damaged",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K662"))],
+)
+def test_stored_ledger_of_another_run_is_not_read(create_cluster, tmp_path, is_metadata_damaged):
     options = {"tag_scheme": "shared-key", "shard_count": 1, "registry_process_count": 1}
     cluster = create_cluster(**options)
     run_command("init", tmp_path / "other", "--tag-scheme", "shared-key", "--registry-processes", 1)
     shutil.rmtree(path := cluster.get_node_directory("server-2") / "data")
     shutil.copytree(tmp_path / "other/nodes/server-2/data", path)
+    if is_metadata_damaged:  # The shard's log still names the other run.
+        group_path = get_group_directory(path.parent, "server-2-registry-1", LEDGER_GROUP)
+        (ReplicaDirectory(Disk(), group_path).log_path / METADATA_NAME).write_bytes(b"damaged")
     replicas = asyncio.run(read_stored_ledgers(cluster))
     assert [replica.process_name for replica in replicas] == ["server-1-registry-1", "server-3-registry-1"]
 
@@ -117,3 +131,42 @@ def test_start_fails_if_one_key_node_is_lost_and_the_disk_of_the_other_has_faile
     shutil.rmtree(cluster.get_node_directory("key-2"))
     with pytest.raises(BodegaError):
         asyncio.run(launch_cluster(cluster))
+
+
+def test_start_does_not_wait_for_a_minority_whose_disks_are_full(start_new_cluster, monkeypatch, caplog):
+    async def iter_observations(cluster):
+        """A registry with a full disk responds, but never catches up."""
+        while True:
+            for process in observation.status.processes:
+                if process.name in full_names:
+                    process.is_ready = False
+                    observation.poll.statuses[process.name].metrics["is_disk_full"] = 1.0
+            yield observation
+
+    def observe_ready_cluster():
+        observation = asyncio.run(observe_cluster(cluster))
+        is_ready = all(process.is_ready for process in observation.status.processes)
+        return is_ready and observation.status.is_serving and observation
+
+    cluster = start_new_cluster(tag_scheme="shared-key", shard_count=1, registry_process_count=1)
+    observation, full_names = wait_until(observe_ready_cluster), ["server-1-registry-1"]
+    monkeypatch.setattr(launcher, "iter_observations", iter_observations)
+    asyncio.run(wait_until_serving(cluster, 0))
+    assert "not waiting for server-1-registry-1, whose disk is full" in caplog.text
+    full_names.append("server-2-registry-1")
+    with pytest.raises(OutcomeUnknownError):
+        asyncio.run(wait_until_serving(cluster, 0))
+
+
+@pytest.mark.xfail(strict=True, raises=OutcomeUnknownError, reason="K661: a hung disk is no failed one")
+def test_start_does_not_wait_for_a_process_that_starts_on_a_hung_disk(start_new_cluster, monkeypatch):
+    cluster = start_new_cluster(tag_scheme="shared-key", shard_count=1, registry_process_count=1)
+    stop_nodes([directory := cluster.get_node_directory("server-2")])
+    (path := get_control_path(directory, "server-2-store")).unlink(missing_ok=True)
+    os.mkfifo(path)  # The process blocks when it reads this file at its start.
+    monkeypatch.setattr(failed_disks, "_PROBE_TIMEOUT_SECONDS", 0.1)
+    store = cluster.get_local_process(cluster.read_topology().processes["server-2-store"])
+    try:
+        asyncio.run(launch_cluster(cluster, timeout_seconds=10))
+    finally:
+        store.send_signal(signal.SIGKILL)

@@ -293,3 +293,30 @@ def test_adding_a_learner_takes_one_entry_that_keeps_the_upgrade_and_the_markers
     group["a"].desired_voters = tuple("abcd")
     group.run_rounds("abc", 5)
     assert (log.membership, log.last_index) == (replace(membership, learners=("d",)), last_index + 1)
+
+
+def restart_group(group, images, command):
+    """Start all replicas from `images`, and commit `command`."""
+    for name, image in images.items():
+        group.start_replica(name, image, is_reboot=True)
+    group.run_rounds("abc", 3)
+    group.elect_leader("a")
+    group.propose_command("a", command)
+    group.run_rounds("abc", 3)
+
+
+@pytest.mark.parametrize(
+    "has_copy_served",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K660"))],
+)
+def test_replica_that_is_restored_from_a_copy_of_the_cluster_rejoins(has_copy_served):
+    group = start_led_group()
+    images = copied_images = dict(group.disks)
+    if has_copy_served:
+        restart_group(group, images, b"copy")
+        copied_images = dict(group.disks)
+    restart_group(group, images, b"original")
+    group.start_replica("c", copied_images["c"], is_reboot=True)
+    with contextlib.suppress(SupersededLogError):  # The driver would then empty c.
+        group.run_rounds("abc", 200)
+        assert group.disks["c"].entries == group.disks["a"].entries

@@ -16,6 +16,7 @@ from bodega.cluster.health.status import Observation, iter_observations
 from bodega.cluster.operations.recovery import reconcile_topology
 from bodega.cluster.upgrades.gateways import add_gateways, configure_gateways, needs_gateways
 from bodega.node import supervisor
+from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import ConflictError, InputError, OutcomeUnknownError, RetryableError
 from bodega.protocol.topology import ProcessInfo, ProcessRole
 from bodega.runtime.tasks import cancel_tasks
@@ -67,7 +68,7 @@ async def wait_until_serving(
 ) -> None:
     """Wait until the cluster serves and `process_names`, by default all that run here, have caught up.
 
-    A process whose disk has failed is not awaited.
+    A process whose disk has failed or is full is not awaited.
     """
     failed_names: set[str] = set()
     deadline = asyncio.get_running_loop().time() + timeout_seconds
@@ -86,7 +87,7 @@ async def wait_until_serving(
                 and not process.is_ready
             }
             if unprobed_names := unready_names - failed_names:
-                failed_names |= await _find_failed_processes(cluster, unprobed_names)
+                failed_names |= await _find_failed_processes(cluster, unprobed_names, observation.poll)
             if (
                 is_serving(observation)
                 and unready_names <= failed_names
@@ -99,13 +100,20 @@ async def wait_until_serving(
             await asyncio.sleep(supervisor.POLL_SECONDS)
 
 
-async def _find_failed_processes(cluster: ClusterDirectory, names: Collection[str]) -> set[str]:
-    """Return those of `names` whose local disk has failed, and warn of each."""
+async def _find_failed_processes(
+    cluster: ClusterDirectory, names: Collection[str], poll: StatusPoll
+) -> set[str]:
+    """Return those of `names` whose local disk has failed or is full, and warn of each."""
     processes = [process for process in cluster.list_local_processes() if process.name in names]
     errors = await asyncio.gather(*(find_disk_error(cluster, process) for process in processes))
-    failures = {process.name: error for process, error in zip(processes, errors, strict=True) if error}
-    for name, error in failures.items():
-        logger.warning("not waiting for %s, whose disk has failed: %s", name, error)
+    failures = {}
+    for process, error in zip(processes, errors, strict=True):
+        if error:
+            failures[process.name] = f"has failed: {error}"
+        elif (status := poll.statuses.get(process.name)) and status.metrics.get("is_disk_full"):
+            failures[process.name] = "is full"
+    for name, description in failures.items():
+        logger.warning("not waiting for %s, whose disk %s", name, description)
     return set(failures)
 
 
