@@ -9,7 +9,7 @@ with two device reads per tensor, and the delta went to the host in full, where 
 |---|---|
 | Project every row at each check, as before | 0.15 CPU-s per check for 124 million BF16 values, twice per task |
 | Compare only version counters and addresses | Not built. PEFT merges an adapter with `weight.data += ...`, which changes neither, and a merged adapter is the mistake that the check exists for. |
-| Those, and a hash of each tensor's middle row and column; project a tensor only if one differs | Chosen. 0.010 to 0.015 CPU-s, and one read per device. A merge, or a write to any row or column, changes the sample. A write through `.data` to other single values is no longer noticed. |
+| Those, and a hash of each tensor's middle row and column; project a tensor only if one differs | Chosen. 0.010 to 0.015 CPU-s, and one read per device. A merge, or a write to any row or column, changes the sample. A write through `.data` to other single values was no longer noticed, so [K593](k593-frozen-value-through-data.md) added a checksum. |
 
 ## Encoding
 

@@ -26,12 +26,12 @@ def tensors():
     }
 
 
-def test_unchanged_tensors_are_not_read_in_full(tensors, monkeypatch):
+def test_unchanged_tensors_are_not_hashed_or_projected_again(tensors, monkeypatch):
     frozen = FrozenWeights(tensors)
     tensors["weight"].data = tensors["weight"].data.clone()  # As in a move to another device.
     frozen.check_unchanged(tensors)
     for name in ("hash_tensors", "_project_rows"):
-        monkeypatch.setattr(frozen_weights, name, lambda *_: pytest.fail("a tensor was read in full"))
+        monkeypatch.setattr(frozen_weights, name, lambda *_: pytest.fail("a tensor was compared in full"))
     frozen.check_unchanged(tensors)
 
 
@@ -53,9 +53,9 @@ def test_change_is_refused_at_every_check(tensors, name, change_tensor):
             frozen.check_unchanged(tensors)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K593: the value is outside the sample")
-def test_write_to_a_single_value_through_data_is_refused(tensors):
+@pytest.mark.parametrize("name", ["weight", "quantized"])
+def test_write_to_a_single_value_through_data_is_refused(tensors, name):
     frozen = FrozenWeights(tensors)
-    tensors["weight"].data[0, 0] += 1
-    with pytest.raises(bodega.InputError, match="weight"):
+    tensors[name].data[0, 0] += 1
+    with pytest.raises(bodega.InputError, match=name):
         frozen.check_unchanged(tensors)

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import torch
 import xxhash
 
+from bodega.client.training.checksums import compute_checksums, has_checksum
 from bodega.integrations.model_tensors import NamedTensors, hash_tensors, is_buffer
 from bodega.integrations.sharding import get_local_tensor, is_sharded
 from bodega.protocol.errors import InputError
@@ -31,7 +32,7 @@ class _Signature(NamedTuple):
 class FrozenWeights:
     """Has a hash of each buffer or quantized tensor, and one random projection per row of the others.
 
-    A tensor is compared with those, and so read in full, only if its signature has changed.
+    A tensor is compared with those, which is slow, only if its signature has changed.
     """
 
     def __init__(self, tensors: NamedTensors) -> None:
@@ -93,12 +94,15 @@ def _compute_signatures(tensors: NamedTensors) -> dict[str, _Signature]:
 
 
 def _sample_bytes(tensor: torch.Tensor) -> torch.Tensor:
-    """Return one row and one column, which a write to any whole column or row intersects."""
+    """Return a checksum of all values, if the type has one, and the middle row and column.
+
+    The checksum misses a permutation within a block, and for 8-bit values one change of a block in 256.
+    """
     is_matrix = tensor.ndim > 1 and tensor.numel() > 0
     parts = [tensor.select(axis, tensor.shape[axis] // 2) for axis in (0, 1)] if is_matrix else [tensor]
-    return torch.cat([part.reshape(-1)[:: 1 + part.numel() // _MAX_SAMPLE_LENGTH] for part in parts]).view(
-        torch.uint8
-    )
+    values = torch.cat([part.reshape(-1)[:: 1 + part.numel() // _MAX_SAMPLE_LENGTH] for part in parts])
+    checksums = [compute_checksums([tensor])] if has_checksum(tensor) else []
+    return torch.cat([part.view(torch.uint8) for part in (values, *checksums)])
 
 
 def _is_exact(tensor: torch.Tensor) -> bool:
