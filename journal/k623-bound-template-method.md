@@ -1,11 +1,13 @@
 # K623: a collator that holds the bound `apply_chat_template` is not checked
 
-**Found by** a model testing the training fixes. It is open.
+**Found by** a model testing the training fixes. It is fixed for Transformers' tokenizers.
 
 **Symptom.** With `functools.partial(tokenizer.apply_chat_template, tokenize=False)` and a template that omits answers, 8 chats were done without them.
 
 **Cause.** `collator_chats.py` shadows the method during the collator's call, but the collator has bound it before.
 
-**Why it stays.** Observing that call would need a patch inside Transformers, for all threads. No fix was tried.
+**Fix.** A tokenizer's `apply_chat_template` calls `self.get_chat_template`, so that method is shadowed too, and reads the chat and the options from its caller's frame. The same check then runs as for a direct call.
 
-**Test.** The expected failure `test_a_chat_that_is_omitted_in_a_collator_with_a_bound_method_is_refused` in `tests/integrations/test_trl_chats.py`.
+**Remaining.** A processor's method calls no such hook. A subclass's override may have changed the chat before the frame is read, so repeating its call could refuse a correct collator. Neither is checked if it was bound earlier.
+
+**Tests.** The three with `bound` in their names in `tests/integrations/test_trl_chats.py`. That of an override is an expected failure.

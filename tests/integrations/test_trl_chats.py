@@ -90,12 +90,34 @@ def test_a_chat_that_is_omitted_in_a_collator_is_refused(cluster, tmp_path):
         )
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K623: a bound method is not observed")
 def test_a_chat_that_is_omitted_in_a_collator_with_a_bound_method_is_refused(cluster, tmp_path):
     tokenizer = create_tokenizer()
     render_chat = functools.partial(tokenizer.apply_chat_template, tokenize=False)
     with pytest.raises(bodega.InputError, match="template omits"):
         train_with_collator(cluster, tmp_path, tokenizer, render_chat)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K623: an override is not observed")
+def test_a_chat_that_is_omitted_in_a_collator_with_a_bound_override_is_refused(cluster, tmp_path):
+    tokenizer = create_tokenizer()
+
+    class TextTokenizer(type(tokenizer)):
+        def apply_chat_template(self, conversation, **options):
+            return super().apply_chat_template(conversation, **options | {"tokenize": False})
+
+    tokenizer.__class__ = TextTokenizer
+    with pytest.raises(bodega.InputError, match="template omits"):
+        train_with_collator(cluster, tmp_path, tokenizer, tokenizer.apply_chat_template)
+
+
+def test_a_bound_method_is_checked_with_the_options_of_its_call(cluster, tmp_path):
+    tokenizer = create_tokenizer()
+    template = "{% if shows_messages %}{{ messages | tojson }}{% endif %}"
+    render_chat = functools.partial(
+        tokenizer.apply_chat_template, tokenize=False, chat_template=template, shows_messages=True
+    )
+    assert train_with_collator(cluster, tmp_path, tokenizer, render_chat).accepted
+    assert "get_chat_template" not in vars(tokenizer)
 
 
 @pytest.mark.parametrize("uses_template", [False, True])

@@ -3,7 +3,9 @@
 import contextlib
 import dataclasses
 import functools
+import inspect
 import itertools
+import sys
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
@@ -51,26 +53,44 @@ class ChatCheckingCollator:
 
 @contextlib.contextmanager
 def _observe_chats(renderer: Any, chats: list[_RenderedChat]) -> Iterator[None]:
-    apply_template, own_method = renderer.apply_chat_template, vars(renderer).get("apply_chat_template")
+    apply_template = renderer.apply_chat_template
+    get_template: Any = getattr(renderer, "get_chat_template", None)  # A processor has none.
 
     def render_chat(arguments: tuple[Any, ...], options: dict[str, Any], messages: list[Any]) -> str:
         result = apply_template(messages, *arguments, **options | _TEXT_OPTIONS)
         return "".join(result)
 
-    def record_call(conversation: Any, *arguments: Any, **options: Any) -> Any:
+    def record_chats(conversation: Any, arguments: tuple[Any, ...], options: dict[str, Any]) -> None:
         render = functools.partial(render_chat, arguments, options)
         is_batch = bool(conversation) and isinstance(conversation[0], list | tuple)
         conversations = map(list, conversation if is_batch else [conversation])
         chats.extend(map(_RenderedChat, filter(_is_nonempty_chat, conversations), itertools.repeat(render)))
+
+    def record_call(conversation: Any, *arguments: Any, **options: Any) -> Any:
+        record_chats(conversation, arguments, options)
         return apply_template(conversation, *arguments, **options)
 
+    def record_bound_call(*arguments: Any, **options: Any) -> Any:
+        """A method that was bound earlier bypasses `record_call`, but it calls `get_chat_template`."""
+        frame = sys._getframe(1)
+        is_template_call = frame.f_code is getattr(apply_template, "__code__", None)
+        if is_template_call and sys._getframe(2).f_code is not record_call.__code__:
+            (_, conversation_name, *names), _, options_name, values = inspect.getargvalues(frame)
+            call_options = {name: values[name] for name in names} | values.get(options_name or "", {})
+            record_chats(values[conversation_name], (), call_options)
+        return get_template(*arguments, **options)
+
+    observers: dict[str, Any] = {"apply_chat_template": record_call}
+    if get_template:
+        observers["get_chat_template"] = record_bound_call
+    own_methods = {name: vars(renderer)[name] for name in observers.keys() & vars(renderer).keys()}
     try:
-        vars(renderer)["apply_chat_template"] = record_call
+        vars(renderer).update(observers)
         yield
     finally:
-        vars(renderer).pop("apply_chat_template", None)
-        if own_method is not None:
-            vars(renderer)["apply_chat_template"] = own_method
+        for name in observers:
+            vars(renderer).pop(name, None)
+        vars(renderer).update(own_methods)
 
 
 def _is_nonempty_chat(messages: list[Any]) -> bool:
