@@ -213,3 +213,32 @@ def test_cache_is_disabled_in_the_validation_at_the_end_of_a_packed_task(tmp_pat
         fit_task(task, module, trainer, lambda row: {"input_ids": [1, 2, 3]}, **options)
     assert cache_settings == [False, False]
     assert module.model.config.use_cache
+
+
+@pytest.mark.xfail(strict=True, raises=bodega.InputError, reason="K670: the check runs without the mask")
+@pytest.mark.filterwarnings("ignore:::lightning")
+def test_module_that_builds_its_own_mask_may_pack(tmp_path):
+    def compute_loss(model, batch):
+        item_indexes = (batch["position_ids"] == 0).cumsum(1)
+        mask = item_indexes[:, None, :, None] == item_indexes[:, None, None, :]
+        output = model.eval()(**batch | {"attention_mask": mask})
+        torch.testing.assert_close(output.logits[:, 3:6], model(input_ids=batch["input_ids"][:, 3:6]).logits)
+        return output.loss
+
+    torch.manual_seed(0)
+    model = transformers.DistilBertForMaskedLM(transformers.DistilBertConfig(**SIZES, hidden_dim=16))
+    save_initial_model(model, path := tmp_path / "initial.safetensors")
+    with (
+        open_counting_cluster(tmp_path, path) as cluster,
+        bodega.Client(cluster.credentials, bodega.Texts(["123", "456"]), tmp_path / "state") as client,
+    ):
+        task = next(client.iter_tasks())
+        train_with_fit_task(task, model, compute_loss, lambda row: {"input_ids": list(map(int, row["text"]))})
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K673: the effect is below the limit")
+def test_hybrid_model_with_random_weights_is_refused():
+    sizes = {"mamba_d_ssm": 32, "mamba_n_heads": 2, "mamba_d_state": 4, "mamba_chunk_size": 8}
+    model = create_model("falcon_h1", intermediate_size=16, num_key_value_heads=2, **sizes)
+    with pytest.raises(bodega.InputError, match="does not support packing"):
+        check_model(model)

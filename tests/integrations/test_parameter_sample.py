@@ -163,6 +163,22 @@ def test_moving_average_that_starts_at_the_first_step_is_accepted(has_missing_st
     assert not has_missing_steps(compute_delta=compute_average_change)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K672: it is the first step within rounding")
+def test_moving_average_of_two_small_steps_is_accepted():
+    torch.manual_seed(0)
+    parameter = nn.Parameter(torch.randn(64, 32) / 30)
+    optimizer, history = torch.optim.AdamW([parameter], lr=1e-4), [parameter.detach().clone()]
+    with contextlib.closing(StepCounter()) as counter:
+        counter.start()
+        for gradient in torch.randn(2, 64, 32):
+            parameter.grad = gradient
+            optimizer.step()
+            history.append(parameter.detach().clone())
+        delta = history[1].lerp(history[2], 1 - 0.9999) - history[0]
+        tensors = [SubmittedTensor(delta.numpy(), history[0].numpy())]
+        assert not counter.find_missing_steps(tensors, False).undone_steps
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K300: a rounded moving average looks the same")
 def test_rounded_delta_of_an_earlier_checkpoint_is_found(has_missing_steps):
     assert has_missing_steps(compute_delta=lambda history: (history[1] - history[0]).bfloat16().float())

@@ -179,6 +179,12 @@ def test_ambiguous_reasoning_is_refused_until_it_has_its_start_tag():
     )
 
 
+@pytest.mark.xfail(strict=True, raises=InvalidRecordError, reason="K671: the tag may only be mentioned")
+def test_a_template_may_drop_earlier_reasoning_whose_lone_end_tag_follows_a_space():
+    answer = {"role": "assistant", "content": "Look. </think> Noon"}
+    assert "Noon" in render_record([QUESTION, answer, QUESTION])
+
+
 CALL_TEMPLATE = (
     "{% for m in messages %}{{ m.content }}{% for call in m.tool_calls %}{% set f = call.function or call %}"
     "{{ f.name }}{% if f.arguments is mapping %}{{ f.arguments.zone }}{% endif %}{% endfor %}{% endfor %}"
