@@ -12,7 +12,18 @@
 
 The encoder was right: by chance it was more exact than the lower bound allows. The test has three cases.
 
-**Fix.** `seed_randomness` in tests/conftest.py seeds the uploads of every client in the test's process, and the global generators of Python and PyTorch. The bounds are unchanged.
+**Fix.** `seed_randomness` in tests/conftest.py seeds the uploads of every client in the test's process, and the global generators of Python and PyTorch.
 Clients in other processes still draw their own seeds. Seeding `secrets` as a whole was rejected, because all test clusters would then have one run id.
+
+**A check for every seed.** No lower bound holds for every rotation, since the rotated values can lie near the quantizer's levels. But the error is a function of the seed.
+The test now reads the seed of the upload, and requires the model to equal the delta's round trip through unbiased blocks of 2 bits with that seed, to a relative 1e-5.
+`test_reference_quantization_has_the_error_of_two_bits` keeps both bounds for that round trip, with a constant seed.
+
+| Mutation | Old test | New tests |
+|---|---|---|
+| 1, 3 or 4 bits in the client; 3 bits or a fourfold step in the codec; a halved scale | Fails | Fail |
+| `adapter` or every tensor is exact; a vector is rotated; the update names another seed | Fails | Fail |
+| The scale minimizes the error, and so is biased | Passes | Fail |
+| None, with three seeds whose error is below 0.3 | Fails | Pass |
 
 **Cost.** None for the product.

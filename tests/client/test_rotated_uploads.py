@@ -1,18 +1,22 @@
 """Rotated uploads, from `submit` through the stores and the aggregator to the exported model."""
 
 import asyncio
+from unittest import mock
 
 import numpy as np
 import pytest
 
 from bodega.client.models.model_copy import fetch_model
+from bodega.client.training import update_encoding
 from bodega.client.training.rotated_delta import RotatedDelta
 from bodega.codec.deltas import rotate_delta
+from bodega.codec.rotation import decode_blocks, encode_blocks
 from bodega.protocol.errors import InputError
 from bodega.protocol.features import ROTATED_UPLOADS
 from bodega.protocol.ledger_messages import EnableFeature
 from bodega.protocol.manifest import Aggregation
-from bodega.protocol.tensors import encode_tensors
+from bodega.protocol.rotated_blocks import compute_tensor_start
+from bodega.protocol.tensors import encode_tensors, view_update
 from bodega.simulation.deterministic import cluster
 from tests.client.simulated import LEASE_SECONDS, create_texts, simulate
 
@@ -37,15 +41,24 @@ async def enable_feature(harness):
     await harness.cluster.router.call_leader(EnableFeature(ROTATED_UPLOADS))
 
 
-async def compute_errors(harness, result):
-    """Return the relative error of each tensor's change in the exact model."""
-    model = (
-        await fetch_model(harness.cluster.router, None, result.update_number, is_exact=True)
-    ).create_arrays()
-    np.testing.assert_array_equal(model["embedding"][::2], 1)
-    return {
-        name: np.linalg.norm(model[name] - TRAINED[name]) / np.linalg.norm(DELTA[name]) for name in SHAPES
-    }
+def quantize_delta(name, delta, seed):
+    """Return `delta` after a round trip through unbiased blocks of 2 bits."""
+    start = compute_tensor_start(name)
+    blocks = encode_blocks(delta, 2, seed, is_unbiased=True, start=start)
+    return decode_blocks(blocks, seed, np.empty_like(delta), start=start)
+
+
+def compute_relative_error(name, values, expected):
+    return np.linalg.norm(values - expected) / np.linalg.norm(DELTA[name])
+
+
+@pytest.mark.parametrize("name", ROTATED_NAMES)
+def test_reference_quantization_has_the_error_of_two_bits(name):
+    """The expected error is sqrt(0.1188 / (1 - 0.1188)) = 0.37, less the part that falls on padding.
+
+    It varies with the seed, so the bounds apply to a constant one.
+    """
+    assert 0.3 < compute_relative_error(name, quantize_delta(name, DELTA[name], b"seed"), DELTA[name]) < 0.43
 
 
 @pytest.mark.usefixtures("f32_model")
@@ -61,9 +74,15 @@ async def test_open_session_rotates_only_weight_matrices_once_the_feature_is_ena
             await harness.train_task(task)
             await enable_feature(harness)
             await asyncio.sleep(LEASE_SECONDS)  # Virtual time, in which a renewal reports the feature.
-            errors = await compute_errors(harness, await task.submit(**arguments))
-    assert all(0.3 < errors.pop(name) < 0.43 for name in ROTATED_NAMES)
-    assert max(errors.values()) < 1e-5
+            with mock.patch.object(update_encoding, "view_update", wraps=view_update) as view_update_spy:
+                result = await task.submit(**arguments)
+    *_, rotation_seed = view_update_spy.call_args.args
+    model = await fetch_model(harness.cluster.router, None, result.update_number, is_exact=True)
+    np.testing.assert_array_equal(model.tensors["embedding"][::2], 1)
+    for name, initial in INITIAL.items():
+        delta = TRAINED[name] - initial if "weights" in arguments else DELTA[name]
+        expected = initial + (quantize_delta(name, delta, rotation_seed) if name in ROTATED_NAMES else delta)
+        assert compute_relative_error(name, model.tensors[name], expected) < 1e-5, name
 
 
 @pytest.mark.usefixtures("f32_model")
