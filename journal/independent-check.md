@@ -476,6 +476,8 @@ Its rule did not run in CI's workload, which has no long task. `--long-tasks` ad
 Loopback has no partitions, so machines.py puts each node into a network namespace. Each round combines a fault of a machine with one of the network, mostly on leaders' servers.
 A round excuses a group's outages, until the cluster is healthy, only if it affects a majority of that group's replicas. Before 0.6.0, any round on two servers excused every group.
 Likewise, an exclusion used to end P4 for its tags. Now only the time until its lift is excused, and a wait ends when the same process is answered "excluded". A mutation shows each rule.
+A review compared both checkers on 100,000 random waits. The new one rejected 9,861 more, but passed 8 that the old one rejected: if an outage had extended a lease, it also subtracted an exclusion within that extension, which is up to one lease too much.
+The delay now counts from the extended expiry, and none of those waits passes (`test_takeover_delay`).
 
 Seeds 701 to 707 passed: three `sum` and four `mean` runs, with 53 rounds of faults, 23.9 million distinct records and 48 lifts. Two updates were rebased. The longest takeover took 2.3 s.
 With 20% packet loss at one server, submits took up to 5.7 s; the host was overloaded, and they were not traced.

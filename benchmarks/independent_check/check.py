@@ -481,15 +481,19 @@ class Checker:
         self, waiter: Session, tag: Tag, renewal_time: float, start_time: float, stop_time: float
     ) -> float:
         """Return the available, unexcluded seconds of a wait after the lease from `renewal_time`."""
-        count_seconds = functools.partial(self._count_available_seconds, waiter.machine, tag.shard)
-        excluded_intervals = list_excluded_intervals(tag)
-        # An exclusion does not extend the lease, so only its part after the lease is subtracted.
+        # An outage extends the lease. An exclusion does not, so only its part after the expiry is subtracted.
         expiry_time = renewal_time + waiter.lease_seconds
-        lease_remainder = waiter.lease_seconds - count_seconds(renewal_time, expiry_time)
-        return min(
-            count_seconds(expiry_time, stop_time, excluded_intervals) - lease_remainder,
-            count_seconds(start_time, stop_time, excluded_intervals),
+        for begin, stop in self._list_excused_outages(waiter.machine, tag.shard):
+            if begin < expiry_time:
+                expiry_time += max(0.0, stop - max(begin, renewal_time))
+        return self._count_available_seconds(
+            waiter.machine, tag.shard, max(start_time, expiry_time), stop_time, list_excluded_intervals(tag)
         )
+
+    def _list_excused_outages(self, machine: str, shard: int | str) -> list[tuple[float, float]]:
+        """Return the sorted, disjoint outages of `shard` and of the ledger."""
+        excused = self._excused_outages
+        return merge_intervals(excused.get((machine, shard), []) + excused.get((machine, "ledger"), []))
 
     def _count_available_seconds(
         self,
@@ -499,12 +503,7 @@ class Checker:
         end: float,
         excluded_intervals: Sequence[tuple[float, float]] = (),
     ) -> float:
-        excused = self._excused_outages
-        outages = [
-            *excused.get((machine, shard), []),
-            *excused.get((machine, "ledger"), []),
-            *excluded_intervals,
-        ]
+        outages = [*self._list_excused_outages(machine, shard), *excluded_intervals]
         return (end - start) - sum(
             max(0.0, min(end, stop) - max(start, begin)) for begin, stop in merge_intervals(outages)
         )
