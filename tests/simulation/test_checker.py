@@ -16,7 +16,7 @@ from bodega.protocol.shard_messages import TagState
 from bodega.simulation.history.calls import Call, CallRecorder, merge_recordings, read_history, write_history
 from bodega.simulation.history.checker import check_history, check_training
 from bodega.simulation.history.leaks import LeakScanner
-from bodega.simulation.history.report import CheckReport
+from bodega.simulation.history.report import CheckReport, Promise
 from tests.cluster.commands import run_command
 
 TAG = b"t" * 16
@@ -256,6 +256,16 @@ def test_leak_scanner_finds_records_and_unkeyed_hashes(padding):
     for leak in (text.encode(), digest.digest()[:16], digest.hexdigest().encode()):
         assert scanner.find_leak(bytes(padding) + leak) is not None
     assert scanner.find_leak(bytes(padding) + hashlib.blake2b(text.encode(), key=b"key").digest()) is None
+
+
+@pytest.mark.parametrize("relative_path", ["log", ".hidden", "data/shard/index/run", "lost+found/1"])
+def test_leak_scanner_reads_every_file_of_every_directory(tmp_path, relative_path):
+    text, report = "The quick brown fox jumps over the lazy dog", CheckReport()
+    (tmp_path / "first").mkdir()
+    (path := tmp_path / "second" / relative_path).parent.mkdir(parents=True)
+    path.write_text(text)
+    LeakScanner([text]).check_directories(report, [tmp_path / "first", tmp_path / "second"])
+    assert report.promises[Promise.P7].violation_count == 1
 
 
 @pytest.mark.parametrize(
