@@ -21,3 +21,16 @@ Closing that needs an index that outlives the process, and a corpus that can ver
 
 No client can keep the 30 s in every such restart. With an empty state directory it has to tag the record again, at the key service's rate, and nothing tells it which record a freed fingerprint belongs to.
 With a tag cache the bound is possible, but `Corpus.iter_tags` yields in source order and `read_records` serves only yielded records, so the change spans the sources, the cache and the backlog. It has not been attempted.
+
+**Time to load.** Short JSON lines, `shared-key` tags, files in the page cache, and 3 shared cores:
+
+| Records | Empty state directory, s | With the tag cache, s |
+|---|---|---|
+| 5 million | 14.6 | 1.4, 1.5, 1.7 |
+| 20 million | 63.2 | 5.9, 6.2 |
+
+Extrapolated to the brief's 50 million, a restart with its cache loads in about 15 s. It misses the 30 s only with a slower disk or processor, a record filter, or changed files. Without the cache, about 10 million records suffice.
+
+**No small fix exists.** This is from reading the code. `_read_tags` already loads without waiting for registration or training, so there is no wait to remove.
+Searching the cached keys for freed fingerprints first would need the same read and the same derivation of every tag. A saved index by fingerprint avoids that, but `_add_tags` applies the saved states, the exclusions and the record filter in source order, and each would need random access.
+Neither helps the client without a cache, which is the case that was measured above 30 s.

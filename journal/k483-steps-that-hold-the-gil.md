@@ -14,3 +14,14 @@ The event loop renews by the age of its own last reply, and no task starts while
 **Still open.** No Python code runs during such a step, so one that lasts 30 s misses P4 by itself. A notice that needs a new poll can take a second step.
 Only another process could claim meanwhile, and it would need the backlog, the session's receipts and the hot queue, which is the whole client. That was not built.
 `test_records_are_taken_over_during_a_native_step` passes with a step that releases the GIL, and is an expected failure with one that holds it.
+
+**Measured after the fix.** One server, a lease of 10 s, and one holder per case that was killed. Its survivor ran `sleep` through `ctypes`, step after step, and the lease expired 2 to 4 s into the first step.
+Another process polled the tag. Each case ran once, on 3 shared cores.
+
+| Step, s | 2 | 6 | 10 | 14 | 18 | 25 | 45 | 45, with the GIL released |
+|---|---|---|---|---|---|---|---|---|
+| From the expiry to the takeover, s | 4.8 | 10.0 | 7.0 | 10.0 | 15.1 | 22.1 | **42.0** | 7.0 |
+
+A Python thread that wakes every 0.05 s ran 885 times during the step that released the GIL, and never during one that held it. From 10 s up, the takeover came within 0.3 s of that step's end.
+So a step that holds the GIL for over 30 s after an expiry misses P4 for every client whose Python code shares that interpreter. That does not rule out a client in another process.
+Two steps of over 15 s could also miss it; that did not occur in these cases.
