@@ -17,6 +17,7 @@ from bodega.index.direct_reader import QUEUE_DEPTH
 from bodega.index.manifest import IndexSettings
 from bodega.index.resources import IndexResources
 from bodega.protocol.errors import CorruptionError
+from bodega.runtime.disk import Disk
 
 DEFAULT_AIO_MAX_NR = 65_536
 
@@ -34,7 +35,9 @@ def test_idle_indexes_stay_within_the_default_aio_limit(monkeypatch):
     async def read_each_index_once():
         workers, resources = mock.Mock(run_function=run_function), IndexResources()
         settings = IndexSettings(direct_reads=True)
-        readers = [cold_reader.ColdReader(workers, Counter(), settings, resources) for _ in range(200)]
+        readers = [
+            cold_reader.ColdReader(workers, Counter(), settings, resources, Disk()) for _ in range(200)
+        ]
         for reader in readers:
             await reader.run_with_reader(lambda _: None, 1, is_bulk=False)
         assert len(live_readers) * QUEUE_DEPTH <= DEFAULT_AIO_MAX_NR

@@ -6,6 +6,7 @@ import mmap
 import multiprocessing
 import os
 import resource
+import threading
 
 import numpy as np
 import pytest
@@ -17,7 +18,7 @@ from bodega.index.resources import CacheLimits
 from bodega.index.run_format import HEADER_BYTES
 from bodega.index.tag_index import IndexKind, IndexSettings
 from bodega.protocol.errors import CorruptionError
-from tests.index.index_harness import open_index, overwrite_bytes
+from tests.index.index_harness import UnsyncedDisk, open_index, overwrite_bytes, wait_until
 from tests.index.tag_samples import generate_tags
 
 TAGS = generate_tags("uniform", 10_000, np.random.default_rng(0))
@@ -29,8 +30,8 @@ def cold_page_cache(monkeypatch):
     monkeypatch.setattr(ResidencySampler, "find_uncached", lambda _, extents: np.arange(0, len(extents), 2))
 
 
-async def write_index(directory, kind, settings):
-    index = await open_index(directory, kind, settings=settings)
+async def write_index(directory, kind, settings, disk=None):
+    index = await open_index(directory, kind, settings=settings, disk=disk)
     index.disable_lookups()
     for value in (1, 2):
         index.add_tags(TAGS[(value - 1) * 3000 : value * 3000], value)
@@ -56,6 +57,34 @@ def test_concurrent_cold_lookups_are_correct(tmp_path, kind, direct_reads, filte
         for values in await asyncio.gather(*(index.lookup_values(TAGS) for _ in range(6))):
             assert values.tolist() == [1] * 3000 + [2] * 3000 + [0] * 4000
         assert index.get_metrics()["disk_read_count"] >= 6 * 3000
+        await index.close()
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.usefixtures("cold_page_cache")
+def test_hung_read_is_pending_on_the_disk_until_it_returns(tmp_path, monkeypatch):
+    disk, has_started, may_return = UnsyncedDisk(), threading.Event(), threading.Event()
+    read_ranges = BufferedReader.read_ranges
+
+    def read_after_release(*arguments):
+        if threading.current_thread() is not threading.main_thread():
+            has_started.set()
+            may_return.wait()
+        return read_ranges(*arguments)
+
+    async def run_scenario():
+        settings = IndexSettings(direct_reads=False, sequential_bytes_per_read=0)
+        index, _ = await write_index(tmp_path, IndexKind.DONE, settings, disk)
+        monkeypatch.setattr(BufferedReader, "read_ranges", read_after_release)
+        lookup = asyncio.create_task(index.lookup_values(TAGS[:1]))
+        try:
+            await wait_until(has_started.is_set)
+            assert (disk.pending_read_count, disk.completed_read_count) == (1, 0)
+        finally:
+            may_return.set()
+        assert (await lookup).tolist() == [1]
+        assert disk.pending_read_count == 0 < disk.completed_read_count
         await index.close()
 
     asyncio.run(run_scenario())

@@ -10,6 +10,7 @@ from bodega.index.direct_reader import DirectReader
 from bodega.index.manifest import IndexSettings
 from bodega.index.page_cache import ResidencySampler
 from bodega.index.resources import IndexResources, RangeReader
+from bodega.runtime.disk import Disk
 from bodega.runtime.tasks import WorkerThreads
 
 
@@ -20,6 +21,7 @@ class ColdReader:
         counters: Counter[str],
         settings: IndexSettings,
         resources: IndexResources,
+        disk: Disk,
     ) -> None:
         self.sampler = ResidencySampler()
         self.gather_reader = resources.gather_reader
@@ -27,6 +29,7 @@ class ColdReader:
         self._reader_type = DirectReader if settings.direct_reads else BufferedReader
         self._workers = workers
         self._counters = counters
+        self._disk = disk
         self._idle_readers = resources.idle_readers[self._reader_type]
         self._reader_slots = asyncio.Semaphore(settings.max_read_batch_count)
         self._bulk_slots = asyncio.Semaphore(max(1, settings.max_read_batch_count // 2))
@@ -41,5 +44,6 @@ class ColdReader:
                 reader = self._idle_readers.pop()
             else:
                 reader = await self._workers.run_function(self._reader_type)
-            await self._workers.run_function(function, reader)
+            with self._disk.track_read():
+                await self._workers.run_function(function, reader)
             self._idle_readers.append(reader)  # Not after an error or a cancellation.

@@ -53,7 +53,9 @@ class TagIndex:
         self._hash_lock = asyncio.Lock()
         self._flush_lock = asyncio.Lock()
         self._mapped_filter_lock = asyncio.Lock()
-        self._cold_reader = ColdReader(store.workers, store.counters, directory.settings, resources)
+        self._cold_reader = ColdReader(
+            store.workers, store.counters, directory.settings, resources, directory.disk
+        )
         sweep_lock = resources.sweep_locks[directory.kind]
         self._sweeper = Sweeper(store, self._cold_reader, resources.scheduler, sweep_lock)
 

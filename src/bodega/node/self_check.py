@@ -160,7 +160,7 @@ class SelfCheck:
                 slow_seconds = 0.0
                 await record_slow_disk(sync_seconds)
             elif hung_probe_count >= _HUNG_READ_PROBE_COUNT:
-                latch.record_sample(self._loop.time(), f"{disk.pending_read_count} reads of blobs hang")
+                latch.record_sample(self._loop.time(), f"{disk.pending_read_count} reads from the disk hang")
             else:
                 latch.record_sample(self._loop.time(), None)
 

@@ -79,7 +79,7 @@ _SERVICE_PROBLEMS = {  # By the metric that is not 0 while the problem lasts.
         "`bodega node confirm-config NODE_DIR` on another.",
     ),
     "has_hung_reads": Problem(
-        "Unable to serve blobs, because reads from the disk hang",
+        "Unable to serve its data, because reads from the disk hang",
         _DISK_REMEDY,
     ),
     "unreadable_file_count": Problem(
