@@ -6,11 +6,12 @@ from unittest import mock
 
 import pytest
 
+from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions import inheritance
 from bodega.protocol.errors import OutcomeUnknownError
 from tests.cluster.backups import back_up_cluster, export_keys
-from tests.cluster.commands import run_command
+from tests.cluster.commands import get_status, run_command
 from tests.cluster.test_exclusions import exclude_texts
 from tests.cluster.test_restored_members import copy_operator_files
 
@@ -59,3 +60,33 @@ def test_adding_an_excluder_does_not_resume_exclusions(cluster, tmp_path):
     assert len(json.loads(run_command("exclusions", "list", cluster.path, "--json").stdout)) == 2
     report = exclude_texts(tmp_path / "press.toml", ["a"], expected_exit_code=1)
     assert "restored or next run" in report["error"]
+
+
+def test_quota_change_does_not_resume_a_replaced_run(cluster, tmp_path):
+    run_command("member", "add", cluster.path, "museum", "--output", tmp_path / "museum.toml")
+    run_command("restore", tmp_path / "backup", tmp_path / "restored", *export_keys(cluster, tmp_path))
+    for path in (cluster.path, tmp_path / "admin.toml"):
+        for arguments in (["press", "--quota", 0], ["museum"]):
+            options = [*arguments, "--backup", tmp_path / "backup"]
+            result = run_command("exclusions", "allow", path, *options, expected_exit_code=2)
+            assert "without NAME" in result.stderr
+    assert get_status(cluster).are_exclusions_suspended
+    assert not BackupRepository(tmp_path / "backup").read_resumptions()
+    run_command("exclusions", "allow", cluster.path, "--backup", tmp_path / "backup")
+    run_command("exclusions", "allow", cluster.path, "press", "--quota", 7)
+    assert fetch_quotas(cluster) == {"press": 7}
+
+
+@pytest.mark.parametrize("names", [[], ["museum"], ["press"]])
+def test_allow_delivers_a_saved_quota(cluster, tmp_path, names):
+    options = ["--output", tmp_path / "museum.toml", "--may-exclude", "--exclusion-quota", 5]
+    with mock.patch("bodega.cli.member.deliver_initial_quotas", side_effect=OutcomeUnknownError("an outage")):
+        run_command("member", "add", cluster.path, "museum", *options)
+    assert "museum" not in fetch_quotas(cluster)
+    run_command("exclusions", "allow", cluster.path, *names)
+    assert fetch_quotas(cluster).get("museum") == 5
+
+
+def fetch_quotas(cluster):
+    reports = json.loads(run_command("exclusions", "list", cluster.path, "--json").stdout)
+    return {report["name"]: report["quota"] for report in reports}

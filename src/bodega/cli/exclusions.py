@@ -52,7 +52,8 @@ def allow_exclusions(
 ) -> None:
     """Let the member NAME exclude records, or change its quota. Its existing exclusions stay.
 
-    With or without NAME, this ends the suspension by a restored or next run that you have abandoned.
+    Without NAME, this ends the suspension by a restored or next run that you have abandoned. So does the NAME
+    of a permitted member without --quota. A suspended run refuses any other form.
     """
     update_backups = functools.partial(
         record_resumption, cluster, backup_locations, ignores_unavailable_backups

@@ -1,12 +1,18 @@
 """Sets quotas, and lists and lifts exclusions."""
 
+import logging
 from collections.abc import Awaitable, Callable
 
 import msgspec
 
 from bodega.cluster.access.roster_exchange import fetch_merged_roster
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.exclusions.initial_quotas import save_initial_quota, save_suspension
+from bodega.cluster.exclusions.initial_quotas import (
+    deliver_initial_quotas,
+    has_undelivered_suspension,
+    save_initial_quota,
+    save_suspension,
+)
 from bodega.cluster.exclusions.snapshot import fetch_policies, fetch_shard_counts
 from bodega.cluster.upgrades.releases import require_cluster_version
 from bodega.protocol.errors import InputError
@@ -16,6 +22,9 @@ from bodega.protocol.revocations import normalize_member_name
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.transport.ordered_changes import send_change
+from bodega.transport.router import Router
+
+logger = logging.getLogger(__name__)
 
 
 class MemberExclusionReport(msgspec.Struct):
@@ -38,7 +47,8 @@ async def set_member_quota(
     """Return the new quota. None keeps a positive one, and otherwise selects the default.
 
     `is_initial` is for a new member, whose quota must not end a suspension of exclusions.
-    `record_resumption` runs after the checks and before any change.
+    `record_resumption` runs after the checks and before any change. With it, a suspended run refuses a
+    change of the quota, and is resumed by a call that changes none.
     """
     cluster.check_started()
     async with cluster.connect_as_operator() as router:
@@ -46,18 +56,28 @@ async def set_member_quota(
         member = (await fetch_merged_roster(cluster, router, COMMAND_TIMEOUT_SECONDS)).find_member(name)
         if member is None or member.revoked:
             raise InputError(f"the cluster has no member {name!r}, or has revoked it")
-        if quota is None:
-            policy = (await fetch_policies(router)).by_member.get(member.number)
-            quota = policy.quota if policy and policy.quota else DEFAULT_EXCLUSION_QUOTA
+        is_suspended = False
         if record_resumption is not None:
-            await record_resumption()
-            save_suspension(cluster, is_suspended=False)
+            is_suspended = (await fetch_policies(router)).is_suspended or (
+                cluster.is_directory and has_undelivered_suspension(cluster)
+            )
+            if is_suspended and (quota is not None or not await _fetch_quota(router, member.number)):
+                raise InputError(
+                    "`bodega restore` or `init --previous-run` has suspended this run; set the quota of "
+                    f"{name!r} in the new run. If you have abandoned that one, first run "
+                    "`bodega exclusions allow` without NAME"
+                )
+            await _prepare_resumption(cluster, record_resumption)
+        if quota is None:
+            quota = await _fetch_quota(router, member.number) or DEFAULT_EXCLUSION_QUOTA
         if cluster.is_directory:
             cluster.merge_roster({member.number: member.name}, ())
             save_initial_quota(cluster, [name], quota)
         await send_change(
             router, SetExclusionQuota(member.number, quota, is_initial), COMMAND_TIMEOUT_SECONDS
         )
+    if is_suspended:
+        logger.warning("the suspension has ended; a restored or next run lacks this run's later exclusions")
     return quota
 
 
@@ -67,9 +87,22 @@ async def resume_exclusions(
     cluster.check_started()
     async with cluster.connect_as_operator() as router:
         await require_cluster_version(router, CLUSTER_VERSION_5, "excluding records", COMMAND_TIMEOUT_SECONDS)
-        await record_resumption()
-        save_suspension(cluster, is_suspended=False)
+        await _prepare_resumption(cluster, record_resumption)
         await send_change(router, SuspendExclusions(is_suspended=False), COMMAND_TIMEOUT_SECONDS)
+
+
+async def _prepare_resumption(
+    cluster: ClusterDirectory, record_resumption: Callable[[], Awaitable[None]]
+) -> None:
+    await record_resumption()
+    if cluster.is_directory:
+        save_suspension(cluster, is_suspended=False)  # Otherwise the delivery would suspend the run.
+        await deliver_initial_quotas(cluster, COMMAND_TIMEOUT_SECONDS)
+
+
+async def _fetch_quota(router: Router, member_number: int) -> int:
+    policy = (await fetch_policies(router)).by_member.get(member_number)
+    return policy.quota if policy else 0
 
 
 async def fetch_exclusion_reports(cluster: ClusterDirectory) -> list[MemberExclusionReport]:

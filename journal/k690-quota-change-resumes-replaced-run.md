@@ -1,0 +1,12 @@
+# K690: a quota change silently resumed a replaced run
+
+**Found by** a model testing the operator's tools. After a restore, `exclusions allow OLD_DIR bob --quota 0` printed only the quota. The old run then confirmed exclusions that the restored run trained.
+
+**Cause.** The ledger ends a suspension with every quota that is not initial, and the command did not check for one.
+
+**Fix.** In a suspended run, the command refuses `--quota`, and a NAME without a positive quota, before it changes anything. The ledger is unchanged.
+`allow DIR NAME` for a permitted member changes no quota, and is how release 0.5.0 ends a suspension. It still does, and now says so.
+
+**Limit.** The check is in the command. A command of release 0.5.0 lacks it, and so does one that is paused between the check and its request for a whole restore.
+
+**Test.** `test_quota_change_does_not_resume_a_replaced_run`.
