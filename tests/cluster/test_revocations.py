@@ -6,9 +6,10 @@ from unittest import mock
 
 import pytest
 
+from bodega.cluster.access import revocation
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.launcher import start_cluster, stop_cluster, wait_until_serving
-from bodega.protocol.errors import AccessDeniedError, TagKeyMismatchError
+from bodega.protocol.errors import AccessDeniedError, OutcomeUnknownError, TagKeyMismatchError
 from bodega.protocol.ledger_messages import WatchControlState
 from bodega.protocol.revocations import MIN_NAME_ID
 from tests.cluster.commands import get_status, run_command, train_texts, wait_until
@@ -100,3 +101,12 @@ def test_revoking_a_name_covers_an_unlisted_member_that_took_it_again(
     run_command("member", "revoke", cluster.path, "library")
     with pytest.raises(AccessDeniedError, match="revoked"):
         train_texts(cluster, "after", ["second"], path)
+
+
+def test_running_ledger_commits_a_deferred_revocation(cluster):
+    assert not fetch_revoked_numbers(cluster)
+    with mock.patch.object(revocation, "pull_roster", side_effect=OutcomeUnknownError("an outage")):
+        assert "configuration" in run_command("member", "revoke", cluster.path, "library").stderr
+    expected_ids = set(cluster.read_roster().list_revocation_ids())
+    assert cluster.get_member("library").number in expected_ids
+    wait_until(lambda: set(fetch_revoked_numbers(cluster)) == expected_ids, 60)

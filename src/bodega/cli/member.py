@@ -292,7 +292,7 @@ def revoke_member(
             "another copy of this directory, repeat this command after `bodega upgrade DIR --finalize`."
         )
     else:
-        print_progress(f"Revoked {name!r} in every node's configuration; `bodega up` will tell the ledger.")
+        print_progress(f"Revoked {name!r} in every node's configuration; the ledger adds it once it serves.")
 
 
 def _check_revocation_delivery(cluster: ClusterDirectory) -> None:

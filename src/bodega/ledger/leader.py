@@ -128,7 +128,8 @@ class LedgerLeader:
         self._pending_openings: dict[int, collections.Counter[object]] = collections.defaultdict(
             collections.Counter
         )
-        self._configured_revocations = set(context.config.revoked_members)  # Until they are committed.
+        self._configured_revocations = context.pending_revocations  # Until they are committed.
+        self._configured_revocations.update(context.config.revoked_members)
 
     async def run(self) -> None:
         """Advance ledger time until cancelled. One tick is in the log at a time."""
@@ -613,7 +614,7 @@ class LedgerLeader:
         self._queued_requests = {}
 
     async def _commit_configured_revocations(self) -> None:
-        """node.toml has the revocations of earlier runs."""
+        """node.toml has the revocations of earlier runs, and those that were deferred in an outage."""
         if self._configured_revocations and self._live.control is not None:
             self._configured_revocations.difference_update(self._live.control.revoked_members)
             revocations = map(commands.RevokeCommand, sorted(self._configured_revocations))

@@ -58,6 +58,8 @@ class ServiceContext:
     demoted_ledger_hosts: set[str] = dataclasses.field(default_factory=set)
     gateway_contact: GatewayContact = dataclasses.field(default_factory=GatewayContact)
     control: ControlView = dataclasses.field(default_factory=ControlView)
+    # Revocation ids of node.toml, reloads included, that this process commits if it leads the ledger.
+    pending_revocations: set[int] = dataclasses.field(default_factory=set)
 
     @property
     def cluster_version(self) -> int:

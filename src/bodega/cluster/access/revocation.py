@@ -39,7 +39,7 @@ from bodega.transport.key_bindings import read_member_number
 
 
 class RevocationResult(enum.Enum):
-    DEFERRED = enum.auto()  # It is in every node's configuration, and `up` will deliver it.
+    DEFERRED = enum.auto()  # It is in every node's configuration, and the ledger's leader will commit it.
     KNOWN_MEMBERS = enum.auto()  # Below cluster version 5, only known member numbers can be revoked.
     COMPLETE = enum.auto()
 
