@@ -7,5 +7,6 @@
 **Fix.** A reload adds its revocations to the set that the leader commits with its next tick. That needs no `up`, in the foreground or otherwise. It changes what the leader proposes, not how an entry is applied.
 
 **Limit.** A restore that reads the ledger between the end of the outage and that commit still lacks the revocation. Processes of release 0.5.0 commit it only after a restart or `up`.
+The leader commits the ids in `node.toml`. Revoking the name's whole generation (`Roster.finish_revocations`) still needs `up` or `--resend`, which the command and `status` say.
 
 **Test.** `test_running_ledger_commits_a_deferred_revocation`.

@@ -292,7 +292,10 @@ def revoke_member(
             "another copy of this directory, repeat this command after `bodega upgrade DIR --finalize`."
         )
     else:
-        print_progress(f"Revoked {name!r} in every node's configuration; the ledger adds it once it serves.")
+        print_progress(
+            f"Revoked {name!r} in every node's configuration; the ledger adds it once it serves. To complete "
+            "it, then run `bodega member revoke DIR --resend`, unless you start the cluster with `bodega up`."
+        )
 
 
 def _check_revocation_delivery(cluster: ClusterDirectory) -> None:
