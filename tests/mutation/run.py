@@ -40,7 +40,7 @@ TEST_PATHS = [
 EXCLUDED_TESTS = (
     "not planted and not restart_model and not kernel_cache and not warmup and not seed_determines"
 )
-# These are slow but kill the most, so they run even beyond the time limit of a mutant.
+# These are slow but kill the most, so they run directly after the tests within --seconds-per-mutant.
 ESSENTIAL_TESTS = ("tests/durability/", "test_random_fault_schedules")
 _BASELINE_TIMEOUT_SECONDS = 600
 _CLEANUP_SECONDS = 5
@@ -57,8 +57,8 @@ class MutationRun:
         if session.testsfailed:
             raise session.Interrupted("collection failed")
         self._session = session
-        tests_by_mutant = self._run_baseline()
         harmless = read_harmless_mutants()
+        tests_by_mutant = self._run_baseline(harmless)
         numbers = [n for n, name in enumerate(SWITCH.names) if self._is_selected(name)]
         # A survivor costs the most time, so one that is known to be harmless runs only on request.
         skipped = {n for n in numbers if SWITCH.names[n] in harmless and not self._options.include_harmless}
@@ -83,8 +83,11 @@ class MutationRun:
     def _is_selected(self, name):
         return not self._options.patterns or any(pattern in name for pattern in self._options.patterns)
 
-    def _run_baseline(self):
-        """Return, by mutant, the (seconds, test) that reach it, as many as fit in the time limit."""
+    def _run_baseline(self, harmless):
+        """Return, by mutant, the (seconds, test) that reach it, in the order to run them.
+
+        Only a harmless mutant skips the slow tests. Otherwise the machine's load would decide what survives.
+        """
         items, reaching_tests = self._session.items, collections.defaultdict(list)
         chunks = [range(start, min(start + 8, len(items))) for start in range(0, len(items), 8)]
         for chunk, results in self._run_forks(self._trace_tests, chunks):
@@ -97,13 +100,16 @@ class MutationRun:
                     reaching_tests[number].append((result["seconds"], index))
         selected_tests = collections.defaultdict(list)
         for number, tests in reaching_tests.items():
-            total_seconds = 0.0
+            total_seconds, slow_tests = 0.0, []
             for seconds, index in sorted(tests):
                 item = items[index]
                 is_essential = any(part in item.nodeid for part in ESSENTIAL_TESTS)
                 if is_essential or total_seconds < self._options.seconds_per_mutant:
                     selected_tests[number].append((seconds, item))
+                elif SWITCH.names[number] not in harmless:
+                    slow_tests.append((seconds, item))
                 total_seconds += seconds
+            selected_tests[number] += slow_tests
         return selected_tests
 
     def _trace_tests(self, indexes):
