@@ -148,3 +148,19 @@ def test_named_operator_revokes_no_key_that_the_ledger_cannot_replace(tmp_path):
     ledger_keys = replace(LEDGER_KEYS, issuer_certificate="")
     with pytest.raises(InputError, match="only its directory"):
         asyncio.run(call_ledger(tmp_path, access.RevokeMemberKeys(OWNER, []), ADMIN, ledger_keys))
+
+
+@pytest.mark.parametrize("run_id", ["earlier", CONFIG.manifest.run_id, ""])
+def test_token_with_a_secret_is_refused_only_if_it_is_recorded_for_another_run(tmp_path, run_id):
+    async def enroll_applicant():
+        token = access.TokenRecord(APPLICANT.member_number, 0, is_used=False, run_id=run_id)
+        async with run_ledger(tmp_path) as ledger:
+            await ledger.call(FINALIZATION, ADMIN)
+            await ledger.call(access.MergeAccessRecords(access.AccessRecords(tokens=(token,))), ADMIN)
+            return await ledger.call(build_enrollment(binding=None, secret=b"s" * 32), NODE)
+
+    if run_id == "earlier":
+        with pytest.raises(AccessDeniedError, match="earlier run"):
+            asyncio.run(enroll_applicant())
+    else:
+        assert "BEGIN CERTIFICATE" in asyncio.run(enroll_applicant())

@@ -8,8 +8,9 @@ from unittest import mock
 import pytest
 
 from bodega.cluster.operations import drain
+from bodega.ledger.change_order import ChangeOrder
 from bodega.node.server import ServerProcess
-from bodega.protocol.errors import ConflictError
+from bodega.protocol.errors import ConflictError, NotLeaderError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import GetAggregationState, RaiseClusterVersion
 from bodega.protocol.process_messages import SetDrained
@@ -133,3 +134,23 @@ def test_change_succeeds_although_the_log_ends_with_an_entry_that_is_no_command(
                 assert (await send_change(router, SetPaused(is_paused))).is_paused == is_paused
 
     asyncio.run(run_scenario())
+
+
+def test_change_that_waits_for_another_beyond_the_end_of_its_term_is_refused():
+    """Its handler would use the next term, whose ChangeOrder does not record the change."""
+
+    async def end_term():
+        await asyncio.sleep(0)  # The second change now waits for the lock.
+        leadership.confirm_leadership.side_effect = NotLeaderError("deposed")
+
+    async def apply_changes():
+        order = ChangeOrder(leadership, SimpleNamespace(applied_index=1), first_index=1)
+        return await asyncio.gather(
+            order.apply_change(SetPaused(True), end_term),
+            order.apply_change(SetPaused(False), second_handler),
+            return_exceptions=True,
+        )
+
+    leadership, second_handler = mock.AsyncMock(), mock.AsyncMock()
+    assert list(map(type, asyncio.run(apply_changes()))) == [type(None), NotLeaderError]
+    second_handler.assert_not_called()

@@ -15,6 +15,7 @@ from bodega.protocol.curves import GetCurves, ReportEvaluation
 from bodega.protocol.exclusion_messages import CountAwaitedMembers
 from bodega.protocol.manifest import Aggregation, Encoding
 from bodega.protocol.member_messages import ListMemberNames, RecordMemberNames
+from bodega.protocol.outliers import ModelNorms
 from bodega.protocol.run_settings import ChangeRunSettings
 from bodega.protocol.steering import Schedule
 from bodega.protocol.steering_messages import GetSteering, SetPaused, SetSchedule
@@ -134,5 +135,16 @@ def test_session_keeps_its_first_slot_id(check_ledger):
         for slot_id in (7, 8):
             apply_command(ledger, commands.TaskCommand(session_id, 1, "a", 0, slot_id=slot_id))
         assert ledger.service._state.live.sessions[session_id].slot_id == 7
+
+    check_ledger(run_scenario)
+
+
+def test_finalization_replaces_the_model_norms_only_if_it_has_some(check_ledger):
+    async def run_scenario(ledger):
+        for norms in (ModelNorms(5.0, 3.0), ModelNorms(5.0, 4.0)):
+            await ledger.call(replace(FINALIZATION, model_norms=norms))
+            assert ledger.service._state.live.model_norms == norms
+            await ledger.call(replace(FINALIZATION, optional_buffer_names=()))
+            assert ledger.service._state.live.model_norms == norms
 
     check_ledger(run_scenario)

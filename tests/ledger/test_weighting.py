@@ -216,6 +216,14 @@ def test_task_ends_only_with_a_later_session_of_its_member_and_slot(ledger, memb
     assert ledger.submit_update(member, session_id=session_id).share == expected_share
 
 
+def test_sessions_without_a_slot_id_do_not_end_each_others_tasks(ledger):
+    ledger.advance_time(0, [commands.Opening(1, "")])
+    session_ids = {1, ledger.live.position}
+    for session_id in sorted(session_ids):
+        ledger.apply_command(commands.TaskCommand(session_id, 1, "task", 100, 1))
+    assert session_ids <= ledger.live.weighting.tasks.keys()
+
+
 def test_delayed_report_of_a_killed_client_does_not_end_the_task_of_its_successor(ledger):
     ledger.advance_time(0, [commands.Opening(1, "")])
     for session_id in (ledger.live.position, 1):

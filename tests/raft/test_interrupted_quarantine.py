@@ -1,4 +1,4 @@
-"""A move of a replica's data to damaged/, or back, that a disk error interrupts."""
+"""A move of a replica's data to damaged/, or back, that a disk error or a power loss interrupts."""
 
 import errno
 import itertools
@@ -6,10 +6,12 @@ from pathlib import Path
 
 import pytest
 
+from bodega.protocol.errors import CorruptionError
 from bodega.raft.messages import Damage
 from bodega.raft.settings import RaftSettings
 from bodega.raft.storage import ReplicaDirectory, bootstrap_replica
 from bodega.runtime.disk import Disk
+from tests.durability.power_loss import PowerLossSweep
 
 IO_DAMAGE = Damage(None, is_io_error=True)
 
@@ -82,3 +84,27 @@ def test_partial_copy_from_the_peers_never_counts_as_own_data(tmp_path):
     assert not directory.has_quarantined_data()
     directory.finish_repair(keeps_damaged_data=False)
     assert not list(directory.path.iterdir())
+
+
+@pytest.mark.parametrize("operation", ["restore_quarantined_data", "release_quarantined_data"])
+def test_only_the_complete_own_data_can_move_back_after_a_power_loss(tmp_path, operation):
+    sweep = PowerLossSweep(tmp_path, copies_per_operation=0)
+    create_replica(path := sweep.root / "replica").quarantine_data(IO_DAMAGE)
+    directory = ReplicaDirectory(sweep.disk, path)
+    assert read_last_index(directory) == 0
+    (directory.state_path / "checkpoint").write_text("from a peer")
+    sweep.disk.mount_directory(sweep.root)
+    sweep.copies_per_operation = 20
+    getattr(directory, operation)()
+    sweep.cut_power()
+    for root, disk, _ in sweep.iter_copies():
+        directory = ReplicaDirectory(disk, root / "replica")
+        try:
+            read_last_index(directory)
+        except CorruptionError:  # The copy from the peers is partly deleted. The supervisor does the same.
+            directory.quarantine_data(Damage(None))
+        if directory.read_damage():
+            if operation == "release_quarantined_data" and not directory.has_quarantined_data():
+                continue
+            directory.restore_quarantined_data()
+        assert (read_last_index(directory), (directory.state_path / "checkpoint").read_text()) == (1, "own")

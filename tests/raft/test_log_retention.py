@@ -8,7 +8,7 @@ import pytest
 
 from bodega.raft.messages import AppendRequest
 from tests.raft.host_cluster import GROUP, HostCluster
-from tests.raft.scripted_group import create_append
+from tests.raft.scripted_group import SETTINGS, ScriptedGroup, create_append
 from tests.virtual_time import run_in_virtual_time
 
 
@@ -83,3 +83,16 @@ def test_append_request_is_compatible_with_a_release_that_lacks_retained_index()
     payload = msgspec.msgpack.encode(msgspec.structs.replace(request, retained_index=7))
     earlier_payload = msgspec.msgpack.encode(msgspec.msgpack.decode(payload, type=earlier_type))
     assert msgspec.msgpack.decode(earlier_payload, type=AppendRequest) == request
+
+
+def test_checkpoint_is_urgent_only_if_the_log_exceeds_its_budget():
+    settings = msgspec.structs.replace(SETTINGS, segment_bytes=100, min_retained_entry_count=1)
+    group = ScriptedGroup(settings=settings)
+    core = group.elect_leader("a")
+    for _ in range(3):
+        group.propose_command("a", bytes(1000))
+    group.exchange_messages()
+    core.log_budget_bytes = core.log.count_bytes(0, core.log.last_index)
+    assert not core.is_compaction_urgent()
+    core.log_budget_bytes -= 1
+    assert core.is_compaction_urgent()

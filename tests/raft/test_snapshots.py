@@ -11,9 +11,10 @@ from unittest import mock
 import pytest
 import xxhash
 
-from bodega.protocol.errors import InvariantError
+from bodega.protocol.errors import FormatVersionError, InvariantError
 from bodega.raft.driver import snapshots
 from bodega.raft.driver.context import ReplicaContext, SnapshotLink
+from bodega.raft.driver.runner import StateMachineRunner
 from bodega.raft.driver.snapshots import SnapshotReceiver
 from bodega.raft.messages import ChunkRequest, ChunkResponse, LogBase, SnapshotManifest, SnapshotRequest
 from bodega.raft.settings import RaftSettings
@@ -228,3 +229,13 @@ async def test_damaged_snapshot_does_not_replace_the_state_of_its_receiver(tmp_p
         await cluster.check_convergence()
         assert cluster.get_status("c").damage_count == 0
         assert "rejecting the damaged snapshot" in caplog.text
+
+
+@pytest.mark.parametrize("error", [OSError(errno.EMFILE, "injected"), FormatVersionError("injected")])
+@run_async
+async def test_verification_error_that_is_no_damage_is_raised_instead_of_repeating_the_transfer(error):
+    runner = mock.Mock()
+    runner._context.settings.retry_seconds = 0
+    runner.state_machine.verify_snapshot = mock.AsyncMock(side_effect=error)
+    with pytest.raises(type(error), match="injected"):
+        await StateMachineRunner._verify_snapshot(runner, "a")

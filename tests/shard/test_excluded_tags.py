@@ -15,6 +15,7 @@ from bodega.protocol.exclusion_messages import (
     CountExclusions,
     ExcludeTags,
     GetExclusionUsage,
+    HasExcludedClaims,
     ReadExcludedTags,
 )
 from bodega.protocol.exclusions import ExclusionPolicy
@@ -132,8 +133,22 @@ def test_full_disk_and_deposed_leader_refuse_requests(tmp_path):
             GetExclusionUsage(0, policy, b""),
             CountExclusions(0, 0),
             ReadExcludedTags(0, policy, 0),
+            HasExcludedClaims(0, 1),
         ):
             with pytest.raises(NotLeaderError):
                 await harness.send_request(request)
+
+    run_scenario(tmp_path, send_requests)
+
+
+def test_only_its_member_learns_whether_a_session_holds_an_excluded_tag(tmp_path):
+    async def send_requests(harness):
+        request = HasExcludedClaims(0, session_id := await harness.open_session())
+        await harness.claim_tags(session_id, [1])
+        assert not await harness.send_request(request)
+        await exclude_tags(harness, await set_policy(harness, 2), [1])
+        assert await harness.send_request(request)
+        with pytest.raises(AccessDeniedError, match="another member"):
+            await harness.send_request(request, member_number=2)
 
     run_scenario(tmp_path, send_requests)
