@@ -8,7 +8,7 @@ import click
 from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import json_option, print_json, print_progress
 from bodega.cluster.access.members import escape_name
-from bodega.cluster.backup.successors import record_resumption
+from bodega.cluster.backup.successors import find_succession, record_resumption
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions import policies
 from bodega.cluster.exclusions.earlier_clients import list_possible_earlier_clients
@@ -104,6 +104,12 @@ def lift_exclusions(cluster: ClusterDirectory, name: str, number: int | None) ->
         f"Lifted {report.record_count:,} exclusions of {name!r}."
         + (" The run no longer waits for that member." if report.awaited_record_count else "")
     )
+    succession = asyncio.run(find_succession(cluster))
+    if succession.is_suspended or succession.successor_ids - succession.abandoned_ids:
+        print_progress(
+            "The lift does not reach the run that `bodega restore` or `init --previous-run` has created in "
+            "place of this one; repeat the command on the new directory."
+        )
     if report.record_count and (names := asyncio.run(list_possible_earlier_clients(cluster))):
         print_progress(
             "These members may run release 0.4.0, which finishes without the lifted records: "

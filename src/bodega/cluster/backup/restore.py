@@ -174,7 +174,7 @@ def restore_cluster(
         serving_run, lineage, (roster, exclusions, controls, _) = read_old_runs(handover)
         roster = _add_revocations(roster, options)
         if options.awaits_exclusions:
-            exclusions = list(map(_mark_awaited, exclusions))
+            exclusions = [_mark_awaited(member, roster, backup) for member in exclusions]
         # An earlier schedule may be what damaged the model.
         steering = controls.steering if state.cluster_version >= CLUSTER_VERSION_5 else None
         initialize.write_cluster(cluster, config, tag_key, None, roster, write_data)
@@ -286,12 +286,33 @@ def _add_revocations(roster: Roster, options: RestoreOptions) -> Roster:
         roster = roster.add_unlisted_name(name).start_revocation(name)
         roster = roster.revoke_past_keys(Role.MEMBER, name, time.time())
     for name in options.revoked_operator_names:
+        if roster.access.find_operator(name) is None:
+            names = [record.name for record in roster.access.operators]
+            logger.warning(
+                "the backup has no operator %r, only %s; revoking that name regardless", name, names
+            )
         roster = roster.revoke_past_keys(Role.OPERATOR, name, time.time())
     return roster.finish_revocations(uses_name_ids=True)
 
 
-def _mark_awaited(member: MemberExclusions) -> MemberExclusions:
+def _mark_awaited(member: MemberExclusions, roster: Roster, backup: BackupContent) -> MemberExclusions:
     """The member's record count is unknown, so its quota serves as the expected count."""
+    number = member.policy.member_number
+    if name := next((m.name for m in roster.members if m.number == number and m.revoked), None):
+        has_saved_exclusions = backup.exclusions is not None and not member.policy.awaited_record_count
+        if has_saved_exclusions and number in backup.newest.roster.list_revocation_ids():
+            logger.warning(
+                "the run does not wait for %r, which the newest restore point lists as revoked. Its saved "
+                "exclusions stay; any that an unreadable run accepted from it after that point are missing",
+                name,
+            )
+            return member
+        logger.warning(
+            "the run waits for %r, which is revoked and cannot repeat its exclusions. Only "
+            "`bodega exclusions lift` ends that wait, and it drops the saved ones, so let another member "
+            "exclude those records first",
+            name,
+        )
     policy = msgspec.structs.replace(member.policy, awaited_record_count=max(1, member.policy.quota))
     return MemberExclusions(policy, member.tags)
 
