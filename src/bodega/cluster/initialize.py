@@ -23,7 +23,7 @@ from bodega.cluster.backup.handover import Handover
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
 from bodega.cluster.directory_view import DirectoryView
 from bodega.cluster.exclusions.inheritance import collect_directory_exclusions, plan_next_policies
-from bodega.cluster.ledger_settings import pull_ledger_settings
+from bodega.cluster.ledger_settings import fetch_norm_limits, pull_ledger_settings
 from bodega.cluster.node_settings import collect_node_settings, inherit_node_settings
 from bodega.cluster.planning import machines as machine_model
 from bodega.cluster.planning.initial_commands import plan_initial_commands
@@ -33,6 +33,7 @@ from bodega.cluster.planning.next_run import (
     drop_insufficient_quota,
     drop_insufficient_quotas,
     inherit_ledger_limits,
+    inherit_norm_limits,
     keep_chat_identities,
     plan_next_topology,
 )
@@ -191,10 +192,15 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
     store_machine = next(machine for machine in machines if ProcessRole.STORE in machine.roles)
     store_config = plan_node_config(plan, store_machine, config.operator_tls, tag_key)
     check_member_quota(store_config, given_settings.get("store", {}).get("member_quota_bytes", 0))
-    if previous is not None:
+    if previous_run is not None and previous is not None:
         drop_insufficient_quota(store_config, plan.settings, layout.CLUSTER_CONFIG_FILE_NAME)
         run_settings = inherit_ledger_limits(store_config, previous.plan, given_settings)
         plan = msgspec.structs.replace(plan, run_settings=run_settings)
+        if aggregation == previous.plan.manifest.aggregation == Aggregation.MEAN:
+            norm_limits = inherit_norm_limits(
+                asyncio.run(fetch_norm_limits(previous_run)), plan, previous.plan
+            )
+            plan = msgspec.structs.replace(plan, norm_limits=norm_limits)
         config = msgspec.structs.replace(config, plan=plan)
 
     def inherit_node_state() -> None:

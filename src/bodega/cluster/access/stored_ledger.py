@@ -41,6 +41,7 @@ class StoredLedger(NamedTuple):
     timeline_ends: dict[int, int]  # The last log index of each timeline, the current one included.
     setting_changes: dict[str, int | float]  # To the manifest's RunSettings.
     enabled_features: set[str]
+    norm_limit_changes: dict[str, float]  # To the run's initial NormLimits.
 
     def contains_mark(self, mark: HistoryMark) -> bool:
         return mark.log_index <= self.timeline_ends.get(mark.timeline_id, -1)
@@ -101,6 +102,7 @@ async def _read_replica(process_name: str, directory: ReplicaDirectory) -> Store
     policies: dict[int, ExclusionPolicy] = {}
     setting_changes: dict[str, int | float] = {}
     features: set[str] = set()
+    norm_limit_changes: dict[str, float] = {}
     access, steering, applied_index, summary = AccessRecords(), Steering(), 0, None
     is_suspended, record, timeline_id, timeline_ends = False, BackupRecord(), 0, {0: 0}
     try:
@@ -111,6 +113,7 @@ async def _read_replica(process_name: str, directory: ReplicaDirectory) -> Store
                 options = get_state_options(live)
                 setting_changes = asdict(live.settings) if live.settings else {}
                 features.update(live.enabled_features)
+                norm_limit_changes = asdict(live.outliers.limits) if live.control else {}
                 policies |= live.exclusions.by_member
                 is_suspended, record = live.exclusions.is_suspended, live.backup_record
                 timeline_id = live.timeline_id
@@ -143,6 +146,8 @@ async def _read_replica(process_name: str, directory: ReplicaDirectory) -> Store
                     record = record.merge_change(command.change)
                 case commands.SettingsCommand() if index > applied_index:
                     setting_changes |= command.changes
+                case commands.NormLimitsCommand() if index > applied_index:
+                    norm_limit_changes |= {kind.value: limit for kind, limit in command.changes.items()}
                 case commands.FeatureCommand():
                     features.add(command.name)
                 case commands.RevokeCommand():
@@ -169,4 +174,5 @@ async def _read_replica(process_name: str, directory: ReplicaDirectory) -> Store
         timeline_ends,
         setting_changes,
         features,
+        norm_limit_changes,
     )

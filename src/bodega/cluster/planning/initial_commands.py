@@ -3,6 +3,7 @@
 from bodega.cluster.access.roster import Roster
 from bodega.cluster.planning.plan import ClusterPlan
 from bodega.ledger import commands
+from bodega.protocol.outliers import LimitKind
 from bodega.protocol.versions import CLUSTER_VERSION_5
 
 
@@ -16,4 +17,8 @@ def plan_initial_commands(plan: ClusterPlan, roster: Roster) -> tuple[bytes, ...
     ]
     if plan.run_settings and (limits := plan.run_settings.get_limits()):
         result.append(commands.SettingsCommand({**limits}))
+    if plan.norm_limits:
+        result.append(
+            commands.NormLimitsCommand({kind: getattr(plan.norm_limits, kind) for kind in LimitKind})
+        )
     return tuple(map(commands.encode_command, result))

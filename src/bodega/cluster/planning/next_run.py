@@ -12,6 +12,7 @@ from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import TEMPLATE_VARIABLES_IDENTITY_VERSION
 from bodega.protocol.model_metadata import RECIPE_KEY
+from bodega.protocol.outliers import LimitKind, NormLimits
 from bodega.protocol.run_settings import LIMIT_SECTIONS, RunSettings, check_member_quota, get_initial_settings
 from bodega.protocol.topology import Topology
 
@@ -43,6 +44,17 @@ def inherit_ledger_limits(
         logger.warning("%s, so the nodes' own quota applies; set another with `bodega settings`", error)
         del limits["member_quota_bytes"]
     return replace(get_initial_settings(store_config.manifest), **limits) if limits else None
+
+
+def inherit_norm_limits(limits: NormLimits, plan: ClusterPlan, previous: ClusterPlan) -> NormLimits | None:
+    """The ratio suits any model. The RMS limits are absolute, so they need an equal `model_schema`."""
+    kept = limits if plan.model_schema == previous.model_schema else NormLimits(max_ratio=limits.max_ratio)
+    if kinds := [kind for kind in LimitKind if getattr(kept, kind) != getattr(limits, kind)]:
+        logger.warning(
+            "the model has other tensors, so this run does not inherit `bodega model limit DIR %s`",
+            " ".join(f"{kind.option_name} {getattr(limits, kind):g}" for kind in kinds),
+        )
+    return None if kept == NormLimits() else kept
 
 
 def drop_insufficient_quotas(store_config: NodeConfig, nodes: dict[str, NodeSettings]) -> None:

@@ -16,6 +16,7 @@ from bodega.protocol.errors import InputError
 from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.protocol.identity import Peer, Role, TlsIdentity
 from bodega.protocol.manifest import RunManifest, TensorSpec
+from bodega.protocol.outliers import NormLimits
 from bodega.protocol.run_settings import (
     RunSettings,
 )
@@ -40,6 +41,7 @@ class ClusterPlan(msgspec.Struct, frozen=True, omit_defaults=True):
     pinned_cluster_version: int = 0  # Set when the finalization of an upgrade starts.
     enabled_features: tuple[str, ...] = ()  # Through this directory; the next run inherits their encodings.
     exclusion_policies: tuple[ExclusionPolicy, ...] = ()  # Inherited from the previous run.
+    norm_limits: NormLimits | None = None  # Likewise. None selects the defaults.
 
     @property
     def known_cluster_version(self) -> int:
