@@ -31,7 +31,7 @@ from bodega.transport.service import ServiceContext
 logger = logging.getLogger(__name__)
 
 # Batch intervals between two probes of the disk. An update waits for several syncs of its stores, and a node
-# has fewer stores than registries. The other roles only report the figure.
+# has fewer stores than registries. The other roles sync rarely or never.
 _PROBE_PERIODS = {ProcessRole.STORE: 1, ProcessRole.REGISTRY: 2}
 _DEFAULT_PROBE_PERIOD = 8
 _HUNG_SYNC_SECONDS = 10.0
@@ -118,7 +118,7 @@ class SelfCheck:
 
         async def record_slow_disk(sync_seconds: float) -> None:
             evidence = None
-            if self._process.role in _PROBE_PERIODS and await self._is_disk_outlier(sync_seconds):
+            if await self._should_report_slow_disk(sync_seconds):
                 evidence = f"a sync takes {sync_seconds:.2f} s or more"
             latch.record_sample(self._loop.time(), evidence)
 
@@ -139,7 +139,7 @@ class SelfCheck:
                         await record_slow_disk(waited_seconds)
                     # If the other disks are as slow, a timeout would only cost a call its queue position.
                     self._set_stalled(
-                        self._process.role == ProcessRole.STORE
+                        self._process.role in (ProcessRole.STORE, ProcessRole.KEY_SERVICE)
                         and waited_seconds >= _HUNG_SYNC_SECONDS
                         and Defect.SLOW_DISK in self._router.health.own_report.defects
                     )
@@ -189,6 +189,14 @@ class SelfCheck:
             return None if error.errno in _DISK_FAILURE_ERRNOS else 0.0
         self.metrics["is_disk_full"] = 0.0
         return sync_seconds
+
+    async def _should_report_slow_disk(self, sync_seconds: float) -> bool:
+        if self._process.role == ProcessRole.KEY_SERVICE:  # It syncs too rarely for a slow disk to matter.
+            return sync_seconds >= _HUNG_SYNC_SECONDS and any(
+                process.role == ProcessRole.KEY_SERVICE and process.node != self._process.node
+                for process in self._router.topology.processes.values()
+            )
+        return self._process.role in _PROBE_PERIODS and await self._is_disk_outlier(sync_seconds)
 
     async def _is_disk_outlier(self, sync_seconds: float) -> bool:
         """If the other disks are as slow, the cause is the load, and moving it would gain nothing."""

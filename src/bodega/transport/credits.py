@@ -9,7 +9,7 @@ all members, and holds a few bytes per waiting request. A bulk request passes th
 3. The process's scheduler chooses the moment at which the handler starts.
 
 Small bulk requests need no credit, and wait only in `small_queue`. Callers get PROGRESS frames while they
-wait, so only at a store with a hung disk does waiting end in a timeout and a second copy. A request without
+wait, so only at a process whose disk hangs does waiting end in a timeout and a retry. A request without
 credit is still served: the credit may have expired on a slow link, or have come from a previous leader.
 """
 
