@@ -6,7 +6,8 @@
 
 **Fix.** It skips a replica whose log names another run.
 
-**What remains.** A replica whose log metadata is unreadable, or from release 0.3.0, names no run and is still read (K662), because skipping this run's damaged replica could lose a revocation.
-The process's other logs could name the run; that was not tried. The test's damaged case is an expected failure.
+**K662.** A replica whose log metadata was unreadable named no run and was still read. The nearest data that names a run now decides: the process's other logs, then the node's other registries and its store.
 
-**Test.** `test_stored_ledger_of_another_run_is_not_read`.
+**What remains.** If nothing on the node names a run, because all of it is damaged or from release 0.3.0, the replica is read: skipping this run's damaged replica could lose a revocation.
+
+**Tests.** `test_stored_ledger_of_another_run_is_not_read` and `test_nearest_data_names_the_run_of_a_damaged_ledger`.

@@ -14,7 +14,8 @@ from bodega.cluster.access.stored_ledger import is_ledger_complete, read_stored_
 from bodega.cluster.health.status import observe_cluster
 from bodega.cluster.launcher import launch_cluster, stop_cluster, wait_until_serving
 from bodega.cluster.upgrades.initial_version import check_initial_copies
-from bodega.node.layout import get_control_path, get_group_directory
+from bodega.node.layout import get_control_path, get_data_directory
+from bodega.node.run_identity import write_store_run_id
 from bodega.node.supervisor import stop_nodes
 from bodega.protocol.errors import BodegaError, OutcomeUnknownError
 from bodega.protocol.topology import LEDGER_GROUP
@@ -107,10 +108,14 @@ def test_hung_sync_does_not_block_the_wait_for_a_cluster(start_new_cluster, monk
             has_test_ended.set()
 
 
-@pytest.mark.parametrize(
-    "is_metadata_damaged",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K662"))],
-)
+def damage_log_metadata(cluster, pattern):
+    paths = list(cluster.get_node_directory("server-2").glob(f"data/*/groups/{pattern}"))
+    assert paths
+    for path in paths:
+        (ReplicaDirectory(Disk(), path).log_path / METADATA_NAME).write_bytes(b"damaged")
+
+
+@pytest.mark.parametrize("is_metadata_damaged", [False, True])
 def test_stored_ledger_of_another_run_is_not_read(create_cluster, tmp_path, is_metadata_damaged):
     options = {"tag_scheme": "shared-key", "shard_count": 1, "registry_process_count": 1}
     cluster = create_cluster(**options)
@@ -118,10 +123,24 @@ def test_stored_ledger_of_another_run_is_not_read(create_cluster, tmp_path, is_m
     shutil.rmtree(path := cluster.get_node_directory("server-2") / "data")
     shutil.copytree(tmp_path / "other/nodes/server-2/data", path)
     if is_metadata_damaged:  # The shard's log still names the other run.
-        group_path = get_group_directory(path.parent, "server-2-registry-1", LEDGER_GROUP)
-        (ReplicaDirectory(Disk(), group_path).log_path / METADATA_NAME).write_bytes(b"damaged")
+        damage_log_metadata(cluster, LEDGER_GROUP)
     replicas = asyncio.run(read_stored_ledgers(cluster))
     assert [replica.process_name for replica in replicas] == ["server-1-registry-1", "server-3-registry-1"]
+
+
+@pytest.mark.parametrize(
+    ("pattern", "is_store_foreign", "is_read"),
+    [(LEDGER_GROUP, False, True), (LEDGER_GROUP, True, True), ("*", False, True), ("*", True, False)],
+)
+def test_nearest_data_names_the_run_of_a_damaged_ledger(create_cluster, pattern, is_store_foreign, is_read):
+    cluster = create_cluster(tag_scheme="shared-key", shard_count=1, registry_process_count=1)
+    damage_log_metadata(cluster, pattern)
+    if is_store_foreign:
+        path = get_data_directory(cluster.get_node_directory("server-2"), "server-2-store")
+        path.mkdir(exist_ok=True)
+        write_store_run_id(Disk(), path, "other-run")
+    names = [replica.process_name for replica in asyncio.run(read_stored_ledgers(cluster))]
+    assert ("server-2-registry-1" in names) == is_read
 
 
 def test_start_fails_if_one_key_node_is_lost_and_the_disk_of_the_other_has_failed(start_new_cluster):

@@ -11,7 +11,8 @@ from bodega.cluster.access.roster import Roster
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.run_options import RunOptions, get_command_options, get_state_options
 from bodega.ledger import commands
-from bodega.node.layout import get_group_directory
+from bodega.node.layout import get_data_directory, get_group_directory
+from bodega.node.run_identity import read_store_run_id
 from bodega.node.stopped_replica import LogSummary, has_voter_majority, iter_entries, open_database_copy
 from bodega.protocol.access_messages import AccessRecords
 from bodega.protocol.backup_messages import BackupRecord
@@ -19,7 +20,7 @@ from bodega.protocol.errors import BodegaError, CorruptionError
 from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.steering import Steering
-from bodega.protocol.topology import LEDGER_GROUP
+from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo
 from bodega.raft.segments import METADATA_NAME, SegmentStore, read_metadata
 from bodega.raft.settings import RaftSettings
 from bodega.raft.storage import ReplicaDirectory
@@ -49,27 +50,33 @@ class StoredLedger(NamedTuple):
 
 async def read_stored_ledgers(cluster: ClusterDirectory) -> list[StoredLedger]:
     """Search every process's data, because healing moves replicas without the operator's directory."""
-    paths = {
-        process.name: get_group_directory(
-            cluster.get_node_directory(process.node), process.name, LEDGER_GROUP
-        )
-        for process in cluster.read_topology().processes.values()
-    }
     run_id = cluster.read_config().plan.manifest.run_id
     replicas = []
-    for name, path in paths.items():
-        directory = ReplicaDirectory(Disk(), path)
+    for process in cluster.read_topology().processes.values():
+        path = get_group_directory(cluster.get_node_directory(process.node), process.name, LEDGER_GROUP)
         with contextlib.suppress(OSError):  # Like a missing replica, it does not count toward a majority.
-            if path_exists(path) and not _is_from_other_run(directory, run_id):
-                replicas.append(await _read_replica(name, directory))
+            if path_exists(path) and _find_run_id(cluster, process) in ("", run_id):
+                replicas.append(await _read_replica(process.name, ReplicaDirectory(Disk(), path)))
     return replicas
 
 
-def _is_from_other_run(directory: ReplicaDirectory, run_id: str) -> bool:
-    """A damaged log, or one of release 0.3.0, names no run. Its revocations must still be read."""
-    with contextlib.suppress(OSError, BodegaError):
-        return read_metadata(directory.log_path).run_id not in ("", run_id)
-    return False
+def _find_run_id(cluster: ClusterDirectory, process: ProcessInfo) -> str:
+    """Return the first run id in the ledger's log, the other data of `process`, or the rest of its node.
+
+    Return "" if all of it is damaged or from release 0.3.0. The replica's revocations must then be read.
+    """
+    topology, node_directory = cluster.read_topology(), cluster.get_node_directory(process.node)
+    names = [other.name for other in topology.processes.values() if other.node == process.node]
+    for name in dict.fromkeys([process.name, *names]):
+        for group in dict.fromkeys([LEDGER_GROUP, *topology.replicas]):
+            directory = ReplicaDirectory(Disk(), get_group_directory(node_directory, name, group))
+            with contextlib.suppress(OSError, BodegaError):
+                if run_id := read_metadata(directory.log_path).run_id:
+                    return run_id
+        with contextlib.suppress(OSError, BodegaError):
+            if store_run_id := read_store_run_id(get_data_directory(node_directory, name)):
+                return store_run_id
+    return ""
 
 
 def find_newest_replica(replicas: list[StoredLedger]) -> StoredLedger | None:
