@@ -16,7 +16,7 @@ from bodega.cluster.launcher import launch_cluster, stop_cluster, wait_until_ser
 from bodega.cluster.upgrades.initial_version import check_initial_copies
 from bodega.node.layout import get_control_path, get_data_directory
 from bodega.node.run_identity import write_store_run_id
-from bodega.node.supervisor import stop_nodes
+from bodega.node.supervisor import LocalProcess, stop_nodes
 from bodega.protocol.errors import BodegaError, OutcomeUnknownError
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.raft.segments import METADATA_NAME
@@ -150,6 +150,22 @@ def test_start_fails_if_one_key_node_is_lost_and_the_disk_of_the_other_has_faile
     shutil.rmtree(cluster.get_node_directory("key-2"))
     with pytest.raises(BodegaError):
         asyncio.run(launch_cluster(cluster))
+
+
+def test_start_fails_if_all_key_nodes_are_lost_but_not_if_one_runs_elsewhere(start_new_cluster, tmp_path):
+    cluster = start_new_cluster(node_count=1, shard_count=1)
+    stop_cluster(cluster)
+    shutil.rmtree(cluster.get_node_directory("key-2"))
+    moved_directory = cluster.get_node_directory("key-1").rename(tmp_path / "key-1")
+    asyncio.run(launch_cluster(cluster, nodes=["server-1", "aggregator"]))
+    with pytest.raises(OutcomeUnknownError, match="does not serve"):
+        asyncio.run(launch_cluster(cluster, timeout_seconds=5))
+    [name] = [p.name for p in cluster.read_topology().processes.values() if p.node == "key-1"]
+    LocalProcess(moved_directory, name).spawn()
+    try:
+        asyncio.run(launch_cluster(cluster))
+    finally:
+        stop_nodes([moved_directory])
 
 
 def test_start_does_not_wait_for_a_minority_whose_disks_are_full(start_new_cluster, monkeypatch, caplog):

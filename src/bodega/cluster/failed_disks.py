@@ -11,7 +11,7 @@ from pathlib import Path
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.planning.machines import is_loopback_host
 from bodega.node.layout import get_data_directory
-from bodega.protocol.topology import ProcessInfo
+from bodega.protocol.topology import ProcessInfo, ProcessRole
 from bodega.runtime.disk import Disk
 from bodega.transport.tls import split_address
 
@@ -41,22 +41,25 @@ async def find_disk_error(cluster: ClusterDirectory, process: ProcessInfo) -> OS
 
 
 def can_serve_without(cluster: ClusterDirectory, failed_names: Collection[str]) -> bool:
-    """Tell whether the other processes include a majority of each group, and one of each role.
-
-    A process with a loopback address and no node directory cannot be started, so it counts as failed.
-    """
+    """Tell whether the other processes include a majority of each group, and one of each role."""
     topology = cluster.read_topology()
     processes = topology.processes.values()
-    failed_names = set(failed_names) | {
-        process.name
-        for process in processes
-        if is_loopback_host(split_address(process.address)[0]) and not cluster.is_local(process)
-    }
+    failed_names = {*failed_names, *(process.name for process in processes if _is_lost(cluster, process))}
     remaining_roles = {process.role for process in processes if process.name not in failed_names}
     return all(process.role in remaining_roles for process in processes) and all(
         2 * sum(name in failed_names for name in voters) < len(voters)
         for voters in topology.replicas.values()
     )
+
+
+def find_lost_roles(cluster: ClusterDirectory) -> set[ProcessRole]:
+    processes = cluster.read_topology().processes.values()
+    return {p.role for p in processes} - {p.role for p in processes if not _is_lost(cluster, p)}
+
+
+def _is_lost(cluster: ClusterDirectory, process: ProcessInfo) -> bool:
+    """A process with a loopback address and no node directory cannot be started."""
+    return is_loopback_host(split_address(process.address)[0]) and not cluster.is_local(process)
 
 
 def _probe_directory(path: Path, should_sync: bool) -> OSError | None:

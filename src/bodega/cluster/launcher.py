@@ -11,7 +11,7 @@ from bodega.cluster.access.roster_exchange import exchange_roster
 from bodega.cluster.audit.temporary_copy import delete_audit_copies
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.initial_quotas import deliver_initial_quotas
-from bodega.cluster.failed_disks import can_serve_without, find_disk_error
+from bodega.cluster.failed_disks import can_serve_without, find_disk_error, find_lost_roles
 from bodega.cluster.health.status import Observation, iter_observations
 from bodega.cluster.operations.recovery import reconcile_topology
 from bodega.cluster.upgrades.gateways import add_gateways, configure_gateways, needs_gateways
@@ -208,7 +208,21 @@ async def launch_cluster(
     if needs_gateways(cluster):
         await add_gateways(cluster)
         pids |= await launch_cluster(cluster, timeout_seconds, nodes, cpus)
+    if nodes is None:
+        await _wait_for_lost_roles(cluster, timeout_seconds)
     return pids
+
+
+async def _wait_for_lost_roles(cluster: ClusterDirectory, timeout_seconds: float) -> None:
+    """Their processes may run from node directories that were moved."""
+    if roles := find_lost_roles(cluster):
+        logger.warning("%s has no node for %s; waiting for one", cluster.nodes_path, ", ".join(sorted(roles)))
+        await wait_until_serving(
+            cluster,
+            timeout_seconds,
+            (),
+            lambda observation: roles <= {p.role for p in observation.status.processes if p.is_responding},
+        )
 
 
 @contextlib.contextmanager
@@ -240,6 +254,7 @@ async def supervise_cluster(cluster: ClusterDirectory) -> None:
                 await wait_until_serving(cluster, process_names=[process.name for process in processes])
                 await exchange_roster(cluster)
                 await deliver_initial_quotas(cluster)
+                await _wait_for_lost_roles(cluster, SERVING_TIMEOUT_SECONDS)
             except OutcomeUnknownError as error:
                 logger.warning("%s", error)
                 await asyncio.sleep(_WARNING_INTERVAL_SECONDS)
