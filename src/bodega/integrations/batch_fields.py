@@ -18,7 +18,8 @@ def copy_containers(value: Any) -> Any:
     """Copy the mappings and lists but not the arrays. Collators pop fields and pad lists in place."""
     if isinstance(value, MutableMapping):
         value = copy.copy(value)
-        value.update({name: copy_containers(field) for name, field in value.items()})
+        for name, field in list(value.items()):  # `Counter.update` would add.
+            value[name] = copy_containers(field)
     elif type(value) in (list, tuple):
         value = type(value)(value if set(map(type, value)) <= {int, float} else map(copy_containers, value))
     return value
@@ -30,7 +31,8 @@ def move_to_device(value: Any, device: torch.device) -> Any:
         return value.to(device, non_blocking=device.type == "cuda")
     if isinstance(value, MutableMapping):
         value = copy.copy(value)
-        value.update({name: move_to_device(field, device) for name, field in value.items()})
+        for name, field in list(value.items()):
+            value[name] = move_to_device(field, device)
     elif callable(getattr(value, "to", None)):
         value = value.to(device)
     elif isinstance(value, list | tuple):
