@@ -27,12 +27,19 @@ from tests.integrations.counting import open_counting_cluster
 from tests.integrations.lightning_modules import create_trainer
 
 SIZES = {"vocab_size": 16, "hidden_size": 16, "num_hidden_layers": 2, "num_attention_heads": 2}
+JAMBA_OPTIONS = {"attn_layer_period": 2, "attn_layer_offset": 1, "initializer_range": 0.2}
 
 
 def create_model(model_type, **options):
     torch.manual_seed(0)
     config = transformers.AutoConfig.for_model(model_type, **SIZES, **options)
     return transformers.AutoModelForCausalLM.from_config(config)
+
+
+def create_mixture_of_experts(model_type, **options):
+    """Its first output is the scalar `aux_loss`."""
+    sizes = {"intermediate_size": 16, "num_key_value_heads": 2}
+    return create_model(model_type, output_router_logits=True, **sizes, **options)
 
 
 def check_model(model):
@@ -43,6 +50,7 @@ def check_model(model):
     "create_leaking_model",
     [
         lambda: create_model("mamba"),
+        lambda: create_mixture_of_experts("jamba", **JAMBA_OPTIONS),
         lambda: torch.nn.Sequential(create_model("bloom")),
         lambda: peft.get_peft_model(create_model("bloom"), peft.LoraConfig(task_type="CAUSAL_LM")),
     ],
@@ -57,6 +65,8 @@ def test_model_that_ignores_position_ids_is_refused(create_leaking_model):
     [
         lambda: create_model("gpt2"),
         lambda: create_model("mixtral", intermediate_size=16, num_key_value_heads=2).bfloat16(),
+        lambda: create_mixture_of_experts("mixtral"),
+        lambda: create_mixture_of_experts("mixtral").bfloat16(),
         lambda: peft.get_peft_model(create_chat_model(), peft.LoraConfig(task_type="CAUSAL_LM")),
     ],
 )

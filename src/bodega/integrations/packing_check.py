@@ -93,7 +93,9 @@ def _measure_relative_effect(model: Any, collate_items: Collator, row_count: int
         )
         last_index = int((batch["input_ids"][-1] == _LAST_ID).nonzero()[-1]) - batch["input_ids"].shape[1]
         del batch["labels"]
-        return model(**batch, use_cache=False)[0][-1, last_index].float()
+        outputs = model(**batch, use_cache=False)
+        # With `output_router_logits`, scalar losses precede the logits.
+        return next(output for output in outputs[:] if output.ndim)[-1, last_index].float()
 
     device = get_compute_device(model)
     needs_half_precision = "flash" in (model.config.get_text_config()._attn_implementation or "")
