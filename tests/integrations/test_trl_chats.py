@@ -40,6 +40,28 @@ def test_the_template_gets_each_value_unchanged(cluster, tmp_path):
     assert sorted(sequences) == ['"42"1e-12', '"true"0.3', r'brief"{\"a\": 1}"', "part"]
 
 
+@pytest.mark.parametrize(
+    ("options", "expected_text"),
+    [
+        ({"add_generation_prompt": False}, "Noon"),
+        ({"add_generation_prompt": True}, "Noon>"),
+        ({"continue_final_message": True}, "Noon"),
+        ({"chat_template": "<{{ messages[0].content }}"}, "<Noon"),
+    ],
+)
+def test_a_row_may_have_tokenizer_options(cluster, tmp_path, options, expected_text):
+    tokenizer, texts, model = create_tokenizer(), [], create_lora_model()
+    tokenizer.chat_template = "{{ messages[0].content }}{{ '>' if add_generation_prompt }}"
+    model.get_input_embeddings().register_forward_pre_hook(
+        lambda _, inputs: texts.extend(bytes(ids.tolist()).decode() for ids in inputs[0])
+    )
+    content = f"{tmp_path.name[-1]} Noon"  # The cases share a run.
+    rows = [{"messages": [{"role": "assistant", "content": content}], "chat_template_kwargs": options}]
+    with bodega.Client(cluster.credentials, rows, tmp_path / "state", text_field="messages") as client:
+        train_task(next(client.iter_tasks()), model, create_config(tmp_path), processing_class=tokenizer)
+    assert texts == [expected_text.replace("Noon", content)]
+
+
 class TextProcessor(transformers.ProcessorMixin):
     def __init__(self, tokenizer, chat_template):
         super().__init__(tokenizer, chat_template=chat_template)

@@ -122,8 +122,10 @@ def check_chat_example(
     names = ("prompt", "completion") if "prompt" in example else ("messages",)
     chats = [example[name] for name in names if is_chat(example.get(name))]
     if messages := [message for chat in chats for message in chat]:
-        variables = _read_checked_variables(example, tokenizer)
-        variables["chat_template"] = chat_template
+        # TRL accepts options of the tokenizer there. The check sets its own, except for the template.
+        ignored_names = _list_option_names(tokenizer) - {"chat_template"}
+        arguments = {"chat_template": chat_template} | read_template_variables(example)
+        variables = {name: value for name, value in arguments.items() if name not in ignored_names}
         _check_chat(tokenizer, messages, is_assistant_only, variables, prepare_messages)
 
 
@@ -145,11 +147,14 @@ def _encode_texts(tokenizer: Any, texts: list[str]) -> _TokensAndMask:
     return ids, _mask_prompt(ids, [True] * len(ids), prompt_ids)
 
 
+def _list_option_names(tokenizer: Any) -> set[str]:
+    return inspect.signature(tokenizer.apply_chat_template).parameters.keys() - {"tools", "documents"}
+
+
 def _read_checked_variables(row: Mapping[str, Any], tokenizer: Any) -> dict[str, Any]:
     variables = read_template_variables(row)
     # A record must not replace the template, or truncate its own tokens.
-    option_names = inspect.signature(tokenizer.apply_chat_template).parameters.keys() - {"tools", "documents"}
-    if names := sorted(variables.keys() & option_names):
+    if names := sorted(variables.keys() & _list_option_names(tokenizer)):
         raise InvalidRecordError(f"chat_template_kwargs has {names}, which are options of the tokenizer")
     return variables
 
