@@ -65,6 +65,33 @@ def test_task_is_submitted_after_a_signal_to_the_whole_job(create_member, on_bat
     assert (result.returncode, "trained 32 in 1 updates" in result.stdout) == (1, True)
 
 
+@pytest.mark.parametrize(
+    ("handler", "expected_summary"),
+    [(signal.SIG_DFL, "trained 32 in 1 updates"), (signal.SIG_IGN, "trained 100 in 1 updates")],
+    ids=["default", "nohup"],
+)
+def test_sighup_to_the_whole_job_is_a_stop_unless_it_is_ignored(create_member, handler, expected_summary):
+    on_import = """
+import multiprocessing
+from bodega.client.async_client import AsyncClient
+
+def stop_client(client, stop=AsyncClient.stop):
+    stop(client)
+    has_logged_stop.set()
+
+AsyncClient.stop = stop_client
+pool = multiprocessing.get_context("forkserver").Pool(1)
+worker_pid = pool.apply(os.getpid)
+"""
+    on_batch = (
+        "worker = subprocess.Popen(['cat'], stdin=subprocess.PIPE); os.killpg(0, signal.SIGHUP); "
+        f"assert {handler == signal.SIG_IGN} or has_logged_stop.wait(30); worker.communicate(); "
+        "assert (worker.returncode, pool.apply_async(os.getpid).get(30)) == (0, worker_pid)"
+    )
+    options = {"start_new_session": True, "preexec_fn": lambda: signal.signal(signal.SIGHUP, handler)}
+    assert expected_summary in run_trainer(create_member, on_import, on_batch, **options).stdout
+
+
 def test_task_is_submitted_after_the_reader_of_the_log_has_exited(create_member):
     read_descriptor, write_descriptor = os.pipe()
     os.close(read_descriptor)

@@ -97,8 +97,9 @@ def isolate_forked_processes() -> Iterator[None]:
 
 @contextlib.contextmanager
 def block_interrupts() -> Iterator[None]:
-    """Keep Ctrl-C and a scheduler's warning from the processes that this thread starts."""
+    """Keep Ctrl-C, SIGHUP and a scheduler's warning from the processes that this thread starts."""
     with mask_warning_signal():  # It restores the whole mask.
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
         resource_tracker.ensure_running()  # Its start unblocks SIGINT, so it must not happen later.
         signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
         yield

@@ -137,8 +137,8 @@ def train_records(
 ) -> None:
     """Train the records in DATA (files, directories or globs) that no other member has trained.
 
-    Ctrl-C, SIGTERM, SIGUSR1 and --deadline submit the finished batches and close the session; a second
-    Ctrl-C or SIGTERM exits at once. Running the command again resumes from the cached tags.
+    Ctrl-C, SIGTERM, SIGUSR1, SIGHUP and --deadline submit the finished batches and close the session; a
+    second Ctrl-C or SIGTERM exits at once. Running the command again resumes from the cached tags.
     """
     if trainer_name and delay_seconds_per_record:
         raise click.UsageError("--delay-seconds-per-record applies only to the fake trainer")
@@ -147,6 +147,7 @@ def train_records(
         redirect_stdout_to_stderr(),
         block_interrupts_in_workers(),
         DeferredSignal(WARNING_SIGNAL) as warning,
+        DeferredSignal(signal.SIGHUP) as hangup,  # It stays ignored under nohup.
     ):
         record_filter = load_function("--record-filter", filter_name, "row") if filter_name else None
         settings = ClientSettings(report_metrics=report_loss)
@@ -201,6 +202,7 @@ def train_records(
 
         async def run_client() -> dict[str, Any]:
             warning.add_loop_handler(client.stop)  # A SIGTERM may follow, and counts as the first.
+            hangup.add_loop_handler(client.stop)
             return await _run_client(client, train, get_step_statistics)
 
         with watchdog, isolate_forked_processes():

@@ -1,0 +1,11 @@
+# K742: closing the terminal discarded the task of `bodega train`
+
+**Found by** a model testing the client, with the command in the foreground of an interactive shell.
+
+**Cause.** SIGHUP had its default action.
+
+**Fix.** It stops the client as SIGUSR1 does, unless it is ignored or the trainer has a handler. The shell sends it to the whole job, so the trainer's workers have it blocked.
+
+**Cost.** A worker that handles SIGHUP itself must unblock it. A `subprocess` that starts on import has no mask (K587).
+
+**Test.** `test_sighup_to_the_whole_job_is_a_stop_unless_it_is_ignored` in `tests/client/test_command_signals.py`.
