@@ -13,3 +13,6 @@ Stores that keep refusing the update, as behind a lagging aggregator, do count a
 **Fix.** An upload clears its own error when it reaches a new offset. The error is also ignored while a long frame of the retry is moving.
 
 **Test.** `tests/client/test_outage_reports.py`.
+
+**K744.** A model testing the client still lost the update at 1 Mbit/s after one server's crash. The retry of a large blob starts with a query for its offset, whose success made the router forget which error was the transfer's.
+The router now keeps the last failed transfer call's error and time, whatever succeeds later. The test has a case with that query.

@@ -66,7 +66,8 @@ class MemberRouter(Router):
         self._cache_reader: CacheReader | None = None
         # The times of the first and the last failed call of a transfer since one succeeded.
         self._transfer_failure_times: tuple[float, float] | None = None
-        self._transfer_error: BaseException | None = None  # Of the last call of a transfer.
+        self._transfer_error: BaseException | None = None  # Of the last failed call of a transfer.
+        self._transfer_error_time = math.inf
 
     @property
     def has_stalled_transfers(self) -> bool:
@@ -78,8 +79,7 @@ class MemberRouter(Router):
         return stalled_seconds >= _TRANSFER_STALL_SECONDS and now - last_time < _TRANSFER_RETRY_SECONDS
 
     def get_current_error(self) -> RetryableError | None:
-        times = self._transfer_failure_times
-        is_retry_moving = times is not None and self._get_link_transfer_time() > times[1]
+        is_retry_moving = self._get_link_transfer_time() > self._transfer_error_time
         return None if is_retry_moving and self.last_error is self._transfer_error else self.last_error
 
     def start_call(
@@ -99,10 +99,10 @@ class MemberRouter(Router):
         if call.cancelled():
             return
         now, times = call.get_loop().time(), self._transfer_failure_times
-        self._transfer_error = call.exception()
-        if not isinstance(self._transfer_error, RetryableError):
+        if not isinstance(error := call.exception(), RetryableError):
             self._transfer_failure_times = None
         else:
+            self._transfer_error, self._transfer_error_time = error, now
             is_retry = times is not None and now - times[1] < _TRANSFER_RETRY_SECONDS
             self._transfer_failure_times = (times[0] if times and is_retry else now, now)
 
