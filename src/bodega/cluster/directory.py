@@ -15,6 +15,7 @@ import contextlib
 import fcntl
 import logging
 import os
+import socket
 import time
 from collections.abc import AsyncIterator, Callable, Collection, Iterator, Mapping
 from pathlib import Path
@@ -30,6 +31,7 @@ from bodega.node.supervisor import LocalProcess
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError, RequestRefusedError
 from bodega.protocol.identity import Peer, Role, TlsIdentity
+from bodega.protocol.limits import CALL_TIMEOUT_SECONDS
 from bodega.protocol.run_parameters import check_run_parameters, compute_run_parameters
 from bodega.protocol.run_settings import (
     RunSettings,
@@ -69,6 +71,16 @@ def _merge_plan(config: ClusterConfig, learned_plan: ClusterPlan) -> ClusterConf
     )
     format_version = max(config.format_version, plan.config_format_version)
     return msgspec.structs.replace(config, format_version=format_version, plan=plan)
+
+
+def _is_unused_loopback_address(address: str) -> bool:
+    host, port = split_address(address)
+    if is_loopback_host(host):
+        try:
+            socket.create_connection((host, port), CALL_TIMEOUT_SECONDS).close()
+        except OSError as error:
+            return isinstance(error, ConnectionRefusedError)
+    return False
 
 
 class ClusterDirectory:
@@ -179,6 +191,16 @@ class ClusterDirectory:
         """Tell whether the whole cluster is on this host, and none of its processes runs."""
         processes = self.read_topology().processes.values()
         return all(self.is_local(p) and self.get_local_process(p).read_pid() is None for p in processes)
+
+    def is_stopped_or_lost(self) -> bool:
+        """Like `is_stopped`, but some node directories may be missing.
+
+        Such a node may have been moved and run from another path, so its ports must refuse connections.
+        """
+        topology = self.read_topology()
+        return self.is_idle(topology) and all(
+            self.is_local(p) or _is_unused_loopback_address(p.address) for p in topology.processes.values()
+        )
 
     def is_idle(self, topology: Topology) -> bool:
         """Tell whether the cluster is on this host, but nothing runs from this directory.

@@ -17,7 +17,7 @@ from bodega.cluster.access.roster_exchange import (
     get_tolerated_errors,
     pull_roster,
 )
-from bodega.cluster.access.stored_ledger import StoredLedger, is_ledger_complete, read_stored_ledgers
+from bodega.cluster.access.stored_ledger import StoredLedger, has_local_majority, is_ledger_complete, read_stored_ledgers
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.planning.initial_commands import plan_initial_commands
 from bodega.node.control import load_control_state
@@ -142,7 +142,13 @@ async def collect_revocations(cluster: ClusterDirectory) -> bool:
             await pull_roster(cluster, router)
             await router.refresh_topology()  # Another copy of the directory may have changed the nodes too.
         return True
-    return is_ledger_complete(cluster, await _merge_stored_ledgers(cluster))
+    return has_all_ledger_entries(cluster, await _merge_stored_ledgers(cluster))
+
+
+def has_all_ledger_entries(cluster: ClusterDirectory, replicas: list[StoredLedger]) -> bool:
+    """Like `is_ledger_complete`, but a stopped cluster may lack the directories of a minority of voters."""
+    is_complete = has_local_majority if cluster.is_stopped_or_lost() else is_ledger_complete
+    return is_complete(cluster, replicas)
 
 
 async def merge_stopped_ledger(cluster: ClusterDirectory) -> None:

@@ -23,9 +23,10 @@ def list_rolled_back_groups(cluster: ClusterDirectory) -> list[str]:
     A reboot deletes the marks, and a copy of the directory has none. The processes may be running, as after
     `bodega up` has reported the rollback.
     """
-    if not all(map(cluster.is_local, cluster.read_topology().processes.values())):
+    processes = cluster.read_topology().processes.values()
+    if not (all(map(cluster.is_local, processes)) or cluster.is_stopped_or_lost()):
         return []
-    registries = [item for item in cluster.list_local_processes() if item.role == ProcessRole.REGISTRY]
+    registries = [item for item in processes if item.role == ProcessRole.REGISTRY]
     return [
         group
         for group in cluster.read_topology().replicas

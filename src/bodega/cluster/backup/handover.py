@@ -113,12 +113,12 @@ class Handover:
             return
         cluster.check_no_audit()
         succession = None
-        if not cluster.is_stopped():
+        if not cluster.is_stopped_or_lost():
             succession = self.suspend_servers(cluster.connect_as_operator, cluster)
         if succession is not None and succession.can_be_suspended:
             return
         self._completion_steps.append(lambda: add_successor(cluster, self._recorded_id))
-        if is_stopped := succession is None and cluster.is_stopped():
+        if is_stopped := succession is None and cluster.is_stopped_or_lost():
             self._stopped_clusters.append((cluster, _read_ledger_logs(cluster)))
         old_run_id, problem = cluster.read_config().plan.manifest.run_id, ""
         # A serving, unfinalized ledger would read a marker at its next start, even after a resumption.
@@ -140,7 +140,7 @@ class Handover:
             )
         elif missing_nodes := {
             process.node
-            for process in cluster.list_local_processes()
+            for process in cluster.read_topology().processes.values()
             if cluster.get_node_directory(process.node) not in node_directories
         }:
             logger.warning(
@@ -160,7 +160,7 @@ class Handover:
             )
         # The ledger does not log a suspension by a marker, so any start may hide a resumption.
         for cluster, logs in self._stopped_clusters:
-            has_ended |= not cluster.is_stopped() or _read_ledger_logs(cluster) != logs
+            has_ended |= not cluster.is_stopped_or_lost() or _read_ledger_logs(cluster) != logs
         if has_ended:
             raise InputError(
                 "the old run was started during this command, or `bodega exclusions allow` has ended the "
@@ -189,7 +189,7 @@ def _read_ledger_logs(cluster: ClusterDirectory) -> list[LogSummary | None]:
 
 def _save_directory_suspension(cluster: ClusterDirectory) -> None:
     """`bodega up` delivers it. Release 0.5.0 ignores the markers, and an unmounted node gets none."""
-    if cluster.read_config().plan.known_cluster_version >= CLUSTER_VERSION_5 and cluster.is_stopped():
+    if cluster.read_config().plan.known_cluster_version >= CLUSTER_VERSION_5 and cluster.is_stopped_or_lost():
         try:
             save_suspension(cluster, is_suspended=True)
         except (OSError, InputError) as error:

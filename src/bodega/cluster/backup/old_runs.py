@@ -116,7 +116,7 @@ def read_previous_run(handover: Handover, newest: RestorePoint, cluster: Cluster
 
 def are_addresses_taken(cluster: ClusterDirectory) -> bool:
     """Tell whether the cluster is stopped on this host, and another one has taken over its addresses."""
-    for process in cluster.list_local_processes() if cluster.is_stopped() else ():
+    for process in cluster.list_local_processes() if cluster.is_idle(cluster.read_topology()) else ():
         with contextlib.suppress(OSError):
             socket.create_connection(split_address(process.address), CALL_TIMEOUT_SECONDS).close()
             return True
@@ -136,7 +136,7 @@ async def _fetch_ledger(connect: Connector) -> tuple[Roster, LiveState | None] |
 
 async def _collect_controls(cluster: ClusterDirectory, mark: HistoryMark) -> tuple[RunControls | None, bool]:
     """Also tell whether the ledger lacks `mark`, or an entry that one of its voters knew to be committed."""
-    if not cluster.is_stopped() and (ledger := await _fetch_ledger(cluster.connect_as_operator)):
+    if not cluster.is_stopped_or_lost() and (ledger := await _fetch_ledger(cluster.connect_as_operator)):
         _, state = ledger
         return (get_controls(state), not state.contains_mark(mark)) if state else (None, False)
     if replica := find_newest_replica(await read_stored_ledgers(cluster)):

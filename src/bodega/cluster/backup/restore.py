@@ -148,7 +148,7 @@ def restore_cluster(
             current_settings = asyncio.run(fetch_serving_settings(newest, authority_file.authority))
         node_settings = merge_node_settings(saved_settings, _select_valid_files(current_settings))
         inherit_node_settings(cluster, config.machines.values(), node_settings, options.settings)
-        if previous_run and previous_run.is_stopped():
+        if previous_run and previous_run.is_stopped_or_lost():
             _inherit_readable_usage(previous_run, cluster, config.plan)
         handover.check_suspensions()
 
@@ -267,6 +267,9 @@ def _inherit_readable_usage(
 ) -> None:
     """Damage in the old cluster is a reason for a restore, so it must not prevent one."""
     try:
+        for process in previous_run.read_topology().processes.values():
+            if process.role == ProcessRole.KEY_SERVICE and not previous_run.is_local(process):
+                raise InputError(f"{previous_run.get_node_directory(process.node)} is missing")
         inherit_usage(previous_run, cluster, plan)
     except (InputError, CorruptionError) as error:
         require_usage_import(cluster, plan.topology)

@@ -7,8 +7,9 @@ from collections.abc import Callable
 from contextlib import AbstractAsyncContextManager
 from typing import NamedTuple
 
+from bodega.cluster.access.revocation import has_all_ledger_entries
 from bodega.cluster.access.roster_exchange import LEDGER_TIMEOUT_SECONDS, LEDGER_UNAVAILABLE_ERRORS
-from bodega.cluster.access.stored_ledger import is_ledger_complete, read_stored_ledgers
+from bodega.cluster.access.stored_ledger import read_stored_ledgers
 from bodega.cluster.audit.rollback import list_rolled_back_groups
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.initial_quotas import read_initial_policies
@@ -41,7 +42,7 @@ def collect_directory_exclusions(cluster: ClusterDirectory) -> CollectedExclusio
     from bodega.cluster.exclusions.stopped_cluster import read_stored_exclusions
 
     is_served = False
-    if cluster.is_stopped():
+    if cluster.is_stopped_or_lost():
         members, is_complete = read_stored_exclusions(cluster)
         has_all_members = is_complete
     else:
@@ -52,7 +53,7 @@ def collect_directory_exclusions(cluster: ClusterDirectory) -> CollectedExclusio
     if not has_all_members:  # Only the ledger records whom a named operator has permitted.
         replicas = asyncio.run(read_stored_ledgers(cluster))
         policies += [policy for replica in replicas for policy in replica.exclusion_policies]
-        has_all_members = is_ledger_complete(cluster, replicas)
+        has_all_members = has_all_ledger_entries(cluster, replicas)
     if not is_served and (groups := list_rolled_back_groups(cluster)):
         logger.warning("the disks of %s in %s were rolled back", ", ".join(groups), cluster.path)
         is_complete, has_all_members = False, has_all_members and LEDGER_GROUP not in groups
