@@ -21,6 +21,7 @@ from bodega.cluster.backup.authority import AuthorityFile, read_authority_file
 from bodega.cluster.backup.handover import Handover
 from bodega.cluster.backup.inheritance import BackupContent, Inheritance, merge_old_runs
 from bodega.cluster.backup.lineage import RunLineage
+from bodega.cluster.backup.missing_machines import find_missing_machines
 from bodega.cluster.backup.node_data import NodeDataWriter
 from bodega.cluster.backup.old_runs import (
     OldRun,
@@ -118,7 +119,6 @@ def restore_cluster(
     tag_key = _read_tag_key(options, point.manifest.tags)
     repository.check_point(point)
     state = repository.read_value(point.ledger_state, LiveState)
-    config = plan_restored_cluster(point, newest, state, options, authority_file, tag_key)
     if OPERATOR.name in options.revoked_operator_names:
         raise InputError(f"--revoke-operator {OPERATOR.name} names the directory, which cannot be revoked")
     for name in options.revoked_names:
@@ -128,6 +128,11 @@ def restore_cluster(
         previous = previous_run.read_config()
         if not newest.has_lineage(previous.plan.manifest, previous.authority.certificate):
             raise InputError(f"{previous_run.config_path} is from a run that is unrelated to the backup")
+    if options.machines is None and options.node_count is None:
+        previous_machines = previous_run.read_config().machines if previous_run else {}
+        added_machines = find_missing_machines(newest.topology, newest.machines, previous_machines)
+        newest = msgspec.structs.replace(newest, machines=newest.machines | added_machines)
+    config = plan_restored_cluster(point, newest, state, options, authority_file, tag_key)
     backup = _read_backup_content(repository, point, newest, state)
     run_id = config.plan.manifest.run_id
 
