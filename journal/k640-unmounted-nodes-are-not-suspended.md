@@ -4,8 +4,10 @@
 
 **Cause.** Without a node directory, `suspend_directory` writes no marker, records no problem and skips the suspension that `bodega up` would deliver.
 
-**Fix.** Every stopped run gets the suspension in its cluster directory, and a warning names the nodes without a directory. Such a node cannot be marked, so the run can accept exclusions until `bodega up` has finished, or if its nodes are started in another way.
+**Fix.** Every stopped run gets the suspension in its cluster directory, and a warning names the nodes without a directory. While that suspension is undelivered and no process runs, `bodega up` writes the markers before it starts the nodes.
+
+**Remains.** Returned nodes that `bodega serve` starts have no marker, since the restore could write nothing that they read.
 
 **Cost.** The warning also appears for a node whose disk is lost.
 
-**Test.** `test_run_with_unmounted_node_volumes_is_suspended_once_they_return`.
+**Test.** `test_run_with_unmounted_node_volumes_is_suspended_once_they_return` and `test_returned_nodes_are_suspended_from_their_start_until_a_resumption`. The rest is an expected failure in `tests/cluster/test_known_backup_bugs.py`.

@@ -8,12 +8,13 @@ import pytest
 from click.testing import CliRunner
 
 from bodega.cli.main import main
+from bodega.cluster import launcher
 from bodega.cluster.backup.handover import Handover
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.protocol.backup_messages import BackupRecord, ChangeBackupRecord
 from tests.cluster import test_replaced_runs
 from tests.cluster.backups import back_up_cluster, export_keys
-from tests.cluster.commands import run_command
+from tests.cluster.commands import get_status, run_command
 from tests.cluster.test_exclusions import exclude_texts
 from tests.cluster.test_replaced_runs import count_stored_exclusions
 
@@ -104,3 +105,15 @@ def test_restore_needs_a_successor_that_release_0_5_recorded_without_a_suspensio
 
     asyncio.run(record_successor())
     restore_backup("refused", "--previous-run", cluster.path, expected_exit_code=2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K640: only `bodega up` writes its marker")
+def test_returned_node_that_is_started_without_up_is_suspended(cluster, restore_backup, tmp_path):
+    run_command("down", cluster.path)
+    (path := cluster.get_node_directory("server-1")).rename(tmp_path / "volume")
+    path.mkdir()
+    restore_backup("restored", "--previous-run", cluster.path, "--trust-backup-members")
+    (tmp_path / "volume").rename(path)
+    launcher.start_cluster(cluster)
+    asyncio.run(launcher.wait_until_serving(cluster))
+    assert get_status(cluster).are_exclusions_suspended

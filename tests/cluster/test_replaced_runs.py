@@ -566,6 +566,21 @@ def test_run_with_unmounted_node_volumes_is_suspended_once_they_return(
     assert "cannot suspend the nodes aggregator, server-1" in caplog.text
 
 
+def test_returned_nodes_are_suspended_from_their_start_until_a_resumption(cluster, restore_backup, tmp_path):
+    run_command("down", cluster.path)
+    (path := cluster.get_node_directory("server-1")).rename(tmp_path / "volume")
+    path.mkdir()
+    restore_backup("restored", "--previous-run", cluster.path, "--trust-backup-members")
+    (tmp_path / "volume").rename(path)
+    with mock.patch.object(launcher, "deliver_initial_quotas"):  # As before the last step of `up`.
+        run_command("up", cluster.path, "--detach")
+    assert get_status(cluster).are_exclusions_suspended
+    run_command("exclusions", "allow", cluster.path)
+    run_command("down", cluster.path)
+    run_command("up", cluster.path, "--detach")
+    assert not get_status(cluster).are_exclusions_suspended
+
+
 @pytest.mark.parametrize("has_previous_run", [False, True])
 def test_restore_ignores_an_invalid_node_setting_of_the_backup(
     cluster, restore_backup, tmp_path, caplog, has_previous_run

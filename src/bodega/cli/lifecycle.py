@@ -8,6 +8,7 @@ import click
 from bodega.cli.operator_options import directory_argument
 from bodega.cli.options import PATH, enable_progress_log, print_progress, without_initial_model_option
 from bodega.cluster import launcher
+from bodega.cluster.backup.successors import write_missing_markers
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.status import observe_cluster
 from bodega.cluster.upgrades.finalization import finalize_upgrade
@@ -54,6 +55,7 @@ def start_cluster(cluster: ClusterDirectory, detach: bool, timeout_seconds: floa
         )
     check_local_data(cluster)
     check_initial_copies(cluster)
+    write_missing_markers(cluster)
     enable_progress_log()
     if detach:
         print_progress("Starting the cluster...")

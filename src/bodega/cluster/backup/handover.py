@@ -145,7 +145,7 @@ class Handover:
         }:
             logger.warning(
                 "cannot suspend the nodes %s in %s, whose directories are missing or empty. If they return, "
-                "that run can accept exclusions that the new run lacks until `bodega up` has finished",
+                "that run can accept exclusions that the new run lacks, unless `bodega up` starts it",
                 ", ".join(sorted(missing_nodes)),
                 cluster.path,
             )

@@ -19,7 +19,7 @@ from bodega.cluster.backup.lineage import RunLineage
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.initial_quotas import has_undelivered_suspension
-from bodega.ledger.suspensions import list_suspending_run_ids
+from bodega.ledger.suspensions import get_suspension_path, list_suspending_run_ids
 from bodega.protocol.backup_messages import ChangeBackupRecord
 from bodega.protocol.errors import InputError
 from bodega.protocol.exclusion_messages import GetExclusionPolicies
@@ -69,6 +69,18 @@ def read_backup_links(cluster: ClusterDirectory) -> list[str]:
 
 def add_successor(cluster: ClusterDirectory, recorded_id: str) -> None:
     _add_line(cluster, cluster.path / _SUCCESSORS_FILE_NAME, recorded_id)
+
+
+def write_missing_markers(cluster: ClusterDirectory) -> None:
+    """Call it before the nodes start. It suspends those that were unmounted while the run was replaced."""
+    if not (has_undelivered_suspension(cluster) and cluster.is_idle(cluster.read_topology())):
+        return
+    run_id = cluster.read_config().plan.manifest.run_id
+    for successor_id in _read_lines(cluster.path / _SUCCESSORS_FILE_NAME):
+        for node_directory in cluster.list_node_directories():
+            with contextlib.suppress(OSError):  # `deliver_initial_quotas` suspends the run too, but later.
+                get_suspension_path(node_directory, run_id, successor_id).touch(0o600)
+                Disk().sync_directory(node_directory)
 
 
 def write_predecessors(cluster: ClusterDirectory, run_ids: Iterable[str]) -> None:
