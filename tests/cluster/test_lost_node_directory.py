@@ -27,8 +27,9 @@ def test_restore_reads_a_stopped_cluster_without_one_node(start_new_cluster, tmp
     options = [*export_keys(cluster, tmp_path), "--previous-run", cluster.path]
     run_command("down", cluster.path)
     shutil.rmtree(cluster.get_node_directory(lost_node))
-    run_command("restore", tmp_path / "backup", tmp_path / "restored", *options)
-    assert count_stored_exclusions(restored := ClusterDirectory(tmp_path / "restored")) == 2
+    restored = ClusterDirectory(tmp_path / "restored")
+    run_command("restore", tmp_path / "backup", restored.path, *options)
+    assert count_stored_exclusions(restored) == 2
     assert f"cannot suspend the nodes {lost_node} " in caplog.text
     key_directory = restored.get_node_directory("key-1")
     assert (key_directory / IMPORT_MARKER_FILE_NAME).exists() == (lost_node == "key-2")

@@ -17,7 +17,12 @@ from bodega.cluster.access.roster_exchange import (
     get_tolerated_errors,
     pull_roster,
 )
-from bodega.cluster.access.stored_ledger import StoredLedger, has_local_majority, is_ledger_complete, read_stored_ledgers
+from bodega.cluster.access.stored_ledger import (
+    StoredLedger,
+    has_local_majority,
+    is_ledger_complete,
+    read_stored_ledgers,
+)
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.planning.initial_commands import plan_initial_commands
 from bodega.node.control import load_control_state
