@@ -6,6 +6,8 @@
 
 **Cause.** Release 0.5.0 suspends no such run, but records the successor in its ledger. A successor of an unsuspended run counts as abandoned.
 
-**Fix.** None has been tried. The ledger's state is the same as after a resumption. Requiring a backup's record of the resumption would refuse a resumed run's restore from any backup that was begun later. With `--previous-run`, the source backup could decide, but it also lacks the resumptions of 0.5.0.
+**Fix.** A successor that the ledger's change log lists after the last resumption is not abandoned. `bodega exclusions allow` abandons it.
 
-**Test.** An expected failure in `tests/cluster/test_known_backup_bugs.py`.
+**Remains.** The change log is read only from a serving ledger, and has only the last 16,384 entries. Requiring a backup's record of the resumption instead would refuse a resumed run's restore from any backup that was begun later.
+
+**Test.** `test_restore_needs_a_successor_that_release_0_5_recorded_without_a_suspension`, which is an expected failure for a stopped cluster.

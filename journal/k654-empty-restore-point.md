@@ -4,6 +4,6 @@
 
 **Cause.** Without `link`, an empty file reserves the name until the rename.
 
-**Fix.** None has been tried. An empty file may also be a damaged restore point, or a concurrent backup's reservation.
+**Failed attempt.** Treating an empty file as a tombstone passes the test. But a restore point that damage has truncated then disappears without an error, and the next pruning deletes its objects, including its exclusions. An empty file may also be a concurrent backup's reservation. The attempt was taken back.
 
 **Test.** An expected failure in `tests/cluster/test_backup_repository.py`, which injects the failure of `link` and the exit.

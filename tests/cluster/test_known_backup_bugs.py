@@ -97,14 +97,26 @@ def test_restore_after_a_killed_one_needs_no_next_run_that_was_abandoned_before_
     run_command("restore", tmp_path / "backup", tmp_path / "restored", *options)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K652: no suspension looks like a resumption")
-def test_restore_needs_a_successor_that_release_0_5_recorded_without_a_suspension(cluster, restore_backup):
+_STOPPED_LEDGER_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K652: the change log of a stopped ledger is not read"
+)
+
+
+@pytest.mark.parametrize("is_stopped", [False, pytest.param(True, marks=_STOPPED_LEDGER_BUG)])
+def test_restore_needs_a_successor_that_release_0_5_recorded_without_a_suspension(
+    cluster, restore_backup, is_stopped
+):
     async def record_successor():
         async with cluster.connect_as_operator() as router:
             await router.call_leader(ChangeBackupRecord(BackupRecord(restored_run_ids=("successor",))), 60)
 
     asyncio.run(record_successor())
+    if is_stopped:
+        run_command("down", cluster.path)
     restore_backup("refused", "--previous-run", cluster.path, expected_exit_code=2)
+    if not is_stopped:
+        run_command("exclusions", "allow", cluster.path)
+        restore_backup("restored", "--previous-run", cluster.path)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K640: only `bodega up` writes its marker")

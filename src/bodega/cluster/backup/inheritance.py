@@ -16,6 +16,9 @@ from bodega.cluster.backup.restore_point import RestorePoint
 from bodega.cluster.exclusions.snapshot import count_tags, merge_exclusions, sort_newest_first
 from bodega.protocol.exclusions import MemberExclusions
 
+# By action: the field that marks an entry of the change log as a resumption.
+_RESUMPTION_FIELDS = {"SuspendExclusions": "is_suspended=False", "SetExclusionQuota": "is_initial=False"}
+
 
 class BackupContent(NamedTuple):
     newest: RestorePoint
@@ -38,6 +41,7 @@ def merge_old_runs(
     runs: list[OldRun], backup: BackupContent, lineage: RunLineage, awaits_exclusions: bool
 ) -> Inheritance:
     """`runs` have distinct ids. Their successors and predecessors are added to `lineage`."""
+    runs = list(map(_keep_unresumed_successors, runs))
     newest, runs_by_id = backup.newest, {run.run_id: run for run in runs}
     newest_id = newest.manifest.run_id
     for run in runs:
@@ -120,6 +124,17 @@ def merge_old_runs(
             candidates.append(backup.controls)
     changes = next((controls.changes for controls in candidates if controls.changes), ())
     return Inheritance(roster, exclusions, candidates[0]._replace(changes=changes), losses)
+
+
+def _keep_unresumed_successors(run: OldRun) -> OldRun:
+    """Release 0.5.0 can record a successor without a suspension, so only a later resumption abandons it."""
+    abandoned_ids = run.succession.abandoned_ids
+    for change in reversed(run.controls.changes if run.controls else ()):
+        if _RESUMPTION_FIELDS.get(change.action) in change.details.split():
+            break
+        if change.action == "ChangeBackupRecord":
+            abandoned_ids = frozenset(item for item in abandoned_ids if item not in change.details)
+    return run._replace(succession=run.succession._replace(abandoned_ids=abandoned_ids))
 
 
 def _list_unread_changes(
