@@ -179,6 +179,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Review of the tagging code and the gateways](review-of-tagging-and-gateways.md)
 - [Release 0.5.0 beside 0.4.0, on the published benchmarks](comparison-with-0-4-0.md)
 - [Checks of release 0.5.0](release-0-5-0.md)
+- [The test of kills during the finalization is slow under load](timeout-of-the-finalization-test.md)
 
 ## Bugs
 
@@ -609,3 +610,35 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [A stop discarded a slow upload that had failed once](stale-upload-error.md)
 - [A test of rotated uploads failed in about one run of a hundred](unseeded-rotation-in-tests.md)
 - [A test of log retention raced the leader's tick](log-retention-test-raced-a-tick.md)
+- [K650: a restore copied invalid node settings](k650-invalid-node-settings-are-restored.md)
+- [K651: a member of 0.4.0 never trains lifted records](k651-release-0-4-skips-lifted-records.md)
+- [K652: a successor that 0.5.0 recorded counts as abandoned](k652-successor-without-suspension.md)
+- [K653: a read error on an outdated restore point failed a restore](k653-restore-reads-outdated-points.md)
+- [K654: a kill can leave an empty restore point on a volume without hard links](k654-empty-restore-point.md)
+- [K655: a copy beside a schedule can lack an intact restore point](k655-copy-beside-a-schedule.md)
+- [K660: a server from a copy that has served stays out of its groups](k660-copy-that-has-served-stays-out.md)
+- [K663: one full disk made `up` time out](k663-full-disk-blocks-up.md)
+- [K670: `fit_task` refuses packing for a module that builds its own mask](k670-own-packing-mask.md)
+- [K671: an earlier answer such as `reasoning </think> answer` is refused](k671-lone-end-tag.md)
+- [K672: a moving average of two small steps is refused as a checkpoint](k672-short-moving-average.md)
+- [K673: the packing check accepts a hybrid model with random weights](k673-hybrid-model-passes-packing-check.md)
+- [K680: the Node.js example trained duplicates after a wrong answer of the key service](k680-node-client-unchecked-elements.md)
+- [K681: a line of spaces in a table of one column is a record (not a bug)](k681-line-of-spaces-in-one-column.md)
+- [K682: a directory with links into two revisions of a dataset was refused](k682-links-to-two-revisions.md)
+- [K683: an exclusion in another form than the trained one matches nothing (open)](k683-query-in-another-form.md)
+- [K690: a quota change silently resumed a replaced run](k690-quota-change-resumes-replaced-run.md)
+- [K691: `exclusions allow` dropped a saved `--exclusion-quota`](k691-allow-drops-saved-quota.md)
+- [K692: a restore lost a deferred revocation](k692-deferred-revocation-lost-in-restore.md)
+- [K700: tagging stayed at a key node whose disk hung](k700-tagging-stays-at-a-hung-key-disk.md)
+- [K701: `up` succeeded although both key nodes' directories were lost](k701-up-without-key-node-directories.md)
+- [K710: a named operator's backup lacks the added machines](k710-backup-lacks-added-machines.md)
+- [K711: one lost node directory makes a stopped cluster unreadable](k711-lost-node-directory-blocks-restore.md)
+- [K720: a shard stopped while its leader's index reads hung](k720-hung-index-reads.md)
+- [K730: `restore --await-exclusions` waited for a revoked member](k730-restore-awaits-revoked-member.md)
+- [K731: the next run reset `bodega model limit`](k731-next-run-resets-norm-limits.md)
+- [K732: an upgrade suspends a resumed run again (open)](k732-upgrade-suspends-resumed-run.md)
+- [K733, K734: two commands did not report that they missed their target](k733-commands-without-the-intended-effect.md)
+- [K740: a `Counter` in a row was trained with multiplied counts](k740-counter-in-a-row.md)
+- [K741: `train_task` refused tokenizer options in `chat_template_kwargs`](k741-tokenizer-options-in-a-row.md)
+- [K742: closing the terminal discarded the task of `bodega train`](k742-closed-terminal.md)
+- [K743: `output_router_logits=True` disabled the packing check](k743-router-logits.md)
