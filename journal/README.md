@@ -642,3 +642,4 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K741: `train_task` refused tokenizer options in `chat_template_kwargs`](k741-tokenizer-options-in-a-row.md)
 - [K742: closing the terminal discarded the task of `bodega train`](k742-closed-terminal.md)
 - [K743: `output_router_logits=True` disabled the packing check](k743-router-logits.md)
+- [K721: a stall of 5 s made a new node lose its peers' settings](k721-stalled-node-loses-settings.md)

@@ -1,15 +1,19 @@
 """New nodes inherit the settings of nodes whose directories are on other machines (K474)."""
 
 import asyncio
+import os
 import shutil
+import signal
 
 import pytest
 
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.node_settings import collect_node_settings
 from bodega.cluster.operations import nodes
 from bodega.node import layout
 from bodega.node.supervisor import terminate_node_processes
 from bodega.protocol.config import NodeConfig
+from bodega.protocol.limits import CALL_TIMEOUT_SECONDS
 from bodega.runtime.config_file import read_config_file
 from tests.cluster.commands import run_command
 from tests.cluster.test_lost_access_changes import create_backup
@@ -59,6 +63,21 @@ def test_added_and_replaced_nodes_get_the_settings_of_their_peers(servers, direc
     shutil.rmtree(directory.nodes_path)
     asyncio.run(nodes.add_nodes(directory, nodes.plan_local_machines(directory, 1)))
     check_settings(directory, "server-4")
+
+
+def test_settings_are_read_from_a_node_that_stalls_beyond_the_default_timeout(servers, directory):
+    process = servers.read_topology().processes["aggregator"]
+    pid = servers.get_local_process(process).read_pid()
+
+    async def collect_during_stall():
+        os.kill(pid, signal.SIGSTOP)
+        asyncio.get_running_loop().call_later(CALL_TIMEOUT_SECONDS + 1, os.kill, pid, signal.SIGCONT)
+        try:
+            return await collect_node_settings(directory)
+        finally:
+            os.kill(pid, signal.SIGCONT)
+
+    assert process.node in asyncio.run(collect_during_stall())
 
 
 def test_restore_gets_the_newest_settings_that_a_backup_or_the_previous_run_reported(

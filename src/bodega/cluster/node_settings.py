@@ -24,6 +24,9 @@ logger = logging.getLogger(__name__)
 
 Settings: TypeAlias = dict[str, dict[str, Any]]
 
+# A timeout loses the node's edits. A process that is down or unreachable fails sooner, at the connection.
+_READ_TIMEOUT_SECONDS = 20.0
+
 
 class NodeSettings(msgspec.Struct, frozen=True):
     roles: frozenset[ProcessRole]
@@ -65,7 +68,7 @@ async def ask_node_settings(
 
     async def ask_process(process: ProcessInfo) -> None:
         with contextlib.suppress(BodegaError):
-            settings = await router.call_process(process.name, GetNodeSettings())
+            settings = await router.call_process(process.name, GetNodeSettings(), _READ_TIMEOUT_SECONDS)
             roles = frozenset(p.role for p in processes if p.node == process.node)
             is_gateway = process.role == ProcessRole.GATEWAY
             file_name = layout.GATEWAY_CONFIG_FILE_NAME if is_gateway else layout.CONFIG_FILE_NAME

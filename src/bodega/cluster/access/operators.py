@@ -188,7 +188,7 @@ async def recover_directory(
 def _select_machines(
     file: OperatorCredentials, run_id: str, topology: Topology, description: messages.ClusterDescription
 ) -> dict[str, Machine]:
-    """Omit a machine that `topology` contradicts, so that a restore asks for --machines."""
+    """Omit a machine that `topology` contradicts, so that a restore derives it from the topology."""
     machines = msgspec.convert(description.machines, list[Machine])
     if not machines or run_id == file.plan.manifest.run_id:
         machines += file.machines.values()
