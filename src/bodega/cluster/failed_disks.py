@@ -44,12 +44,17 @@ def can_serve_without(cluster: ClusterDirectory, failed_names: Collection[str]) 
     """Tell whether the other processes include a majority of each group, and one of each role."""
     topology = cluster.read_topology()
     processes = topology.processes.values()
-    failed_names = {*failed_names, *(process.name for process in processes if _is_lost(cluster, process))}
     remaining_roles = {process.role for process in processes if process.name not in failed_names}
     return all(process.role in remaining_roles for process in processes) and all(
         2 * sum(name in failed_names for name in voters) < len(voters)
         for voters in topology.replicas.values()
     )
+
+
+def find_lost_processes(cluster: ClusterDirectory, responding_names: Collection[str]) -> set[str]:
+    """A process in `responding_names` is not lost, since it runs from a node directory that was moved."""
+    processes = cluster.read_topology().processes.values()
+    return {p.name for p in processes if p.name not in responding_names and _is_lost(cluster, p)}
 
 
 def find_lost_roles(cluster: ClusterDirectory) -> set[ProcessRole]:

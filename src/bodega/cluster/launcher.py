@@ -11,7 +11,12 @@ from bodega.cluster.access.roster_exchange import exchange_roster
 from bodega.cluster.audit.temporary_copy import delete_audit_copies
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.initial_quotas import deliver_initial_quotas
-from bodega.cluster.failed_disks import can_serve_without, find_disk_error, find_lost_roles
+from bodega.cluster.failed_disks import (
+    can_serve_without,
+    find_disk_error,
+    find_lost_processes,
+    find_lost_roles,
+)
 from bodega.cluster.health.status import Observation, iter_observations
 from bodega.cluster.operations.recovery import reconcile_topology
 from bodega.cluster.upgrades.gateways import add_gateways, configure_gateways, needs_gateways
@@ -88,12 +93,12 @@ async def wait_until_serving(
             }
             if unprobed_names := unready_names - failed_names:
                 failed_names |= await _find_failed_processes(cluster, unprobed_names, observation.poll)
-            if (
-                is_serving(observation)
-                and unready_names <= failed_names
-                and (not unready_names or can_serve_without(cluster, unready_names))
-            ):
-                return
+            if is_serving(observation) and unready_names <= failed_names:
+                if not unready_names:
+                    return
+                lost_names = find_lost_processes(cluster, observation.poll.statuses.keys())
+                if can_serve_without(cluster, unready_names | lost_names):
+                    return
             if asyncio.get_running_loop().time() > deadline:
                 details = "".join(f"\n- {problem.description}" for problem in status.problems)
                 raise OutcomeUnknownError(f"the cluster does not serve after {timeout_seconds:g} s:{details}")
