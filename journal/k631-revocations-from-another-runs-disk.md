@@ -10,4 +10,4 @@
 
 **What remains.** If nothing on the node names a run, because all of it is damaged or from release 0.3.0, the replica is read: skipping this run's damaged replica could lose a revocation.
 
-**Tests.** `test_stored_ledger_of_another_run_is_not_read` and `test_nearest_data_names_the_run_of_a_damaged_ledger`.
+**Tests.** `test_stored_ledger_of_another_run_is_not_read` and `test_nearest_data_names_the_run_of_a_damaged_ledger`. The strict xfail `test_revocation_in_another_runs_damaged_ledger_is_not_imported` shows what remains.

@@ -9,4 +9,4 @@
 
 **Limit.** The check is in the command. A command of release 0.5.0 lacks it, and so does one that is paused between the check and its request for a whole restore.
 
-**Test.** `test_quota_change_does_not_resume_a_replaced_run`.
+**Tests.** `test_quota_change_does_not_resume_a_replaced_run`. The strict xfail `test_quota_change_by_release_0_5_does_not_resume_a_replaced_run` shows the limit.

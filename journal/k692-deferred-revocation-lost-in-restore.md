@@ -9,4 +9,4 @@
 **Limit.** A restore that reads the ledger between the end of the outage and that commit still lacks the revocation. Processes of release 0.5.0 commit it only after a restart or `up`.
 The leader commits the ids in `node.toml`. Revoking the name's whole generation (`Roster.finish_revocations`) still needs `up` or `--resend`, which the command and `status` say.
 
-**Test.** `test_running_ledger_commits_a_deferred_revocation`.
+**Tests.** `test_running_ledger_commits_a_deferred_revocation`. The strict xfails `test_restore_before_the_leaders_next_tick_has_a_deferred_revocation` and `test_restore_has_a_revocation_that_servers_of_release_0_5_have_deferred` show the limit.

@@ -8,10 +8,12 @@ import pytest
 
 from bodega.cluster.access import revocation
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.launcher import start_cluster, stop_cluster, wait_until_serving
+from bodega.cluster.launcher import launch_cluster, start_cluster, stop_cluster, wait_until_serving
+from bodega.node.layout import get_config_path
 from bodega.protocol.errors import AccessDeniedError, OutcomeUnknownError, TagKeyMismatchError
 from bodega.protocol.ledger_messages import WatchControlState
 from bodega.protocol.revocations import MIN_NAME_ID
+from tests.cluster.backups import back_up_cluster, export_keys
 from tests.cluster.commands import get_status, run_command, train_texts, wait_until
 
 
@@ -110,3 +112,17 @@ def test_running_ledger_commits_a_deferred_revocation(cluster):
     expected_ids = set(cluster.read_roster().list_revocation_ids())
     assert cluster.get_member("library").number in expected_ids
     wait_until(lambda: set(fetch_revoked_numbers(cluster)) == expected_ids, 60)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K692: the restore reads only the ledger")
+def test_restore_before_the_leaders_next_tick_has_a_deferred_revocation(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=1, shard_count=1, tag_scheme="shared-key")
+    with get_config_path(cluster.get_node_directory("server-1")).open("a") as file:
+        file.write("\n[settings.ledger]\ntick_seconds = 3600.0\n")
+    asyncio.run(launch_cluster(cluster))
+    cluster.add_member("library", tmp_path / "leaked.toml")
+    back_up_cluster(cluster, tmp_path / "backup")
+    with mock.patch.object(revocation, "pull_roster", side_effect=OutcomeUnknownError("an outage")):
+        run_command("member", "revoke", cluster.path, "library")
+    run_command("restore", tmp_path / "backup", tmp_path / "restored", *export_keys(cluster, tmp_path))
+    assert ClusterDirectory(tmp_path / "restored").get_member("library").revoked

@@ -1,21 +1,25 @@
 """The operator's commands on one host, while one node's data disk has failed."""
 
 import asyncio
+import contextlib
 import errno
 import os
 import shutil
 import signal
+import sqlite3
 import threading
 
 import pytest
 
 from bodega.cluster import failed_disks, launcher
+from bodega.cluster.access.revocation import merge_stopped_ledger
 from bodega.cluster.access.stored_ledger import is_ledger_complete, read_stored_ledgers
 from bodega.cluster.health.status import observe_cluster
 from bodega.cluster.launcher import launch_cluster, stop_cluster, wait_until_serving
 from bodega.cluster.upgrades.initial_version import check_initial_copies
-from bodega.node.layout import get_control_path, get_data_directory
+from bodega.node.layout import get_config_path, get_control_path, get_data_directory
 from bodega.node.run_identity import write_store_run_id
+from bodega.node.stopped_replica import open_database_copy
 from bodega.node.supervisor import LocalProcess, stop_nodes
 from bodega.protocol.errors import BodegaError, OutcomeUnknownError
 from bodega.protocol.topology import LEDGER_GROUP
@@ -141,6 +145,37 @@ def test_nearest_data_names_the_run_of_a_damaged_ledger(create_cluster, pattern,
         write_store_run_id(Disk(), path, "other-run")
     names = [replica.process_name for replica in asyncio.run(read_stored_ledgers(cluster))]
     assert ("server-2-registry-1" in names) == is_read
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K662: no data of the node names a run")
+def test_revocation_in_another_runs_damaged_ledger_is_not_imported(create_cluster, tmp_path):
+    async def is_revocation_checkpointed():
+        state_path = ReplicaDirectory(Disk(), groups_path / LEDGER_GROUP).state_path
+        # A copy that overlaps a write may be inconsistent.
+        with contextlib.suppress(OSError, BodegaError, sqlite3.Error), open_database_copy(state_path) as copy:
+            live = await copy.load_live_state()
+            return live and live.control and revocation_ids <= live.control.revoked_ids
+
+    options = {"tag_scheme": "shared-key", "shard_count": 1, "registry_process_count": 1}
+    other_cluster = create_cluster(node_count=1, **options)
+    node_directory = other_cluster.get_node_directory("server-1")
+    with get_config_path(node_directory).open("a") as file:
+        file.write("\n[settings.ledger]\ncheckpoint_log_bytes = 1\n")
+    asyncio.run(launch_cluster(other_cluster))
+    other_cluster.add_member("library", tmp_path / "other.toml")
+    run_command("member", "revoke", other_cluster.path, "library")
+    revocation_ids = set(other_cluster.read_roster().list_revocation_ids())
+    [groups_path] = node_directory.glob("data/*/groups")
+    wait_until(lambda: asyncio.run(is_revocation_checkpointed()))  # The damaged log cannot be read.
+    stop_cluster(other_cluster)
+    asyncio.run(launch_cluster(cluster := create_cluster(**options)))
+    cluster.add_member("library", tmp_path / "library.toml")
+    stop_cluster(cluster)
+    shutil.rmtree(path := cluster.get_node_directory("server-2") / "data")
+    shutil.copytree(groups_path, path / "server-2-registry-1/groups")
+    damage_log_metadata(cluster, "*")
+    asyncio.run(merge_stopped_ledger(cluster))
+    assert not cluster.get_member("library").revoked
 
 
 def test_start_fails_if_one_key_node_is_lost_and_the_disk_of_the_other_has_failed(start_new_cluster):

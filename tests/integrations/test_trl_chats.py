@@ -15,7 +15,7 @@ import bodega
 from bodega.integrations.huggingface import train_task
 from tests.integrations import test_trl
 from tests.integrations.chat_model import create_tokenizer
-from tests.integrations.sft_member import create_config, create_lora_model
+from tests.integrations.sft_member import create_config, create_lora_model, train_sequences
 
 cluster = test_trl.cluster
 
@@ -194,3 +194,31 @@ def test_an_empty_chat_is_declined_and_empty_tools_are_ignored(cluster, tmp_path
         ]
         assert client.get_statistics().declined_record_count == 1
     assert sum(result.record_count for result in results) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K750: the unused column decides")
+@pytest.mark.parametrize(
+    ("chat_fields", "config_options", "options"),
+    [
+        ({"messages": []}, {}, {"formatting_func": lambda row: row["body"]}),
+        ({"conversations": []}, {}, {"formatting_func": lambda row: row["body"]}),
+        ({"messages": []}, {"dataset_text_field": "body"}, {}),
+        ({"conversations": []}, {"dataset_text_field": "body"}, {}),
+    ],
+)
+def test_text_beside_an_empty_chat_is_trained(cluster, tmp_path, chat_fields, config_options, options):
+    rows = [{"id": str(tmp_path), "body": "A text.", **chat_fields}]
+    args = create_config(tmp_path, **config_options)
+    with test_trl.open_client(cluster, rows, tmp_path) as client:
+        _, sequences = train_sequences(client, create_lora_model(), args, transform=None, **options)
+        assert not client.get_statistics().declined_record_count
+    assert [bytes(ids[:-1]).decode() for ids, _ in sequences] == ["A text."]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K751: it gets None")
+def test_formatting_func_gets_empty_tools_unchanged(cluster, tmp_path):
+    rows, args = [{"id": str(tmp_path), "tools": ""}], create_config(tmp_path)
+    options = {"formatting_func": lambda row: f"Tools: {row['tools']}."}
+    with test_trl.open_client(cluster, rows, tmp_path) as client:
+        _, sequences = train_sequences(client, create_lora_model(), args, transform=None, **options)
+    assert [bytes(ids[:-1]).decode() for ids, _ in sequences] == ["Tools: ."]
