@@ -11,3 +11,5 @@
 **Remaining.** A processor's method calls no such hook. A subclass's override may have changed the chat before the frame is read, so repeating its call could refuse a correct collator. Neither is checked if it was bound earlier.
 
 **Tests.** The three with `bound` in their names in `tests/integrations/test_trl_chats.py`. That of an override is an expected failure.
+
+**Regression.** A model testing this fix found three correct collators that the check made fail. The check now drops `sanitize_control_tokens`, which needs `tokenize=True`, skips a chat whose rendering raises `TemplateError`, which the collator must have caught, and ignores an override without a `conversation` parameter. That costs one more rendering per chat. The tests with `sanitize`, `fallback` and `variadic` in their names cover them.

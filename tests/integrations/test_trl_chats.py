@@ -9,6 +9,7 @@ from tests.integrations.extras import require_modules
 
 require_modules("torch", "transformers", "accelerate", "peft", "trl")
 
+import jinja2
 import transformers
 
 import bodega
@@ -60,6 +61,15 @@ def test_a_row_may_have_tokenizer_options(cluster, tmp_path, options, expected_t
     with bodega.Client(cluster.credentials, rows, tmp_path / "state", text_field="messages") as client:
         train_task(next(client.iter_tasks()), model, create_config(tmp_path), processing_class=tokenizer)
     assert texts == [expected_text.replace("Noon", content)]
+
+
+def test_a_row_with_the_truncation_option_is_refused(cluster, tmp_path):
+    options = {"chat_template_kwargs": {"truncation": True, "max_length": 16}}
+    rows = [row | options for row in test_trl.create_rows("chat", tmp_path)]
+    with bodega.Client(cluster.credentials, rows, tmp_path / "state", text_field="messages") as client:
+        task, model = next(client.iter_tasks()), create_lora_model()
+        with pytest.raises(bodega.InputError, match="truncation=True"):
+            train_task(task, model, create_config(tmp_path), processing_class=create_tokenizer())
 
 
 class TextProcessor(transformers.ProcessorMixin):
@@ -222,3 +232,50 @@ def test_formatting_func_gets_empty_tools_unchanged(cluster, tmp_path):
     with test_trl.open_client(cluster, rows, tmp_path) as client:
         _, sequences = train_sequences(client, create_lora_model(), args, transform=None, **options)
     assert [bytes(ids[:-1]).decode() for ids, _ in sequences] == ["Tools: ."]
+
+
+@pytest.mark.parametrize("is_bound", [False, True])
+def test_a_collator_may_sanitize_control_tokens(cluster, tmp_path, is_bound):
+    tokenizer = create_tokenizer()
+    bound_method = tokenizer.apply_chat_template
+
+    def render_chat(messages):
+        apply_template = bound_method if is_bound else tokenizer.apply_chat_template
+        template = "{% for m in messages %}{{ m.content }}{% endfor %}"
+        result = apply_template(messages, chat_template=template, sanitize_control_tokens=True)
+        return tokenizer.decode(result["input_ids"])
+
+    assert train_with_collator(cluster, tmp_path, tokenizer, render_chat).accepted
+
+
+@pytest.mark.parametrize("is_bound", [False, True])
+def test_only_the_fallback_after_a_template_error_is_checked(cluster, tmp_path, is_bound):
+    tokenizer = create_tokenizer()
+    bound_method = tokenizer.apply_chat_template
+
+    def render_chat(messages, template=None):
+        apply_template = bound_method if is_bound else tokenizer.apply_chat_template
+        system_message = {"role": "system", "content": "Be brief."}
+        with pytest.raises(jinja2.TemplateError):
+            apply_template([system_message, *messages], chat_template="{{ raise_exception('system role') }}")
+        return apply_template(messages, chat_template=template, tokenize=False)
+
+    with pytest.raises(bodega.InputError, match="template omits"):
+        train_with_collator(cluster, tmp_path, tokenizer, render_chat)
+    render_complete_chat = functools.partial(render_chat, template="{{ messages | tojson }}")
+    assert train_with_collator(cluster, tmp_path, tokenizer, render_complete_chat).accepted
+
+
+def test_a_collator_may_hold_an_override_with_variadic_arguments(cluster, tmp_path):
+    tokenizer = create_tokenizer()
+
+    class VariadicTokenizer(type(tokenizer)):
+        def apply_chat_template(self, *arguments, **options):
+            assert self.get_chat_template()
+            return super().apply_chat_template(*arguments, **options)
+
+    tokenizer.__class__ = VariadicTokenizer
+    render_chat = functools.partial(
+        tokenizer.apply_chat_template, tokenize=False, chat_template="{{ messages | tojson }}"
+    )
+    assert train_with_collator(cluster, tmp_path, tokenizer, render_chat).accepted

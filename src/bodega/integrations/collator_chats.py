@@ -9,6 +9,8 @@ import sys
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
+import jinja2  # type: ignore[import-not-found, unused-ignore]  # A dependency of PyTorch.
+
 from bodega.client.sources.identity import InvalidRecordError
 from bodega.client.sources.recipe_rows import is_chat
 from bodega.integrations.collation import Collator
@@ -37,6 +39,7 @@ class ChatCheckingCollator:
             for renderer in {id(item): item for item in (self.processor, self.tokenizer)}.values():
                 contexts.enter_context(_observe_chats(renderer, chats))
             batch = self.collate_examples(examples)
+        chats = list(filter(_is_renderable, chats))
         message_sets = [frozenset(map(repr, chat.messages)) for chat in chats]
         for chat, message_set in zip(chats, message_sets, strict=True):
             if any(message_set < other_set for other_set in message_sets):
@@ -57,6 +60,7 @@ def _observe_chats(renderer: Any, chats: list[_RenderedChat]) -> Iterator[None]:
     get_template: Any = getattr(renderer, "get_chat_template", None)  # A processor has none.
 
     def render_chat(arguments: tuple[Any, ...], options: dict[str, Any], messages: list[Any]) -> str:
+        options.pop("sanitize_control_tokens", None)  # It requires `tokenize=True`.
         result = apply_template(messages, *arguments, **options | _TEXT_OPTIONS)
         return "".join(result)
 
@@ -75,9 +79,10 @@ def _observe_chats(renderer: Any, chats: list[_RenderedChat]) -> Iterator[None]:
         frame = sys._getframe(1)
         is_template_call = frame.f_code is getattr(apply_template, "__code__", None)
         if is_template_call and sys._getframe(2).f_code is not record_call.__code__:
-            (_, conversation_name, *names), _, options_name, values = inspect.getargvalues(frame)
-            call_options = {name: values[name] for name in names} | values.get(options_name or "", {})
-            record_chats(values[conversation_name], (), call_options)
+            names, _, options_name, values = inspect.getargvalues(frame)
+            call_options = {name: values[name] for name in names[1:]} | values.get(options_name or "", {})
+            if "conversation" in names:  # An override may have only variadic parameters.
+                record_chats(call_options.pop("conversation"), (), call_options)
         return get_template(*arguments, **options)
 
     observers: dict[str, Any] = {"apply_chat_template": record_call}
@@ -91,6 +96,15 @@ def _observe_chats(renderer: Any, chats: list[_RenderedChat]) -> Iterator[None]:
         for name in observers:
             vars(renderer).pop(name, None)
         vars(renderer).update(own_methods)
+
+
+def _is_renderable(chat: _RenderedChat) -> bool:
+    """A collator may catch the template's error and render another chat instead."""
+    try:
+        chat.render_chat(chat.messages)
+    except jinja2.TemplateError:
+        return False
+    return True
 
 
 def _is_nonempty_chat(messages: list[Any]) -> bool:

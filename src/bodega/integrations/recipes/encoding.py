@@ -125,6 +125,8 @@ def check_chat_example(
         # TRL accepts options of the tokenizer there. The check sets its own, except for the template.
         ignored_names = _list_option_names(tokenizer) - {"chat_template"}
         arguments = {"chat_template": chat_template} | read_template_variables(example)
+        if (truncation := arguments.get("truncation")) and truncation != "do_not_truncate":
+            raise InvalidRecordError(f"chat_template_kwargs has {truncation=!r:.40}, which may omit text")
         variables = {name: value for name, value in arguments.items() if name not in ignored_names}
         _check_chat(tokenizer, messages, is_assistant_only, variables, prepare_messages)
 
