@@ -379,3 +379,25 @@ def test_module_that_steps_its_scheduler_periodically_trains_a_short_task(client
     result = fit_task(next(client.iter_tasks()), module, create_trainer(max_steps=2), get_id, batch_size=1)
     assert result.record_count == 2
     assert "has not advanced in this task" in caplog.text
+
+
+def test_a_method_named_step_does_not_count_as_a_scheduler_step(client):
+    class HelperModule(CountingModule):
+        def training_step(self, *arguments):
+            return self.step(*arguments)
+
+        step = CountingModule.training_step
+
+        def configure_optimizers(self):
+            optimizer = super().configure_optimizers()
+            return [optimizer], [torch.optim.lr_scheduler.StepLR(optimizer, 1)]
+
+    class PeriodicModule(HelperModule):
+        def on_train_batch_end(self, *_):
+            if self.global_step % 3 == 0:
+                self.lr_schedulers().step()
+
+    task = next(client.iter_tasks())
+    with pytest.raises(bodega.InputError, match="StepLR with the interval 'epoch'"):
+        fit_task(task, HelperModule(), create_trainer(max_steps=2), get_id, batch_size=1)
+    assert fit_task(task, PeriodicModule(), create_trainer(max_steps=2), get_id, batch_size=1).accepted

@@ -136,8 +136,10 @@ def validate_schedulers(trainer: Any, initial_states: list[Any]) -> None:
 def _may_step_scheduler(owner: Any) -> bool:
     """A task may end before a periodic call of `step`, so only the code of the member's methods shows it."""
     methods = (value for _, value in inspect.getmembers_static(owner) if inspect.isfunction(value))
+    has_own_step = hasattr(type(owner), "step")  # Then a caller must also name a scheduler, such as `sch`.
     return any(
-        _SCHEDULER_STEP_NAMES.intersection(function.__code__.co_names)
+        _SCHEDULER_STEP_NAMES.intersection((code := function.__code__).co_names)
+        and (not has_own_step or any("sch" in name.lower() for name in code.co_names + code.co_varnames))
         for function in filter(inspect.isfunction, map(inspect.unwrap, methods))
         if not str(function.__module__).startswith(("lightning.", "torch."))
     )
