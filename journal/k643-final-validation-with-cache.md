@@ -4,8 +4,8 @@
 
 **Cause.** `use_cache` was restored when the steps ended, which is before that validation.
 
-**Fix.** `fit_task` disables the cache from the load of the weights until `trainer.fit` returns, which also covers the sanity check.
-
-**Cost.** A hook such as `on_train_end` that decodes must pass `use_cache=True`.
+**Fix.** `fit_task` disables the cache from the load of the weights until the last validation has ended, which also covers the sanity check.
 
 **Test.** `test_cache_is_disabled_in_the_validation_at_the_end_of_a_packed_task`.
+
+**Regression.** A model testing this fix found that a hook could enable the cache for the later packed steps (loss 6.379 instead of 6.313), and that `save_pretrained` in `on_train_end` wrote `use_cache: false`. The cache is now disabled again before each `training_step` and `validation_step`, which walks the modules once per batch, and restored before the last hooks. Test: `test_hooks_cannot_enable_the_cache_until_a_packed_task_ends`.

@@ -199,6 +199,18 @@ def test_an_earlier_loop_does_not_enable_the_cache_during_a_later_one():
     assert model.config.use_cache
 
 
+def fit_packed_task(tmp_path, module, **trainer_options):
+    module.model = create_model("gpt2")
+    save_initial_model(module.model, model_path := tmp_path / "initial.safetensors")
+    with (
+        open_counting_cluster(tmp_path, model_path) as cluster,
+        bodega.Client(cluster.credentials, bodega.Texts(["123"]), tmp_path / "state") as client,
+    ):
+        task, trainer = next(client.iter_tasks()), create_trainer(**trainer_options)
+        options = {"submodule": "model", "pack_length": 8, "val_dataloaders": [0]}
+        fit_task(task, module, trainer, lambda row: {"input_ids": [1, 2, 3]}, **options)
+
+
 @pytest.mark.filterwarnings("ignore:::lightning")
 def test_cache_is_disabled_in_the_validation_at_the_end_of_a_packed_task(tmp_path):
     class Module(lightning.LightningModule):
@@ -212,15 +224,7 @@ def test_cache_is_disabled_in_the_validation_at_the_end_of_a_packed_task(tmp_pat
             return torch.optim.SGD(self.parameters())
 
     module, cache_settings = Module(), []
-    module.model = create_model("gpt2")
-    save_initial_model(module.model, model_path := tmp_path / "initial.safetensors")
-    with (
-        open_counting_cluster(tmp_path, model_path) as cluster,
-        bodega.Client(cluster.credentials, bodega.Texts(["123"]), tmp_path / "state") as client,
-    ):
-        task, trainer = next(client.iter_tasks()), create_trainer(num_sanity_val_steps=1)
-        options = {"submodule": "model", "pack_length": 8, "val_dataloaders": [0]}
-        fit_task(task, module, trainer, lambda row: {"input_ids": [1, 2, 3]}, **options)
+    fit_packed_task(tmp_path, module, num_sanity_val_steps=1)
     assert cache_settings == [False, False]
     assert module.model.config.use_cache
 
@@ -252,3 +256,30 @@ def test_hybrid_model_with_random_weights_is_refused():
     model = create_model("falcon_h1", intermediate_size=16, num_key_value_heads=2, **sizes)
     with pytest.raises(bodega.InputError, match="does not support packing"):
         check_model(model)
+
+
+@pytest.mark.filterwarnings("ignore:::lightning")
+@pytest.mark.parametrize("validation_interval", [1.0, 1], ids=["task", "step"])
+def test_hooks_cannot_enable_the_cache_until_a_packed_task_ends(tmp_path, validation_interval):
+    class Module(lightning.LightningModule):
+        def training_step(self, batch):
+            cache_settings.append(self.model.config.use_cache)
+            return self.model(**batch).loss
+
+        def validation_step(self, batch):
+            cache_settings.append(self.model.config.use_cache)
+
+        def enable_cache(self, *_):
+            self.model.config.use_cache = True
+
+        on_train_batch_start = on_train_batch_end = enable_cache
+
+        def on_train_end(self):
+            cache_settings.append(self.model.config.use_cache)
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters())
+
+    module, cache_settings = Module(), []
+    fit_packed_task(tmp_path, module, num_sanity_val_steps=0, val_check_interval=validation_interval)
+    assert cache_settings == [False, False, True]

@@ -75,9 +75,16 @@ def run_fit(
 
     def start_task(_: Any) -> None:
         epoch_loop.start_task(submodule)
-        patches.enter_context(loader.disable_caches())  # Also for validations outside the steps.
+        epoch_loop.disable_caches()
 
-    with contextlib.ExitStack() as patches:
+    def run_without_cache(run_step: Callable[..., Any], *arguments: Any) -> Any:
+        epoch_loop.disable_caches()  # A hook may have set `use_cache`.
+        return run_step(*arguments)
+
+    with epoch_loop.cache_restorers, contextlib.ExitStack() as patches:
+        for name in ("training_step", "validation_step"):
+            run_step = functools.partial(run_without_cache, getattr(strategy, name))
+            patches.enter_context(patch.object(strategy, name, run_step))
         patches.enter_context(patch.object(trainer, "fit_loop", fit_loop))
         patches.enter_context(patch.object(strategy, "setup_optimizers", start_task))
         patches.enter_context(patch.object(strategy, "teardown", tear_down_on_device))
@@ -120,6 +127,12 @@ class _TaskEpochLoop(_TrainingEpochLoop):
         self._plan = plan
         self._set_up_optimizers = trainer.strategy.setup_optimizers
         self._remaining_scheduler_steps = 0
+        self.cache_restorers = contextlib.ExitStack()
+
+    def disable_caches(self) -> None:
+        """With packing, set `use_cache=False` until `run` ends."""
+        self.cache_restorers.close()
+        self.cache_restorers.enter_context(self._loader.disable_caches())
 
     def start_task(self, submodule: str) -> None:
         """Runs after `setup` and `configure_model`, which may create, convert or shard the parameters."""
@@ -156,6 +169,7 @@ class _TaskEpochLoop(_TrainingEpochLoop):
             self.trainer.lightning_module.on_validation_model_zero_grad()
             self.val_loop.run()
             self.trainer.training = True
+        self.cache_restorers.close()  # `on_train_end` may save the configuration.
 
     def update_lr_schedulers(self, interval: str, update_plateau_schedulers: bool) -> None:
         """The steps that finish split records may exceed the schedule. They keep its last learning rate."""

@@ -146,10 +146,10 @@ class StepLoader:
             check_packing(model, PackingCollator(PROBE_PACK_LENGTH), self._batch_size)
 
     def disable_caches(self) -> contextlib.ExitStack:
-        """With packing, disable the models' cache until the result is closed. Later calls have no effect."""
+        """With packing, disable the models' cache until the result is closed. A later call supersedes it."""
         restorers = contextlib.ExitStack()
-        while self._packed_models:
-            restorers.enter_context(disable_cache(self._packed_models.pop()))
+        for model in self._packed_models:
+            restorers.enter_context(disable_cache(model))
         return restorers
 
     def plan_steps(
