@@ -9,3 +9,5 @@
 **Cost.** A worker that handles SIGHUP itself must unblock it. A `subprocess` that starts on import has no mask (K587).
 
 **Test.** `test_sighup_to_the_whole_job_is_a_stop_unless_it_is_ignored` in `tests/client/test_command_signals.py`.
+
+**Regression.** A model testing this fix found that a background subprocess of the trainer outlived the command, because it had SIGHUP blocked. After a SIGHUP, the descendants in the process group of the command now get SIGTERM at exit. That follows the cleanup of `multiprocessing`, because a pool may deadlock on a terminated worker. Test: `test_exit_after_sighup_terminates_only_the_subprocesses_of_the_job`.

@@ -1,6 +1,7 @@
 """One stop signal never costs `bodega train` its running task."""
 
 import contextlib
+import functools
 import itertools
 import json
 import os
@@ -9,6 +10,7 @@ import socket
 import subprocess
 import sys
 
+import psutil
 import pytest
 
 from bodega.client.stopping import handle_stop_signals
@@ -90,6 +92,33 @@ worker_pid = pool.apply(os.getpid)
     )
     options = {"start_new_session": True, "preexec_fn": lambda: signal.signal(signal.SIGHUP, handler)}
     assert expected_summary in run_trainer(create_member, on_import, on_batch, **options).stdout
+
+
+def test_exit_after_sighup_terminates_only_the_subprocesses_of_the_job(create_member):
+    # Both outlive the command unless they are signalled. The first one holds its stdout open.
+    on_import = """
+from bodega.client.async_client import AsyncClient
+
+def stop_client(client, stop=AsyncClient.stop):
+    stop(client)
+    has_logged_stop.set()
+
+AsyncClient.stop = stop_client
+"""
+    read_descriptor, write_descriptor = os.pipe()
+    on_batch = (
+        "subprocess.Popen(['cat']); "
+        "detached = subprocess.Popen(['cat'], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, "
+        "start_new_session=True); "
+        "open('pid', 'w').write(str(detached.pid)); request_stop(signal.SIGHUP)"
+    )
+    command, directory = create_command(create_member, on_import, on_batch)
+    with open(read_descriptor) as reader, open(write_descriptor, "w"):
+        options = {"stdin": reader, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "cwd": directory}
+        restore_handler = functools.partial(signal.signal, signal.SIGHUP, signal.SIG_DFL)
+        result = subprocess.run(command, timeout=60, preexec_fn=restore_handler, **options)
+        assert b"trained 32 in 1 updates" in result.stdout
+        assert psutil.Process(int((directory / "pid").read_text())).status() != psutil.STATUS_ZOMBIE
 
 
 def test_task_is_submitted_after_the_reader_of_the_log_has_exited(create_member):

@@ -6,6 +6,7 @@ import datetime
 import inspect
 import json
 import logging
+import multiprocessing.util
 import signal
 import sys
 from collections.abc import Callable, Coroutine, Iterator
@@ -22,6 +23,7 @@ from bodega.cli.options import json_option
 from bodega.cli.recipes import base_model_option, require_huggingface_extra
 from bodega.cli.signals import (
     DeferredSignal,
+    _terminate_children,
     block_interrupts,
     block_interrupts_in_workers,
     exit_on_worker_deadlock,
@@ -200,9 +202,14 @@ def train_records(
             exit_on_worker_deadlock(lambda: client.is_stopping) if trainer else contextlib.nullcontext()
         )
 
+        def stop_after_hangup() -> None:
+            # Subprocesses have SIGHUP blocked. This runs at exit, after the pools' workers have been joined.
+            multiprocessing.util.Finalize(None, _terminate_children, exitpriority=-1)
+            client.stop()
+
         async def run_client() -> dict[str, Any]:
             warning.add_loop_handler(client.stop)  # A SIGTERM may follow, and counts as the first.
-            hangup.add_loop_handler(client.stop)
+            hangup.add_loop_handler(stop_after_hangup)
             return await _run_client(client, train, get_step_statistics)
 
         with watchdog, isolate_forked_processes():
