@@ -16,6 +16,7 @@ from bodega.index.direct_reader import DirectReader
 from bodega.index.page_cache import GatherReader, ResidencySampler
 from bodega.index.resources import CacheLimits
 from bodega.index.run_format import HEADER_BYTES
+from bodega.index.run_set import RunSet
 from bodega.index.tag_index import IndexKind, IndexSettings
 from bodega.protocol.errors import CorruptionError
 from tests.index.index_harness import UnsyncedDisk, open_index, overwrite_bytes, wait_until
@@ -85,6 +86,29 @@ def test_hung_read_is_pending_on_the_disk_until_it_returns(tmp_path, monkeypatch
             may_return.set()
         assert (await lookup).tolist() == [1]
         assert disk.pending_read_count == 0 < disk.completed_read_count
+        await index.close()
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.usefixtures("cold_page_cache")
+@pytest.mark.parametrize("direct_reads", [False, True])
+def test_reads_count_as_completed_before_their_batch_ends(tmp_path, monkeypatch, direct_reads):
+    disk, completed_counts = UnsyncedDisk(), []
+    read_extents = RunSet._read_extents
+
+    def read_and_record_count(*arguments):
+        addresses = read_extents(*arguments)
+        if threading.current_thread() is not threading.main_thread():
+            completed_counts.append(disk.completed_read_count)
+        return addresses
+
+    async def run_scenario():
+        settings = IndexSettings(direct_reads=direct_reads, sequential_bytes_per_read=0)
+        index, _ = await write_index(tmp_path, IndexKind.DONE, settings, disk)
+        monkeypatch.setattr(RunSet, "_read_extents", read_and_record_count)
+        await index.lookup_values(TAGS[:1])
+        assert completed_counts == [1]
         await index.close()
 
     asyncio.run(run_scenario())

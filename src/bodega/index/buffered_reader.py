@@ -1,11 +1,12 @@
 """Batches of reads through the page cache. Unlike a page fault, a read reports a media error."""
 
 import os
+from collections.abc import Callable
 
 import numpy as np
 from numba import types
 
-from bodega.index.direct_reader import IntegerArray
+from bodega.index.direct_reader import QUEUE_DEPTH, IntegerArray
 from bodega.index.kernel import compile_kernel
 from bodega.index.scratch_buffer import ScratchBuffer
 from bodega.runtime.read_errors import UnreadableDataError
@@ -43,6 +44,7 @@ class BufferedReader:
         """`is_cached` tells that the ranges are expected in the page cache."""
         self._is_cached = is_cached
         self._buffer = ScratchBuffer()
+        self.report_progress: Callable[[], None] = lambda: None  # Called after each group of reads.
 
     def read_ranges(
         self, descriptors: IntegerArray, offsets: IntegerArray, sizes: IntegerArray
@@ -50,9 +52,14 @@ class BufferedReader:
         """Return the addresses of the ranges, valid until the next call."""
         buffer = self._buffer.get_bytes(int(sizes.sum()) + _PADDING_BYTES)
         addresses: IntegerArray = buffer.ctypes.data + sizes.cumsum() - sizes
-        if (row := _read_ranges(descriptors, offsets, np.array(sizes), addresses, self._is_cached)) >= 0:
-            os.pread(descriptors[row], sizes[row], offsets[row])  # Raises the error, if it recurs.
-            raise UnreadableDataError(
-                f"cannot read {sizes[row]} bytes at offset {offsets[row]} of a run file"
-            )
+        for start in range(0, len(offsets), QUEUE_DEPTH):
+            rows = slice(start, start + QUEUE_DEPTH)
+            ranges = descriptors[rows], offsets[rows], np.array(sizes[rows]), addresses[rows]
+            if (row := _read_ranges(*ranges, self._is_cached)) >= 0:
+                row += start
+                os.pread(descriptors[row], sizes[row], offsets[row])  # Raises the error, if it recurs.
+                raise UnreadableDataError(
+                    f"cannot read {sizes[row]} bytes at offset {offsets[row]} of a run file"
+                )
+            self.report_progress()
         return addresses

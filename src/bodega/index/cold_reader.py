@@ -44,6 +44,7 @@ class ColdReader:
                 reader = self._idle_readers.pop()
             else:
                 reader = await self._workers.run_function(self._reader_type)
+            reader.report_progress = self._disk.count_completed_read  # A long batch is not hung.
             with self._disk.track_read():
                 await self._workers.run_function(function, reader)
             self._idle_readers.append(reader)  # Not after an error or a cancellation.

@@ -6,6 +6,7 @@ import mmap
 import os
 import platform
 import weakref
+from collections.abc import Callable
 
 import numpy as np
 import numpy.typing as npt
@@ -37,6 +38,7 @@ class DirectReader:
         self._setup, self._destroy, self._submit, self._get_events = _SYSTEM_CALL_NUMBERS[platform.machine()]
         self._context = 0
         self._buffer = np.empty(0, np.uint8)
+        self.report_progress: Callable[[], None] = lambda: None  # Called after each group of reads.
         self._acquire_context()
 
     def _acquire_context(self) -> bool:
@@ -81,6 +83,7 @@ class DirectReader:
             )
         if (read_sizes < skipped_bytes + sizes).any():
             raise CorruptionError("a run file ends inside a bucket")
+        self.report_progress()
         return requests[:, 3] + skipped_bytes
 
     def _read_concurrently(self, requests: IntegerArray) -> IntegerArray:

@@ -310,7 +310,8 @@ class RunSet:
         reader = BufferedReader(is_cached=not uncached_count)  # A direct read would not cache them.
         addresses = np.empty(len(lines), np.int64)
 
-        def read_lines(_: RangeReader) -> None:
+        def read_lines(pooled_reader: RangeReader) -> None:
+            reader.report_progress = pooled_reader.report_progress
             addresses[:] = self._read_extents(reader, lines)
 
         if uncached_count:

@@ -48,6 +48,10 @@ class Disk:
             yield
         finally:
             self.pending_read_count -= 1
+        self.count_completed_read()
+
+    def count_completed_read(self) -> None:
+        """Worker threads may call this: a lost increment is harmless, since only a change is tested."""
         self.completed_read_count += 1
 
     def write_at(self, descriptor: int, data: bytes | bytearray | memoryview, offset: int) -> None:
