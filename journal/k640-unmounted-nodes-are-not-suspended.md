@@ -4,9 +4,10 @@
 
 **Cause.** Without a node directory, `suspend_directory` writes no marker, records no problem and skips the suspension that `bodega up` would deliver.
 
-**Fix.** Every stopped run gets the suspension in its cluster directory, and a warning names the nodes without a directory. While that suspension is undelivered and no process runs, `bodega up` writes the markers before it starts the nodes.
+**Fix.** Every stopped run that still has the mount point of one node gets the suspension in its cluster directory, and a warning names the nodes without a directory. While that suspension is undelivered and no process runs, `bodega up` writes the markers before it starts the nodes.
 
 **Remains.** Returned nodes that `bodega serve` starts have no marker, since the restore could write nothing that they read.
+A model testing the fix found that a run with an empty `nodes` directory does not count as stopped (K760). The restore warns, but leaves no suspension for `bodega up`, and the new key nodes count from zero. No fix was tried.
 
 **Cost.** The warning also appears for a node whose disk is lost.
 

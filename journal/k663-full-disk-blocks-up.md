@@ -7,3 +7,5 @@
 **Fix.** `up` treats a local process that is not ready and reports `is_disk_full` like one with a failed disk: it warns and does not wait, if the others suffice.
 
 **Test.** `test_start_does_not_wait_for_a_minority_whose_disks_are_full` edits the observed status, since a full volume needs root. The original case, on a full ext4 volume, passes too.
+
+**Remains (K761).** A model testing the fix found that `up` succeeds while the disks of all key nodes are full, although no member can tag. Such a service counts as ready, so its disk is not checked. No fix was tried. The expected failure is in `tests/cluster/test_known_startup_bugs.py`.

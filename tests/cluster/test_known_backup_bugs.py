@@ -129,3 +129,12 @@ def test_returned_node_that_is_started_without_up_is_suspended(cluster, restore_
     launcher.start_cluster(cluster)
     asyncio.run(launcher.wait_until_serving(cluster))
     assert get_status(cluster).are_exclusions_suspended
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K760: that needs one node directory")
+def test_run_whose_nodes_directory_is_unmounted_counts_as_stopped(cluster, tmp_path):
+    """Otherwise a restore neither suspends it nor requires the import of its quota counts."""
+    run_command("down", cluster.path)
+    cluster.nodes_path.rename(tmp_path / "volume")
+    cluster.nodes_path.mkdir()
+    assert cluster.is_stopped_or_lost()
