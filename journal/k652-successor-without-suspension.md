@@ -9,5 +9,6 @@
 **Fix.** A successor that the ledger's change log lists after the last resumption is not abandoned. `bodega exclusions allow` abandons it.
 
 **Remains.** The change log is read only from a serving ledger, and has only the last 16,384 entries. Requiring a backup's record of the resumption instead would refuse a resumed run's restore from any backup that was begun later.
+A model testing the fix found that the refusal does not name `bodega exclusions allow` (K762). Its advice is shared with refusals for which that command would be wrong.
 
 **Test.** `test_restore_needs_a_successor_that_release_0_5_recorded_without_a_suspension`, which is an expected failure for a stopped cluster.

@@ -97,6 +97,14 @@ def test_restore_after_a_killed_one_needs_no_next_run_that_was_abandoned_before_
     run_command("restore", tmp_path / "backup", tmp_path / "restored", *options)
 
 
+def record_successor(cluster):
+    async def change_record():
+        async with cluster.connect_as_operator() as router:
+            await router.call_leader(ChangeBackupRecord(BackupRecord(restored_run_ids=("successor",))), 60)
+
+    asyncio.run(change_record())
+
+
 _STOPPED_LEDGER_BUG = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="K652: the change log of a stopped ledger is not read"
 )
@@ -106,11 +114,7 @@ _STOPPED_LEDGER_BUG = pytest.mark.xfail(
 def test_restore_needs_a_successor_that_release_0_5_recorded_without_a_suspension(
     cluster, restore_backup, is_stopped
 ):
-    async def record_successor():
-        async with cluster.connect_as_operator() as router:
-            await router.call_leader(ChangeBackupRecord(BackupRecord(restored_run_ids=("successor",))), 60)
-
-    asyncio.run(record_successor())
+    record_successor(cluster)
     if is_stopped:
         run_command("down", cluster.path)
     restore_backup("refused", "--previous-run", cluster.path, expected_exit_code=2)
@@ -138,3 +142,11 @@ def test_run_whose_nodes_directory_is_unmounted_counts_as_stopped(cluster, tmp_p
     cluster.nodes_path.rename(tmp_path / "volume")
     cluster.nodes_path.mkdir()
     assert cluster.is_stopped_or_lost()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K762: the advice is the same for every loss")
+def test_refusal_for_an_unsuspended_successor_names_the_command_that_abandons_it(cluster, restore_backup):
+    record_successor(cluster)
+    assert "exclusions allow" in restore_backup(
+        "refused", "--previous-run", cluster.path, expected_exit_code=2
+    )
