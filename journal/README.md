@@ -643,3 +643,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K742: closing the terminal discarded the task of `bodega train`](k742-closed-terminal.md)
 - [K743: `output_router_logits=True` disabled the packing check](k743-router-logits.md)
 - [K721: a stall of 5 s made a new node lose its peers' settings](k721-stalled-node-loses-settings.md)
+- [K750: a text beside an empty chat is declined](k750-text-beside-empty-chat.md)
+- [K751: `formatting_func` gets None for `tools=""`](k751-formatting-func-gets-changed-tools.md)
+- [K752: servers without the ledger answer a revoked member's lookups](k752-revoked-lookups-without-ledger.md)
+- [K753: a ledger leader without file descriptors keeps leading](k753-leader-without-descriptors.md)

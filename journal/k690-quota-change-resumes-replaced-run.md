@@ -4,9 +4,7 @@
 
 **Cause.** The ledger ends a suspension with every quota that is not initial, and the command did not check for one.
 
-**Fix.** In a suspended run, the command refuses `--quota`, and a NAME without a positive quota, before it changes anything. The ledger is unchanged.
+**Fix.** In a suspended run, the command refuses `--quota`, and a NAME without a positive quota, before it changes anything. The ledger's leader refuses the same before it proposes, which covers a command of release 0.5.0 and one that races a restore. What the ledger computes is unchanged.
 `allow DIR NAME` for a permitted member changes no quota, and is how release 0.5.0 ends a suspension. It still does, and now says so.
 
-**Limit.** The check is in the command. A command of release 0.5.0 lacks it, and so does one that is paused between the check and its request for a whole restore.
-
-**Tests.** `test_quota_change_does_not_resume_a_replaced_run`. The strict xfail `test_quota_change_by_release_0_5_does_not_resume_a_replaced_run` shows the limit.
+**Tests.** `test_quota_change_does_not_resume_a_replaced_run` and `test_quota_change_by_release_0_5_does_not_resume_a_replaced_run`.

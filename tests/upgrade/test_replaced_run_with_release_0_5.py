@@ -40,7 +40,6 @@ def test_restore_has_a_revocation_that_servers_of_release_0_5_have_deferred(tmp_
     assert ClusterDirectory(tmp_path / "restored").get_member("press").revoked
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K690: only the current command checks")
 def test_quota_change_by_release_0_5_does_not_resume_a_replaced_run(tmp_path):
     with MixedCluster(tmp_path, RELEASED_PYTHON, *INIT_OPTIONS) as mixed:
         run_command("restore", *start_and_back_up(mixed, CURRENT_PYTHON))

@@ -16,7 +16,13 @@ from bodega.ledger.commands import (
 )
 from bodega.ledger.live_state import LiveState
 from bodega.protocol import exclusion_messages as messages
-from bodega.protocol.errors import AccessDeniedError, ConflictError, RequestRefusedError, TagKeyMismatchError
+from bodega.protocol.errors import (
+    AccessDeniedError,
+    ConflictError,
+    InputError,
+    RequestRefusedError,
+    TagKeyMismatchError,
+)
 from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.protocol.identity import Peer
 from bodega.protocol.ledger_messages import ExclusionPolicyChanged, LedgerEvent
@@ -119,6 +125,7 @@ class ExclusionServer:
                 await self._leadership.confirm_leadership()
                 return live.exclusions
             case messages.SetExclusionQuota():
+                self._check_quota_change(request)
                 policy = ExclusionPolicy(request.member_number, request.quota)
                 await self._commit_command(ExclusionPoliciesCommand((policy,), request.is_initial))
             case messages.LiftExclusions():
@@ -126,6 +133,17 @@ class ExclusionServer:
             case messages.SuspendExclusions():
                 await self._commit_command(SuspendExclusionsCommand(request.is_suspended))
         return None
+
+    def _check_quota_change(self, request: messages.SetExclusionQuota) -> None:
+        """A quota that is not initial ends a suspension, so it may then only repeat a positive one."""
+        exclusions = self._live.exclusions
+        policy = exclusions.by_member.get(request.member_number)
+        is_repetition = policy is not None and policy.quota == request.quota > 0
+        if exclusions.is_suspended and not request.is_initial and not is_repetition:
+            raise InputError(
+                "`bodega restore` or `init --previous-run` has suspended this run; set the quota in the new "
+                "run. If you have abandoned that one, first run `bodega exclusions allow` without NAME"
+            )
 
     async def _fetch_policy(self, peer: Peer) -> ExclusionPolicy:
         await self._leadership.confirm_leadership()
