@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from bodega.client.attestation_file import _has_digest
+from bodega.client.attestation_file import _has_model
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.slices import MIN_SLICE_BYTES
 from bodega.protocol.tensors import encode_tensors
@@ -16,7 +16,7 @@ def test_large_export_with_metadata_matches_only_its_own_digest(tmp_path, is_sli
     slice_digests = hash_blob(stored_file[:-20]) + hash_blob(stored_file[-20:])
     digest = hash_blob(slice_digests if is_sliced else stored_file)
     path.write_bytes(encode_tensors(tensors, {"format": "pt"}))
-    assert _has_digest(path, digest)
+    assert _has_model(path, digest)
     tensors["weight"][-1] += 1
     path.write_bytes(encode_tensors(tensors))
-    assert not _has_digest(path, digest)
+    assert not _has_model(path, digest)

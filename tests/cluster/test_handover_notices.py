@@ -1,10 +1,12 @@
 """What a restore, a lift and a resumption do for revoked members, unknown names and replaced runs."""
 
+import asyncio
 import json
 
 import pytest
 
 from bodega.cluster.exclusions.stopped_cluster import read_stored_exclusions
+from bodega.cluster.launcher import launch_cluster
 from tests.cluster import test_replaced_runs
 from tests.cluster.backups import back_up_cluster
 from tests.cluster.commands import get_status, run_command
@@ -74,7 +76,7 @@ def test_run_that_was_resumed_while_it_ignored_the_markers_stays_resumed(cluster
     marker_paths = list(cluster.nodes_path.glob("*/run-*-replaced-by-*"))
     for path in marker_paths:  # The servers of release 0.5.0 do not read them.
         path.unlink()
-    run_command("up", cluster.path, "--detach")
+    asyncio.run(launch_cluster(cluster))  # Unlike `bodega up`, it writes no missing marker.
     for path in marker_paths:
         path.touch()
     run_command("exclusions", "allow", cluster.path)
