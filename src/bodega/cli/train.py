@@ -23,12 +23,12 @@ from bodega.cli.options import json_option
 from bodega.cli.recipes import base_model_option, require_huggingface_extra
 from bodega.cli.signals import (
     DeferredSignal,
-    _terminate_children,
     block_interrupts,
     block_interrupts_in_workers,
     exit_on_worker_deadlock,
     exit_with_children,
     isolate_forked_processes,
+    terminate_children,
 )
 from bodega.cli.training_progress import TrainingProgress
 from bodega.cli.user_functions import load_function, redirect_stdout_to_stderr
@@ -204,7 +204,7 @@ def train_records(
 
         def stop_after_hangup() -> None:
             # Subprocesses have SIGHUP blocked. This runs at exit, after the pools' workers have been joined.
-            multiprocessing.util.Finalize(None, _terminate_children, exitpriority=-1)
+            multiprocessing.util.Finalize(None, terminate_children, exitpriority=-1)
             client.stop()
 
         async def run_client() -> dict[str, Any]:

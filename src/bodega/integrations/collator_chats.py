@@ -9,7 +9,7 @@ import sys
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
-import jinja2  # type: ignore[import-not-found, unused-ignore]  # A dependency of PyTorch.
+import jinja2  # A dependency of PyTorch.
 
 from bodega.client.sources.identity import InvalidRecordError
 from bodega.client.sources.recipe_rows import is_chat
