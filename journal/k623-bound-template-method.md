@@ -13,3 +13,5 @@
 **Tests.** The three with `bound` in their names in `tests/integrations/test_trl_chats.py`. That of an override is an expected failure.
 
 **Regression.** A model testing this fix found three correct collators that the check made fail. The check now drops `sanitize_control_tokens`, which needs `tokenize=True`, skips a chat whose rendering raises `TemplateError`, which the collator must have caught, and ignores an override without a `conversation` parameter. That costs one more rendering per chat. The tests with `sanitize`, `fallback` and `variadic` in their names cover them.
+
+A model testing that repair found collators that catch a `TypeError` or `ValueError` of the template. The check now skips such a chat too, which also hides an error that only the check's own options cause.

@@ -12,3 +12,5 @@ other than Lightning's and PyTorch's, refers to `step` or `lr_scheduler_step`. O
 **Test.** `test_module_that_steps_its_scheduler_periodically_trains_a_short_task` in `tests/integrations/test_lightning.py`.
 
 **Regression.** A model testing this fix found that the common helper `self.step(batch)` turned the refusal into a warning. In a class with its own `step`, a method now counts only if it also has a name that contains `sch`. Test: `test_a_method_named_step_does_not_count_as_a_scheduler_step`.
+
+**Still open.** A model testing that repair found that a module with a `step` helper is refused if its scheduler's name lacks `sch`. The strict xfail is `test_module_with_a_step_helper_may_give_its_scheduler_any_name`.

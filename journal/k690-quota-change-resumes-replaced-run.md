@@ -8,3 +8,6 @@
 `allow DIR NAME` for a permitted member changes no quota, and is how release 0.5.0 ends a suspension. It still does, and now says so.
 
 **Tests.** `test_quota_change_does_not_resume_a_replaced_run` and `test_quota_change_by_release_0_5_does_not_resume_a_replaced_run`.
+
+**Cost.** A model testing the leader's check found that 0.5.0's commands cannot resume a run in which no member has a positive quota, and that its `member add --may-exclude` with an operator's file fails in a suspended run. A quota that such a command has saved before its refusal is delivered later.
+The upgrade begins with the operator's commands, which avoids all three.

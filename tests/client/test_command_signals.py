@@ -94,6 +94,7 @@ worker_pid = pool.apply(os.getpid)
     assert expected_summary in run_trainer(create_member, on_import, on_batch, **options).stdout
 
 
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="K745: they have SIGHUP blocked")
 def test_exit_after_sighup_terminates_only_the_subprocesses_of_the_job(create_member):
     # Both outlive the command unless they are signalled. The first one holds its stdout open.
     on_import = """

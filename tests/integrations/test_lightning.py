@@ -401,3 +401,21 @@ def test_a_method_named_step_does_not_count_as_a_scheduler_step(client):
     with pytest.raises(bodega.InputError, match="StepLR with the interval 'epoch'"):
         fit_task(task, HelperModule(), create_trainer(max_steps=2), get_id, batch_size=1)
     assert fit_task(task, PeriodicModule(), create_trainer(max_steps=2), get_id, batch_size=1).accepted
+
+
+@pytest.mark.xfail(strict=True, raises=bodega.InputError, reason="K641: no name in the method has `sch`")
+def test_module_with_a_step_helper_may_give_its_scheduler_any_name(client):
+    class Module(CountingModule):
+        step = CountingModule.training_step
+
+        def on_train_batch_end(self, *_):
+            if self.global_step % 3 == 0:
+                self.lr_decay.step()
+
+        def configure_optimizers(self):
+            optimizer = super().configure_optimizers()
+            self.lr_decay = torch.optim.lr_scheduler.StepLR(optimizer, 1)
+            return [optimizer], [self.lr_decay]
+
+    task = next(client.iter_tasks())
+    assert fit_task(task, Module(), create_trainer(max_steps=2), get_id, batch_size=1).accepted

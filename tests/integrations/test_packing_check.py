@@ -283,3 +283,33 @@ def test_hooks_cannot_enable_the_cache_until_a_packed_task_ends(tmp_path, valida
     module, cache_settings = Module(), []
     fit_packed_task(tmp_path, module, num_sanity_val_steps=0, val_check_interval=validation_interval)
     assert cache_settings == [False, False, True]
+
+
+@pytest.mark.filterwarnings("ignore:::lightning")
+def test_hooks_may_enable_the_cache_for_a_validation_and_restore_it_after_training(tmp_path):
+    class Module(lightning.LightningModule):
+        def training_step(self, batch):
+            cache_settings.append(self.model.config.use_cache)
+            return self.model(**batch).loss
+
+        def on_validation_start(self):
+            self.model.config.use_cache = True
+
+        def validation_step(self, batch):
+            cache_settings.append(self.model.config.use_cache)
+
+        def on_train_start(self):
+            self.saved_setting = self.model.config.use_cache
+
+        def on_train_end(self):
+            self.model.config.use_cache = self.saved_setting
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters())
+
+    for sanity_step_count in (0, 1):
+        module, cache_settings = Module(), []
+        (directory := tmp_path / str(sanity_step_count)).mkdir()
+        fit_packed_task(directory, module, num_sanity_val_steps=sanity_step_count)
+        assert cache_settings == [True] * sanity_step_count + [False, True]
+        assert module.model.config.use_cache

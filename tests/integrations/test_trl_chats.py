@@ -258,6 +258,8 @@ def test_only_the_fallback_after_a_template_error_is_checked(cluster, tmp_path, 
         system_message = {"role": "system", "content": "Be brief."}
         with pytest.raises(jinja2.TemplateError):
             apply_template([system_message, *messages], chat_template="{{ raise_exception('system role') }}")
+        with pytest.raises(TypeError):
+            apply_template(messages, chat_template="{{ '<' + messages }}")
         return apply_template(messages, chat_template=template, tokenize=False)
 
     with pytest.raises(bodega.InputError, match="template omits"):

@@ -174,7 +174,7 @@ class DeferredSignal:
 def exit_with_children(signal_number: int, _: object) -> None:
     """A handler that also ends the processes that `block_interrupts` has kept Ctrl-C from."""
     signal.signal(signal_number, signal.SIG_DFL)
-    terminate_children()
+    _terminate_children()
     signal.raise_signal(signal_number)
 
 
@@ -228,7 +228,7 @@ def exit_on_worker_deadlock(is_stopping: Callable[[], bool]) -> Iterator[None]:
             "SIGTERM also ended the trainer's workers, for which multiprocessing still waits; exiting. "
             "To let the trainer finish, signal the command alone (KillMode=mixed under systemd)"
         )
-        terminate_children()
+        _terminate_children()
         os._exit(1)
 
     command = [sys.executable, "-ISc", "import sys; sys.stdin.read()"]
@@ -292,7 +292,7 @@ def _list_multiprocessing_frames(start_threads: set[threading.Thread]) -> set[Fr
     return frames
 
 
-def terminate_children() -> None:
+def _terminate_children() -> None:
     for child in psutil.Process().children(recursive=True):
         with contextlib.suppress(psutil.Error, ProcessLookupError):
             if os.getpgid(child.pid) == os.getpgrp():

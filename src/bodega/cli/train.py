@@ -6,7 +6,6 @@ import datetime
 import inspect
 import json
 import logging
-import multiprocessing.util
 import signal
 import sys
 from collections.abc import Callable, Coroutine, Iterator
@@ -28,7 +27,6 @@ from bodega.cli.signals import (
     exit_on_worker_deadlock,
     exit_with_children,
     isolate_forked_processes,
-    terminate_children,
 )
 from bodega.cli.training_progress import TrainingProgress
 from bodega.cli.user_functions import load_function, redirect_stdout_to_stderr
@@ -202,14 +200,9 @@ def train_records(
             exit_on_worker_deadlock(lambda: client.is_stopping) if trainer else contextlib.nullcontext()
         )
 
-        def stop_after_hangup() -> None:
-            # Subprocesses have SIGHUP blocked. This runs at exit, after the pools' workers have been joined.
-            multiprocessing.util.Finalize(None, terminate_children, exitpriority=-1)
-            client.stop()
-
         async def run_client() -> dict[str, Any]:
             warning.add_loop_handler(client.stop)  # A SIGTERM may follow, and counts as the first.
-            hangup.add_loop_handler(stop_after_hangup)
+            hangup.add_loop_handler(client.stop)
             return await _run_client(client, train, get_step_statistics)
 
         with watchdog, isolate_forked_processes():

@@ -102,7 +102,7 @@ def _is_renderable(chat: _RenderedChat) -> bool:
     """A collator may catch the template's error and render another chat instead."""
     try:
         chat.render_chat(chat.messages)
-    except jinja2.TemplateError:
+    except (jinja2.TemplateError, TypeError, ValueError):
         return False
     return True
 

@@ -73,20 +73,26 @@ def run_fit(
         with patch.object(unwrap_model(module), "cpu", lambda: None):
             tear_down_strategy()
 
-    def start_task(_: Any) -> None:
-        epoch_loop.start_task(submodule)
-        epoch_loop.disable_caches()
+    run_step, run_validation = strategy.training_step, epoch_loop.val_loop.run
 
-    def run_without_cache(run_step: Callable[..., Any], *arguments: Any) -> Any:
+    def train_without_cache(*arguments: Any) -> Any:
         epoch_loop.disable_caches()  # A hook may have set `use_cache`.
         return run_step(*arguments)
 
+    def validate_without_cache() -> Any:
+        epoch_loop.disable_caches()  # The validation's own hooks may enable it again.
+        results = run_validation()
+        if trainer.sanity_checking:
+            epoch_loop.cache_restorers.close()  # `on_train_start` may save the setting.
+        return results
+
     with epoch_loop.cache_restorers, contextlib.ExitStack() as patches:
-        for name in ("training_step", "validation_step"):
-            run_step = functools.partial(run_without_cache, getattr(strategy, name))
-            patches.enter_context(patch.object(strategy, name, run_step))
+        patches.enter_context(patch.object(strategy, "training_step", train_without_cache))
+        patches.enter_context(patch.object(epoch_loop.val_loop, "run", validate_without_cache))
         patches.enter_context(patch.object(trainer, "fit_loop", fit_loop))
-        patches.enter_context(patch.object(strategy, "setup_optimizers", start_task))
+        patches.enter_context(
+            patch.object(strategy, "setup_optimizers", lambda _: epoch_loop.start_task(submodule))
+        )
         patches.enter_context(patch.object(strategy, "teardown", tear_down_on_device))
         # Under Slurm or with OnExceptionCheckpoint, Lightning would resume an earlier task's optimizer.
         patches.enter_context(

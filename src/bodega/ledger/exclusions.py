@@ -142,7 +142,8 @@ class ExclusionServer:
         if exclusions.is_suspended and not request.is_initial and not is_repetition:
             raise InputError(
                 "`bodega restore` or `init --previous-run` has suspended this run; set the quota in the new "
-                "run. If you have abandoned that one, first run `bodega exclusions allow` without NAME"
+                "run. If you have abandoned that one, first run `bodega exclusions allow` without NAME, "
+                "which needs release 0.6.0"
             )
 
     async def _fetch_policy(self, peer: Peer) -> ExclusionPolicy:
