@@ -15,3 +15,4 @@
 **Regression.** A model testing this fix found three correct collators that the check made fail. The check now drops `sanitize_control_tokens`, which needs `tokenize=True`, skips a chat whose rendering raises `TemplateError`, which the collator must have caught, and ignores an override without a `conversation` parameter. That costs one more rendering per chat. The tests with `sanitize`, `fallback` and `variadic` in their names cover them.
 
 A model testing that repair found collators that catch a `TypeError` or `ValueError` of the template. The check now skips such a chat too, which also hides an error that only the check's own options cause.
+Another model showed two such errors: a positional `tokenize`, and an override that sets an option itself. Those collators crashed before, and are now unchecked, as in 0.5.0. A strict xfail shows the second.

@@ -142,6 +142,19 @@ def test_a_chat_that_is_omitted_in_a_collator_with_a_bound_override_is_refused(c
         train_with_collator(cluster, tmp_path, tokenizer, tokenizer.apply_chat_template)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K623: the check's own call fails")
+def test_a_chat_that_is_omitted_is_refused_if_an_override_sets_an_option_of_the_check(cluster, tmp_path):
+    tokenizer = create_tokenizer()
+
+    class TextTokenizer(type(tokenizer)):
+        def apply_chat_template(self, conversation, **options):
+            return super().apply_chat_template(conversation, tokenize=False, **options)
+
+    tokenizer.__class__ = TextTokenizer
+    with pytest.raises(bodega.InputError, match="template omits"):
+        train_with_collator(cluster, tmp_path, tokenizer, lambda chat: tokenizer.apply_chat_template(chat))
+
+
 def test_a_bound_method_is_checked_with_the_options_of_its_call(cluster, tmp_path):
     tokenizer = create_tokenizer()
     template = "{% if shows_messages %}{{ messages | tojson }}{% endif %}"

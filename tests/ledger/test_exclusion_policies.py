@@ -1,6 +1,7 @@
 """The ledger's part of exclusions."""
 
 import asyncio
+import contextlib
 
 import pytest
 
@@ -36,6 +37,29 @@ def test_repeated_and_outdated_requests_change_no_policy(tmp_path):
             await ledger.call(messages.SuspendExclusions())
             with pytest.raises(errors.ConflictError, match="restored or next run"):
                 await ledger.call(messages.FinishExclusion(1, 1))
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize(
+    ("old_quota", "new_quota", "is_refused"), [(5, 5, False), (5, 7, True), (5, 0, True), (0, 0, True)]
+)
+def test_suspended_run_accepts_only_the_repetition_of_a_positive_quota(
+    tmp_path, old_quota, new_quota, is_refused
+):
+    async def run_scenario():
+        async with run_ledger(tmp_path) as ledger:
+            await ledger.propose_command(encode_command(ClusterVersionCommand(5)))
+            await ledger.call(messages.SetExclusionQuota(OWNER.member_number, old_quota))
+            await ledger.call(messages.SuspendExclusions())
+            await ledger.call(messages.SetExclusionQuota(OWNER.member_number + 1, 3, is_initial=True))
+            with (
+                pytest.raises(errors.InputError, match="suspended")
+                if is_refused
+                else contextlib.nullcontext()
+            ):
+                await ledger.call(messages.SetExclusionQuota(OWNER.member_number, new_quota))
+            assert (await ledger.call(messages.GetExclusionPolicies())).is_suspended == is_refused
 
     asyncio.run(run_scenario())
 
