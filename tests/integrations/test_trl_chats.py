@@ -148,11 +148,13 @@ def test_a_chat_that_is_omitted_is_refused_if_an_override_sets_an_option_of_the_
 
     class TextTokenizer(type(tokenizer)):
         def apply_chat_template(self, conversation, **options):
-            return super().apply_chat_template(conversation, tokenize=False, **options)
+            return super().apply_chat_template(conversation, return_dict=False, **options)
 
     tokenizer.__class__ = TextTokenizer
     with pytest.raises(bodega.InputError, match="template omits"):
-        train_with_collator(cluster, tmp_path, tokenizer, lambda chat: tokenizer.apply_chat_template(chat))
+        train_with_collator(
+            cluster, tmp_path, tokenizer, lambda chat: tokenizer.apply_chat_template(chat, tokenize=False)
+        )
 
 
 def test_a_bound_method_is_checked_with_the_options_of_its_call(cluster, tmp_path):
