@@ -179,6 +179,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Review of the tagging code and the gateways](review-of-tagging-and-gateways.md)
 - [Release 0.5.0 beside 0.4.0, on the published benchmarks](comparison-with-0-4-0.md)
 - [Checks of release 0.5.0](release-0-5-0.md)
+- [Checks of release 0.6.0](release-0-6-0.md)
 - [The test of kills during the finalization is slow under load](timeout-of-the-finalization-test.md)
 
 ## Bugs
