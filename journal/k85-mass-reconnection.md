@@ -30,3 +30,6 @@ A limit in seconds per deferral would not help, since deferrals chain: whatever 
 
 **Cost.** A dead member's lease expires later during such a storm, by the storm's length and up to a fifth of a lease. Clients that break the protocol's advice, and renew less than 1.5 times per lease, look like a queue.
 If the whole cluster completes no overdue renewal for 1.5 s while its gateways still poll the ledger, the clock runs on: nothing then tells a queued member from a dead one.
+
+**The original case fails again.** On f8dabe73, with servers and 4,000 sessions on four cores, 8 of 10 runs never had all sessions open before the gateways were killed. So did all 7 runs of 0.5.0. Most shared the machine with other load.
+One run of each release logged why: 21 sessions had expired, and 206 with 0.5.0. The two runs that reached the kill lost 61 and 485 leases. Neither loss was traced, and no run of 0.5.0 got that far, so a regression is not ruled out.
