@@ -51,7 +51,7 @@ def test_a_killed_run_of_release_0_4_0_needs_no_migration_and_continues_after_fi
         assert (upgrade["cluster_version"], upgrade["finalization_blockers"]) == (4, [])
         run_command("upgrade", cluster_path, "--finalize")
         upgrade = read_status(tmp_path)["upgrade"]
-        assert (upgrade["cluster_version"], upgrade["required_features"]) == (5, [])
+        assert (upgrade["cluster_version"], upgrade["required_features"]) == (6, [])
         finish_run(tmp_path, shares)
         assert not run_command("audit", cluster_path)
     # Release 0.4.0 reads only format version 1 of these files.

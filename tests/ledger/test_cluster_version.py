@@ -19,7 +19,7 @@ from bodega.runtime.checked_file import decode_checked_value
 from tests.ledger.test_ledger import CONFIG, OTHER, build_update, run_ledger
 
 PROCESSES = list(CONFIG.topology.processes.values())
-FINALIZATION = messages.RaiseClusterVersion(5, PROCESSES)
+FINALIZATION = messages.RaiseClusterVersion(6, PROCESSES)
 
 
 def run_term(directory, scenario):
@@ -57,7 +57,7 @@ def test_version_4_has_the_checkpoint_of_release_0_4_0_until_finalization(tmp_pa
     assert list(state["control"]) == ["topology", "revoked_members"]
     for _ in range(2):
         call_ledger(tmp_path, FINALIZATION)
-        assert call_ledger(tmp_path, messages.WatchControlState(-1)).cluster_version == 5
+        assert call_ledger(tmp_path, messages.WatchControlState(-1)).cluster_version == 6
     with pytest.raises(FormatVersionError):
         read_format_4_state(tmp_path)
 
@@ -100,7 +100,7 @@ def test_control_digest_at_version_4_is_that_of_release_0_4_0():
     """A process of that release would otherwise repeat its long poll without a pause."""
     control = ControlState(Topology(1, {}, {}), [7])
     assert control.digest == 7059288029776223
-    assert replace(control, cluster_version=5).digest != control.digest
+    assert replace(control, cluster_version=6).digest != control.digest
 
 
 def test_new_entries_are_refused_until_finalization(tmp_path, feature):
@@ -171,6 +171,6 @@ def test_a_poll_of_release_0_4_0_ends_only_for_a_change_that_it_can_see(tmp_path
     poll = messages.WatchControlState(call_ledger(tmp_path, messages.WatchControlState(-1)).digest)
     call_ledger(tmp_path, FINALIZATION)
     assert call_ledger(tmp_path, poll) is None
-    assert call_ledger(tmp_path, replace(poll, has_full_digest=True)).cluster_version == 5
+    assert call_ledger(tmp_path, replace(poll, has_full_digest=True)).cluster_version == 6
     call_ledger(tmp_path, messages.RevokeMember(7))
     assert call_ledger(tmp_path, poll).revoked_members == [7]

@@ -1,7 +1,7 @@
 """The entries of the ledger's Raft log. The leader has checked their receipts and formats.
 
 An entry's first byte is its format version, which is the cluster version that it needs. A command has format
-5 if release 0.4.0 lacks its type, or if it sets a field that was appended since. That does not cover the
+6 if release 0.6.0 lacks its type, or if it sets a field that was appended since. That does not cover the
 fields of nested structs, such as Opening: their writers must check the cluster version.
 """
 
@@ -19,7 +19,12 @@ from bodega.protocol.run_settings import (
 )
 from bodega.protocol.steering import Schedule
 from bodega.protocol.topology import Topology
-from bodega.protocol.versions import CLUSTER_VERSION_4, CLUSTER_VERSION_5, LATEST_CLUSTER_VERSION
+from bodega.protocol.versions import (
+    CLUSTER_VERSION_4,
+    CLUSTER_VERSION_5,
+    CLUSTER_VERSION_6,
+    LATEST_CLUSTER_VERSION,
+)
 from bodega.protocol.weights import WeightDecision
 
 # An entry of an earlier version may lack the fields that have defaults.
@@ -249,6 +254,38 @@ _FORMAT_4_FIELD_COUNTS: dict[type[Command], int] = {
     NormLimitsCommand: 1,
 }
 
+# The commands of release 0.6.0. Never change this table.
+_FORMAT_5_FIELD_COUNTS: dict[type[Command], int] = {
+    TickCommand: 4,
+    CloseCommand: 2,
+    AcceptCommand: 14,
+    DecidedAcceptCommand: 19,
+    PublishCommand: 2,
+    TopologyCommand: 1,
+    RevokeCommand: 1,
+    RevokeIdsCommand: 1,
+    TaskCommand: 6,
+    DiscardCommand: 1,
+    ForgetVersionCommand: 1,
+    TimelineCommand: 2,
+    EnrollCommand: 2,
+    MemberNamesCommand: 1,
+    LoggedCommand: 2,
+    AccessRecordsCommand: 1,
+    BackupRecordCommand: 1,
+    ExclusionPoliciesCommand: 2,
+    LiftCommand: 2,
+    FinishExclusionCommand: 2,
+    SuspendExclusionsCommand: 1,
+    NormLimitsCommand: 1,
+    EvaluationCommand: 2,
+    ScheduleCommand: 1,
+    PauseCommand: 1,
+    SettingsCommand: 1,
+    ClusterVersionCommand: 4,
+    FeatureCommand: 1,
+}
+
 _decoder: msgspec.msgpack.Decoder[Command] = msgspec.msgpack.Decoder(Command)
 
 
@@ -260,7 +297,12 @@ def encode_command(command: Command) -> bytes:
         if len(values) == field_count or command == type(command)(*values[:field_count]):
             tag = command.__struct_config__.tag
             return bytes([CLUSTER_VERSION_4]) + msgspec.msgpack.encode((tag, *values[:field_count]))
-    return bytes([CLUSTER_VERSION_5]) + msgspec.msgpack.encode(command)
+    if field_count := _FORMAT_5_FIELD_COUNTS.get(type(command)):
+        values = msgspec.structs.astuple(command)
+        if len(values) == field_count or command == type(command)(*values[:field_count]):
+            tag = command.__struct_config__.tag
+            return bytes([CLUSTER_VERSION_5]) + msgspec.msgpack.encode((tag, *values[:field_count]))
+    return bytes([CLUSTER_VERSION_6]) + msgspec.msgpack.encode(command)
 
 
 def decode_command(data: bytes) -> Command:

@@ -7,13 +7,15 @@ from typing import Any, TypeVar, cast
 import msgspec
 
 from bodega.ledger.live_state import Feed, LiveState
-from bodega.protocol.versions import CLUSTER_VERSION_4
+from bodega.protocol.versions import CLUSTER_VERSION_4, CLUSTER_VERSION_5
 
 SequenceT = TypeVar("SequenceT", bound=Sequence[Any])
 
 _VALUES_PER_SLICE = 16_384  # Of ranges or events: about half a millisecond.
 _SLICED_FIELDS = ("sessions", "feeds")
 _VERSION_4_FIELDS = LiveState.__struct_fields__[: LiveState.__struct_fields__.index("closed_opening_ids") + 1]
+_VERSION_5_FIELDS = LiveState.__struct_fields__[: LiveState.__struct_fields__.index("model_norms") + 1]
+_FIELDS_BY_VERSION = {CLUSTER_VERSION_4: _VERSION_4_FIELDS, CLUSTER_VERSION_5: _VERSION_5_FIELDS}
 
 
 async def iter_slices(values: SequenceT, slice_length: int) -> AsyncIterator[SequenceT]:
@@ -30,7 +32,7 @@ async def encode_parts(live: LiveState) -> object:
     # Commands change fields in place, so each is encoded or copied before the first `await`.
     state: dict[str, Any] = {
         name: None if name in _SLICED_FIELDS else msgspec.Raw(msgspec.msgpack.encode(getattr(live, name)))
-        for name in (_VERSION_4_FIELDS if is_version_4 else LiveState.__struct_fields__)
+        for name in _FIELDS_BY_VERSION.get(live.cluster_version, LiveState.__struct_fields__)
     }
     session_ids = list(live.sessions)
     sessions = list(map(msgspec.structs.replace, live.sessions.values()))

@@ -10,7 +10,7 @@ import msgspec
 import xxhash
 
 from bodega.protocol.blobs import RETAINED_COPY_COUNT, BlobLocation
-from bodega.protocol.versions import CLUSTER_VERSION_4
+from bodega.protocol.versions import CLUSTER_VERSION_4, CLUSTER_VERSION_5
 
 LEDGER_GROUP = "ledger"
 BLOB_REPLICA_COUNT = 3
@@ -175,6 +175,8 @@ class ControlState(Membership, frozen=True, kw_only=True):
     def digest(self) -> int:
         """At cluster version 4, it equals the digest that release 0.4.0 computes from its two fields."""
         later_values = msgspec.structs.astuple(self)[2:] if self.cluster_version > CLUSTER_VERSION_4 else ()
+        if self.cluster_version == CLUSTER_VERSION_5:  # Release 0.6.0 lacks the fields after `is_paused`.
+            later_values = later_values[:4]
         return _compute_digest((self.topology.digest, self.revoked_members, *later_values))
 
     @property

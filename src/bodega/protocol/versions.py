@@ -6,12 +6,13 @@ entry, file or message of a version before the cluster has reached it.
 
 from bodega.protocol.errors import UpgradeNotFinalizedError
 
-RELEASE = "0.6.0"
+RELEASE = "0.7.0.dev0"
 UNREPORTED_RELEASE = "0.4.0"  # The only release of wire version 4 that does not state its name.
 
 CLUSTER_VERSION_4 = 4  # The behavior and the formats of release 0.4.0.
-CLUSTER_VERSION_5 = 5
-LATEST_CLUSTER_VERSION = CLUSTER_VERSION_5
+CLUSTER_VERSION_5 = 5  # The behavior and the formats of release 0.6.0.
+CLUSTER_VERSION_6 = 6
+LATEST_CLUSTER_VERSION = CLUSTER_VERSION_6
 
 _ALPN_VERSION_SEPARATOR = "/cluster-"
 

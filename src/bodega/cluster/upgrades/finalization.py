@@ -46,7 +46,8 @@ async def finalize_upgrade(
     control = await router.call_leader(WatchControlState(-1), COMMAND_TIMEOUT_SECONDS)
     assert control is not None
     is_finalized = control.cluster_version >= LATEST_CLUSTER_VERSION
-    buffer_names = select_optional_buffers(cluster.read_config().plan, buffer_patterns, not is_finalized)
+    needs_buffers = control.cluster_version < CLUSTER_VERSION_5
+    buffer_names = select_optional_buffers(cluster.read_config().plan, buffer_patterns, needs_buffers)
     model_norms = await run_blocking(_compute_initial_norms, cluster)
     if is_finalized:
         cluster.cache_cluster_version(control.cluster_version)
