@@ -54,3 +54,8 @@ a table of one column are refused until the format is declared, which keeps the 
 Without a mark, nothing shows the boundary.
 
 In JSON a mark between values is never text. So any number of them is skipped, also between arrays and indented objects, which used to be refused. Two records on one line of JSON Lines stay invalid, with a message, because a line number identifies one record.
+
+## U+FEFF under `exact` normalization (K805)
+
+Identity version 4 ignores a field's leading U+FEFF in every format, so that a table and JSON agree. Under `exact` that merged two different JSON strings, and `bodega simulate` reported P3 as violated.
+Version 5 keeps the character, and refuses a table's row after a mark until the format is declared, as version 3 does. Only new `exact` runs get it: the other normalizations merge similar texts on purpose, and staying at version 4 lets members of 0.6.0 join them.

@@ -40,10 +40,10 @@ export function normalizeText(text, tagManifest) {
   }
 }
 
-/** Return the text that is tagged for a record's field. From identity version 4, it has no leading U+FEFF. */
+/** Return the text that is tagged for a record's field. Identity version 4 removes its leading U+FEFF. */
 export function normalizeField(text, tagManifest) {
   const identityVersion = Number(tagManifest.unicode_version.split("+identity.")[1] ?? 1);
-  if (identityVersion > 4) throw new Error(`the run's identity version ${identityVersion} is unknown`);
+  if (identityVersion > 5) throw new Error(`the run's identity version ${identityVersion} is unknown`);
   let normalized = normalizeText(text, tagManifest);
   while (identityVersion === 4 && normalized.startsWith("\uFEFF")) {
     normalized = normalizeText(normalized.replace(/^\uFEFF+/, ""), tagManifest);

@@ -18,7 +18,7 @@ from bodega.cluster.planning.ports import reserve_port_range
 from bodega.protocol.config import Credentials, NodeConfig
 from bodega.protocol.identity import get_registrant_value
 from bodega.protocol.limits import MAX_MEMBER_COUNT
-from bodega.protocol.manifest import IDENTITY_VERSION, Aggregation
+from bodega.protocol.manifest import EXACT_IDENTITY_VERSION, Aggregation
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.tagging.keys import check_tag_key
 from tests.cluster.commands import run_command
@@ -241,7 +241,7 @@ def test_runs_from_one_tag_manifest_have_other_tags(create_cluster, tmp_path):
     assert "is damaged" in run_command(*arguments, expected_exit_code=2).stderr
     manifest_path.write_bytes(msgspec.toml.encode({"format_version": 1, "tags": file.tags}))  # Release 0.1.0.
     assert "--normalization exact" in run_command(*arguments, expected_exit_code=2).stderr
-    assert create_tag_manifest("exact") == file.tags.replace_identity_version(IDENTITY_VERSION)
+    assert create_tag_manifest("exact") == file.tags.replace_identity_version(EXACT_IDENTITY_VERSION)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can write another user's files")

@@ -32,7 +32,7 @@ TEXTS = [
     "a\r\nb",
     "a\rb",
     "a\u2028b",
-    "a\0b",
+    "a\x01b",
     "a\tb;c",
     "NA",
 ]

@@ -11,7 +11,7 @@ import pyarrow.parquet
 import pytest
 
 from bodega.protocol.errors import InputError, TagKeyMismatchError
-from bodega.protocol.manifest import IDENTITY_VERSION
+from bodega.protocol.manifest import IDENTITY_VERSION, MAX_IDENTITY_VERSION
 from bodega.tagging.normalization import check_unicode_version
 from tests.sources.corpus_support import MANIFEST, FakeTagger, check_corpus, collect_tags, open_corpus
 
@@ -75,7 +75,7 @@ def test_an_unknown_identity_version_is_refused():
     check_unicode_version(MANIFEST)
     check_unicode_version(CURRENT_MANIFEST)
     with pytest.raises(TagKeyMismatchError, match="knows identity versions up to"):
-        check_unicode_version(MANIFEST.replace_identity_version(IDENTITY_VERSION + 1))
+        check_unicode_version(MANIFEST.replace_identity_version(MAX_IDENTITY_VERSION + 1))
 
 
 @pytest.mark.parametrize("value", [f'{{"hash": {2**100}}}', '{"title": "\\ud83d"}', ""])

@@ -94,9 +94,16 @@ def test_concatenated_arrays_of_letters_are_read(tmp_path):
 
 def test_zero_filled_sector_in_a_table_is_refused(tmp_path):
     data = encode_table([("text",), *((f"record {index}",) for index in range(300))])
-    with pytest.raises(InputError, match="consecutive NUL"):
+    with pytest.raises(InputError, match="NUL bytes"):
         read_texts(tmp_path / "a.csv", data[:1024] + bytes(512) + data[1536:])
-    assert read_texts(tmp_path / "a.csv", b"text\na\0\0b\n") == ["a\0\0b"]
+
+
+@pytest.mark.parametrize("encoding", ["utf-16-le", "utf-16-be", "utf-32-le"])
+@pytest.mark.parametrize("name", ["a.csv", "a.tsv"])
+def test_wide_rows_appended_to_a_table_are_refused(tmp_path, name, encoding):
+    data = b"text\nfirst\n" + "second\nthird\n".encode(encoding)
+    with pytest.raises(InputError, match=r"sv:3: the text has NUL bytes"):
+        read_texts(tmp_path / name, data, skip_invalid=True)
 
 
 @pytest.mark.parametrize("encoding", ["cp1252", "latin-1"])

@@ -13,7 +13,7 @@ from bodega.client.sources.records import ScanProgress, SourcePosition
 from bodega.client.sources.sequence_source import Texts
 from bodega.client.sources.source import open_source
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import IDENTITY_VERSION, Normalization
+from bodega.protocol.manifest import EXACT_IDENTITY_VERSION, IDENTITY_VERSION, Normalization
 from tests.sources.test_misread_structure import CHATS, encode_lines, encode_table
 
 CHAT_RECIPE = RecipeFields(("messages",), is_training=True)
@@ -50,6 +50,15 @@ def test_leading_mark_does_not_affect_a_tag(create_source, marked_table_path, no
     assert read_identities(marked_table_path, **options) == expected
     assert read_identities(create_source(MARKED_ROWS), **options) == expected
     assert "d\ufeff".encode() in expected[-1]
+
+
+@pytest.mark.parametrize("text_field", ["text", ["note", "text"]])
+def test_exact_run_keeps_a_leading_mark(create_source, marked_table_path, text_field):
+    rows = [{"text": text, "note": "n"} for text in ("a", "\ufeffa", "\ufeff\ufeffa")]
+    rules = (EXACT_IDENTITY_VERSION, Normalization.EXACT)
+    assert len(set(read_identities(create_source(rows), *rules, text_field=text_field))) == len(rows)
+    with pytest.raises(InputError, match=r"a\.csv:3: the record follows U\+FEFF.*--format csv"):
+        read_identities(marked_table_path, *rules, text_field=text_field)
 
 
 def test_existing_run_keeps_its_tags_and_refuses_a_marked_row(create_source, marked_table_path):

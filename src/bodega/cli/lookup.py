@@ -125,7 +125,7 @@ def _list_identities(
     if field_paths:
         return [encode_identity(decode_json(text.encode()), field_paths)]
     if not is_structured:
-        # A text file's byte-order mark is not part of its record, but before identity version 4 a field's is.
+        # A text file's byte-order mark is not part of its record, but a field's leading U+FEFF can be.
         rows = [{"TEXT": text}, {"TEXT": text.removeprefix("\ufeff")}]
     else:
         rows = [{"TEXT": (value := decode_json(text.encode()))}]

@@ -65,6 +65,7 @@ from bodega.protocol.limits import MAX_SHARD_COUNT
 from bodega.protocol.manifest import (
     DEFAULT_LEASE_SECONDS,
     DEFAULT_PROGRESS_TIMEOUT_SECONDS,
+    EXACT_IDENTITY_VERSION,
     IDENTITY_VERSION,
     Aggregation,
     Encoding,
@@ -421,7 +422,8 @@ def _choose_tag_key(
         raise InputError(f"{path} is for tag scheme {tags.scheme}, not tag_scheme={options.tag_scheme}")
     if previous_tags and tags.public_key != previous_tags.public_key:
         raise InputError(f"the members of {options.previous_run_path} have pinned another tag key")
-    return tags.replace_identity_version(IDENTITY_VERSION), tag_key
+    identity_version = EXACT_IDENTITY_VERSION if normalization == Normalization.EXACT else IDENTITY_VERSION
+    return tags.replace_identity_version(identity_version), tag_key
 
 
 def _plan_local_machines(

@@ -6,11 +6,13 @@ import msgspec
 
 from bodega.protocol.versions import CLUSTER_VERSION_4
 
-# Of the rules that take a record's identity from a file. A run keeps the version that it was created with.
+# The identity version selects the rules that extract a record's identity from a file. A run never changes it.
 # Version 2 parses the JSON type of Parquet and Arrow.
 # Version 3 removes the byte-order marks of appended parts.
 # Version 4 ignores a field's leading U+FEFF, and covers a chat's template variables in a run with a recipe.
-IDENTITY_VERSION = 4
+# Version 5 is version 4, except that it keeps a field's leading U+FEFF.
+IDENTITY_VERSION = 4  # Of a new run, unless its normalization is `exact`.
+EXACT_IDENTITY_VERSION = MAX_IDENTITY_VERSION = 5
 TEMPLATE_VARIABLES_IDENTITY_VERSION = 4
 _IDENTITY_SEPARATOR = "+identity."
 

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 import unicodedata2
 
 from bodega.protocol.errors import TagKeyMismatchError
-from bodega.protocol.manifest import IDENTITY_VERSION, Normalization, TagManifest
+from bodega.protocol.manifest import MAX_IDENTITY_VERSION, Normalization, TagManifest
 
 UNICODE_VERSION: str = unicodedata2.unidata_version
 
@@ -59,10 +59,10 @@ def encode_test_record(normalization: Normalization) -> bytes:
 
 
 def check_unicode_version(tag_manifest: TagManifest) -> None:
-    if tag_manifest not in map(tag_manifest.replace_identity_version, range(1, IDENTITY_VERSION + 1)):
+    if tag_manifest not in map(tag_manifest.replace_identity_version, range(1, MAX_IDENTITY_VERSION + 1)):
         raise TagKeyMismatchError(
             f"the run manifest has unicode_version={tag_manifest.unicode_version!r}, but this release knows "
-            f"identity versions up to {IDENTITY_VERSION}; install the bodega release that the cluster uses"
+            f"identity versions up to {MAX_IDENTITY_VERSION}; install the cluster's release of bodega"
         )
     if tag_manifest.unicode_table_version != UNICODE_VERSION:
         raise TagKeyMismatchError(

@@ -6,7 +6,7 @@ BYTE_ORDER_MARK = "\ufeff"
 # Earlier identity versions kept some marks in the text. Removing them in such a run would give a record
 # that is already done a second tag, so the record is invalid there.
 MARK_REMOVAL_IDENTITY_VERSION = 3
-IGNORED_MARK_IDENTITY_VERSION = 4  # From this version, a leading U+FEFF is ignored in every format.
+IGNORED_MARK_IDENTITY_VERSION = 4  # Only this version ignores a field's leading U+FEFF in every format.
 RETAINED_MARK_REASON = (
     "the record follows a byte-order mark, which the release that created this run tagged as text; skip the "
     "record if this file has already been trained in the run, and otherwise remove the mark"

@@ -25,11 +25,10 @@ from bodega.client.sources.options import SourceFormat, SourceOptions
 from bodega.client.sources.payloads import (
     MAX_RECORD_BYTES,
     OVERSIZED_REASON,
-    ZERO_FILLED_LENGTH,
-    ZERO_FILLED_REASON,
     PayloadBlock,
 )
 from bodega.client.sources.streams import (
+    NUL_REASON,
     InvalidFileError,
     NumberedRow,
     encode_rows,
@@ -48,7 +47,6 @@ from bodega.client.sources.table_ambiguity import (
 _DELIMITERS = {SourceFormat.CSV: ",;\t|", SourceFormat.TSV: "\t,;|", SourceFormat.UNQUOTED_TSV: "\t,;|"}
 _CR_PLACEHOLDER = "\udc0d"  # A lone surrogate that decoding never produces.
 _DELIMITER_DECLARATION = re.compile(r'"?sep=(.)"?[,;\t]*[\r\n]*')  # Excel's optional first line.
-_ZERO_FILLED_SECTOR = "\0" * ZERO_FILLED_LENGTH
 _BACKSLASH_HINT = (
     "a quotation mark follows a backslash, as in Spark's and MySQL's output; write the file with doubled "
     "quotation marks instead (in Spark, escape='\"'), or as JSON Lines"
@@ -99,8 +97,8 @@ class _LineReader:
                 line, self.marked_line_number = line.lstrip(BYTE_ORDER_MARK), line_number
             elif self._misread_marks and line.startswith(self._misread_marks):
                 raise InvalidFileError(line_number, UTF8_PART_REASON)
-            if "\0" in line and _ZERO_FILLED_SECTOR in line:
-                raise InvalidFileError(line_number, ZERO_FILLED_REASON)
+            if "\0" in line:
+                raise InvalidFileError(line_number, NUL_REASON)
             if BYTE_ORDER_MARK in line:
                 self.inner_mark_line = line
             if '"' in line or "\\" in line:
@@ -249,7 +247,7 @@ class _TableReader:
 
     def _describe_marked_row(self, identity_version: int) -> str | None:
         """Return the reason to reject a record that follows a mark, if the mark could affect its tag."""
-        if 0 not in self._paths_by_index or identity_version >= IGNORED_MARK_IDENTITY_VERSION:
+        if 0 not in self._paths_by_index or identity_version == IGNORED_MARK_IDENTITY_VERSION:
             return None
         if identity_version < MARK_REMOVAL_IDENTITY_VERSION:
             return RETAINED_MARK_REASON

@@ -41,7 +41,7 @@ class RunIdentityRules:
 
         `rows` is None for plain text, and is consumed only in a run with a recipe.
         """
-        if self._identity_version >= IGNORED_MARK_IDENTITY_VERSION and _ENCODED_MARK in b"".join(identities):
+        if self._identity_version == IGNORED_MARK_IDENTITY_VERSION and _ENCODED_MARK in b"".join(identities):
             identities = list(map(self._remove_leading_marks, identities))
         if self._recipe is None:
             return identities

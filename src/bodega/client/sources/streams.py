@@ -11,8 +11,8 @@ from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.payloads import BLOCK_BYTES, UNDECODABLE_REASON, PayloadBlock
 
 NUL_REASON = (
-    "the text has NUL bytes, so the file is binary, or UTF-16 without a byte-order mark; "
-    "for UTF-16, pass --encoding utf-16-le or utf-16-be"
+    "the text has NUL bytes, so the file is binary, zero-filled by a crash, or at least partly UTF-16; for "
+    "UTF-16, pass --encoding utf-16-le or utf-16-be; store records that contain NUL as JSON Lines"
 )
 
 # An undecodable sequence becomes a lone surrogate, which invalidates only the record that contains it.
