@@ -135,6 +135,28 @@ def test_proxy_is_reached_while_the_default_executor_is_full(monkeypatch):
     asyncio.run(run_scenario())
 
 
+@pytest.mark.parametrize("scheme", ["http", "socks4"])
+def test_second_address_of_a_proxy_is_used_while_the_first_refuses(monkeypatch, scheme):
+    async def negotiate(reader, writer, _):
+        await reader.readexactly(8)
+        await reader.readuntil(b"\r\n\r\n" if scheme == "http" else b"\0")
+        writer.write(b"HTTP/1.1 200 OK\r\n\r\n" if scheme == "http" else bytes([0, 90]) + bytes(6))
+
+    def resolve_name(host, *arguments, **options):
+        addresses = ["127.0.0.2", "127.0.0.1"] if host == "proxy.test" else [host]
+        return [info for address in addresses for info in getaddrinfo(address, *arguments, **options)]
+
+    async def run_scenario():
+        async with serve_gateway() as gateway, serve_relay(gateway.address, negotiate) as port:
+            monkeypatch.setenv("no_proxy", "")
+            monkeypatch.setenv("https_proxy", f"{scheme}://proxy.test:{port}")
+            return await fetch_identity(gateway)
+
+    getaddrinfo = socket.getaddrinfo
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_name)
+    assert asyncio.run(run_scenario()) == MEMBER
+
+
 def test_malformed_proxy_is_named_unless_no_proxy_covers_the_host(monkeypatch):
     async def run_scenario():
         async with serve_gateway() as gateway:

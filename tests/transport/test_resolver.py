@@ -5,7 +5,6 @@ import socket
 import threading
 
 import msgspec
-import pytest
 
 from bodega.protocol.errors import OutcomeUnknownError
 from bodega.protocol.health_messages import Ping
@@ -53,22 +52,4 @@ def test_slow_lookups_are_shared_and_delay_only_the_first_connection(monkeypatch
 
     monkeypatch.setattr(socket, "getaddrinfo", resolve_slowly)
     monkeypatch.setattr(tls, "_TCP_CONNECT_TIMEOUT_SECONDS", 2.0)
-    asyncio.run(run_scenario())
-
-
-@pytest.mark.parametrize(("address", "is_wildcard"), [("127.0.1.1", True), ("127.0.0.2", False)])
-def test_listener_ignores_the_loopback_alias_of_its_name(monkeypatch, address, is_wildcard):
-    process, getaddrinfo = replace_host(describe_process("p"), "db-1.test"), socket.getaddrinfo
-    monkeypatch.setattr(
-        socket,
-        "getaddrinfo",
-        lambda host, *arguments: getaddrinfo(address if host == "db-1.test" else host, *arguments),
-    )
-
-    async def run_scenario():
-        async with serve_handlers(process, {}):
-            with socket.socket() as client:
-                error_number = client.connect_ex(("127.0.0.3", tls.split_address(process.address)[1]))
-            assert (error_number == 0) == is_wildcard
-
     asyncio.run(run_scenario())

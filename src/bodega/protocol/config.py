@@ -4,6 +4,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from bodega.protocol.addresses import choose_listen_address
 from bodega.protocol.errors import InputError
 from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.protocol.identity import TlsIdentity
@@ -75,7 +76,7 @@ class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True):
         return f"NodeConfig(name={self.name!r})"
 
     def get_listen_address(self, address: str) -> str:
-        return f"{self.listen_host}:{address.rpartition(':')[2]}" if self.listen_host else address
+        return choose_listen_address(address, self.listen_host)
 
     def get_settings(self, section: str, settings_type: type[SettingsT]) -> SettingsT:
         overrides = remove_retired_settings(self.settings).get(section, {})

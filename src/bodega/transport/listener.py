@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import errno
 import logging
 import os
 import socket
@@ -47,11 +48,19 @@ class SocketListener:
         self._waiting_handshakes: collections.deque[asyncio.Event] = collections.deque()
 
     async def bind_address(self, host: str, port: int) -> None:
+        """Bind each address of `host` that this machine has, or every interface if `host` is empty."""
         infos = await self._loop.getaddrinfo(
             host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE
         )
-        for family, address in dict.fromkeys((info[0], info[4]) for info in infos):
-            listening_socket = socket.create_server(address, family=family, backlog=_LISTEN_BACKLOG)
+        addresses = list(dict.fromkeys((info[0], info[4]) for info in infos))
+        for family, address in addresses:
+            try:
+                listening_socket = socket.create_server(address, family=family, backlog=_LISTEN_BACKLOG)
+            except OSError as error:
+                can_succeed = self.sockets or address != addresses[-1][1]
+                if can_succeed and error.errno in (errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT):
+                    continue
+                raise
             self.sockets.append(listening_socket)
             listening_socket.setblocking(False)
             listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

@@ -8,9 +8,11 @@ import re
 import socket
 import urllib.parse
 import urllib.request
+from typing import Any
 
 from bodega.protocol.errors import AccessDeniedError, InputError
-from bodega.transport.resolver import Resolver
+from bodega.transport.listener import close_on_error
+from bodega.transport.resolver import Resolver, connect_to_addresses
 
 # By URL scheme: the name of python_socks' ProxyType, and whether the proxy resolves host names.
 _SCHEMES = {
@@ -41,6 +43,16 @@ def find_proxy_url(host: str, port: int) -> str | None:
     return proxy_url
 
 
+class _ConnectedHop:
+    """Stands for the previous proxy of a chain, which is how python_socks accepts a connected socket."""
+
+    def __init__(self, tcp_socket: socket.socket) -> None:
+        self._socket = tcp_socket
+
+    async def connect(self, **_: object) -> socket.socket:
+        return self._socket
+
+
 async def _resolve_address(resolver: Resolver, host: str) -> str:
     """Prefer IPv4, as python_socks does. Its own lookups would queue in the loop's default executor."""
     infos = await resolver.resolve_host(host, 0)
@@ -67,15 +79,21 @@ async def connect_through_proxy(proxy_url: str, host: str, port: int, resolver: 
     if url.scheme != "http" and not (user + password).isascii():
         raise InputError("the user and password of a SOCKS proxy in HTTPS_PROXY or ALL_PROXY must be ASCII")
     proxy_type = python_socks.ProxyType[type_name]
-    proxy_host = await _resolve_address(resolver, url.hostname)
+    proxy_addresses = await resolver.resolve_host(url.hostname, proxy_port)
     target_host = host if is_resolved_by_proxy else await _resolve_address(resolver, host)
     try:
-        if url.scheme == "http":
-            return await _open_http_tunnel((proxy_host, proxy_port), user, password, host, port)
-        proxy = Proxy(
-            proxy_type, proxy_host, proxy_port, user.decode(), password.decode(), is_resolved_by_proxy
-        )
-        tcp_socket: socket.socket = await proxy.connect(target_host, port)
+        try:
+            tcp_socket = await connect_to_addresses(proxy_addresses)
+        except OSError as error:
+            raise python_socks.ProxyError(f"it is unreachable: {error}") from None
+        with close_on_error(tcp_socket):
+            if url.scheme == "http":
+                await _open_http_tunnel(tcp_socket, user, password, host, port)
+            else:
+                hop: Any = _ConnectedHop(tcp_socket)
+                credentials = user.decode(), password.decode()
+                proxy = Proxy(proxy_type, url.hostname, proxy_port, *credentials, is_resolved_by_proxy, hop)
+                await proxy.connect(target_host, port)
     except python_socks.ProxyError as error:
         is_refused = error.error_code in _REFUSAL_CODES or str(error).startswith(_SOCKS_REFUSALS)
         message = f"the proxy of HTTPS_PROXY or ALL_PROXY did not connect to {host}:{port}: {error}"
@@ -84,8 +102,8 @@ async def connect_through_proxy(proxy_url: str, host: str, port: int, resolver: 
 
 
 async def _open_http_tunnel(
-    proxy_address: tuple[str, int], user: bytes, password: bytes, host: str, port: int
-) -> socket.socket:
+    tcp_socket: socket.socket, user: bytes, password: bytes, host: str, port: int
+) -> None:
     """python_socks takes the first TCP segment for the whole response, and the rest would break TLS."""
     from python_socks import ProxyError
 
@@ -94,20 +112,11 @@ async def _open_http_tunnel(
     if user:
         request += b"Proxy-Authorization: Basic %s\r\n" % base64.b64encode(user + b":" + password)
     loop, response = asyncio.get_running_loop(), b""
-    with contextlib.ExitStack() as cleanup:
-        family = socket.AF_INET6 if ":" in proxy_address[0] else socket.AF_INET
-        tcp_socket = cleanup.enter_context(socket.socket(family, socket.SOCK_STREAM | socket.SOCK_NONBLOCK))
-        try:
-            await loop.sock_connect(tcp_socket, proxy_address)
-        except OSError as error:
-            raise ProxyError(f"it is unreachable: {error}") from None
-        await loop.sock_sendall(tcp_socket, request + b"\r\n")
-        # Nothing follows the headers of a success, because the client sends TLS's first message.
-        while not (match := _HTTP_RESPONSE_PATTERN.match(response)):
-            if not (data := await loop.sock_recv(tcp_socket, _MAX_RESPONSE_BYTES - len(response))):
-                raise ProxyError("it sent no HTTP response")
-            response += data
-        if (status_code := int(match[2])) // 100 != 2:
-            raise ProxyError(match[1].decode(errors="replace"), error_code=status_code)
-        cleanup.pop_all()
-    return tcp_socket
+    await loop.sock_sendall(tcp_socket, request + b"\r\n")
+    # Nothing follows the headers of a success, because the client sends TLS's first message.
+    while not (match := _HTTP_RESPONSE_PATTERN.match(response)):
+        if not (data := await loop.sock_recv(tcp_socket, _MAX_RESPONSE_BYTES - len(response))):
+            raise ProxyError("it sent no HTTP response")
+        response += data
+    if (status_code := int(match[2])) // 100 != 2:
+        raise ProxyError(match[1].decode(errors="replace"), error_code=status_code)

@@ -3,15 +3,17 @@
 import asyncio
 import concurrent.futures
 import contextlib
-import ipaddress
 import socket
 import threading
 from collections.abc import Iterable, Sequence
 
+import aiohappyeyeballs
 from aiohappyeyeballs import AddrInfoType
 
+from bodega.protocol.addresses import is_ip_address
+
 _REFRESH_TIMEOUT_SECONDS = 0.25  # Afterwards a connection uses the host's previous addresses.
-_DEBIAN_HOST_ADDRESS = "127.0.1.1"  # Of the machine's own name in /etc/hosts.
+_NEXT_ADDRESS_DELAY_SECONDS = 0.25  # RFC 8305.
 
 
 class Resolver:
@@ -25,7 +27,7 @@ class Resolver:
         self._addresses: dict[str, Sequence[AddrInfoType]] = {}  # Of the last successful lookup.
 
     async def resolve_host(self, host: str, port: int) -> Sequence[AddrInfoType]:
-        if _is_ip_address(host):
+        if is_ip_address(host):
             return socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
         lookup = self._start_lookup(host)
         with contextlib.suppress(TimeoutError):
@@ -36,7 +38,7 @@ class Resolver:
 
     async def wait_for_name_server(self, hosts: Iterable[str]) -> None:
         """Start the lookups of `hosts`, and wait for half of them: that of a dead machine may time out."""
-        lookups = {self._start_lookup(host) for host in set(hosts) if not _is_ip_address(host)}
+        lookups = {self._start_lookup(host) for host in set(hosts) if not is_ip_address(host)}
         host_count = len(lookups)
         try:
             while 2 * len(lookups) > host_count:
@@ -62,20 +64,8 @@ class Resolver:
             lookup.set_result(None)
 
 
-async def resolve_listen_host(host: str) -> str:
-    """Return the wildcard address for a machine's name that only its own /etc/hosts maps to loopback."""
-    if _is_ip_address(host) or host in ("", "localhost"):
-        return host
-    infos = await asyncio.get_running_loop().getaddrinfo(host, 0, type=socket.SOCK_STREAM)
-    addresses = {str(info[4][0]) for info in infos}
-    is_own_name = host.partition(".")[0] == socket.gethostname().partition(".")[0]
-    is_local_alias = _DEBIAN_HOST_ADDRESS in addresses or (is_own_name and "127.0.0.1" in addresses)
-    return "0.0.0.0" if is_local_alias else host
-
-
-def _is_ip_address(host: str) -> bool:
-    try:
-        ipaddress.ip_address(host)
-    except ValueError:
-        return False
-    return True
+async def connect_to_addresses(addresses: Sequence[AddrInfoType]) -> socket.socket:
+    """Return the first TCP connection that succeeds. A silent address delays the next one only briefly."""
+    return await aiohappyeyeballs.start_connection(
+        addresses, happy_eyeballs_delay=_NEXT_ADDRESS_DELAY_SECONDS
+    )

@@ -14,7 +14,6 @@ from asyncio.trsock import TransportSocket
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
-import aiohappyeyeballs
 import msgspec
 
 from bodega.protocol.bulk_messages import BULK_MAGIC, TICKET_PROCESS_ID_BYTES, BulkTarget, BulkTicket
@@ -31,7 +30,7 @@ from bodega.runtime.temporary_files import explain_temporary_file_errors
 from bodega.transport.bulk.tickets import TicketTable
 from bodega.transport.listener import SocketListener
 from bodega.transport.proxy import connect_through_proxy, find_proxy_url
-from bodega.transport.resolver import Resolver, resolve_listen_host
+from bodega.transport.resolver import Resolver, connect_to_addresses
 
 if TYPE_CHECKING:
     from bodega.transport.bulk.endpoint import BulkEndpoint
@@ -43,7 +42,6 @@ _TCP_CONNECT_TIMEOUT_SECONDS = 5.0
 _PROXY_TIMEOUT_SECONDS = 15.0  # Includes two name lookups, each 5 s longer with a dead name server.
 _HANDSHAKE_KEEPALIVE_SECONDS = 2
 _KEEPALIVE_INTERVAL_SECONDS = 75  # Linux's default.
-_NEXT_ADDRESS_DELAY_SECONDS = 0.25  # RFC 8305.
 
 
 def bind_to_run(config: Credentials | NodeConfig) -> TlsIdentity:
@@ -191,8 +189,7 @@ class TlsNetwork:
                 cleanup.callback(listener.close)
                 cleanup.callback(bulk_endpoint.close_handover_listener)
                 bulk_endpoint.listen_for_handovers(protocol_factory)
-                host, port = split_address(address)
-                await listener.bind_address(await resolve_listen_host(host), port)
+                await listener.bind_address(*split_address(address))
                 for listening_socket in listener.sockets:  # Accepted sockets inherit the options.
                     _enable_keepalive(listening_socket)
                 return cleanup.pop_all()
@@ -272,9 +269,7 @@ class TlsNetwork:
                 return await connect_through_proxy(proxy_url, host, port, self.resolver)
         addresses = await self.resolver.resolve_host(host, port)
         async with asyncio.timeout(_TCP_CONNECT_TIMEOUT_SECONDS):
-            tcp_socket = await aiohappyeyeballs.start_connection(
-                addresses, happy_eyeballs_delay=_NEXT_ADDRESS_DELAY_SECONDS
-            )
+            tcp_socket = await connect_to_addresses(addresses)
         if self._role in (Role.NODE, Role.GATEWAY):
             tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _UNACKNOWLEDGED_TIMEOUT_MS)
         return tcp_socket
