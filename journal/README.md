@@ -13,6 +13,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [A ledger and shards, not two-phase commit](ledger-and-shards.md)
 - [Transport](transport.md)
 - [Gateways](gateways.md)
+- [A DNS name is not resolved for binding](listen-addresses.md)
 - [The model benchmark](model-benchmark.md)
 - [Why three benchmarks were slower in 0.4.0 than in 0.3.0](regressions-of-0-4-0.md)
 
