@@ -6,7 +6,7 @@ import itertools
 
 import pytest
 
-from bodega.client.pipeline import key_index, overflow_lookups, watcher
+from bodega.client.pipeline import contested_records, key_index, overflow_lookups
 from bodega.client.pipeline.backlog import Backlog
 from bodega.client.session import Session
 from bodega.protocol.shard_messages import ClaimTags, LookUpTags, ReadOverflowFilter, TagState
@@ -214,7 +214,8 @@ async def test_takeover_does_not_wait_for_the_recheck_of_all_contested_records(h
         await asyncio.sleep(0.9)  # As for a member that loses in a race for hot tags.
         return await claim_tags(*arguments, **options)
 
-    monkeypatch.setattr(watcher, "_MIN_RECHECK_RECORD_COUNT", 10)
+    monkeypatch.setattr(contested_records, "_MAX_ANSWER_AGE_SECONDS", 7)
+    monkeypatch.setattr(contested_records, "_MAX_OUTDATED_CLAIMS_PER_POLL", 1)
     held_texts, freed_texts = create_texts(600, "held"), create_texts(10, "freed")
     settings = {"claim_tag_count": 10, "max_claims_in_flight": 1}
     async with (

@@ -19,6 +19,9 @@ class RecordNotices(msgspec.Struct):
     is_incomplete: bool = False  # The gateway reaches no leader of some shard, so ask another one next.
     sharing_hints: bytes = b""  # SHARING_HINT_DTYPE: tags that are no longer unique. Hints may be lost.
     needs_all_claims: bool = False  # The gateway lacks the previous poll, and has ignored this one.
+    # With `wake_on_done`, by shard and id: for each watched claim of which a part may be done, a ledger
+    # position at or after the last such acceptance. An answer with a lower position is outdated.
+    reduced_claims: dict[int, dict[int, int]] = {}
 
 
 class WatchRecords(Request[RecordNotices]):

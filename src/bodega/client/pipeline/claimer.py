@@ -384,7 +384,7 @@ class Claimer:
             won = self._queue_won_entries(shard, won)
             if len(outcome.claim_ids):
                 contested = entries.compress(outcome.states == TagState.CONTESTED)
-                self._watcher.add_entries(shard, contested, outcome.claim_ids)
+                self._watcher.add_entries(shard, contested, outcome.claim_ids, outcome.ledger_position)
             if len(unread := entries.compress(outcome.states == TagState.UNREAD)):
                 has_missed_search = backlog.search_counts[shard] != search_count or search_count % 2
                 backlog.append_entries(Stage.FREED if has_missed_search else Stage.SHARED, shard, unread)

@@ -5,49 +5,37 @@ the backlog, and are searched for the tags that expiries have freed or other mem
 """
 
 import asyncio
-import dataclasses
 
 import numpy as np
 import numpy.typing as npt
 
 from bodega.client.pipeline.backlog import Backlog, Stage
+from bodega.client.pipeline.contested_records import ContestedRecords
 from bodega.client.pipeline.freed_search import FreedSearch
 from bodega.client.pipeline.overflow_lookups import OverflowLookups
-from bodega.client.pipeline.record_queue import Entries, decode_entries
+from bodega.client.pipeline.record_queue import Entries
 from bodega.protocol.gateway_messages import ClaimIds, RecordNotices, WatchRecords
 from bodega.protocol.limits import MAX_WATCHED_CLAIMS
 from bodega.protocol.shard_messages import FreedTags
 from bodega.protocol.tags import FINGERPRINT_DTYPE, SHARING_HINT_DTYPE
 from bodega.transport.member_router import MemberRouter
 
-# A lost poll is noticed only when it is due, and the takeover must still fit in 30 s. An idle client also
-# claims again after this long, since a tag may be done long before the rest of its claim is.
+# A lost poll is noticed only when it is due, and the takeover must still fit in 30 s.
 _WAIT_SECONDS = 8.0
 _MIN_POLL_SECONDS = 0.5  # A poll that lacks newer claims is replaced no sooner than this.
 _MAX_POLL_COUNT = 2  # The newest, and the one that it replaces, whose answer may be on its way.
 # Sharing hints only order the work, so they are applied in batches of this share of a shard's unique records.
 _MIN_HINTED_FRACTION = 0.02
-# An idle client claims its contested records again in batches, so that a takeover queues behind only few.
-_MIN_RECHECK_RECORD_COUNT = 16_384
-_RECHECK_BATCH_COUNT = 16  # Each batch reads all of its shard's contested records.
-
-
-@dataclasses.dataclass
-class _ContestedRecords:
-    entries: bytearray = dataclasses.field(default_factory=bytearray)
-    claim_ids: bytearray = dataclasses.field(default_factory=bytearray)  # One uint64 per entry.
-    distinct_claim_ids: set[int] = dataclasses.field(default_factory=set)
 
 
 class ClaimWatcher:
     """Runs whichever session is open."""
 
     def __init__(self, router: MemberRouter, backlog: Backlog, uses_sharing_hints: bool) -> None:
-        self.record_count = 0  # Of contested records.
         self._router = router
         self._backlog = backlog
         self._watcher_id = router.runtime.random.getrandbits(52)
-        self._contested: dict[int, _ContestedRecords] = {}  # By shard, if it has any.
+        self._contested = ContestedRecords(backlog)
         self._poll_number = 0
         self._full_poll_number = 0  # Of the last poll that was not incremental.
         self._watched_ids: dict[int, set[int]] = {}  # By shard: what the next poll's changes are relative to.
@@ -58,23 +46,23 @@ class ClaimWatcher:
         self._overflow_lookups = OverflowLookups(router, backlog, self._freed_search.queue_search)
         self._polls: list[asyncio.Task[None]] = []
         self._is_client_idle = False
-        self._is_recheck_due = False
         self._is_poll_stale = False  # The newest poll lacks some claims, or wake_on_done.
         self._incomplete_count = 0  # Of consecutive replies. Each is followed by a poll of another gateway.
 
-    def add_entries(self, shard: int, entries: Entries, claim_ids: npt.NDArray[np.uint64]) -> None:
-        contested = self._contested.setdefault(shard, _ContestedRecords())
-        contested.entries += entries.tobytes()
-        contested.claim_ids += claim_ids.tobytes()
-        known_count = len(contested.distinct_claim_ids)
-        contested.distinct_claim_ids.update(claim_ids.tolist())
-        self.record_count += len(entries)
-        if len(contested.distinct_claim_ids) > known_count:
+    @property
+    def record_count(self) -> int:
+        """The number of contested records."""
+        return self._contested.record_count
+
+    def add_entries(
+        self, shard: int, entries: Entries, claim_ids: npt.NDArray[np.uint64], ledger_position: int
+    ) -> None:
+        if self._contested.add_entries(shard, entries, claim_ids, ledger_position):
             self._mark_poll_stale()
 
     def set_client_idle(self, is_idle: bool) -> None:
-        """An idle client also needs to hear at once of claims that ended by becoming done."""
-        if is_idle and not self._is_client_idle and self._contested:
+        """An idle client is also notified at once of claims that ended by becoming done."""
+        if is_idle and not self._is_client_idle and self.record_count:
             self._mark_poll_stale()
         self._is_client_idle = is_idle
 
@@ -83,12 +71,11 @@ class ClaimWatcher:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._overflow_lookups.run())
             tasks.create_task(self._freed_search.run())
-            tasks.create_task(self._run_rechecks())
             while True:
                 await changed.wait_until(
                     lambda: (
                         len(self._polls) < _MAX_POLL_COUNT
-                        and (self._contested or self._has_unasked_records())
+                        and (self.record_count or self._has_unasked_records())
                     )
                 )
                 request = self._build_request()
@@ -116,8 +103,8 @@ class ClaimWatcher:
         self._is_poll_stale = False
         self._poll_number += 1
         previous_ids, self._watched_ids, remaining_count = self._watched_ids, {}, MAX_WATCHED_CLAIMS
-        for shard, contested in self._contested.items():
-            if claim_ids := sorted(contested.distinct_claim_ids)[:remaining_count]:
+        for shard, contested_ids in self._contested.iter_claim_ids():
+            if claim_ids := sorted(contested_ids)[:remaining_count]:
                 self._watched_ids[shard] = set(claim_ids)
                 remaining_count -= len(claim_ids)
         if not previous_ids:
@@ -133,8 +120,6 @@ class ClaimWatcher:
         )
 
     async def _poll_gateway(self, request: WatchRecords, watched_ids: dict[int, set[int]]) -> None:
-        loop = asyncio.get_running_loop()
-        deadline = loop.time() + 0.9 * request.wait_seconds  # The gateway's clock may run faster.
         notices = await self._router.call_gateway(request, self._incomplete_count)
         if notices.needs_all_claims:
             if request.poll_number > self._full_poll_number:
@@ -144,56 +129,13 @@ class ClaimWatcher:
         self._incomplete_count = self._incomplete_count + 1 if notices.is_incomplete else 0
         self._router.note_topology_version(notices.topology_version)
         for shard, claim_ids in notices.ended_claim_ids.items():
-            self._free_entries(shard, claim_ids)
-        has_timed_out = loop.time() >= deadline or notices.is_incomplete
-        if has_timed_out and self._is_client_idle and request.wake_on_done:
-            self._is_recheck_due = True
-            self._backlog.changed.notify_waiters()
+            self._contested.requeue_claims(shard, claim_ids)
+        if request.wake_on_done:
+            self._contested.requeue_outdated_claims(notices.reduced_claims)
         if sum(map(len, watched_ids.values())) == MAX_WATCHED_CLAIMS:
-            for shard, contested in list(self._contested.items()):
-                self._free_entries(shard, list(contested.distinct_claim_ids - watched_ids.get(shard, set())))
+            for shard, contested_ids in self._contested.iter_claim_ids():
+                self._contested.requeue_claims(shard, set(contested_ids) - watched_ids.get(shard, set()))
         await self._search_backlog(notices)
-
-    async def _run_rechecks(self) -> None:
-        while True:
-            await self._backlog.changed.wait_until(lambda: self._is_recheck_due)
-            await self._recheck_entries(
-                max(_MIN_RECHECK_RECORD_COUNT, self.record_count // _RECHECK_BATCH_COUNT)
-            )
-            self._is_recheck_due = False
-
-    async def _recheck_entries(self, batch_size: int) -> None:
-        """Queue all contested records as freed. Their claims stay watched until their batch's turn."""
-        backlog = self._backlog
-        batches: list[tuple[int, list[int]]] = []  # A shard, and claim ids.
-        for shard, contested in self._contested.items():
-            claim_ids, counts = np.unique(np.frombuffer(contested.claim_ids, "<u8"), return_counts=True)
-            numbers = counts.cumsum() // batch_size
-            batches.extend((shard, claim_ids[numbers == number].tolist()) for number in np.unique(numbers))
-        while batches:
-            # The timeout passes over an unreachable shard, whose records stay queued.
-            has_capacity = await backlog.changed.wait_until(
-                lambda: backlog.total_counts[Stage.FREED] < batch_size, _MIN_POLL_SECONDS
-            )
-            for batch in batches:
-                if has_capacity or not backlog.counts[Stage.FREED, batch[0]]:
-                    batches.remove(batch)
-                    self._free_entries(*batch)
-                    break
-
-    def _free_entries(self, shard: int, ended_ids: list[int]) -> None:
-        contested = self._contested.get(shard)
-        if contested is None or contested.distinct_claim_ids.isdisjoint(ended_ids):
-            return
-        entries, claim_ids = decode_entries(contested.entries), np.frombuffer(contested.claim_ids, "<u8")
-        has_ended = np.isin(claim_ids, np.array(ended_ids, "<u8"))
-        contested.entries = bytearray(entries.compress(~has_ended).tobytes())
-        contested.claim_ids = bytearray(claim_ids[~has_ended].tobytes())
-        contested.distinct_claim_ids.difference_update(ended_ids)
-        if not contested.entries:
-            del self._contested[shard]
-        self.record_count -= int(np.count_nonzero(has_ended))
-        self._backlog.append_entries(Stage.FREED, shard, entries.compress(has_ended))
 
     def _record_freed_tags(self, shard: int, freed: FreedTags) -> None:
         self._freed_positions[shard] = freed.position
