@@ -20,3 +20,19 @@ Eight layouts are tested, each through an export that `from_pretrained` loads wi
 - Without Transformers, `init` cannot tell a checkpoint that needs no conversion from one that does, so it refuses both. A warning would have left a run that nobody can train.
 - A directory from PEFT's `save_pretrained` had the same fault, since its names lack the adapter's name. It is refused: the run pins the base model's dtype and quantization, which that directory does not state.
 - A file with Bodega's fingerprint came from a loaded model, and is used as stored.
+
+## Missing tensors (K801)
+
+The loader initializes a tensor that it does not find, and `init` only warned. With the prefix `_orig_mod.` that is every tensor, so the members spent their records on a random model. `init` now refuses any missing tensor.
+Unused tensors stay accepted: published checkpoints often have a pooler or another head.
+
+## The layout of an export (K802)
+
+Transformers 5 loads its own in-memory names, but other readers do not: Transformers 4 initialized 50 of Mixtral's 65 tensors anew. An export named `model.safetensors` now has the layout of `save_pretrained`.
+
+| Option | Result |
+|---|---|
+| Record each saved tensor as a strided view of a loaded one at `init`, and export with NumPy alone | Not built. Concatenations and rotary permutations are no single view, existing runs lack the record, and every credentials file would carry it. |
+| Call Transformers' `revert_weight_conversion` with a model on the meta device | Chosen. `init` records whether it changes anything, so other models still export without Transformers. A run of 0.6.0 lacks that flag, and converts if Transformers is installed. |
+
+A next run and `attestation verify --model` load such a file through Transformers. The loader ignores and casts tensors, which would let an altered file pass, so they convert the result back and compare it with the file.

@@ -37,9 +37,11 @@ def test_statements_verify_offline_and_follow_a_restore(tmp_path, start_cluster)
     run_command(*attest, path, "--mapping", mapping_path)  # Later commands replace both files.
     assert "permit" in run_json_command(*attest, path, "--version", 0, expected_exit_code=1)["error"]
     permit = run_command("attestation", "permit", first_path, "--version", 0).stdout.strip()
-    assert run_json_command(*attest, path, "--version", 0, "--permit", permit)["absent_tag_count"] == 30
+    initial_summary = run_json_command(*attest, path, "--version", 0, "--permit", permit)
+    assert initial_summary["absent_tag_count"] == 30
     summary = run_json_command(*attest, path, "--mapping", mapping_path)
     assert (summary["contained_tag_count"], summary["absent_tag_count"]) == (20, 10)
+    assert summary["initial_digest"] == initial_summary["digest"] != summary["digest"]
     rows = list(map(json.loads, mapping_path.read_text().splitlines()))
     assert [row["line"] for row in rows if row["state"] == "contained"] == [*range(1, 21), 31]
     run_command("down", first_path)
@@ -50,7 +52,9 @@ def test_statements_verify_offline_and_follow_a_restore(tmp_path, start_cluster)
     assert report == {**summary, "tags": {tag: "absent"}}
     authority_path = tmp_path / "authority.pem"
     authority_path.write_text(load_credentials(member.credentials_path).tls.ca_certificate)
-    assert "20 tags contained" in run_command(*verify, authority_path).stdout
+    output = run_command(*verify, authority_path).stdout
+    assert "20 tags contained" in output
+    assert f"began with the weights of digest {initial_summary['digest']}" in output
     run_command(*verify, fingerprint, "--model", old_model_path, expected_exit_code=1)
     run_command(*verify, "0" * 64, expected_exit_code=1)
     run_command(*verify, "abc", expected_exit_code=2)
@@ -65,4 +69,5 @@ def test_statements_verify_offline_and_follow_a_restore(tmp_path, start_cluster)
     bodega.attest_records(member.credentials_path, bodega.Texts(texts), path, state_directory=state_directory)
     restored_summary = bodega.verify_attestation(path, fingerprint, model=old_model_path).get_summary()
     assert restored_summary["contained_tag_count"] == 10
+    assert restored_summary["initial_digest"] == initial_summary["digest"]
     assert restored_summary["run_id"] != summary["run_id"]

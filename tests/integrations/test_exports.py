@@ -141,8 +141,9 @@ def test_symbolic_link_does_not_change_the_format(tmp_path):
     export_initial_model(model := create_linear_adapter(), link, tmp_path)
     assert safetensors.torch.load_file(link).keys() == peft.get_peft_model_state_dict(model).keys()
     (tmp_path / "latest").symlink_to(link)
-    with pytest.raises(bodega.InputError, match="links to the adapter"):
-        export_initial_model(model, tmp_path / "latest", tmp_path)
+    export_initial_model(model, tmp_path / "latest", tmp_path)
+    assert safetensors.torch.load_file(link).keys() == peft.get_peft_model_state_dict(model).keys()
+    assert safetensors.torch.load_file(tmp_path / "latest").keys() <= model.state_dict().keys()
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])

@@ -17,10 +17,19 @@ import torch
 import transformers
 
 from bodega import InputError
+from bodega.client.attestation_file import _has_model
 from bodega.client.models.model_files import choose_output_file, write_exported_model
 from bodega.cluster.planning.initial_model import load_initial_model
 from bodega.integrations.fingerprint import check_fingerprint
 from bodega.integrations.model_tensors import convert_to_array, list_tensors
+from bodega.protocol.digests import hash_blob
+from bodega.protocol.model_metadata import (
+    TRANSFORMERS_CONFIGS_KEY,
+    TransformersConfigs,
+    decode_compressed,
+    encode_compressed,
+)
+from bodega.protocol.tensors import read_metadata, view_file, view_tensors
 
 SIZES = {"hidden_size": 16, "intermediate_size": 16, "num_hidden_layers": 1, "num_attention_heads": 2}
 DECODER_SIZES = SIZES | {"vocab_size": 32, "num_key_value_heads": 2}
@@ -83,6 +92,13 @@ def save_batch_normalization(directory):
     transformers.ResNetForImageClassification(config).save_pretrained(directory)
 
 
+def save_infinite_setting(directory):
+    config = transformers.Mamba2Config(
+        vocab_size=32, hidden_size=8, num_hidden_layers=1, num_heads=2, head_dim=8, n_groups=1, state_size=4
+    )
+    transformers.Mamba2ForCausalLM(config).save_pretrained(directory)
+
+
 def save_pickled_weights(directory):
     (model := create_gpt2()).save_pretrained(directory)
     (directory / "model.safetensors").unlink()
@@ -99,6 +115,7 @@ def save_pickled_weights(directory):
         save_shards_of_unfused_experts,
         save_frozen_position_embeddings,
         save_batch_normalization,
+        save_infinite_setting,
         save_pickled_weights,
     ],
 )
@@ -115,7 +132,78 @@ def test_run_matches_the_loaded_model_and_its_export_loads(tmp_path, save_model)
     write_exported_model(choose_output_file(export, initial.metadata), arrays, initial.metadata)
     exported_state = model_class.from_pretrained(export).state_dict()
     torch.testing.assert_close(exported_state, model.state_dict(), rtol=0, atol=0)
-    assert load_initial_model(export)[1:3] == initial[1:3]
+    next_initial = load_initial_model(export)
+    assert next_initial[1:3] == initial[1:3]
+    assert _has_model(export / "model.safetensors", hash_blob(view_file(arrays)))
+    assert bytes(next_initial.data) == bytes(view_file(arrays))
+
+
+def create_mixture():
+    config = transformers.MixtralConfig(**DECODER_SIZES, num_local_experts=3)
+    return transformers.MixtralForCausalLM(config).bfloat16()
+
+
+def create_vision_language_model():
+    config = transformers.LlavaConfig(
+        vision_config=transformers.CLIPVisionConfig(**SIZES, image_size=8, patch_size=4),
+        text_config=transformers.LlamaConfig(**DECODER_SIZES),
+    )
+    return transformers.LlavaForConditionalGeneration(config)
+
+
+def export_checkpoint(model, directory, edit_configs=lambda configs: configs):
+    model.save_pretrained(directory / "checkpoint")
+    initial = load_initial_model(directory / "checkpoint")
+    configs = decode_compressed(initial.metadata[TRANSFORMERS_CONFIGS_KEY], TransformersConfigs)
+    metadata = initial.metadata | {TRANSFORMERS_CONFIGS_KEY: encode_compressed(edit_configs(configs))}
+    path = choose_output_file(directory, metadata)
+    write_exported_model(path, view_tensors(bytes(initial.data)), metadata)
+    return path
+
+
+@pytest.mark.parametrize("is_layout_recorded", [True, False])
+@pytest.mark.parametrize("create_model", [create_mixture, create_vision_language_model, create_gpt2])
+def test_export_has_the_tensors_of_save_pretrained(tmp_path, create_model, is_layout_recorded):
+    def edit_configs(configs):
+        return configs if is_layout_recorded else TransformersConfigs(configs.config)
+
+    path = export_checkpoint(create_model(), tmp_path, edit_configs)
+    expected = safetensors.torch.load_file(tmp_path / "checkpoint" / "model.safetensors")
+    torch.testing.assert_close(safetensors.torch.load_file(path), expected, rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("name", ["unused", "model.norm.weight"])
+def test_converted_export_hides_no_tensor_that_the_loader_ignores_or_casts(tmp_path, name):
+    data = (path := export_checkpoint(create_mixture(), tmp_path)).read_bytes()
+    tensors = safetensors.torch.load(data) | {name: torch.full([16], 1.0001)}
+    safetensors.torch.save_file(tensors, path, read_metadata(data))
+    with pytest.raises(InputError, match="not those that `save_pretrained` writes"):
+        load_initial_model(path)
+
+
+def test_only_a_converted_export_needs_transformers(tmp_path, monkeypatch):
+    runs = []
+    for model in (create_gpt2(), create_mixture()):
+        model.save_pretrained(directory := tmp_path / model.config.model_type)
+        initial = load_initial_model(directory)
+        runs.append((directory / "model.safetensors", view_tensors(bytes(initial.data)), initial.metadata))
+    monkeypatch.setitem(sys.modules, "transformers", None)
+    write_exported_model(*runs[0])
+    with pytest.raises(InputError, match="needs the huggingface extra"):
+        write_exported_model(*runs[1])
+
+
+@pytest.mark.parametrize(
+    "edit_tensors",
+    [
+        lambda tensors: {f"_orig_mod.{name}": tensor for name, tensor in tensors.items()},
+        lambda tensors: {name: tensor for name, tensor in tensors.items() if ".mlp." not in name},
+    ],
+)
+def test_checkpoint_that_lacks_tensors_is_refused(tmp_path, edit_tensors):
+    save_checkpoint(create_gpt2(), tmp_path, edit_tensors)
+    with pytest.raises(InputError, match=r"lacks \d+ tensors of GPT2LMHeadModel.*random values"):
+        load_initial_model(tmp_path)
 
 
 def test_weights_file_beside_a_configuration_stands_for_its_checkpoint(tmp_path):

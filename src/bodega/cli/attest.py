@@ -22,7 +22,7 @@ from bodega.protocol.versions import CLUSTER_VERSION_5
 
 _SUMMARY_FORMAT = (
     "Version {version} of run {run_id}, for member {member!r}: {contained_tag_count:,} tags contained, "
-    "{absent_tag_count:,} absent, {unknown_tag_count:,} unknown\n"
+    "{absent_tag_count:,} absent from this run's updates, {unknown_tag_count:,} unknown\n"
     "Model digest: {digest}\nAuthority: {authority_fingerprint}"
 )
 
@@ -45,7 +45,7 @@ def attest_records(
     as_json: bool,
     **source_options: Any,
 ) -> None:
-    """Write the cluster's signed statement of which records in DATA a model version contains.
+    """Write the cluster's signed statement of which records in DATA a version's updates contain.
 
     It shows that a record was in an accepted update, not that the member really trained it. Only equal
     records match: an excerpt or an edited copy of an absent record may have been trained.
@@ -56,11 +56,15 @@ def attest_records(
         async with open_tagged_corpus(credentials, **source_options) as (member, windows):
             return await write_attestation(loaded, member, windows, output, mapping, version, permit)
 
-    summary = asyncio.run(run_attestation()).get_summary()
+    attestation = asyncio.run(run_attestation())
     if as_json:
-        print_json(summary)
+        print_json(attestation.get_summary())
     else:
-        click.echo(_SUMMARY_FORMAT.format(**summary))
+        click.echo(_format_summary(attestation))
+
+
+def _format_summary(attestation: Attestation) -> str:
+    return f"{_SUMMARY_FORMAT.format(**attestation.get_summary())}\n{attestation.describe_scope()}"
 
 
 @click.group("attestation")
@@ -84,7 +88,7 @@ def verify_file(path: Path, authority: str, model: Path | None, tags: tuple[str,
     if as_json:
         print_json({**attestation.get_summary(), "tags": states})
         return
-    click.echo("Verified. " + _SUMMARY_FORMAT.format(**attestation.get_summary()))
+    click.echo("Verified. " + _format_summary(attestation))
     for tag, state in states.items():
         click.echo(f"{state}\t{tag}")
 

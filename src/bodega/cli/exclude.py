@@ -18,7 +18,7 @@ from bodega.client.opening import load_credentials
 _STATE_NAMES = {0: "excluded", 1: "already-trained"}
 _SUMMARY_FORMAT = (
     "{record_count:,} records ({distinct_record_count:,} distinct): {excluded_record_count:,} excluded, "
-    "{already_trained_record_count:,} already trained"
+    "{already_trained_record_count:,} already trained in this run"
 )
 
 
@@ -76,6 +76,7 @@ def exclude_records(
             else:
                 print_text_report(_SUMMARY_FORMAT, counts, chunks)
         print_progress("Only equal records match; excerpts and edited copies are still trained.")
+        print_progress("The run's initial model, such as an earlier run's export, may contain any of them.")
         if report.is_awaited:
             print_progress(
                 "The run trains nothing until this member passes --complete. Exclude its other lists, the "

@@ -143,6 +143,7 @@ def _load_attestation(path: Path, credentials: Credentials) -> Attestation:
         credentials.manifest.tags
     ):
         raise InputError(f"the run of {path} has another tag key or normalization than --credentials")
+    click.echo(attestation.describe_scope(), err=True)
     return attestation
 
 

@@ -14,6 +14,7 @@ from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 
+from bodega.client.models.saved_layout import convert_to_loaded_layout
 from bodega.client.opening import PathArgument
 from bodega.protocol.attestations import SIGNATURE_PREFIX, Inclusion, SignedStatement, Statement, hash_batch
 from bodega.protocol.config import Credentials
@@ -21,7 +22,7 @@ from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import BodegaError, InputError
 from bodega.protocol.slices import ModelLayout
 from bodega.protocol.tags import TagArray, decode_tags, find_tag_indexes, select_distinct_tags
-from bodega.protocol.tensors import Tensors, describe_tensors, view_file, view_tensors
+from bodega.protocol.tensors import Tensors, describe_tensors, read_metadata, view_file, view_tensors
 from bodega.transport.certificates import PARSE_ERRORS, read_public_key
 from bodega.transport.ledger_keys import ISSUER_NAME
 
@@ -59,13 +60,23 @@ class Attestation:
         indexes = find_tag_indexes(self.tags, decode_tags(tags))
         return list(_STATE_NAMES[np.append(self.states, len(Inclusion))[indexes]])
 
-    def get_summary(self) -> dict[str, int | str]:
+    def describe_scope(self) -> str:
+        """Return the limit that must accompany every state that is shown to a user."""
+        digest = self.statement.initial_digest.hex()
+        return (
+            "The states cover only this run's updates. The run began with "
+            + (f"the weights of digest {digest}" if digest else "weights that the statement does not name")
+            + ". Those may have been trained on any record, even an absent one, as in an earlier run."
+        )
+
+    def get_summary(self) -> dict[str, int | str | None]:
         statement, counts = self.statement, np.bincount(self.states, minlength=len(Inclusion))
         return {
             "run_id": statement.run_id,
             "member": statement.member_name,
             "version": statement.model.version,
             "digest": statement.model.digest.hex(),
+            "initial_digest": statement.initial_digest.hex() or None,
             "unix_time": statement.unix_time,
             "authority_fingerprint": self.authority_fingerprint,
             **{f"{state.name.lower()}_tag_count": int(counts[state]) for state in Inclusion},
@@ -149,7 +160,8 @@ def _has_model(path: Path, digest: bytes) -> bool:
     if not path.stat().st_size:  # `mmap` refuses an empty file.
         return False
     with path.open("rb") as file:
-        tensors = view_tensors(memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)))
+        data = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+    tensors = convert_to_loaded_layout(view_tensors(data), read_metadata(data))
     # PEFT's file omits the adapter's name. Restoring it in all names or in none lets no two collide.
     adapter = {
         match.expand(r"\1.default.\2"): tensor

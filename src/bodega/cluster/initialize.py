@@ -324,7 +324,7 @@ def write_node_directory(
     # A directory from a backup lacks the file. An aggregator needs it only to publish version 0.
     if ProcessRole.AGGREGATOR in machine.roles and path_exists(cluster.path / INITIAL_MODEL_FILE_NAME):
         model_data = map_file(cluster.path / INITIAL_MODEL_FILE_NAME)
-        write_model_file(directory / INITIAL_MODEL_FILE_NAME, BufferList([model_data]))
+        write_model_file(directory / INITIAL_MODEL_FILE_NAME, BufferList([model_data]), is_private=True)
     tls = issue_node_identity(config, machine.name)
     node_config = plan_node_config(config.plan, machine, tls, tag_key)
     if ProcessRole.REGISTRY in machine.roles:
@@ -459,7 +459,7 @@ def write_cluster(
     try:
         cluster.path.chmod(0o700)
         if model_data is not None:
-            write_model_file(cluster.path / INITIAL_MODEL_FILE_NAME, model_data)
+            write_model_file(cluster.path / INITIAL_MODEL_FILE_NAME, model_data, is_private=True)
         initial_commands = plan_initial_commands(config.plan, roster)
         for machine in config.machines.values():
             write_node_directory(cluster, config, machine, tag_key, initial_commands)

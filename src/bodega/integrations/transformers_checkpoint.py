@@ -5,19 +5,17 @@ prefixes, renames and fuses tensors, ties weights, casts them and ignores legacy
 loaded model, so the run is defined by that loader too.
 """
 
-import logging
 from pathlib import Path
 from typing import Any
 
 import transformers
 
+from bodega.client.models.saved_layout import has_other_saved_layout
 from bodega.integrations.initial_model import describe_initial_model
 from bodega.integrations.model_tensors import convert_to_array
 from bodega.protocol.errors import InputError
 from bodega.protocol.model_metadata import TRANSFORMERS_CONFIGS_KEY, TransformersConfigs, encode_compressed
 from bodega.protocol.tensors import Tensors
-
-logger = logging.getLogger(__name__)
 
 
 def load_checkpoint(directory: Path) -> tuple[Tensors, dict[str, str]]:
@@ -36,7 +34,9 @@ def describe_full_model(model: Any) -> tuple[Tensors, dict[str, str]]:
     tensors, metadata = describe_initial_model(model, includes_frozen_parameters=True)
     generation_config = model.generation_config.to_json_string() if model.can_generate() else ""
     vars(model.config).pop("transformers_weights", None)  # An export has the default file name.
-    configs = TransformersConfigs(model.config.to_json_string(), generation_config)
+    model.config.architectures = [type(model).__name__]
+    config_text = model.config.to_json_string()
+    configs = TransformersConfigs(config_text, generation_config, has_other_saved_layout(config_text))
     metadata[TRANSFORMERS_CONFIGS_KEY] = encode_compressed(configs)
     return {name: convert_to_array(value.detach().contiguous()) for name, value in tensors.items()}, metadata
 
@@ -56,5 +56,10 @@ def _load_model(directory: Path) -> Any:
         directory, output_loading_info=True, use_kernels=False, **options
     )
     if missing_names := sorted(report["missing_keys"]):
-        logger.warning("%s lacks %s, so the run starts with new values for them", directory, missing_names)
+        unused_names = sorted(report["unexpected_keys"])
+        raise InputError(
+            f"it lacks {len(missing_names)} tensors of {names[0]}, such as {missing_names[0]!r}, which would "
+            "start with random values"
+            + (f", and has {len(unused_names)} others, such as {unused_names[0]!r}" if unused_names else "")
+        )
     return model

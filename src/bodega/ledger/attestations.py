@@ -92,6 +92,7 @@ class AttestationHandler:
             raise InputError(f"node {self._config.name} has no signing key; run `bodega node renew DIR` once")
         if not keys.issuer_certificate:
             raise InputError("the authority of a version 0.1.0 cluster cannot certify a signing key")
+        (initial_model,) = self._history.read_models(range(1))
         statement = msgspec.json.encode(
             messages.Statement(
                 run_id=manifest.run_id,
@@ -102,6 +103,7 @@ class AttestationHandler:
                 unix_time=int(self._runtime.get_unix_time()),
                 has_lost_tags=any(receipt.has_lost_tags for receipt in receipts),
                 batch_digests=[receipt.digest for receipt in receipts],
+                initial_digest=initial_model.digest,
             )
         )
         key = derive_issuer_key(keys.sealing_key)

@@ -65,6 +65,8 @@ class Statement(msgspec.Struct):
     unix_time: int
     has_lost_tags: bool  # If true, every ABSENT of the batches means UNKNOWN.
     batch_digests: list[bytes]
+    # Of version 0, about whose training the statement claims nothing. Empty up to release 0.6.0.
+    initial_digest: bytes = b""
 
 
 class SignedStatement(msgspec.Struct):

@@ -94,6 +94,7 @@ class TransformersConfigs(msgspec.Struct, frozen=True):
 
     config: str
     generation_config: str = ""  # Empty for a model that does not generate.
+    has_other_saved_layout: bool | None = None  # See client/models/saved_layout.py. None up to release 0.6.0.
 
 
 def encode_compressed(value: msgspec.Struct) -> str:

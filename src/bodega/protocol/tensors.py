@@ -193,7 +193,7 @@ def encode_update(
 
 def view_tensors(data: TensorBuffer, header: Header | None = None) -> Tensors:
     """Return arrays that share memory with `data`. `header` saves parsing it again."""
-    data_start, entries, *_ = header or parse_header(data, len(data))
+    data_start, entries, *_ = header or parse_header(data, len(data), is_update=False)
     return {name: _view_tensor(data, data_start, name, entry) for name, entry in entries.items()}
 
 
@@ -203,13 +203,15 @@ def decode_tensors(data: TensorBuffer, header: Header | None = None) -> Tensors:
 
 
 def read_schema(data: TensorBuffer) -> dict[str, TensorSpec]:
-    entries = parse_header(data, len(data)).entries
+    entries = parse_header(data, len(data), is_update=False).entries
     return {name: TensorSpec(entry.dtype, entry.shape) for name, entry in entries.items()}
 
 
 def read_metadata(data: TensorBuffer) -> dict[str, str]:
-    header = _decode_header(data[_LENGTH_BYTES : parse_header(data, len(data)).data_start])
+    header = _decode_header(data[_LENGTH_BYTES : parse_header(data, len(data), is_update=False).data_start])
     metadata = msgspec.json.decode(header.get(_METADATA_KEY, b"null")) or {}
+    if not isinstance(metadata, dict):
+        raise InputError(f"not safetensors data: {_METADATA_KEY} is not a JSON object")
     return {key: value for key, value in metadata.items() if isinstance(value, str)}
 
 
@@ -238,12 +240,18 @@ def read_header_length(
     return data_start
 
 
-def parse_header(prefix: TensorBuffer, byte_count: int, max_header_bytes: int = MAX_HEADER_BYTES) -> Header:
-    """`prefix` contains at least the header of a file of `byte_count` bytes."""
+def parse_header(
+    prefix: TensorBuffer, byte_count: int, max_header_bytes: int = MAX_HEADER_BYTES, *, is_update: bool = True
+) -> Header:
+    """`prefix` contains at least the header of a file of `byte_count` bytes.
+
+    Without `is_update`, the metadata is not interpreted: a user's model may have any keys.
+    """
     data_start = read_header_length(prefix, byte_count, max_header_bytes)
     try:
         raw_entries = _decode_header(prefix[_LENGTH_BYTES:data_start])
-        metadata = _decode_metadata(raw_entries.pop(_METADATA_KEY, b"null"))
+        raw_metadata = raw_entries.pop(_METADATA_KEY, b"null")
+        metadata = _decode_metadata(raw_metadata) if is_update else None
         buffer_names: frozenset[str] = frozenset()
         if metadata and metadata.buffers:
             buffer_names = msgspec.json.decode(metadata.buffers, type=frozenset[str])

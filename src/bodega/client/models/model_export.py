@@ -60,7 +60,7 @@ async def export_model(
         state = await _fetch_aggregation_state(router)
         skipped_count = sum(number <= model.last_update_number for number in state.skipped_update_numbers)
         if not metadata:
-            with open_output_file(path) as descriptor:
+            with open_output_file(path, is_private=False) as descriptor:
                 await download_model_file(router, model, descriptor, can_restart=version is None)
             return
         with tempfile.TemporaryFile(dir=path.parent) as file:

@@ -8,6 +8,7 @@ from typing import Any
 
 from bodega.client.models.adapter_export import convert_to_adapter
 from bodega.client.models.classifier_check import check_classifier_adapter
+from bodega.client.models.saved_layout import convert_to_saved_layout
 from bodega.protocol.buffers import BufferList
 from bodega.protocol.errors import InputError
 from bodega.protocol.model_metadata import (
@@ -54,9 +55,9 @@ def read_model_type(directory: Path) -> str | None:
     return config.get("model_type") if isinstance(config, dict) else None
 
 
-def write_model_file(path: Path, data: BufferList) -> None:
+def write_model_file(path: Path, data: BufferList, *, is_private: bool = False) -> None:
     disk = Disk()
-    with open_output_file(path) as descriptor:
+    with open_output_file(path, is_private=is_private) as descriptor:
         offset = 0
         for part in data.iter_parts():
             disk.write_at(descriptor, part, offset)
@@ -67,11 +68,14 @@ def choose_output_file(path: Path, metadata: Mapping[str, str]) -> Path:
     """In a run of a PEFT adapter or a Transformers checkpoint, a directory stands for the file in it.
 
     Only a model may be replaced, since another file may be the only copy of a private key or of records.
+    A symbolic link to a file is replaced and not followed: its target may be a blob of the Hub's cache.
     """
     if TRANSFORMERS_CONFIGS_KEY in metadata and is_directory(path):
         path = path.resolve() / TRANSFORMERS_FILE_NAME
+    elif ADAPTER_CONFIG_KEY in metadata and is_directory(path):
+        path = path.resolve() / ADAPTER_FILE_NAME
     else:
-        path = _resolve_adapter_path(path) if ADAPTER_CONFIG_KEY in metadata else path.resolve()
+        path = path.parent.resolve() / path.name
     if not is_directory(path.parent) or (path_exists(path) and not is_regular_file(path)):
         raise InputError(f"--output {path} must name a regular file in an existing directory")
     if TRANSFORMERS_CONFIGS_KEY in metadata and path.name == TRANSFORMERS_FILE_NAME:
@@ -154,25 +158,12 @@ def _normalize_rope_settings(config: Mapping[str, Any]) -> Mapping[str, Any]:
     return {**config, "rope_parameters": parameters | {"full_attention": parameters}}
 
 
-def _resolve_adapter_path(path: Path) -> Path:
-    """The file's name decides its format, so following a symbolic link must not change that name."""
-    if is_directory(path):
-        return path.resolve() / ADAPTER_FILE_NAME
-    if (path.name == ADAPTER_FILE_NAME) == (path.resolve().name == ADAPTER_FILE_NAME):
-        return path.resolve()
-    if path.name == ADAPTER_FILE_NAME:
-        return path.parent.resolve() / path.name
-    raise InputError(
-        f"--output {path} is named like a plain model, but links to the adapter {path.resolve()}; "
-        "give that path for an adapter, or another one for a plain model"
-    )
-
-
 def write_exported_model(path: Path, tensors: Tensors, metadata: Mapping[str, str]) -> None:
     """Write the run's metadata too, so that a run that starts from this file has the same fingerprint.
 
     Under PEFT's file name, the tensors get the names that PEFT expects, and its configuration is added.
-    Under the file name of Transformers, the configuration files that the directory lacks are added.
+    Under the file name of Transformers, they get the layout of `save_pretrained`, and the configuration files
+    that the directory lacks are added.
     """
     if ADAPTER_CONFIG_KEY in metadata and path.name == ADAPTER_FILE_NAME:
         tensors, config = convert_to_adapter(tensors, metadata), metadata[ADAPTER_CONFIG_KEY].encode()
@@ -180,6 +171,7 @@ def write_exported_model(path: Path, tensors: Tensors, metadata: Mapping[str, st
         write_model_file(path.with_name(ADAPTER_CONFIG_FILE_NAME), BufferList([config]))
         metadata = {}
     elif TRANSFORMERS_CONFIGS_KEY in metadata and path.name == TRANSFORMERS_FILE_NAME:
+        tensors, metadata = convert_to_saved_layout(tensors, metadata)
         for name, text in _list_config_files(metadata).items():
             if text and not path_exists(path.with_name(name)):
                 write_model_file(path.with_name(name), BufferList([text.encode()]))

@@ -83,6 +83,7 @@ async def add_nodes(cluster: ClusterDirectory, machines: list[Machine]) -> list[
         if names := [machine.name for machine in machines if machine.name in existing_nodes]:
             raise InputError(f"{names[0]} is already a node; `bodega node replace` gives it a new directory")
         machine_model.validate_processes([*topology.processes.values(), *processes])
+        machine_model.validate_zones(machines, {process.zone for process in topology.processes.values()})
         cluster.save_machines(machines)  # First, so that `replace_node` can finish an interrupted call.
         return topology_changes.add_processes(topology, processes)
 

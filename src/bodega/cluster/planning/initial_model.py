@@ -15,6 +15,7 @@ from bodega.client.models.model_files import (
     map_file,
     read_model_type,
 )
+from bodega.client.models.saved_layout import convert_to_loaded_layout
 from bodega.codec.trimmed_norm import estimate_trimmed_norm
 from bodega.protocol.buffers import BufferList
 from bodega.protocol.errors import InputError
@@ -142,7 +143,8 @@ def _map_model(path: Path) -> tuple[Tensors, dict[str, str]]:
     if _match_shard_name(path.name):
         raise InputError(f"{path.name} is one shard of several; name the model's *{_INDEX_SUFFIX}")
     data = map_file(path)
-    return view_tensors(data), read_metadata(data)
+    metadata = read_metadata(data)
+    return convert_to_loaded_layout(view_tensors(data), metadata), metadata
 
 
 def _map_shards(index_path: Path) -> tuple[Tensors, dict[str, str]]:

@@ -2,8 +2,10 @@
 
 import ipaddress
 import os
+import re
+import unicodedata
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import Annotated, Any
 
 import msgspec
@@ -79,6 +81,9 @@ class Machine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class MachinesFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     machines: list[Machine]
     settings: dict[str, dict[str, Any]] = {}
+
+    def __post_init__(self) -> None:
+        validate_zones(self.machines)
 
 
 def create_local_machines(
@@ -171,6 +176,23 @@ def validate_machines(machines: list[Machine]) -> None:
         validate_machine(machine)
     _refuse_duplicates("machine name", (machine.name for machine in machines))
     validate_processes([process for machine in machines for process in machine.describe_processes()])
+
+
+def validate_zones(machines: list[Machine], existing_zones: Collection[str] = ()) -> None:
+    """Refuse a second spelling of a zone, which placement would take for another site."""
+    spellings = {_normalize_zone(zone): zone for zone in existing_zones}
+    for machine in machines:
+        other_zone = spellings.setdefault(_normalize_zone(machine.zone), machine.zone)
+        if machine.zone != other_zone and machine.zone not in existing_zones:
+            raise InputError(
+                f"machine {machine.name} has zone={machine.zone!r}, which differs from {other_zone!r} only "
+                "in case, spacing or punctuation; use one spelling per site, and another name for each site"
+            )
+
+
+def _normalize_zone(zone: str) -> tuple[str, ...]:
+    """Separators count only between two numbers, so `row-1-12` differs from `row-11-2`."""
+    return tuple(re.findall(r"\d+|[^\W\d_]", unicodedata.normalize("NFKC", zone).casefold()))
 
 
 def is_loopback_host(host: str) -> bool:

@@ -11,6 +11,7 @@ import transformers
 from msgspec.structs import replace
 
 from bodega.client.models.model_files import LOCAL_CONFIG_KEYS
+from bodega.client.models.saved_layout import parse_config
 from bodega.client.opening import PathArgument, load_credentials
 from bodega.client.recipe import PinnedRecipe, Recipe, find_pinned_recipe
 from bodega.integrations.fingerprint import create_fingerprint, list_frozen_tensors
@@ -174,7 +175,7 @@ def _build_model(recipe: Recipe, directory: Path) -> Any:
 def _check_config(config: Any, expected_text: str) -> None:
     """This version of Transformers parses both files, so the operator may have another one."""
     expected, found = (
-        _flatten_config(transformers.AutoConfig.for_model(**json.loads(text)).to_dict())
+        _flatten_config(transformers.AutoConfig.for_model(**parse_config(text)).to_dict())
         for text in (expected_text, Path(config.name_or_path, checkpoint_files.CONFIG_FILE_NAME).read_bytes())
     )
     for name in sorted(expected.keys() | found.keys()):
