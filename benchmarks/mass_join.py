@@ -2,7 +2,7 @@
 
     python benchmarks/mass_join.py --server-cpus 0-8 --client-cpus 10-31
 
-It also runs with the interpreter of release 0.4.0. Every answer is checked.
+Every answer is checked.
 """
 
 import asyncio

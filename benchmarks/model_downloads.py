@@ -59,7 +59,8 @@ async def download_models(config, numbers, start_time, arguments):
 
     routers = {number: create_router(config, number) for number in numbers}
     for router in routers.values():
-        router.bulk_channels.is_enabled = lambda: not arguments.tls
+        if arguments.tls:
+            router.bulk_channels._is_large = lambda request: False
         version = await router.call_leader(GetModelVersion())
     if time.monotonic() > start_time:
         raise RuntimeError("the members connected too slowly; use more --processes")
@@ -145,7 +146,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--members", type=int, default=4000)
     parser.add_argument("--processes", type=int, default=8)
-    parser.add_argument("--tls", action="store_true", help="download as a 0.4.0 member does")
+    parser.add_argument("--tls", action="store_true", help="use no bulk connection")
     parser.add_argument("--megabytes-per-second", type=float, default="inf", help="limit of all members")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:

@@ -107,23 +107,20 @@ def test_only_large_mean_runs_are_encoded_by_default():
         choose_encodings(large, Aggregation.MEAN, None, "int8")
 
 
-async def restart_store(cluster, aggregation, cluster_version):
+async def restart_store(cluster, aggregation):
     replace = msgspec.structs.replace
-    manifest = replace(
-        cluster.config.manifest, aggregation=aggregation, initial_cluster_version=cluster_version
-    )
+    manifest = replace(cluster.config.manifest, aggregation=aggregation)
     cluster.config = replace(cluster.config, manifest=manifest)
     await cluster.restart_store("store-0")
 
 
-@pytest.mark.parametrize(("aggregation", "cluster_version"), [(Aggregation.MEAN, 4), (Aggregation.SUM, 5)])
-def test_rotated_blocks_need_a_finalized_mean_run(tmp_path, aggregation, cluster_version):
+def test_rotated_blocks_need_a_mean_run(tmp_path):
     async def scenario(cluster):
-        await restart_store(cluster, aggregation, cluster_version)
+        await restart_store(cluster, Aggregation.SUM)
         update = view_update(
             {"weights": rotate_delta("weights", cluster.initial_weights, 2, b"s")}, b"", (), b"s"
         )
-        with pytest.raises(InputError, match="need a mean run and cluster version 5"):
+        with pytest.raises(InputError, match="need a mean run"):
             await upload_blob(cluster.member, "update.1.a", bytes(update))
 
     run_scenario(tmp_path, scenario, 5000, store_count=1, dtype=np.float32)
@@ -146,7 +143,7 @@ def test_model_is_the_sum_of_the_decoded_updates(tmp_path, monkeypatch, encoding
 
     async def scenario(cluster):
         manifest = msgspec.structs.replace(cluster.config.manifest, download_encoding=Encoding.BF16)
-        await restart_store(cluster, Aggregation.MEAN, cluster_version=5)
+        await restart_store(cluster, Aggregation.MEAN)
         expected = cluster.initial_weights.astype(float)
         for update_id in "abc":
             delta = 1000 * cluster.random.standard_normal(element_count, np.float32)

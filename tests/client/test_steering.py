@@ -8,7 +8,7 @@ import pytest
 from bodega.client.connection.directives import DirectiveFollower
 from bodega.client.training.metrics import TaskMetrics
 from bodega.protocol.curves import GetCurves
-from bodega.protocol.errors import InputError, UpgradeNotFinalizedError
+from bodega.protocol.errors import InputError
 from bodega.protocol.shard_messages import ClaimTags
 from bodega.protocol.steering import Schedule
 from bodega.protocol.steering_messages import SetPaused, SetSchedule
@@ -47,13 +47,6 @@ async def test_invalid_loss_costs_no_update(harness, monkeypatch):
     monkeypatch.setattr(TaskMetrics, "encode_metrics", lambda *_: {"loss": [b"bytes"], 7: {}})
     history = await submit_losses(harness, [])
     assert (history.member_losses, history.invalid_metric_count) == ({}, 4)
-
-
-@simulate(cluster_version=4)
-async def test_loss_is_ignored_and_steering_is_refused_before_the_finalization(harness):
-    assert not (await submit_losses(harness, [(1.0, 1)])).member_losses
-    with pytest.raises(UpgradeNotFinalizedError):
-        await harness.cluster.router.call_leader(SetPaused(True))
 
 
 def test_schedule_interpolates_between_its_points():

@@ -257,13 +257,8 @@ def finish_clipped_run(directory):
         )
 
 
-def finalize_clipped_run(directory):
-    """The model declares no buffers. After the finalization, only `half` may be one."""
-    command = [*_BODEGA_COMMAND, "upgrade", directory / "cluster", "--finalize"]
-    for options, expected_exit_code in ([], 2), (["--buffers", "typo"], 2), (["--buffers", "ha*"], 0):
-        assert subprocess.run([*command, *options]).returncode == expected_exit_code
-    run_command("down", directory / "cluster")  # A store that starts has the names before its first upload.
-    run_command("up", directory / "cluster", "--detach")
+def check_buffer_names(directory):
+    """The model declares no buffers. After the migration, only `half` may be one."""
     zeros, errors = {name: 0 * values for name, values in CLIPPED_RUN_DELTA.items()}, []
     with open_client(directory, "fourth") as client:
         for name, task in zip(["single", "half"], client.iter_tasks(max_records=1), strict=False):
@@ -275,11 +270,11 @@ def finalize_clipped_run(directory):
     assert ["'single' is no buffer" in error for error in errors] == [True], errors
 
 
-def migrate_run(directory):
+def migrate_run(directory, options):
     migrations = start_machines(directory, "migrate")
     deadline = time.monotonic() + _TIMEOUT_SECONDS
     try:
-        while subprocess.run([*_BODEGA_COMMAND, "migrate", directory / "cluster"]).returncode:
+        while subprocess.run([*_BODEGA_COMMAND, "migrate", directory / "cluster", *options]).returncode:
             assert migrations  # They may not listen yet.
             assert time.monotonic() < deadline
     finally:
@@ -287,8 +282,8 @@ def migrate_run(directory):
 
 
 def continue_run(directory):
-    migrate_run(directory)
     scenario, cluster_path = (directory / "aggregation").read_text(), directory / "cluster"
+    migrate_run(directory, ["--buffers", "ha*"] if scenario in ("mean", "clipped") else [])
     with contextlib.ExitStack() as cleanup:
         if supervisors := start_machines(directory):
             cleanup.callback(stop_machines, supervisors)
@@ -299,7 +294,7 @@ def continue_run(directory):
             run_command("up", cluster_path, "--detach")
         if scenario == "clipped":
             finish_clipped_run(directory)
-            finalize_clipped_run(directory)
+            check_buffer_names(directory)
         else:  # The pending updates of a `mean` run of 0.1.0 are averaged.
             finish_run(directory, (0.25, 0.75) if scenario == "mean" else (1, 1))
         assert not run_command("audit", cluster_path)

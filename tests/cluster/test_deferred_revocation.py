@@ -25,9 +25,7 @@ def test_error_names_the_command_that_revokes_no_later_credentials(create_cluste
 
 def test_a_backup_of_a_pending_revocation_does_not_revoke_a_later_member():
     backup = Roster(members=[]).add_members(["alice"]).start_revocation("alice")
-    roster = backup.finish_revocations(uses_name_ids=True).add_members(["alice"])
+    roster = backup.finish_revocations().add_members(["alice"])
     names = {member.number: member.name for member in roster.members}
-    restored = backup.merge_members(names, roster.list_revocation_ids()).finish_revocations(
-        uses_name_ids=True
-    )
+    restored = backup.merge_members(names, roster.list_revocation_ids()).finish_revocations()
     assert [member.revoked for member in restored.members] == [True, False]

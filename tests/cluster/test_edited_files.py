@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import dataclasses
 import json
 import shutil
 
@@ -106,14 +105,12 @@ def test_an_edited_cluster_file_issues_no_credentials(cluster, tmp_path):
     run_command(*arguments)
 
 
-def test_the_settings_command_needs_finalization_and_the_next_run_inherits_its_change(tmp_path):
-    cluster = initialize_cluster(tmp_path / "cluster", dataclasses.replace(OPTIONS, cluster_version=4))
+def test_the_next_run_inherits_the_change_of_the_settings_command(tmp_path):
+    cluster = initialize_cluster(tmp_path / "cluster", OPTIONS)
     change = ["settings", cluster.path, "--lease-seconds", 90, "--max-pending-bytes", 10**9, "--json"]
     try:
         run_command("up", cluster.path, "--detach")
         assert "--lease-seconds 30\n" in run_command("settings", cluster.path).stdout
-        assert "finalize" in run_command(*change, expected_exit_code=2).output
-        run_command("upgrade", cluster.path, "--finalize")
         assert json.loads(run_command(*change).stdout) == {
             "lease_seconds": 90,
             "progress_timeout_seconds": 3600,

@@ -74,7 +74,7 @@ def test_run_that_was_resumed_while_it_ignored_the_markers_stays_resumed(cluster
     run_command("down", cluster.path)
     restore_backup("abandoned", "--previous-run", cluster.path)
     marker_paths = list(cluster.nodes_path.glob("*/run-*-replaced-by-*"))
-    for path in marker_paths:  # The servers of release 0.5.0 do not read them.
+    for path in marker_paths:  # An unmounted node gets none.
         path.unlink()
     asyncio.run(launch_cluster(cluster))  # Unlike `bodega up`, it writes no missing marker.
     for path in marker_paths:

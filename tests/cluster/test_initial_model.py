@@ -17,14 +17,13 @@ from bodega.cluster.audit.checks import audit_cluster
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.model import fetch_model
 from bodega.cluster.planning.initial_model import load_initial_model
-from bodega.cluster.upgrades.initial_version import check_initial_copies, check_initial_version
+from bodega.migrations.cluster.initial_version import check_initial_copies, check_initial_version
 from bodega.protocol.aggregator_messages import FoldSlice
 from bodega.protocol.errors import InputError
 from bodega.protocol.model_metadata import BUFFER_NAMES_KEY, TRAINABLE_COUNT_KEY
 from bodega.protocol.slices import MIN_SLICE_BYTES
 from bodega.protocol.tensors import encode_tensors
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME
-from tests.cluster.commands import run_command
 from tests.store.store_cluster import run_scenario
 
 
@@ -90,26 +89,19 @@ def prepare_run_without_digest(tmp_path, monkeypatch, is_damaged):
 
 
 @pytest.mark.parametrize("is_damaged", [False, True])
-def test_audit_export_and_finalization_find_a_damaged_version_0_in_a_run_without_a_digest(
+def test_audit_and_export_find_a_damaged_version_0_in_a_run_without_a_digest(
     start_new_cluster, tmp_path, monkeypatch, is_damaged
 ):
     path = prepare_run_without_digest(tmp_path, monkeypatch, is_damaged)
-    cluster = start_new_cluster(
-        node_count=1, shard_count=1, tag_scheme="shared-key", model_path=path, cluster_version=4
-    )
+    cluster = start_new_cluster(node_count=1, shard_count=1, tag_scheme="shared-key", model_path=path)
     asyncio.run(fetch_model(cluster))
     for arguments in (
         ["audit"],
-        ["upgrade", "--finalize"],
         ["model", "export", "--output", tmp_path / "export.safetensors"],
     ):
         command = [sys.executable, "-m", "bodega", *arguments, cluster.path]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
         assert bool(result.returncode) == ("version 0 differs" in result.stdout + result.stderr) == is_damaged
-    if is_damaged:
-        (cluster.path / INITIAL_MODEL_FILE_NAME).unlink()
-        assert "is missing" in run_command("upgrade", cluster.path, "--finalize", expected_exit_code=2).stderr
-        run_command("upgrade", cluster.path, "--finalize", "--without-initial-model")
 
 
 def test_first_start_of_a_run_without_a_digest_refuses_a_damaged_copy(tmp_path, monkeypatch):

@@ -36,12 +36,11 @@ def test_a_pass_keeps_the_changes_to_a_private_mapping():
     assert values.all()
 
 
-@pytest.mark.parametrize(("cluster_version", "is_compressed"), [(4, False), (5, True)])
-def test_a_large_schema_is_compressed_in_new_runs(tmp_path, cluster_version, is_compressed):
+def test_a_large_schema_is_compressed(tmp_path):
     tensors = {f"layers.{index}": np.ones(index % 7 + 1, np.float32) for index in range(1025)}
     save_file(tensors, path := tmp_path / "model.safetensors")
-    options = ClusterOptions(node_count=1, model_path=path, cluster_version=cluster_version)
+    options = ClusterOptions(node_count=1, model_path=path)
     cluster = initialize_cluster(tmp_path / "cluster", options)
-    assert ("layers.1024" not in cluster.config_path.read_text()) == is_compressed
+    assert "layers.1024" not in cluster.config_path.read_text()
     shapes = {name: tuple(spec.shape) for name, spec in cluster.read_config().plan.model_schema.items()}
     assert shapes == {name: tensor.shape for name, tensor in tensors.items()}

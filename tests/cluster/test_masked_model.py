@@ -6,7 +6,6 @@ import pytest
 import bodega
 from bodega.cluster.planning.initial_model import compute_model_norms
 from bodega.protocol.tensors import encode_tensors
-from bodega.transport.service import INITIAL_MODEL_FILE_NAME
 from tests.cluster.commands import run_command
 
 WEIGHTS, NOISE = np.random.default_rng(0).standard_normal((2, 2**19), np.float32)
@@ -40,7 +39,7 @@ def test_first_update_may_decay_the_mask_but_not_diverge(start_masked_run):
     submit_update(cluster, "honest", 1e-3, mask_decay=0.1)
 
 
-@pytest.mark.parametrize("cluster_version", [4, 5])
+@pytest.mark.parametrize("cluster_version", [5, 6])
 def test_update_far_above_the_median_is_refused(start_masked_run, cluster_version):
     cluster = start_masked_run(cluster_version=cluster_version)
     for index in range(3):
@@ -48,22 +47,6 @@ def test_update_far_above_the_median_is_refused(start_masked_run, cluster_versio
     run_command("upgrade", cluster.path, "--finalize")
     with pytest.raises(bodega.InputError, match="--max-ratio"):
         submit_update(cluster, "diverged", 0.1)
-
-
-def test_repeated_finalization_logs_the_norms_once_the_initial_model_is_intact(start_masked_run, caplog):
-    cluster = start_masked_run(cluster_version=4)
-    submit_update(cluster, "honest", 1e-4)
-    data = (path := cluster.path / INITIAL_MODEL_FILE_NAME).read_bytes()
-    path.unlink()
-    path.write_bytes(data[:-8] + b"\x01" * 8)
-    output = run_command("upgrade", cluster.path, "--finalize").output
-    assert "differs from initial_model_digest" in output + caplog.text
-    path.write_bytes(data)
-    run_command("upgrade", cluster.path, "--finalize")
-    run_command("down", cluster.path)
-    run_command("up", cluster.path, "--detach")
-    with pytest.raises(bodega.InputError, match="--max-ratio"):
-        submit_update(cluster, "diverged", 1.0)
 
 
 def test_intercept_of_a_regression_is_not_trimmed():

@@ -9,7 +9,9 @@ from unittest import mock
 import pytest
 
 from bodega.cluster.directory import ClusterDirectory
-from bodega.node.migration import NodeMigration, get_migration_endpoints
+from bodega.migrations.ledger.finalization import read_finalization
+from bodega.migrations.node.conversion import NodeMigration, get_migration_endpoints
+from bodega.node.layout import get_control_path
 from bodega.protocol.errors import FormatVersionError
 from bodega.runtime.checked_file import read_checked_file
 from bodega.runtime.disk import Disk
@@ -112,16 +114,49 @@ def test_version_0_that_differs_from_the_initial_model_is_refused(cluster, unava
     path = cluster.path / "initial-model.safetensors"
     data = path.read_bytes()
     path.write_bytes(data[:-1] + b"\x01")
-    with mock.patch(f"bodega.node.migration.{unavailable_source}", return_value=None):
+    with mock.patch(f"bodega.migrations.node.conversion.{unavailable_source}", return_value=None):
         assert "version 0 differs" in get_refusal(cluster)
         path.write_bytes(data)
-        run_command("migrate", cluster.path)
+        is_mean = cluster.read_config().plan.manifest.aggregation == "mean"
+        run_command("migrate", cluster.path, *(["--buffers", ""] if is_mean else []))
 
 
 def test_missing_initial_model_needs_a_confirmation(cluster):
     (cluster.path / "initial-model.safetensors").unlink()
     assert "version 0 cannot be checked" in get_refusal(cluster)
     run_command("migrate", cluster.path, "--without-initial-model")
+
+
+@pytest.mark.parametrize("cluster", ["0.2.0-clipped"], indirect=True)
+def test_mean_run_without_declared_buffers_needs_their_names(cluster):
+    assert "--buffers" in get_refusal(cluster)
+    assert "no tensor that matches" in get_refusal(cluster, "--buffers", "typo")
+    for patterns, expected_names in ("", ()), ("ha*", ("half",)):
+        run_command("migrate", cluster.path, "--buffers", patterns)
+        for node in SERVERS:
+            assert read_finalization(cluster.get_node_directory(node)).optional_buffer_names == expected_names
+
+
+@pytest.mark.parametrize("cluster", ["0.4.0-sum"], indirect=True)
+def test_run_at_cluster_version_4_is_refused_until_the_migration_which_changes_no_data(cluster):
+    files = read_data_files(cluster)
+    for command in ("up", "audit"):
+        assert "bodega migrate" in run_command(command, cluster.path, expected_exit_code=1).stderr
+    assert "Migrated" in run_command("migrate", cluster.path).stderr
+    assert read_data_files(cluster) == files
+    for node in SERVERS:  # Release 0.6.0 reads these files up to format version 5.
+        for name in (f"{node}-registry-1", f"{node}-store"):
+            with pytest.raises(FormatVersionError):
+                read_checked_file(get_control_path(cluster.get_node_directory(node), name), dict, 5, 1)
+    assert "nothing was changed" in run_command("migrate", cluster.path).stderr
+
+
+@pytest.mark.parametrize("cluster", ["0.5.0-pending"], indirect=True)
+def test_finalized_run_is_left_unchanged(cluster):
+    config = cluster.read_config()
+    assert "nothing was changed" in run_command("migrate", cluster.path).stderr
+    assert cluster.read_config() == config
+    assert read_finalization(cluster.get_node_directory("machine-1")) is None
 
 
 def test_servers_on_other_machines_must_all_answer_unless_they_are_declared_lost(cluster, tmp_path):
@@ -144,4 +179,4 @@ def test_servers_on_other_machines_must_all_answer_unless_they_are_declared_lost
         assert process.wait() == 0
     for node in SERVERS[1:]:
         (tmp_path / node).rename(cluster.get_node_directory(node))
-    assert "Migrated machine-3." in run_command("migrate", cluster.path).stderr
+    assert "machine-3." in run_command("migrate", cluster.path).stderr

@@ -2,8 +2,8 @@
 
 import pytest
 
-from bodega.cluster.upgrades.migration_checks import list_history_problems
-from bodega.protocol.migration_messages import LogSummary
+from bodega.migrations.cluster.log_checks import list_history_problems
+from bodega.migrations.messages import LogSummary
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 
 VOTERS = tuple("abc")

@@ -1,5 +1,8 @@
+import asyncio
 import contextlib
 import fcntl
+import subprocess
+import sys
 import tarfile
 import tomllib
 from pathlib import Path
@@ -7,8 +10,11 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from bodega.cluster.backup.cut import fetch_ledger_state
+from bodega.cluster.directory import ClusterDirectory
 from bodega.protocol.errors import FormatVersionError
 from bodega.runtime.checked_file import read_checked_file
+from tests.cluster.commands import wait_until
 from tests.cluster.released_run import (
     EXCLUDED_IDS,
     compute_expected_model,
@@ -39,17 +45,13 @@ def test_a_killed_run_of_an_earlier_release_continues_exactly(tmp_path, name):
 
 
 @pytest.mark.parametrize(("name", "shares"), [("0.4.0-sum", (1, 1)), ("0.4.0-pending", (1, 0.75))])
-def test_a_killed_run_of_release_0_4_0_needs_no_migration_and_continues_after_finalization(
-    tmp_path, name, shares
-):
+def test_a_killed_run_of_release_0_4_0_continues_exactly_after_the_migration(tmp_path, name, shares):
     """`shares` are those with which release 0.4.0 itself aggregates the pending updates."""
     cluster_path = tmp_path / "cluster"
     with extract_run(name, tmp_path), contextlib.ExitStack() as cleanup:
         cleanup.callback(run_command, "down", cluster_path)
+        run_command("migrate", cluster_path)
         run_command("up", cluster_path, "--detach")
-        upgrade = read_status(tmp_path)["upgrade"]
-        assert (upgrade["cluster_version"], upgrade["finalization_blockers"]) == (4, [])
-        run_command("upgrade", cluster_path, "--finalize")
         upgrade = read_status(tmp_path)["upgrade"]
         assert (upgrade["cluster_version"], upgrade["required_features"]) == (6, [])
         finish_run(tmp_path, shares)
@@ -61,6 +63,40 @@ def test_a_killed_run_of_release_0_4_0_needs_no_migration_and_continues_after_fi
     for path in control_paths:
         with pytest.raises(FormatVersionError):
             read_checked_file(path, dict, 1)
+
+
+def test_server_that_leads_an_unmigrated_ledger_exits_and_names_the_migration(tmp_path):
+    """`bodega serve` cannot check the other machines before the start, as `bodega up` does."""
+    with extract_run("0.4.0-sum", tmp_path), contextlib.ExitStack() as cleanup:
+        processes = []
+        for node in ("machine-1", "machine-2", "machine-3"):
+            arguments = ["-m", "bodega.node.process", tmp_path / "cluster/nodes" / node, f"{node}-registry-1"]
+            log_file = cleanup.enter_context((tmp_path / f"{node}.log").open("w"))
+            processes.append(subprocess.Popen([sys.executable, *arguments], stderr=log_file))
+            cleanup.enter_context(processes[-1])
+            cleanup.callback(processes[-1].kill)
+        wait_until(lambda: any(process.poll() for process in processes))
+        assert any("bodega migrate" in path.read_text() for path in tmp_path.glob("*.log"))
+
+
+def test_finalization_logs_the_norms_that_the_migration_could_not_compute(tmp_path, caplog):
+    async def fetch_model_norms():
+        async with ClusterDirectory(cluster_path).connect_as_operator() as router:
+            return (await fetch_ledger_state(router, 60.0)).model_norms
+
+    cluster_path = tmp_path / "cluster"
+    with extract_run("0.4.0-pending", tmp_path), contextlib.ExitStack() as cleanup:
+        data = (path := cluster_path / "initial-model.safetensors").read_bytes()
+        path.unlink()  # It may be a hard link.
+        path.write_bytes(data[:-1] + b"\x01")
+        run_command("migrate", cluster_path)
+        assert "differs from initial_model_digest" in caplog.text
+        cleanup.callback(run_command, "down", cluster_path)
+        run_command("up", cluster_path, "--detach")
+        assert asyncio.run(fetch_model_norms()) is None
+        path.write_bytes(data)
+        run_command("upgrade", cluster_path, "--finalize")
+        assert asyncio.run(fetch_model_norms()).total > 0
 
 
 @pytest.mark.parametrize(("name", "shares"), [("0.5.0-backup", (1, 1)), ("0.5.0-pending", (1, 0.75))])

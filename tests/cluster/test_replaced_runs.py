@@ -364,14 +364,6 @@ def test_killed_restore_of_a_stopped_run_suspends_it_and_leaves_no_successor(clu
     restore_backup("restored")
 
 
-def test_next_run_of_an_unfinalized_serving_run_is_recorded(start_new_cluster, add_holder, tmp_path):
-    cluster = start_new_cluster(node_count=1, shard_count=1, tag_scheme="shared-key", cluster_version=4)
-    add_holder("member", cluster.path, "press")
-    run_command("init", tmp_path / "next", "--previous-run", cluster.path)
-    assert "does not reach" in read_refusal("member", "revoke", cluster.path, "press")
-    assert "--this-run-only" in read_refusal("init", tmp_path / "other", "--previous-run", cluster.path)
-
-
 def test_restore_ignores_only_the_invalid_settings_of_cluster_toml(cluster, restore_backup, tmp_path, caplog):
     settings = {
         "healing": {"failure_timeout_second": 600},
@@ -403,7 +395,7 @@ def test_abandoned_runs_lift_keeps_the_exclusions_of_an_unread_resumed_run(clust
     assert "lacks the other's lift" in restore_backup("refused", expected_exit_code=2)
 
 
-def test_stopped_run_is_suspended_without_the_markers_that_release_0_5_0_ignores(cluster, restore_backup):
+def test_stopped_run_is_suspended_without_the_markers(cluster, restore_backup):
     run_command("down", cluster.path)
     restore_backup("restored", "--previous-run", cluster.path)
     for path in cluster.nodes_path.glob("*/run-*-replaced-by-*"):
@@ -528,16 +520,6 @@ def test_restore_accepts_a_previous_run_with_empty_node_directories(cluster, res
         shutil.rmtree(path)
         path.mkdir()
     restore_backup("restored", "--previous-run", cluster.path, "--trust-backup-members")
-
-
-def test_resumed_run_that_was_unfinalized_stays_resumed_after_a_restart(start_new_cluster, tmp_path):
-    cluster = start_new_cluster(node_count=1, shard_count=1, tag_scheme="shared-key", cluster_version=4)
-    run_command("init", tmp_path / "next", "--previous-run", cluster.path)
-    run_command("upgrade", cluster.path, "--finalize")
-    run_command("exclusions", "allow", cluster.path)
-    run_command("down", cluster.path)
-    run_command("up", cluster.path, "--detach")
-    assert not get_status(cluster).are_exclusions_suspended
 
 
 def test_restore_keeps_the_saved_settings_of_a_serving_node_with_invalid_ones(

@@ -162,16 +162,3 @@ def test_a_revocation_during_an_outage_covers_the_members_of_another_copy(cluste
     with pytest.raises(AccessDeniedError, match="revoked"):
         train_texts(cluster, "second", ["refused"], tmp_path / "second.toml")
     train_texts(cluster, "third", ["accepted"], tmp_path / "third.toml")
-
-
-def test_no_name_id_is_written_before_finalization(start_new_cluster, tmp_path):
-    cluster = start_new_cluster(node_count=1, tag_scheme="shared-key", cluster_version=4)
-    copy = copy_operator_files(cluster, "copy")
-    copy.add_member("library", tmp_path / "library.toml")
-    assert "--finalize" in run_command("member", "revoke", copy.path, "library").stderr
-    assert copy.read_roster().list_revocation_ids() == [copy.get_member("library").number]
-    train_texts(cluster, "library", ["record"])
-    assert (
-        "lacks the names"
-        in run_command("member", "revoke", copy.path, "library", expected_exit_code=2).stderr
-    )

@@ -147,7 +147,7 @@ def test_finalization_updates_a_directory_with_a_stale_cluster_version(create_cl
             await finalize_upgrade(cluster, router)
 
     (ledger_path := tmp_path / "ledger").mkdir()
-    cluster = create_cluster(node_count=1, tag_scheme="shared-key", cluster_version=4)
+    cluster = create_cluster(node_count=1, tag_scheme="shared-key", cluster_version=5)
     asyncio.run(finalize_again())
     assert cluster.read_config().plan.known_cluster_version == LATEST_CLUSTER_VERSION
 
@@ -173,7 +173,7 @@ def test_roster_exchange_updates_the_addresses_and_the_cluster_version(create_cl
         async with connect_ledger(replace(cluster.read_topology(), version=4)):
             await exchange_roster(cluster)
 
-    cluster = create_cluster(node_count=1, tag_scheme="shared-key", cluster_version=4)
+    cluster = create_cluster(node_count=1, tag_scheme="shared-key", cluster_version=5)
     asyncio.run(exchange_with_newer_ledger())
     plan = ClusterDirectory(cluster.path).read_config().plan
     assert (plan.topology.version, plan.known_cluster_version) == (4, FINALIZATION.version)

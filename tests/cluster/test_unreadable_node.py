@@ -16,7 +16,7 @@ from bodega.cluster.access.revocation import merge_stopped_ledger
 from bodega.cluster.access.stored_ledger import is_ledger_complete, read_stored_ledgers
 from bodega.cluster.health.status import observe_cluster
 from bodega.cluster.launcher import launch_cluster, stop_cluster, wait_until_serving
-from bodega.cluster.upgrades.initial_version import check_initial_copies
+from bodega.migrations.cluster.initial_version import check_initial_copies
 from bodega.node.layout import get_config_path, get_control_path, get_data_directory
 from bodega.node.run_identity import write_store_run_id
 from bodega.node.stopped_replica import open_database_copy

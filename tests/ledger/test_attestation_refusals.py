@@ -7,17 +7,15 @@ import pytest
 
 from bodega.ledger.attestations import AttestationHandler
 from bodega.protocol.attestations import StartAttestation
-from bodega.protocol.errors import NotFoundError, NotLeaderError, UpgradeNotFinalizedError
+from bodega.protocol.errors import NotFoundError, NotLeaderError
 
 
 @pytest.mark.parametrize(
-    ("cluster_version", "term_error", "expected_error"),
-    [(4, None, UpgradeNotFinalizedError), (5, None, NotFoundError), (5, NotLeaderError(""), NotLeaderError)],
+    ("term_error", "expected_error"),
+    [(None, NotFoundError), (NotLeaderError(""), NotLeaderError)],
 )
-def test_attestation_needs_an_upgrade_a_model_and_the_current_leader(
-    cluster_version, term_error, expected_error
-):
-    live = mock.Mock(cluster_version=cluster_version, model=None)
+def test_attestation_needs_a_model_and_the_current_leader(term_error, expected_error):
+    live = mock.Mock(model=None)
     leadership = mock.Mock(confirm_leadership=mock.AsyncMock(side_effect=term_error))
     handler = AttestationHandler(mock.Mock(), live, None, leadership)
     with pytest.raises(expected_error):

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import sqlite3
+from unittest import mock
 
 import msgspec
 import pytest
@@ -10,23 +11,29 @@ from msgspec.structs import replace
 
 from bodega.ledger import commands
 from bodega.ledger.database import DATABASE_FILE_NAME
+from bodega.ledger.version_gate import VersionGate
+from bodega.migrations.ledger.finalization import save_finalization
+from bodega.migrations.messages import Finalization
 from bodega.protocol import features
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.errors import ConflictError, FormatVersionError, InputError, UpgradeNotFinalizedError
-from bodega.protocol.member_messages import RecordMemberNames
+from bodega.protocol.outliers import ModelNorms
 from bodega.protocol.topology import ControlState, Topology
 from bodega.runtime.checked_file import decode_checked_value
-from tests.ledger.test_ledger import CONFIG, OTHER, build_update, run_ledger
+from tests.ledger.test_ledger import CONFIG, OTHER, LocalLedger, build_update, open_service, run_ledger
 
 PROCESSES = list(CONFIG.topology.processes.values())
 FINALIZATION = messages.RaiseClusterVersion(6, PROCESSES)
 
+VERSION_5_CONFIG = replace(CONFIG, manifest=replace(CONFIG.manifest, initial_cluster_version=5))
+VERSION_4_CONFIG = replace(CONFIG, manifest=replace(CONFIG.manifest, initial_cluster_version=4))
 
-def run_term(directory, scenario):
+
+def run_term(directory, scenario, config=VERSION_5_CONFIG):
     """Run `scenario` with a new leader, on the checkpoint of the previous one."""
 
     async def run_scenario():
-        async with run_ledger(directory) as ledger:
+        async with run_ledger(directory, config=config) as ledger:
             result = await scenario(ledger)
             await ledger.service.save_checkpoint()
             return result
@@ -34,14 +41,14 @@ def run_term(directory, scenario):
     return asyncio.run(run_scenario())
 
 
-def call_ledger(directory, request):
-    return run_term(directory, lambda ledger: ledger.call(request))
+def call_ledger(directory, request, config=VERSION_5_CONFIG):
+    return run_term(directory, lambda ledger: ledger.call(request), config)
 
 
-def read_format_4_state(directory):
+def read_format_5_state(directory):
     with contextlib.closing(sqlite3.connect(directory / DATABASE_FILE_NAME)) as connection:
         [value] = connection.execute("SELECT value FROM live_state").fetchone()
-    return decode_checked_value(value, dict, 4, "the live state")
+    return decode_checked_value(value, dict, 5, "the live state")
 
 
 @pytest.fixture
@@ -50,73 +57,68 @@ def feature(monkeypatch):
     return "example"
 
 
-def test_version_4_has_the_checkpoint_of_release_0_4_0_until_finalization(tmp_path):
-    assert call_ledger(tmp_path, messages.WatchControlState(-1)).cluster_version == 4
-    state = read_format_4_state(tmp_path)
-    assert (state["rule_version"], len(state), list(state)[-1]) == (4, 24, "closed_opening_ids")
+def test_version_5_has_the_checkpoint_of_release_0_6_0_until_finalization(tmp_path):
+    assert call_ledger(tmp_path, messages.WatchControlState(-1)).cluster_version == 5
+    state = read_format_5_state(tmp_path)
+    assert (state["rule_version"], len(state), list(state)[-1]) == (5, 37, "model_norms")
     assert list(state["control"]) == ["topology", "revoked_members"]
     for _ in range(2):
         call_ledger(tmp_path, FINALIZATION)
         assert call_ledger(tmp_path, messages.WatchControlState(-1)).cluster_version == 6
     with pytest.raises(FormatVersionError):
-        read_format_4_state(tmp_path)
+        read_format_5_state(tmp_path)
 
 
-@pytest.mark.parametrize(
-    ("command", "expected_values"),
-    [
-        (
-            commands.TickCommand(1, [commands.Opening(2, "a"), commands.Renewal(3, 2, 4)], {}),
-            [0, 1, [[0, 2, "a", 0], [1, 3, 2, 4, None]], {}, 0],
-        ),
-        (
-            commands.AcceptCommand(1, 2, "a", 3, 4, b"", {}),
-            [2, 1, 2, "a", 3, 4, b"", {}, 0.0, 0.0, [], 0, 0.0],
-        ),
-        (commands.TaskCommand(1, 2, "a", 3), [6, 1, 2, "a", 3, 0, 0]),
-        (
-            commands.TopologyCommand(Topology(1, {}, {})),
-            [
-                4,
-                {
-                    "version": 1,
-                    "processes": {},
-                    "replicas": {},
-                    "retiring_replicas": {},
-                    "retiring_stores": [],
-                    "inactive_processes": [],
-                    "retiring_processes": [],
-                    "removed_nodes": [],
-                },
-            ],
-        ),
-    ],
-)
-def test_entries_without_later_fields_have_the_bytes_of_release_0_4_0(command, expected_values):
-    assert commands.encode_command(command) == b"\x04" + msgspec.msgpack.encode(expected_values)
+def test_entry_has_the_earliest_format_that_can_represent_it():
+    class FutureCommand(msgspec.Struct, array_like=True, tag=999):
+        value: int
+
+    assert commands.encode_command(commands.RevokeCommand(7)) == b"\x05" + msgspec.msgpack.encode([5, 7])
+    assert commands.encode_command(FutureCommand(7))[0] == 6
+    assert commands.encode_command(commands.ClusterVersionCommand(6))[0] == 6
 
 
-def test_control_digest_at_version_4_is_that_of_release_0_4_0():
+def test_control_digest_at_version_5_is_that_of_release_0_6_0():
     """A process of that release would otherwise repeat its long poll without a pause."""
-    control = ControlState(Topology(1, {}, {}), [7])
-    assert control.digest == 7059288029776223
+    control = ControlState(Topology(1, {}, {}), [7], cluster_version=5)
+    assert control.digest == 6105691669523210
     assert replace(control, cluster_version=6).digest != control.digest
 
 
-def test_new_entries_are_refused_until_finalization(tmp_path, feature):
-    requests = [RecordMemberNames({1: "owner"}), messages.EnableFeature(feature)]
-    for request in requests:
-        with pytest.raises(UpgradeNotFinalizedError, match="finalize the upgrade first"):
-            call_ledger(tmp_path, request)
-    for request in [FINALIZATION, *requests]:
-        call_ledger(tmp_path, request)
-    assert call_ledger(tmp_path, messages.WatchControlState(-1)).enabled_features == (feature,)
+def test_entry_of_a_later_format_is_refused_until_finalization():
+    live, leadership = mock.Mock(cluster_version=5), mock.Mock()
+    with pytest.raises(UpgradeNotFinalizedError, match="finalize the upgrade first"):
+        VersionGate(leadership, live).propose_command(b"\x06")
+    live.cluster_version = 6
+    VersionGate(leadership, live).propose_command(b"\x06")
+    leadership.propose_command.assert_called_once()
+
+
+def test_ledger_at_version_4_logs_nothing_and_serves_nothing_until_the_migration(tmp_path):
+    async def lead_without_migration():
+        service = await open_service(tmp_path, VERSION_4_CONFIG)
+        with pytest.raises(FormatVersionError, match="bodega migrate"):
+            await service.run_leader(LocalLedger(service))
+        assert (service.applied_index, service.is_leading) == (0, False)
+        await service.close()
+
+    async def get_live_state(ledger):
+        return ledger.service._state.live
+
+    asyncio.run(lead_without_migration())
+    (tmp_path / "run").mkdir()
+    save_finalization(tmp_path, Finalization(6, ("ema",), norms := ModelNorms(2.0, 1.0)))
+    live = run_term(tmp_path, get_live_state, VERSION_4_CONFIG)
+    assert (live.cluster_version, live.optional_buffer_names, live.model_norms) == (6, ("ema",), norms)
+    assert live.settings.lease_seconds == CONFIG.manifest.lease_seconds
+    call_ledger(tmp_path, replace(FINALIZATION, optional_buffer_names=()), VERSION_4_CONFIG)
+    assert run_term(tmp_path, get_live_state, VERSION_4_CONFIG).optional_buffer_names == ()
 
 
 def test_finalization_is_refused_if_a_process_has_joined_since_the_others_were_pinned(tmp_path):
     with pytest.raises(ConflictError, match="store-3 joined"):
-        call_ledger(tmp_path, messages.RaiseClusterVersion(5, PROCESSES[:2]))
-    assert call_ledger(tmp_path, messages.WatchControlState(-1)).cluster_version == 4
+        call_ledger(tmp_path, messages.RaiseClusterVersion(6, PROCESSES[:2]))
+    assert call_ledger(tmp_path, messages.WatchControlState(-1)).cluster_version == 5
 
 
 def test_unknown_feature_is_refused(tmp_path, feature):
@@ -163,14 +165,5 @@ def test_new_leader_learns_releases_from_renewals(tmp_path):
         await ledger.call(messages.RenewSession(1, 0, release="9.0"))
         return await list_releases(ledger)
 
-    assert run_term(tmp_path, open_sessions) == ["9.0", "0.4.0"]
+    assert run_term(tmp_path, open_sessions) == ["9.0", "unknown"]
     assert run_term(tmp_path, renew_session) == ["9.0", None]
-
-
-def test_a_poll_of_release_0_4_0_ends_only_for_a_change_that_it_can_see(tmp_path):
-    poll = messages.WatchControlState(call_ledger(tmp_path, messages.WatchControlState(-1)).digest)
-    call_ledger(tmp_path, FINALIZATION)
-    assert call_ledger(tmp_path, poll) is None
-    assert call_ledger(tmp_path, replace(poll, has_full_digest=True)).cluster_version == 6
-    call_ledger(tmp_path, messages.RevokeMember(7))
-    assert call_ledger(tmp_path, poll).revoked_members == [7]

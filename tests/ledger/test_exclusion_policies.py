@@ -18,10 +18,6 @@ START = messages.StartExclusion(b"test tag")
 def test_repeated_and_outdated_requests_change_no_policy(tmp_path):
     async def run_scenario():
         async with run_ledger(tmp_path) as ledger:
-            for request in (START, messages.SetExclusionQuota(OWNER.member_number, 5)):
-                with pytest.raises(errors.UpgradeNotFinalizedError):
-                    await ledger.call(request)
-            await ledger.propose_command(encode_command(ClusterVersionCommand(5)))
             with pytest.raises(errors.AccessDeniedError):
                 await ledger.call(START)
             await ledger.call(messages.SetExclusionQuota(OWNER.member_number, 5))

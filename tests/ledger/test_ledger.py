@@ -27,6 +27,7 @@ from bodega.protocol.manifest import Aggregation, RunManifest, TagManifest, TagS
 from bodega.protocol.receipts import sign_blob, sign_claims
 from bodega.protocol.shard_messages import ClaimReceipt
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
+from bodega.protocol.versions import LATEST_CLUSTER_VERSION
 from bodega.raft.errors import is_resource_error
 from bodega.runtime.disk import Disk
 from bodega.runtime.environment import Runtime
@@ -50,6 +51,7 @@ CONFIG = NodeConfig(
         aggregation=Aggregation.SUM,
         lease_seconds=LEASE_MS / 1000,
         progress_timeout_seconds=LEASE_MS / 1000,
+        initial_cluster_version=LATEST_CLUSTER_VERSION,
     ),
     topology=Topology(1, {name: ProcessInfo(name, name, ProcessRole.STORE, "") for name in STORES}, {}),
     tls=TlsIdentity("", "", ""),

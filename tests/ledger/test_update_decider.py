@@ -7,8 +7,8 @@ import msgspec
 import pytest
 
 from bodega.ledger import commands
-from bodega.ledger.format_4_outliers import Format4OutlierRule
-from bodega.ledger.format_4_weights import Format4WeightRule
+from bodega.migrations.ledger.format_4_outliers import Format4OutlierRule
+from bodega.migrations.ledger.format_4_weights import Format4WeightRule
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import Rejection
 from bodega.protocol.steering import Schedule

@@ -19,28 +19,21 @@ from bodega.protocol.outliers import ModelNorms
 from bodega.protocol.run_settings import ChangeRunSettings
 from bodega.protocol.steering import Schedule
 from bodega.protocol.steering_messages import GetSteering, SetPaused, SetSchedule
-from tests.ledger.test_cluster_version import FINALIZATION, call_ledger
+from tests.ledger.test_cluster_version import FINALIZATION
 from tests.ledger.test_ledger import CONFIG, LEASE_MS, run_ledger
 from tests.ledger.test_ledger_guards import apply_command, refuse_confirmation
 
 
 @pytest.fixture
 def check_ledger(tmp_path):
-    """Runs a scenario at cluster version 5, with `manifest_changes`."""
+    """Runs a scenario with `manifest_changes`."""
 
     async def run_scenario(scenario, **manifest_changes):
         config = replace(CONFIG, manifest=replace(CONFIG.manifest, **manifest_changes))
         async with run_ledger(tmp_path, config=config) as ledger:
-            await ledger.call(FINALIZATION)
             await scenario(ledger)
 
     return lambda scenario, **manifest_changes: asyncio.run(run_scenario(scenario, **manifest_changes))
-
-
-@pytest.mark.parametrize("request_message", [GetAccessRecords(), ReadLedgerCut(1)])
-def test_read_of_cluster_version_5_is_refused_at_version_4(tmp_path, request_message):
-    with pytest.raises(errors.UpgradeNotFinalizedError):
-        call_ledger(tmp_path, request_message)
 
 
 @pytest.mark.parametrize(

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.node import layout
-from bodega.node.control import CONTROL_FORMAT_VERSION
+from bodega.node.control import OLDEST_CONTROL_FORMAT_VERSION
 from bodega.node.process_config import read_process_config
 from bodega.node.server import ServerProcess
 from bodega.protocol.errors import InputError
@@ -110,6 +110,8 @@ def test_saved_topology_of_another_run_is_ignored_but_its_revocations_are_not(no
     topology = read_process_config(directory, STORE).topology
     path = layout.get_control_path(directory, STORE)
     path.parent.mkdir(exist_ok=True)
-    write_checked_file(Disk(), path, ControlState(replace(topology, version=9), [7]), CONTROL_FORMAT_VERSION)
+    write_checked_file(
+        Disk(), path, ControlState(replace(topology, version=9), [7]), OLDEST_CONTROL_FORMAT_VERSION
+    )
     server = create_server(directory, STORE)
     assert (server.context.router.topology, server.rpc_server.revoked_members) == (topology, {7})

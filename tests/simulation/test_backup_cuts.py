@@ -11,7 +11,7 @@ from bodega.cluster.backup.cut import fetch_cut
 from bodega.cluster.backup.download import HistoryDownload, download_model_blobs
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.ledger import cuts
-from bodega.protocol.errors import OutcomeUnknownError, UpgradeNotFinalizedError
+from bodega.protocol.errors import OutcomeUnknownError
 from bodega.protocol.ledger_messages import GetModelVersion
 from bodega.protocol.tensors import decode_tensors
 from bodega.simulation.deterministic.cluster import ClusterShape
@@ -51,14 +51,6 @@ def test_a_backup_fails_without_an_aggregator_and_its_cut_delays_nothing():
         assert (await cluster.router.call_leader(GetModelVersion(2, 10.0))).last_update_number == 2
 
     check_scenario(scenario, SHAPE)
-
-
-def test_a_backup_needs_cluster_version_5():
-    async def scenario(cluster, _):
-        with pytest.raises(UpgradeNotFinalizedError, match="a backup needs cluster version 5"):
-            await fetch_cut(cluster.router)
-
-    check_scenario(scenario, ClusterShape(shard_count=1, cluster_version=4))
 
 
 def test_the_tags_and_the_model_of_a_backup_agree_despite_elections(tmp_path, monkeypatch):

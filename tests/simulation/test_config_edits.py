@@ -13,9 +13,9 @@ import pytest
 from msgspec.structs import replace
 
 from bodega.cluster.planning.settings import SETTINGS_TYPES
+from bodega.ledger.commands import ClusterVersionCommand
+from bodega.migrations.node.model_evidence import check_run_results
 from bodega.node import layout
-from bodega.node.model_evidence import check_run_results
-from bodega.node.parameter_check import ParameterCheck
 from bodega.node.parameter_record import RECORD_FILE_NAME
 from bodega.protocol.anchors import StoredSlice
 from bodega.protocol.config import NodeConfig
@@ -23,14 +23,14 @@ from bodega.protocol.errors import InputError
 from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.protocol.ledger_messages import (
     CountAcceptedUpdates,
-    GetModelVersion,
     ModelSlice,
     ModelVersion,
 )
 from bodega.protocol.manifest import Aggregation, Encoding, RunManifest, TagManifest, TensorSpec
-from bodega.protocol.run_parameters import CompareClusterFile, GetRunParameters, compute_run_parameters
+from bodega.protocol.run_parameters import CompareClusterFile, compute_run_parameters
 from bodega.protocol.tensors import encode_header
 from bodega.protocol.topology import LEDGER_GROUP
+from bodega.protocol.versions import LATEST_CLUSTER_VERSION
 from bodega.simulation.deterministic.cluster import SMALL_SETTINGS, ClusterShape
 from bodega.simulation.deterministic.faults import choose_shape, run_random_scenario
 from bodega.simulation.deterministic.runner import run_scenario
@@ -118,6 +118,16 @@ def remove_local_evidence(servers):
         layout.get_gateway_config_path(server.directory).unlink(missing_ok=True)
 
 
+@pytest.fixture
+def without_logged_settings(monkeypatch):
+    """The ledger's log and checkpoints then lack the timeouts, as those of release 0.4.0 do."""
+    monkeypatch.setattr(
+        "bodega.ledger.service.ClusterVersionCommand",
+        lambda version, settings: ClusterVersionCommand(version),
+    )
+    monkeypatch.setattr("bodega.node.parameter_check.CLUSTER_VERSION_4", LATEST_CLUSTER_VERSION)
+
+
 def has_record(server):
     return (server.data_directory / RECORD_FILE_NAME).exists()
 
@@ -190,6 +200,7 @@ def test_every_other_field_and_every_setting_is_refused_or_harmless(node_count):
     "settings", [{"ledger": SMALL_SETTINGS["ledger"]}, NO_CHECKPOINTS], ids=["checkpoints", "log"]
 )
 @pytest.mark.parametrize("lease_seconds", [3.0, 90.0])
+@pytest.mark.usefixtures("without_logged_settings")
 def test_the_stored_ledger_shows_a_lease_that_was_edited_in_every_file(settings, lease_seconds):
     async def edit_during_upgrade(cluster):
         client = start_client(
@@ -209,10 +220,11 @@ def test_the_stored_ledger_shows_a_lease_that_was_edited_in_every_file(settings,
         assert all(map(has_record, servers))
         assert await cluster.router.call_leader(CountAcceptedUpdates()) >= expected_count > 0
 
-    check_scenario(edit_during_upgrade, lease_seconds=10.0, settings=settings, cluster_version=4)
+    check_scenario(edit_during_upgrade, lease_seconds=10.0, settings=settings)
 
 
 @pytest.mark.parametrize("seed", range(2))
+@pytest.mark.usefixtures("without_logged_settings")
 def test_unedited_files_are_accepted_after_random_faults(seed):
     async def upgrade_after_faults(cluster):
         await run_random_scenario(cluster)
@@ -222,80 +234,13 @@ def test_unedited_files_are_accepted_after_random_faults(seed):
 
     shape = choose_shape(seed)
     settings = shape.settings | {"ledger": NO_CHECKPOINTS} if seed % 2 else shape.settings
-    assert (
-        run_scenario(
-            upgrade_after_faults, seed, replace(shape, settings=settings, cluster_version=4)
-        ).failures
-        == []
-    )
-
-
-def prepare_upgrade(cluster, upgraded):
-    """Stop and return `upgraded`. The other hosts of the ledger answer as release 0.4.0 does."""
-
-    async def refuse_unknown_method(peer, request):
-        raise InputError("malformed request")
-
-    for server in get_replicas(cluster, LEDGER_GROUP):
-        server.server.rpc_server.handlers[GetRunParameters] = refuse_unknown_method
-    remove_local_evidence([upgraded])
-    return upgraded
+    assert run_scenario(upgrade_after_faults, seed, replace(shape, settings=settings)).failures == []
 
 
 async def send_cluster_file(cluster, server, config):
     """Act as `bodega status`, with a cluster.toml that has the values of `config`."""
     await asyncio.sleep(1)  # The server's start takes simulated time.
     return await cluster.router.call_process(server.name, CompareClusterFile(compute_run_parameters(config)))
-
-
-async def restart_with_cluster_file(cluster, server, edit_config, wait_seconds):
-    """Restart `server` with the edit in its own file and in cluster.toml."""
-    comparison = send_cluster_file(cluster, server, edit_config(server.config))
-    restart = asyncio.create_task(restart_servers(cluster, [server], edit_config, wait_seconds))
-    await asyncio.sleep(3)
-    assert await comparison == ""
-    return await restart
-
-
-def test_a_node_among_peers_of_the_previous_release_runs_without_a_record():
-    async def upgrade_one_node(cluster):
-        start_load(cluster, seconds=5)
-        await asyncio.sleep(2)
-        *others, upgraded = get_replicas(cluster, LEDGER_GROUP)
-        prepare_upgrade(cluster, upgraded)
-        assert await restart_servers(cluster, [upgraded], wait_seconds=3) == {}
-        assert not upgraded.server.registry.get_ledger()
-        assert await send_cluster_file(cluster, upgraded, upgraded.config) == ""
-        await cluster.wait_until(upgraded.server.registry.get_ledger, 3)
-        assert (
-            await restart_servers(cluster, [upgraded], wait_seconds=3) == {}
-        )  # It needs no second comparison.
-        assert upgraded.server.registry.host.get_state_machine(LEDGER_GROUP)
-        assert not has_record(upgraded)
-        remove_local_evidence(others[:1])
-        [message] = (await restart_servers(cluster, others[:1], edit_lease(4.1))).values()
-        assert f"manifest.lease_seconds=4.1, but {upgraded.name} has 4.0 (the edit may be on" in message
-        assert await restart_servers(cluster, others) == {}
-        await cluster.wait_until(lambda: has_record(upgraded), 10)
-
-    check_scenario(upgrade_one_node)
-
-
-def test_a_registry_that_an_upgraded_peer_has_admitted_restarts_without_that_peer():
-    async def restart_second_registry(cluster):
-        first, second, _ = get_replicas(cluster, LEDGER_GROUP)
-        prepare_upgrade(cluster, first)
-        assert await restart_with_cluster_file(cluster, first, lambda config: config, 5) == {}
-        remove_local_evidence([second])
-        assert await restart_servers(cluster, [second], wait_seconds=5) == {}
-        assert second.server.registry.get_ledger()
-        assert not has_record(second)
-        first.kill()
-        assert await restart_servers(cluster, [second], wait_seconds=10) == {}
-        assert second.server.registry.get_ledger()
-        assert await restart_servers(cluster, [first]) == {}
-
-    check_scenario(restart_second_registry)
 
 
 def test_a_majority_of_empty_disks_waits_for_the_peer_with_the_record():
@@ -320,160 +265,19 @@ def test_a_majority_of_empty_disks_waits_for_the_peer_with_the_record():
     check_scenario(edit_while_the_peer_is_down)
 
 
-@pytest.mark.parametrize("lease_seconds", [2.0, 3.99, 4.01])
-def test_a_lease_that_was_edited_while_idle_is_refused_at_the_first_session(lease_seconds):
-    async def edit_one_node(cluster):
-        upgraded = prepare_upgrade(cluster, cluster.find_leader(LEDGER_GROUP))
-        restart = asyncio.create_task(
-            restart_with_cluster_file(cluster, upgraded, edit_lease(lease_seconds), 20)
-        )
-        await asyncio.sleep(15)
-        assert upgraded.server.registry.get_ledger()
-        assert cluster.find_leader(LEDGER_GROUP) is not upgraded
-        start_load(cluster, seconds=10)
-        assert f"manifest.lease_seconds={lease_seconds}" in (await restart)[upgraded.name]
-        assert await restart_with_cluster_file(cluster, upgraded, lambda config: config, 10) == {}
-
-    check_scenario(edit_one_node, cluster_version=4)
-
-
-def test_an_edited_replica_that_is_elected_grants_no_wrong_lease():
-    async def elect_edited_replica(cluster):
-        upgraded = prepare_upgrade(cluster, cluster.find_leader(LEDGER_GROUP))
-        for server in get_replicas(cluster, LEDGER_GROUP):
-            if server is not upgraded:
-                server.server.registry.host.is_group_degraded = lambda group: True
-        await restart_servers(cluster, [upgraded], edit_lease(8.0), 15)
-        differences = await send_cluster_file(cluster, upgraded, upgraded.config)
-        assert differences == "manifest.lease_seconds=8.0, but cluster.toml has 4.0"
-        start_load(cluster, seconds=2)
-        await asyncio.sleep(1)
-        leases.update(getattr(call.response, "lease_seconds", 4.0) for call in cluster.recording.history)
-        assert await restart_with_cluster_file(cluster, upgraded, lambda config: config, 10) == {}
-
-    leases = set()
-    check_scenario(elect_edited_replica, cluster_version=4)
-    assert leases == {4.0}
-
-
-@pytest.mark.parametrize(
-    ("earlier_indexes", "kills_leader", "has_stale_follower"),
-    [
-        ([0], False, False),  # The preferred leader.
-        ([0], True, False),
-        ([2], False, False),
-        pytest.param(
-            [0], False, True, marks=expect_failure("K268: only it can win", "the edited host leads")
-        ),
-        pytest.param(
-            [0, 1], False, False, marks=expect_failure("K268: 0.4.0 is a majority", "no upgraded host leads")
-        ),
-    ],
-)
-def test_an_edited_host_of_the_previous_release_does_not_lead(
-    earlier_indexes, kills_leader, has_stale_follower, monkeypatch
-):
-    earlier_names = set()
-
-    class MixedParameterCheck(ParameterCheck):
-        """On the hosts in `earlier_names`, it accepts any file and reports nothing, as release 0.4.0 does."""
-
-        async def check_before_start(self):
-            if self._context.process_name in earlier_names:
-                return self._accept_parameters()
-            return await super().check_before_start()
-
-        async def check_until_recorded(self, registry):
-            if self._context.process_name not in earlier_names:
-                await super().check_until_recorded(registry)
-
-        async def get_report(self, peer, request):
-            if self._context.process_name in earlier_names:
-                raise InputError("malformed request")
-            return await super().get_report(peer, request)
-
-    async def edit_earlier_host(cluster):
-        hosts = get_replicas(cluster, LEDGER_GROUP)
-        earlier = [hosts[index] for index in earlier_indexes]
-        earlier_names.update(host.name for host in earlier)
-        upgraded = [host for host in hosts if host not in earlier]
-        remove_local_evidence(hosts)
-        assert await restart_servers(cluster, hosts, wait_seconds=10) == {}
-        assert await send_cluster_file(cluster, upgraded[0], upgraded[0].config) == ""
-        await cluster.wait_until(lambda: all(host.server.registry.get_ledger() for host in hosts), 20)
-        await asyncio.sleep(3)  # Each host polls its peers every 2 s.
-        await restart_servers(cluster, earlier[:1], edit_lease(2.0), 15)
-        assert cluster.find_leader(LEDGER_GROUP) in upgraded, "no upgraded host leads"
-        if kills_leader:
-            (leader := cluster.find_leader(LEDGER_GROUP)).kill()
-            await asyncio.sleep(20)
-            assert cluster.find_leader(LEDGER_GROUP) in upgraded
-            leader.start()
-        if has_stale_follower:
-            leader = cluster.find_leader(LEDGER_GROUP)
-            [follower] = (host for host in upgraded if host is not leader)
-            follower.kill()
-            start_client(cluster, create_texts("unreplicated", 1))
-            await asyncio.sleep(5)
-            leader.kill()
-            follower.start()
-            await asyncio.sleep(20)
-            assert cluster.find_leader(LEDGER_GROUP) not in earlier, "the edited host leads"
-            leader.start()
-        start_load(cluster, seconds=2)
-        await asyncio.sleep(5)
-        assert not any(host.main_task.done() for host in upgraded)
-        earlier_names.clear()
-        assert await restart_servers(cluster, earlier) == {}
-
-    monkeypatch.setattr("bodega.node.server.ParameterCheck", MixedParameterCheck)
-    check_scenario(edit_earlier_host, settings=NO_CHECKPOINTS, cluster_version=4)
-
-
-def test_an_edited_progress_timeout_is_refused_before_it_expires_a_session():
-    async def edit_one_node(cluster):
-        upgraded = prepare_upgrade(cluster, cluster.find_leader(LEDGER_GROUP))
-        edit = functools.partial(edit_field, path=("manifest", "progress_timeout_seconds"), value=8.0)
-        start_client(cluster, create_texts("record", 1), delay_seconds_per_record=30)
-        refusals = await restart_with_cluster_file(cluster, upgraded, edit, 20)
-        assert "progress_timeout_seconds=8.0" in refusals[upgraded.name]
-        assert "computes total_remaining_lease_ms" in refusals[upgraded.name]
-        assert await restart_with_cluster_file(cluster, upgraded, lambda config: config, 10) == {}
-
-    check_scenario(edit_one_node, lease_seconds=10.0, cluster_version=4)
-
-
 @pytest.mark.parametrize("aggregation", list(Aggregation))
-@pytest.mark.parametrize("scope", ["aggregator", "all nodes"])
-def test_the_results_of_the_run_show_an_edit_of_aggregation_or_schema(aggregation, scope):
+@pytest.mark.usefixtures("without_logged_settings")
+def test_the_results_of_the_run_show_an_edit_of_aggregation_or_schema(aggregation):
     async def edit_during_upgrade(cluster):
         start_load(cluster, seconds=2)
         await asyncio.sleep(4)
-        if scope == "aggregator":
-            servers = [prepare_upgrade(cluster, *cluster.get_node_servers("aggregator-1"))]
-        else:
-            remove_local_evidence(servers := get_replicas(cluster, LEDGER_GROUP))
+        remove_local_evidence(servers := get_replicas(cluster, LEDGER_GROUP))
         for path in (("manifest", "aggregation"), ("model_schema",)):
             refusals = await restart_servers(cluster, servers, functools.partial(edit_field, path=path))
             assert [".".join(path) in message for message in refusals.values()] == [True] * len(servers)
         assert await restart_servers(cluster, servers) == {}
 
-    check_scenario(edit_during_upgrade, aggregation=aggregation, cluster_version=4)
-
-
-def test_an_aggregator_that_was_edited_before_the_first_update_publishes_nothing():
-    async def edit_aggregator(cluster):
-        await cluster.router.call_leader(GetModelVersion(0, 5.0))
-        aggregator = prepare_upgrade(cluster, *cluster.get_node_servers("aggregator-1"))
-        edit = functools.partial(edit_field, path=("manifest", "aggregation"))
-        restart = asyncio.create_task(restart_servers(cluster, [aggregator], edit, 5))
-        await asyncio.sleep(0.1)
-        start_load(cluster, seconds=2)
-        assert "manifest.aggregation='mean'" in (await restart)[aggregator.name]
-        assert (await cluster.router.call_leader(GetModelVersion())).version == 0
-        await restart_servers(cluster, [aggregator])
-
-    check_scenario(edit_aggregator, cluster_version=4)
+    check_scenario(edit_during_upgrade, aggregation=aggregation)
 
 
 def test_a_model_version_shows_the_download_encoding():
@@ -495,12 +299,13 @@ def test_a_model_version_shows_the_download_encoding():
         (15, False),
     ],
 )
+@pytest.mark.usefixtures("without_logged_settings")
 def test_a_lease_that_was_edited_on_all_nodes_is_refused_if_it_changes_the_events(
     pause_seconds, has_shard_log, monkeypatch
 ):
     is_refused = pause_seconds > 0
     if not has_shard_log:
-        monkeypatch.setattr("bodega.node.stored_evidence._read_batches", lambda *_: [])
+        monkeypatch.setattr("bodega.migrations.node.stored_evidence._read_batches", lambda *_: [])
 
     async def edit_during_upgrade(cluster):
         slow_client = start_client(cluster, create_texts("slow", 1), delay_seconds_per_record=60)
@@ -527,10 +332,11 @@ def test_a_lease_that_was_edited_on_all_nodes_is_refused_if_it_changes_the_event
             for server in servers:
                 server.config = edit_lease(15.0)(server.config)
 
-    check_scenario(edit_during_upgrade, lease_seconds=30.0, settings=NO_CHECKPOINTS, cluster_version=4)
+    check_scenario(edit_during_upgrade, lease_seconds=30.0, settings=NO_CHECKPOINTS)
 
 
 @pytest.mark.parametrize("evidence", ["checkpoint", "other host"])
+@pytest.mark.usefixtures("without_logged_settings")
 def test_an_edit_of_cluster_toml_too_is_refused_without_a_local_shard_log(evidence, monkeypatch):
     async def edit_during_upgrade(cluster):
         slow_client = start_client(cluster, create_texts("slow", 1), delay_seconds_per_record=60)
@@ -551,12 +357,13 @@ def test_an_edit_of_cluster_toml_too_is_refused_without_a_local_shard_log(eviden
     monkeypatch.setattr("bodega.node.parameter_check.check_other_files", lambda *_: True)
     shape = {"settings": NO_CHECKPOINTS, "node_count": 8, "shard_count": 1}
     if evidence == "checkpoint":
-        monkeypatch.setattr("bodega.node.stored_evidence._read_batches", lambda *_: [])
+        monkeypatch.setattr("bodega.migrations.node.stored_evidence._read_batches", lambda *_: [])
         shape = {"settings": {"shard": {"checkpoint_log_bytes": 1}}}
-    check_scenario(edit_during_upgrade, lease_seconds=30.0, cluster_version=4, **shape)
+    check_scenario(edit_during_upgrade, lease_seconds=30.0, **shape)
 
 
 @expect_failure("K268: the norm is not computed again from version 0", "no server refused the edit")
+@pytest.mark.usefixtures("without_logged_settings")
 def test_an_initial_model_norm_that_was_edited_on_all_nodes_at_once_is_refused():
     async def edit_during_upgrade(cluster):
         remove_local_evidence(servers := list(cluster.servers.values()))
@@ -564,4 +371,4 @@ def test_an_initial_model_norm_that_was_edited_on_all_nodes_at_once_is_refused()
         assert await restart_servers(cluster, servers, edit, 2), "no server refused the edit"
         await restart_servers(cluster, servers)
 
-    check_scenario(edit_during_upgrade, cluster_version=4)
+    check_scenario(edit_during_upgrade)

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from bodega.cluster.audit.checks import AuditReport, _Audit
 from bodega.cluster.health.forks import describe_forks
 from bodega.cluster.health.status import poll_cluster
-from bodega.node.control import CONTROL_FORMAT_VERSION, SavedControlState
+from bodega.node.control import OLDEST_CONTROL_FORMAT_VERSION, SavedControlState
 from bodega.node.layout import get_control_path
 from bodega.node.topology_restore import list_awaited_voters, supersede_lost_topology
 from bodega.protocol.errors import RequestRefusedError
@@ -254,7 +254,7 @@ def test_old_image_rejoins_although_every_process_that_it_knows_is_gone(run_with
                 Disk(),
                 path,
                 SavedControlState(old_topology, [], cluster.credentials.manifest.run_id),
-                CONTROL_FORMAT_VERSION,
+                OLDEST_CONTROL_FORMAT_VERSION,
             )
             server.start()
         await asyncio.sleep(0.1)

@@ -76,8 +76,7 @@ def test_stores_that_reach_the_leader_only_through_a_follower_complete_a_quorum(
     check_scenario(scenario, replace(SHAPE, node_count=5))
 
 
-@pytest.mark.parametrize("cluster_version", [4, 5])
-def test_a_store_uses_a_relay_only_in_a_lasting_partition_and_from_version_5(cluster_version):
+def test_a_store_uses_a_relay_only_in_a_lasting_partition():
     async def scenario(cluster, member):
         leader = cluster.find_leader(LEDGER_GROUP).peer.name
         node = next(node for node in cluster.nodes if node != leader)
@@ -88,9 +87,9 @@ def test_a_store_uses_a_relay_only_in_a_lasting_partition_and_from_version_5(clu
         await asyncio.sleep(7)
         assert collector.pass_count == pass_count
         await asyncio.sleep(7)
-        assert (collector.pass_count > pass_count) == (cluster_version == 5)
+        assert collector.pass_count > pass_count
 
-    check_scenario(scenario, replace(SHAPE, node_count=3, cluster_version=cluster_version))
+    check_scenario(scenario, replace(SHAPE, node_count=3))
 
 
 def kill_nodes(cluster, stores):

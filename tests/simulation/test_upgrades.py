@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from bodega.cluster.operations.drain import cancel_drain, drain_nodes, wait_until_safe_to_stop
 from bodega.cluster.planning.machines import create_local_machines
-from bodega.node.server import ServerProcess
 from bodega.protocol.errors import ConflictError, InputError
 from bodega.protocol.ledger_messages import GetLedgerSummary, RaiseClusterVersion
 from bodega.protocol.topology import ProcessRole
@@ -26,14 +25,14 @@ def test_promises_hold_when_the_cluster_version_rises_during_random_faults(seed)
             tasks.create_task(run_random_scenario(cluster))
             await asyncio.sleep(cluster.random.uniform(5, 25))
             processes = list(cluster.router.topology.processes.values())
-            await cluster.router.call_leader(RaiseClusterVersion(5, processes))
+            await cluster.router.call_leader(RaiseClusterVersion(6, processes))
         cluster.clear_faults()
         servers = cluster.servers.values()
         await cluster.wait_until(
-            lambda: all(s.server and s.server.context.cluster_version == 5 for s in servers)
+            lambda: all(s.server and s.server.context.cluster_version == 6 for s in servers)
         )
 
-    shape = replace(choose_shape(seed), cluster_version=4)
+    shape = replace(choose_shape(seed), cluster_version=5)
     assert run_scenario(finalize_during_faults, seed, shape).failures == []
 
 
@@ -117,20 +116,6 @@ def test_two_nodes_of_three_are_never_both_drained():
         await cluster.wait_until(lambda: nodes[1] in list_leading_nodes(cluster))
 
     assert run_scenario(drain_concurrently, 0, ClusterShape()).failures == []
-
-
-def test_drain_skips_a_gateway_of_an_earlier_release(monkeypatch):
-    get_status = ServerProcess.get_status
-    monkeypatch.setattr(
-        ServerProcess, "get_status", lambda *args: replace(get_status(*args), drain_sequence=None)
-    )
-
-    async def drain_server(cluster):
-        cluster.clear_faults()
-        names = await drain_nodes(cluster.router, ["server-1"], TIMEOUT_SECONDS)
-        assert sorted(names) == ["server-1-registry-1", "server-1-store"]
-
-    assert run_scenario(drain_server, 0, ClusterShape()).failures == []
 
 
 def test_two_gateway_machines_of_two_are_never_both_drained(monkeypatch):

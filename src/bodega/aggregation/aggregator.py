@@ -187,7 +187,7 @@ class Aggregator:
                 continue
             start_time = loop.time()
             await self._publish_version(state, updates)
-            if self._is_active and (self._aggregation == Aggregation.SUM or state.is_version_due is None):
+            if self._is_active and self._aggregation == Aggregation.SUM:
                 await self._limit_version_rate(updates[-1].update_number, loop.time() - start_time)
 
     async def _wait_for_due_version(self) -> AggregationState:
@@ -225,7 +225,7 @@ class Aggregator:
     async def _limit_version_rate(self, aggregated_count: int, publication_seconds: float) -> None:
         """Pause unless somebody waits for a version.
 
-        The weights of a `sum` run do not depend on staleness, and a ledger of release 0.4.0 has no schedule.
+        The weights of a `sum` run do not depend on staleness.
         """
         interval_seconds = self._settings.min_publication_interval_seconds
         wait_seconds = max(interval_seconds - publication_seconds, publication_seconds)
@@ -257,4 +257,4 @@ class Aggregator:
 
 def _is_version_due(state: AggregationState) -> bool:
     has_backlog = state.accepted_count > state.aggregated_count
-    return state.model is None or (has_backlog and state.is_version_due is not False)
+    return state.model is None or (has_backlog and state.is_version_due)

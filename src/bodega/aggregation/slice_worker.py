@@ -141,7 +141,7 @@ class SliceWorker:
 
         def compute_version() -> tuple[Tensors, StoredState]:
             weights, state = accumulator.compute_version()
-            if request.anchor_action is None:  # An aggregator of release 0.4.0 may read this state.
+            if request.anchor_action is None:
                 return weights, StoredState(state, {})
             reusable_state = base_state if request.anchor_action == AnchorAction.KEEP else None
             return weights, split_state(weights, state, accumulator.get_step_factors(), reusable_state)

@@ -15,10 +15,8 @@ from bodega.client.attestation import write_attestation
 from bodega.client.attestation_file import Attestation, verify_attestation
 from bodega.client.opening import load_credentials
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.upgrades.releases import require_cluster_version
 from bodega.protocol.attestations import PermitAttestation
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
-from bodega.protocol.versions import CLUSTER_VERSION_5
 
 _SUMMARY_FORMAT = (
     "Version {version} of run {run_id}, for member {member!r}: {contained_tag_count:,} tags contained, "
@@ -104,7 +102,6 @@ def print_permit(cluster: ClusterDirectory, version: int) -> None:
 
     async def fetch_permit() -> str:
         async with cluster.connect_as_operator() as router:
-            await require_cluster_version(router, CLUSTER_VERSION_5, "a permit", COMMAND_TIMEOUT_SECONDS)
             return await router.call_leader(PermitAttestation(version), COMMAND_TIMEOUT_SECONDS)
 
     cluster.check_started()

@@ -11,7 +11,6 @@ from bodega.cluster.access.members import escape_name
 from bodega.cluster.backup.successors import find_succession, record_resumption
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions import policies
-from bodega.cluster.exclusions.earlier_clients import list_possible_earlier_clients
 from bodega.protocol.exclusions import DEFAULT_EXCLUSION_QUOTA, MAX_EXCLUSION_QUOTA
 
 _ROW_FORMAT = "{:>12}  {:>11}  {:>11}  {:>11}  {:>11}  {}"
@@ -109,10 +108,4 @@ def lift_exclusions(cluster: ClusterDirectory, name: str, number: int | None) ->
         print_progress(
             "The lift does not reach the run that `bodega restore` or `init --previous-run` has created in "
             "place of this one; repeat the command on the new directory."
-        )
-    if report.record_count and (names := asyncio.run(list_possible_earlier_clients(cluster))):
-        print_progress(
-            "These members may run release 0.4.0, which finishes without the lifted records: "
-            f"{', '.join(map(escape_name, names))}. Such a member must upgrade, or delete `record-states` in "
-            "its state directory, and then run again."
         )

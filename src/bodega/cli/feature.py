@@ -7,10 +7,8 @@ import click
 from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import print_progress
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.upgrades.releases import require_cluster_version
 from bodega.protocol.ledger_messages import EnableFeature
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
-from bodega.protocol.versions import CLUSTER_VERSION_5
 
 
 @click.group("feature")
@@ -29,9 +27,6 @@ def enable_feature(cluster: ClusterDirectory, name: str) -> None:
 
     async def call_ledger() -> None:
         async with cluster.connect_as_operator() as router:
-            await require_cluster_version(
-                router, CLUSTER_VERSION_5, "enabling a feature", COMMAND_TIMEOUT_SECONDS
-            )
             await router.call_leader(EnableFeature(name), COMMAND_TIMEOUT_SECONDS)
 
     cluster.check_started()

@@ -6,15 +6,15 @@ from pathlib import Path
 import click
 
 from bodega.cli.operator_options import directory_argument
-from bodega.cli.options import PATH, enable_progress_log, print_progress, without_initial_model_option
+from bodega.cli.options import PATH, enable_progress_log, print_progress
 from bodega.cluster import launcher
 from bodega.cluster.backup.successors import write_missing_markers
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.status import observe_cluster
 from bodega.cluster.upgrades.finalization import finalize_upgrade
-from bodega.cluster.upgrades.gateways import add_gateways
-from bodega.cluster.upgrades.initial_version import check_initial_copies
-from bodega.cluster.upgrades.migration import check_local_data
+from bodega.migrations.cluster.conversion import check_local_data
+from bodega.migrations.cluster.gateways import add_gateways
+from bodega.migrations.cluster.initial_version import check_initial_copies
 from bodega.node.supervisor import Supervisor
 from bodega.protocol.errors import InputError
 from bodega.protocol.versions import LATEST_CLUSTER_VERSION
@@ -82,23 +82,18 @@ def stop_cluster(cluster: ClusterDirectory) -> None:
     "--buffers",
     "buffer_patterns",
     metavar="NAME,...",
-    help="With --finalize, for a run of 0.3.0 or earlier: the undeclared tensors that may be buffers.",
+    help="With --finalize, correct the list that `bodega migrate --buffers` has recorded.",
 )
-@without_initial_model_option
-def upgrade_cluster(
-    cluster: ClusterDirectory, finalize: bool, buffer_patterns: str | None, without_initial_model: bool
-) -> None:
+def upgrade_cluster(cluster: ClusterDirectory, finalize: bool, buffer_patterns: str | None) -> None:
     """Finalize an upgrade, once every process runs this release.
 
     Without --finalize, add gateways to a running cluster that has none. `bodega up` does so on one host.
     """
     if finalize:
-        asyncio.run(_finalize_upgrade(cluster, buffer_patterns, without_initial_model))
+        asyncio.run(_finalize_upgrade(cluster, buffer_patterns))
         return
     if buffer_patterns is not None:
         raise InputError("--buffers needs --finalize")
-    if without_initial_model:
-        raise InputError("--without-initial-model needs --finalize")
     paths = asyncio.run(add_gateways(cluster))
     for path in paths:
         click.echo(path)
@@ -109,12 +104,10 @@ def upgrade_cluster(
     )
 
 
-async def _finalize_upgrade(
-    cluster: ClusterDirectory, buffer_patterns: str | None, without_initial_model: bool
-) -> None:
+async def _finalize_upgrade(cluster: ClusterDirectory, buffer_patterns: str | None) -> None:
     cluster.check_started()
     async with cluster.connect_as_operator() as router:
-        was_raised = await finalize_upgrade(cluster, router, buffer_patterns, without_initial_model)
+        was_raised = await finalize_upgrade(cluster, router, buffer_patterns)
     if buffer_patterns is not None:
         print_progress("Recorded the run's buffers.")
     print_progress(

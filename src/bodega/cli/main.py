@@ -19,7 +19,7 @@ _COMMANDS = {
     "upgrade": ("lifecycle:upgrade_cluster", "Finalize an upgrade of the servers."),
     "feature": ("feature:manage_features", "Require features of the members' clients."),
     "serve": ("lifecycle:serve_node", "Run one machine's share of the cluster."),
-    "migrate": ("migrate:migrate_data", "Check and convert data of release 0.3.0 or earlier."),
+    "migrate": ("migrate:migrate_data", "Convert a stopped run of an earlier release."),
     "status": ("status:show_status", "Print health and progress."),
     "curves": ("steering:show_curves", "Print or export the losses and the throughput."),
     "schedule": ("steering:change_schedule", "Print or change the learning-rate schedule."),

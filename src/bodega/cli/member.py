@@ -30,7 +30,6 @@ from bodega.protocol.errors import ConflictError, InputError
 from bodega.protocol.exclusions import DEFAULT_EXCLUSION_QUOTA, MAX_EXCLUSION_QUOTA
 from bodega.protocol.revocations import normalize_member_name
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
-from bodega.protocol.versions import CLUSTER_VERSION_5, check_cluster_version
 from bodega.runtime.config_file import read_config_file
 from bodega.transport.member_issuer import TOKEN_VALIDITY, check_token_support
 
@@ -119,8 +118,6 @@ def _permit_exclusions(
         for name in names:
             asyncio.run(set_member_quota(cluster, name, quota, is_initial=True))
         return
-    plan = cluster.read_config().plan
-    check_cluster_version(plan.known_cluster_version, CLUSTER_VERSION_5, "--may-exclude")
     yield
     save_initial_quota(cluster, names, quota or DEFAULT_EXCLUSION_QUOTA)
     try:
@@ -285,12 +282,7 @@ def revoke_member(
         print_progress("The ledger has every revocation.")
     elif result != revocation.RevocationResult.DEFERRED:
         _check_revocation_delivery(cluster)
-        print_progress(
-            f"Revoked {name!r}."
-            if result == revocation.RevocationResult.COMPLETE
-            else f"Revoked the {name!r} that `bodega member list` shows. To cover unused credentials from "
-            "another copy of this directory, repeat this command after `bodega upgrade DIR --finalize`."
-        )
+        print_progress(f"Revoked {name!r}.")
     else:
         print_progress(
             f"Revoked {name!r} in every node's configuration; the ledger adds it once it serves. To complete "

@@ -4,12 +4,12 @@ from pathlib import Path
 
 import click
 
-from bodega.cli.options import PATH, print_progress, without_initial_model_option
+from bodega.cli.options import PATH, print_progress
 from bodega.cli.signals import run_until_signalled
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.upgrades.migration import migrate_cluster
+from bodega.migrations.cluster.conversion import migrate_cluster
+from bodega.migrations.node.conversion import NodeMigration
 from bodega.node import layout
-from bodega.node.migration import NodeMigration
 from bodega.protocol.errors import InputError
 from bodega.runtime.paths import path_exists
 
@@ -33,32 +33,53 @@ from bodega.runtime.paths import path_exists
     multiple=True,
     help="Let this server's logs overwrite other entries. That loses updates if its data is a started copy.",
 )
-@without_initial_model_option
+@click.option(
+    "--buffers",
+    "buffer_patterns",
+    metavar="NAME,...",
+    help="For a `mean` run of 0.3.0 or earlier: the undeclared tensors that may be buffers.",
+)
+@click.option(
+    "--without-initial-model",
+    is_flag=True,
+    help="For a run of 0.3.0 or earlier: leave version 0 unchecked if DIR lacks initial-model.safetensors.",
+)
 def migrate_data(
     directory: Path,
     lost_nodes: tuple[str, ...],
     confirmed_nodes: tuple[str, ...],
     preferred_nodes: tuple[str, ...],
+    buffer_patterns: str | None,
     without_initial_model: bool,
 ) -> None:
-    """Check and convert the data of a stopped cluster of release 0.3.0 or earlier.
+    """Check, convert and finalize a stopped run that is at cluster version 4 or earlier.
 
     On several machines, first start `bodega migrate NODE_DIR` on each server, and then run `bodega migrate
-    DIR`. Both are safe to interrupt and repeat. Those releases cannot open the converted data.
+    DIR`. Both are safe to interrupt and repeat. Earlier releases cannot open the converted data.
     """
     if path_exists(layout.get_config_path(directory)):
-        if lost_nodes or confirmed_nodes or preferred_nodes or without_initial_model:
+        if (
+            lost_nodes
+            or confirmed_nodes
+            or preferred_nodes
+            or without_initial_model
+            or buffer_patterns is not None
+        ):
             raise InputError("the options apply to the operator's DIR, not to a NODE_DIR")
         _migrate_node(directory)
         return
     result = run_until_signalled(
         migrate_cluster(
-            ClusterDirectory(directory), lost_nodes, confirmed_nodes, preferred_nodes, without_initial_model
+            ClusterDirectory(directory),
+            lost_nodes,
+            confirmed_nodes,
+            preferred_nodes,
+            without_initial_model,
+            buffer_patterns,
         )
     )
     print_progress(
-        f"Migrated {', '.join(result.converted_nodes)}. Start the servers, and then run: "
-        f"bodega upgrade {directory} --finalize"
+        f"Migrated {', '.join(result.converted_nodes)}. Start the servers."
         if result.converted_nodes
         else "No server's data needs the migration; nothing was changed."
     )

@@ -16,7 +16,7 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.history_check import check_ledger_history
 from bodega.cluster.health.update_reports import iter_update_reports
 from bodega.cluster.operations.lost_updates import discard_updates, find_lost_updates
-from bodega.cluster.upgrades.initial_version import check_initial_version
+from bodega.migrations.cluster.initial_version import check_initial_version
 from bodega.node.blob_copies import count_version_copies
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import ForgetModelVersion, SetNormLimits

@@ -136,7 +136,7 @@ def drain_nodes(
             drained_nodes = {router.topology.processes[name].node for name in process_names}
             if names := sorted(set(node_names) - drained_nodes):
                 print_progress(
-                    f"No drain is recorded on {', '.join(names)} (down, or an earlier release). "
+                    f"No drain is recorded on {', '.join(names)} (no answer). "
                     "Restart them before you drain another node."
                 )
             print_progress(f"It is safe to stop {', '.join(node_names)}.")

@@ -16,10 +16,7 @@ from bodega.cluster.access.operator_file import OperatorFile
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.history_check import check_ledger_history
 from bodega.cluster.planning.machines import MachinesFile
-from bodega.cluster.upgrades.releases import require_cluster_version
 from bodega.protocol.access_messages import OPERATOR_NAME_PATTERN, Change
-from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
-from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.config_file import read_config_file
 
 
@@ -106,9 +103,6 @@ def print_changes(cluster: ClusterDirectory, after_number: int, name: str | None
     async def fetch_changes() -> list[Change]:
         await check_ledger_history(cluster)
         async with cluster.connect_as_operator() as router:
-            await require_cluster_version(
-                router, CLUSTER_VERSION_5, "the change log", COMMAND_TIMEOUT_SECONDS
-            )
             return await operators.fetch_changes(router, after_number)
 
     cluster.check_started()

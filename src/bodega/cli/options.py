@@ -24,10 +24,3 @@ def print_progress(message: str) -> None:
 
 def enable_progress_log() -> None:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", datefmt="%X")
-
-
-without_initial_model_option = click.option(
-    "--without-initial-model",
-    is_flag=True,
-    help="For a run of 0.3.0 or earlier: leave version 0 unchecked if DIR lacks initial-model.safetensors.",
-)

@@ -9,8 +9,6 @@ import msgspec
 from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import json_option, print_json, print_progress
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.upgrades.releases import require_cluster_version
-from bodega.protocol.errors import UpgradeNotFinalizedError
 from bodega.protocol.run_settings import (
     LIMIT_SECTIONS,
     SETTING_METADATA,
@@ -20,7 +18,6 @@ from bodega.protocol.run_settings import (
     validate_changes,
 )
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
-from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.transport.ordered_changes import send_change
 
 
@@ -48,14 +45,6 @@ def change_settings(cluster: ClusterDirectory, as_json: bool, **options: float |
 
     async def send_changes() -> RunSettings:
         async with cluster.connect_as_operator() as router:
-            try:
-                await require_cluster_version(
-                    router, CLUSTER_VERSION_5, "a change of settings", COMMAND_TIMEOUT_SECONDS
-                )
-            except UpgradeNotFinalizedError:
-                if changes:
-                    raise
-                return get_initial_settings(cluster.read_config().plan.manifest)
             return await send_change(router, ChangeRunSettings(changes), COMMAND_TIMEOUT_SECONDS)
 
     cluster.check_started()

@@ -62,10 +62,7 @@ def change_schedule(
     control = RunControl(cluster)
     if points:
         report = control.set_schedule(list(map(_parse_point, points)), cosine_decay=cosine_decay)
-        print_progress(
-            "Changed for later tasks. Members of release 0.4.0 ignore it; `bodega feature enable DIR "
-            "learning-rate-schedule` refuses them."
-        )
+        print_progress("Changed for later tasks.")
     else:
         report = control.clear_schedule() if is_cleared else control.fetch_steering()
     _print_report(report, as_json)

@@ -24,7 +24,6 @@ from bodega.protocol.errors import (
     OutcomeUnknownError,
     RetryableError,
     TagKeyMismatchError,
-    UpgradeNotFinalizedError,
 )
 from bodega.protocol.identity import TlsIdentity
 from bodega.protocol.request import Request, ResponseT
@@ -105,17 +104,16 @@ async def refresh_credentials(
     run = await fetch_run(credentials.tls, processes, credentials.manifest.tags.public_key)
     credentials = msgspec.structs.replace(credentials, manifest=run.manifest, topology=run.topology)
     write_config_file(path, credentials)
-    with contextlib.suppress(UpgradeNotFinalizedError):
-        async with _connect_as_member(credentials) as router:
-            if has_replaced_key(credentials.tls):  # A restored ledger may lack the replacement.
-                await router.call_leader(RevokeOldKeys(credentials.tls.certificate), COMMAND_TIMEOUT_SECONDS)
-            try:
-                tls = await renew_if_due(router, credentials.tls)
-            except InputError as error:  # The servers or their authority are from an earlier release.
-                logger.warning("cannot renew the certificate in %s: %s", path, error)
-                return credentials
-            if tls is not None:
-                write_config_file(path, credentials := msgspec.structs.replace(credentials, tls=tls))
+    async with _connect_as_member(credentials) as router:
+        if has_replaced_key(credentials.tls):  # A restored ledger may lack the replacement.
+            await router.call_leader(RevokeOldKeys(credentials.tls.certificate), COMMAND_TIMEOUT_SECONDS)
+        try:
+            tls = await renew_if_due(router, credentials.tls)
+        except InputError as error:  # An earlier release created the nodes or the authority.
+            logger.warning("cannot renew the certificate in %s: %s", path, error)
+            return credentials
+        if tls is not None:
+            write_config_file(path, credentials := msgspec.structs.replace(credentials, tls=tls))
     return credentials
 
 

@@ -133,7 +133,7 @@ class ModelCache:
         try:
             version = await self._router.call_leader(request)
         except BodegaError:
-            return None  # Release 0.4.0 lacks this request. The submission reports any other final error.
+            return None  # The submission reports any final error.
         if version is None:
             return None
         try:

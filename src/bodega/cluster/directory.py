@@ -37,7 +37,6 @@ from bodega.protocol.run_settings import (
     RunSettings,
 )
 from bodega.protocol.topology import ProcessInfo, Topology
-from bodega.protocol.versions import CLUSTER_VERSION_4
 from bodega.runtime.config_file import create_config_file, read_config_file, write_config_file
 from bodega.runtime.paths import is_directory, match_paths, path_exists
 from bodega.transport.certificates import (
@@ -134,7 +133,7 @@ class ClusterDirectory:
 
     def cache_cluster_version(self, version: int) -> None:
         """`version` is the ledger's, which another copy of the directory may have finalized."""
-        if version > max((plan := self.read_config().plan).known_cluster_version, CLUSTER_VERSION_4):
+        if version > (plan := self.read_config().plan).known_cluster_version:
             self._cache_plan(msgspec.structs.replace(plan, pinned_cluster_version=version))
 
     def _save_plan(self, learned_plan: ClusterPlan) -> None:

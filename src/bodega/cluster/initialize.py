@@ -82,7 +82,7 @@ from bodega.protocol.run_settings import (
     get_initial_settings,
 )
 from bodega.protocol.topology import ProcessRole, Topology
-from bodega.protocol.versions import CLUSTER_VERSION_5, LATEST_CLUSTER_VERSION
+from bodega.protocol.versions import LATEST_CLUSTER_VERSION
 from bodega.raft.storage import bootstrap_replica
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.runtime.disk import Disk
@@ -174,7 +174,7 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         has_fixed_buffers=aggregation == Aggregation.MEAN,
         initial_cluster_version=options.cluster_version,
     )
-    if options.cluster_version >= CLUSTER_VERSION_5 and model_norms.total:
+    if model_norms.total:
         fraction = model_norms.trimmed / model_norms.total
         manifest = msgspec.structs.replace(manifest, trimmed_norm_fraction=fraction)
     manifest = replace_upload_encoding(manifest, upload_encoding)

@@ -19,7 +19,7 @@ from bodega.cluster.failed_disks import (
 )
 from bodega.cluster.health.status import Observation, iter_observations
 from bodega.cluster.operations.recovery import reconcile_topology
-from bodega.cluster.upgrades.gateways import add_gateways, configure_gateways, needs_gateways
+from bodega.migrations.cluster.gateways import add_gateways, configure_gateways, needs_gateways
 from bodega.node import supervisor
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import ConflictError, InputError, OutcomeUnknownError, RetryableError

@@ -12,7 +12,6 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.protocol.ledger_messages import SetNormLimits, WatchControlState
 from bodega.protocol.outliers import NormLimits
 from bodega.protocol.run_settings import ChangeRunSettings, RunSettings, apply_changes, get_initial_settings
-from bodega.protocol.versions import CLUSTER_VERSION_5
 
 logger = logging.getLogger(__name__)
 
@@ -23,7 +22,7 @@ async def pull_ledger_settings(cluster: ClusterDirectory) -> None:
         cluster.check_started()
         async with cluster.connect_as_operator() as router:
             control = await router.call_leader(WatchControlState(-1), LEDGER_TIMEOUT_SECONDS)
-            if control is not None and control.cluster_version >= CLUSTER_VERSION_5:
+            if control is not None:
                 settings = await router.call_leader(ChangeRunSettings({}), LEDGER_TIMEOUT_SECONDS)
                 _save_settings(cluster, settings, control.enabled_features)
         return

@@ -10,7 +10,6 @@ from bodega.cluster.access.operator_file import open_cluster
 from bodega.cluster.access.roster_exchange import fetch_merged_roster
 from bodega.cluster.curves import RunCurves, build_run_curves
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.upgrades.releases import require_cluster_version
 from bodega.protocol.curves import GetCurves
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import LedgerRequest, OrderedChange
@@ -18,7 +17,6 @@ from bodega.protocol.request import ResponseT
 from bodega.protocol.steering import Schedule
 from bodega.protocol.steering_messages import GetSteering, SetPaused, SetSchedule, SteeringReport
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
-from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.transport.ordered_changes import send_change
 from bodega.transport.router import Router
 
@@ -35,10 +33,10 @@ class RunControl:
             roster = await fetch_merged_roster(self._cluster, router, COMMAND_TIMEOUT_SECONDS)
             return build_run_curves(self._cluster, roster, history)
 
-        return self._run_with_router(request_curves, "reading the curves")
+        return self._run_with_router(request_curves)
 
     def fetch_steering(self) -> SteeringReport:
-        return self._call_ledger(GetSteering(), "reading the schedule")
+        return self._call_ledger(GetSteering())
 
     def set_schedule(
         self, points: Iterable[tuple[float, float]], *, cosine_decay: bool = False
@@ -51,33 +49,28 @@ class RunControl:
         except (TypeError, ValueError, OverflowError) as error:
             raise InputError(f"{points=} must be pairs of a token count and a learning rate") from error
         schedule.validate_points()
-        return self._send_change(SetSchedule(schedule), "a schedule")
+        return self._send_change(SetSchedule(schedule))
 
     def clear_schedule(self) -> SteeringReport:
         """Let each member use its own learning rate again."""
-        return self._send_change(SetSchedule(None), "a schedule")
+        return self._send_change(SetSchedule(None))
 
     def pause_run(self) -> SteeringReport:
         """Refuse new claims, and suspend the progress timeout. Updates are still accepted."""
-        return self._send_change(SetPaused(True), "a pause")
+        return self._send_change(SetPaused(True))
 
     def resume_run(self) -> SteeringReport:
-        return self._send_change(SetPaused(False), "a pause")
+        return self._send_change(SetPaused(False))
 
-    def _call_ledger(self, request: LedgerRequest[ResponseT], operation: str) -> ResponseT:
-        return self._run_with_router(
-            lambda router: router.call_leader(request, COMMAND_TIMEOUT_SECONDS), operation
-        )
+    def _call_ledger(self, request: LedgerRequest[ResponseT]) -> ResponseT:
+        return self._run_with_router(lambda router: router.call_leader(request, COMMAND_TIMEOUT_SECONDS))
 
-    def _send_change(self, request: OrderedChange[ResponseT], operation: str) -> ResponseT:
-        return self._run_with_router(
-            lambda router: send_change(router, request, COMMAND_TIMEOUT_SECONDS), operation
-        )
+    def _send_change(self, request: OrderedChange[ResponseT]) -> ResponseT:
+        return self._run_with_router(lambda router: send_change(router, request, COMMAND_TIMEOUT_SECONDS))
 
-    def _run_with_router(self, call: Callable[[Router], Awaitable[ResponseT]], operation: str) -> ResponseT:
+    def _run_with_router(self, call: Callable[[Router], Awaitable[ResponseT]]) -> ResponseT:
         async def send_request() -> ResponseT:
             async with self._cluster.connect_as_operator() as router:
-                await require_cluster_version(router, CLUSTER_VERSION_5, operation, COMMAND_TIMEOUT_SECONDS)
                 return await call(router)
 
         self._cluster.check_started()

@@ -21,7 +21,6 @@ from bodega.protocol.errors import AccessDeniedError, BodegaError, ConflictError
 from bodega.protocol.identity import DIRECTORY_OPERATOR_NAME, SERVER_ROLES, KeyBinding, LedgerKeys, Peer, Role
 from bodega.protocol.limits import MAX_MEMBER_NAME_LENGTH
 from bodega.protocol.request import GroupRequest
-from bodega.protocol.versions import CLUSTER_VERSION_5, check_cluster_version
 from bodega.raft.interface import Leadership
 from bodega.transport import key_bindings, ledger_keys
 from bodega.transport.member_issuer import certify_member
@@ -44,8 +43,6 @@ class AccessControl:
 
     async def handle_request(self, peer: Peer, request: GroupRequest[Any]) -> Any:
         await self._leadership.confirm_leadership()  # Every committed revocation has then been applied.
-        if not isinstance(request, CertifyMember):
-            check_cluster_version(self._live.cluster_version, CLUSTER_VERSION_5, type(request).__name__)
         check_revocation(peer, self._live)
         return await HANDLERS[type(request)](self, peer, request)
 
@@ -156,7 +153,7 @@ class AccessControl:
             member = msgspec.structs.replace(applicant, role=Role.MEMBER)
             certificate = self._certify_key(applicant, enrollment.certificate, member, binding)
         elif not any(enrollment.secret):
-            raise InputError("a named operator's token needs a later release than 0.4.0; it was not used")
+            raise InputError("a named operator's token needs a `binding` in the request; it was not used")
         elif any(
             (token.member_number, token.key_version) == (applicant.member_number, applicant.key_version)
             and token.run_id not in ("", self._config.manifest.run_id)
@@ -167,13 +164,11 @@ class AccessControl:
             certificate = certify_member(
                 applicant, self._config.receipt_key, enrollment.secret, enrollment.public_key
             )
-        if self._live.cluster_version >= CLUSTER_VERSION_5:
-            await self._commit_command(commands.MemberNamesCommand({applicant.member_number: applicant.name}))
+        await self._commit_command(commands.MemberNamesCommand({applicant.member_number: applicant.name}))
         enrollment_id = revocations.compute_enrollment_id(applicant)
         await self._commit_command(commands.EnrollCommand(enrollment_id, enrollment.public_key))
-        if self._live.cluster_version >= CLUSTER_VERSION_5:
-            token = messages.TokenRecord(applicant.member_number, applicant.key_version, is_used=True)
-            await self._commit_command(commands.AccessRecordsCommand(AccessRecords(tokens=(token,))))
+        token = messages.TokenRecord(applicant.member_number, applicant.key_version, is_used=True)
+        await self._commit_command(commands.AccessRecordsCommand(AccessRecords(tokens=(token,))))
         return certificate
 
     async def renew_certificate(self, peer: Peer, request: messages.RenewCertificate) -> str:

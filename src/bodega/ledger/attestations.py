@@ -19,7 +19,6 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.identity import Peer
 from bodega.protocol.receipts import compute_mac
-from bodega.protocol.versions import CLUSTER_VERSION_5, check_cluster_version
 from bodega.raft.interface import Leadership
 from bodega.transport.ledger_keys import derive_issuer_key
 from bodega.transport.service import ServiceContext
@@ -51,7 +50,6 @@ class AttestationHandler:
     async def handle_request(self, peer: Peer, request: AttestationRequest) -> object:
         await self._leadership.confirm_leadership()
         live, now = self._live, asyncio.get_running_loop().time()
-        check_cluster_version(live.cluster_version, CLUSTER_VERSION_5, "an attestation")
         if live.model is None:
             raise NotFoundError("no model version is published yet; is the aggregator running?")
         self._deadlines = {version: time for version, time in self._deadlines.items() if time > now}

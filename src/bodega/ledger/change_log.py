@@ -25,7 +25,6 @@ from bodega.protocol.request import Request
 from bodega.protocol.revocations import MIN_NAME_ID
 from bodega.protocol.run_settings import ChangeRunSettings
 from bodega.protocol.steering_messages import SetSchedule
-from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.raft.interface import Leadership
 
 MAX_CHANGE_COUNT = 16_384  # The log is part of every checkpoint.
@@ -73,7 +72,7 @@ class LoggingLeadership(LeadershipProxy):
 
     def propose_command(self, command: bytes) -> asyncio.Future[Any]:
         current = _current_change.get()
-        if current and self._live.cluster_version >= CLUSTER_VERSION_5:
+        if current:
             author, action, details = current
             change = Change(0, int(self._get_unix_time()), author.role, author.name, action, details)
             command = encode_command(LoggedCommand(change, command))

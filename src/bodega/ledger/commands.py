@@ -20,7 +20,6 @@ from bodega.protocol.run_settings import (
 from bodega.protocol.steering import Schedule
 from bodega.protocol.topology import Topology
 from bodega.protocol.versions import (
-    CLUSTER_VERSION_4,
     CLUSTER_VERSION_5,
     CLUSTER_VERSION_6,
     LATEST_CLUSTER_VERSION,
@@ -74,13 +73,13 @@ class AcceptCommand(msgspec.Struct, array_like=True, tag=2):
     receipt_stores: tuple[str, ...] = ()
     work: int = 0
     integer_norm: float = 0.0
-    # These two serve only the curves, from cluster version 5.
+    # These two serve only the curves.
     loss: float | None = None  # NaN if the member's value was invalid.
     learning_rate: float | None = None  # The schedule's at the proposal.
 
 
 class DecidedAcceptCommand(AcceptCommand, tag=30):
-    """An update of a `mean` run with the leader's decision, from cluster version 5."""
+    """An update of a `mean` run with the leader's decision."""
 
     rebased_version: int = 0  # See AcceptUpdate.
     sample_norm: float = 0.0  # Replaces `norm` in the member's sample.
@@ -238,22 +237,6 @@ Command = (
     | FeatureCommand
 )
 
-# The commands of release 0.4.0. Never change this table.
-_FORMAT_4_FIELD_COUNTS: dict[type[Command], int] = {
-    TickCommand: 4,
-    CloseCommand: 2,
-    AcceptCommand: 12,
-    PublishCommand: 2,
-    TopologyCommand: 1,
-    RevokeCommand: 1,
-    TaskCommand: 6,
-    DiscardCommand: 1,
-    ForgetVersionCommand: 1,
-    TimelineCommand: 2,
-    EnrollCommand: 2,
-    NormLimitsCommand: 1,
-}
-
 # The commands of release 0.6.0. Never change this table.
 _FORMAT_5_FIELD_COUNTS: dict[type[Command], int] = {
     TickCommand: 4,
@@ -291,12 +274,8 @@ _decoder: msgspec.msgpack.Decoder[Command] = msgspec.msgpack.Decoder(Command)
 
 def encode_command(command: Command) -> bytes:
     """Use the earliest format that can represent `command`."""
-    has_anchor = isinstance(command, PublishCommand) and command.model.anchor is not None
-    if not has_anchor and (field_count := _FORMAT_4_FIELD_COUNTS.get(type(command))):
-        values = msgspec.structs.astuple(command)
-        if len(values) == field_count or command == type(command)(*values[:field_count]):
-            tag = command.__struct_config__.tag
-            return bytes([CLUSTER_VERSION_4]) + msgspec.msgpack.encode((tag, *values[:field_count]))
+    if isinstance(command, ClusterVersionCommand):  # A release without that version must not apply it.
+        return bytes([command.version]) + msgspec.msgpack.encode(command)
     if field_count := _FORMAT_5_FIELD_COUNTS.get(type(command)):
         values = msgspec.structs.astuple(command)
         if len(values) == field_count or command == type(command)(*values[:field_count]):

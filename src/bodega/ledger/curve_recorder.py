@@ -18,7 +18,7 @@ class CurveRecorder:
 
     def record_verdict(self, command: AcceptCommand, is_accepted: bool) -> None:
         live, curves = self._live, self._live.curves
-        if live.cluster_version < CLUSTER_VERSION_5:
+        if live.cluster_version < CLUSTER_VERSION_5:  # The entry is replayed from an earlier release's log.
             return
         version = live.model.version if live.model else 0
         if is_accepted:

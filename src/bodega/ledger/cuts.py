@@ -10,7 +10,6 @@ import msgspec
 from bodega.ledger.state import LedgerState
 from bodega.protocol.backup_messages import LedgerCutPage, ReadLedgerCut
 from bodega.protocol.digests import hash_blob
-from bodega.protocol.versions import CLUSTER_VERSION_5, check_cluster_version
 from bodega.raft.interface import Leadership
 
 _MAX_CUT_COUNT = 4
@@ -27,7 +26,6 @@ class LedgerCuts:
 
     async def read_page(self, request: ReadLedgerCut) -> LedgerCutPage:
         await self._leadership.confirm_leadership()
-        check_cluster_version(self._state.live.cluster_version, CLUSTER_VERSION_5, "a backup")
         if request.cut_id not in self._cuts:
             if len(self._cuts) == _MAX_CUT_COUNT:
                 del self._cuts[next(iter(self._cuts))]

@@ -7,15 +7,13 @@ from typing import Any, TypeVar, cast
 import msgspec
 
 from bodega.ledger.live_state import Feed, LiveState
-from bodega.protocol.versions import CLUSTER_VERSION_4, CLUSTER_VERSION_5
+from bodega.protocol.versions import CLUSTER_VERSION_5
 
 SequenceT = TypeVar("SequenceT", bound=Sequence[Any])
 
 _VALUES_PER_SLICE = 16_384  # Of ranges or events: about half a millisecond.
 _SLICED_FIELDS = ("sessions", "feeds")
-_VERSION_4_FIELDS = LiveState.__struct_fields__[: LiveState.__struct_fields__.index("closed_opening_ids") + 1]
 _VERSION_5_FIELDS = LiveState.__struct_fields__[: LiveState.__struct_fields__.index("model_norms") + 1]
-_FIELDS_BY_VERSION = {CLUSTER_VERSION_4: _VERSION_4_FIELDS, CLUSTER_VERSION_5: _VERSION_5_FIELDS}
 
 
 async def iter_slices(values: SequenceT, slice_length: int) -> AsyncIterator[SequenceT]:
@@ -27,12 +25,12 @@ async def iter_slices(values: SequenceT, slice_length: int) -> AsyncIterator[Seq
 
 async def encode_parts(live: LiveState) -> object:
     """Return a value that encodes as `live` does at the call, with its fields already encoded."""
-    # At cluster version 4, the bytes, and so the digest, are those of release 0.4.0.
-    is_version_4 = live.cluster_version == CLUSTER_VERSION_4
+    # Before cluster version 6, the bytes, and so the digest, are those of release 0.6.0.
+    names = _VERSION_5_FIELDS if live.cluster_version <= CLUSTER_VERSION_5 else LiveState.__struct_fields__
     # Commands change fields in place, so each is encoded or copied before the first `await`.
     state: dict[str, Any] = {
         name: None if name in _SLICED_FIELDS else msgspec.Raw(msgspec.msgpack.encode(getattr(live, name)))
-        for name in _FIELDS_BY_VERSION.get(live.cluster_version, LiveState.__struct_fields__)
+        for name in names
     }
     session_ids = list(live.sessions)
     sessions = list(map(msgspec.structs.replace, live.sessions.values()))
@@ -40,14 +38,7 @@ async def encode_parts(live: LiveState) -> object:
     encoded_sessions = await _encode_each(sessions, len(feeds))
     state["sessions"] = dict(zip(session_ids, encoded_sessions, strict=True))
     state["feeds"] = await _encode_each(feeds, max(len(feed.events) for feed in feeds))
-    if is_version_4:
-        state["weighting"] = compact_map_headers(state["weighting"])
     return state
-
-
-def compact_map_headers(encoded: msgspec.Raw) -> msgspec.Raw:
-    """msgspec gives a struct of over 15 fields a long header, even if it omits some as unset."""
-    return msgspec.Raw(msgspec.msgpack.encode(msgspec.msgpack.decode(encoded)))
 
 
 async def _encode_each(values: list[Any], max_value_length: int) -> list[msgspec.Raw]:

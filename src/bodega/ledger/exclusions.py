@@ -27,7 +27,6 @@ from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.protocol.identity import Peer
 from bodega.protocol.ledger_messages import ExclusionPolicyChanged, LedgerEvent
 from bodega.protocol.timeouts import REFUSAL_RETRY_SECONDS
-from bodega.protocol.versions import CLUSTER_VERSION_5, check_cluster_version
 from bodega.raft.interface import Leadership
 from bodega.runtime.waiting import ChangeSignal
 
@@ -142,13 +141,11 @@ class ExclusionServer:
         if exclusions.is_suspended and not request.is_initial and not is_repetition:
             raise InputError(
                 "`bodega restore` or `init --previous-run` has suspended this run; set the quota in the new "
-                "run. If you have abandoned that one, first run `bodega exclusions allow` without NAME, "
-                "which needs release 0.6.0"
+                "run. If you have abandoned that one, first run `bodega exclusions allow` without NAME"
             )
 
     async def _fetch_policy(self, peer: Peer) -> ExclusionPolicy:
         await self._leadership.confirm_leadership()
-        check_cluster_version(self._live.cluster_version, CLUSTER_VERSION_5, "excluding records")
         if (policy := self._live.exclusions.by_member.get(peer.member_number)) is None:
             raise AccessDeniedError(
                 f"member {peer.name!r} may not exclude records; the operator permits that with "

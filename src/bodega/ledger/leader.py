@@ -30,7 +30,6 @@ from bodega.protocol.backlog_reports import SessionBacklog
 from bodega.protocol.backup_messages import ChangeBackupRecord
 from bodega.protocol.curves import MAX_LOSS, Evaluation, GetCurves, ReportEvaluation, is_valid_loss
 from bodega.protocol.errors import (
-    AccessDeniedError,
     BodegaError,
     ConflictError,
     HistoryLostError,
@@ -281,14 +280,9 @@ class LedgerLeader:
     async def accept_member_update(self, peer: Peer, request: messages.AcceptMemberUpdate) -> Any:
         session = self._live.sessions.get(request.acceptance.session_id)
         name = session.member_name if session else ""
-        member = Peer(Role.MEMBER, name, request.member_number, request.key_version or 0)
-        try:
-            with authorize_requester(member, self._live):
-                return await self._accept_update(request.member_number, request.acceptance)
-        except AccessDeniedError as error:
-            if request.key_version is None:  # The store then returns its receipts, and the member submits.
-                raise ConflictError(f"key_version of member {request.member_number} is unknown") from error
-            raise
+        member = Peer(Role.MEMBER, name, request.member_number, request.key_version)
+        with authorize_requester(member, self._live):
+            return await self._accept_update(request.member_number, request.acceptance)
 
     async def _accept_update(self, member_number: int, request: messages.AcceptUpdate) -> Any:
         await self._report_batch.release_reports()
@@ -470,9 +464,7 @@ class LedgerLeader:
     ) -> ControlState | None:
         def has_changed() -> bool:
             control = self._live.get_control_state()
-            if control is None or control.digest == request.known_digest:
-                return False
-            return request.has_full_digest or control.version_4_digest != request.known_digest
+            return control is not None and control.digest != request.known_digest
 
         if not request.wait_seconds:
             await self._leadership.confirm_leadership()

@@ -87,8 +87,6 @@ class LiveState(msgspec.Struct):
     outliers: OutlierState = msgspec.field(default_factory=OutlierState)
     refusals: dict[int, tuple[Refusal, ...]] = {}  # By member number, oldest first.
     closed_opening_ids: dict[int, tuple[int, ...]] = {}  # The last ones by member number, oldest first.
-    # Append the fields of cluster version 5 here. They must keep their defaults until that version starts,
-    # because a checkpoint of version 4 omits them.
     settings: RunSettings | None = None
     # Earlier settings that open sessions were opened with, each after the last position at which it applied.
     superseded_settings: tuple[tuple[int, RunSettings], ...] = ()
@@ -103,6 +101,8 @@ class LiveState(msgspec.Struct):
     member_names: dict[int, str] = {}  # By member number. Never mutated.
     sample_learning_rates: dict[int, float] = {}  # Of `outliers.delta_samples`, where they are known.
     model_norms: ModelNorms | None = None  # See RaiseClusterVersion.
+    # Append the fields of cluster version 6 here. They must keep their defaults until that version starts,
+    # because a checkpoint of version 5 omits them.
 
     @property
     def cluster_version(self) -> int:

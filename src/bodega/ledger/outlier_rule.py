@@ -1,4 +1,4 @@
-"""The rule by which the ledger's leader refuses an outlier, from cluster version 5.
+"""The rule by which the ledger's leader refuses an outlier.
 
 The log has its decisions, so it may change in any release (journal/logged-decisions.md). The limits below are
 those of the default `max_ratio`, and the operator's value scales all of them.
@@ -10,7 +10,6 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from bodega.ledger.format_4_outliers import Format4OutlierRule
 from bodega.ledger.outliers import (
     MIN_OTHER_MEMBER_COUNT,
     NormSample,
@@ -19,6 +18,7 @@ from bodega.ledger.outliers import (
     scale_norm,
     scale_norms,
 )
+from bodega.migrations.ledger.format_4_outliers import Format4OutlierRule
 from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.outliers import LimitKind, ModelNorms, NormLimits, Outlier
 from bodega.protocol.tensors import CONSTANT_INTEGER_SUFFIX, FLOAT_DTYPE_NAMES

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 from typing import Any, Self, get_args
@@ -13,12 +13,10 @@ from bodega.ledger.attestations import AttestationHandler, AttestationRequest
 from bodega.ledger.change_log import LoggingLeadership, attribute_request
 from bodega.ledger.change_order import ChangeOrder
 from bodega.ledger.commands import (
-    CloseCommand,
     ClusterVersionCommand,
     ExclusionPoliciesCommand,
     LoggedCommand,
     PublishCommand,
-    TickCommand,
     TimelineCommand,
     TopologyCommand,
     decode_command,
@@ -28,7 +26,6 @@ from bodega.ledger.cuts import LedgerCuts
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.exclusions import EXCLUSION_REQUEST_TYPES
 from bodega.ledger.leader import LedgerLeader
-from bodega.ledger.leader_comparison import LeaderComparison
 from bodega.ledger.live_state import Feed, LiveState
 from bodega.ledger.revocation_gate import RevocationGate, authorize_requester
 from bodega.ledger.settings import LedgerSettings
@@ -36,12 +33,12 @@ from bodega.ledger.state import LedgerState
 from bodega.ledger.steering import get_steering_metrics
 from bodega.ledger.suspensions import commit_suspension, list_suspending_run_ids
 from bodega.ledger.version_schedule import VersionSchedule
+from bodega.migrations.ledger.finalization import load_finalization
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.backup_messages import ChangeBackupRecord, ReadLedgerCut
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.curves import GetCurves, ReportEvaluation
 from bodega.protocol.errors import CorruptionError, NotLeaderError, RetryableError
-from bodega.protocol.history import HistoryMark
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.member_messages import ListMemberNames, RecordMemberNames
 from bodega.protocol.request import GroupRequest
@@ -49,6 +46,7 @@ from bodega.protocol.run_settings import (
     ChangeRunSettings,
 )
 from bodega.protocol.steering_messages import GetSteering, SetPaused, SetSchedule, WaitUntilResumed
+from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.raft.interface import Leadership
 from bodega.runtime.tasks import unwrap_exception_group
 from bodega.transport.service import ServiceContext
@@ -100,8 +98,6 @@ REQUEST_TYPES: tuple[type[GroupRequest[Any]], ...] = (
     *get_args(AttestationRequest),
 )
 _SCRUB_BYTES_PER_SECOND = 128 * 2**20
-# Checkpoints are this much rarer beside release 0.4.0, since one would keep the effects of an edited lease.
-_UPGRADE_CHECKPOINT_FACTOR = 16
 
 
 def create_ledger_state(config: NodeConfig, database: LedgerDatabase, live: LiveState | None) -> LedgerState:
@@ -125,7 +121,6 @@ class LedgerService:
         self._database = database
         self._state = create_ledger_state(context.config, database, live)
         self._leader: LedgerLeader | None = None
-        self._comparison: LeaderComparison | None = None
         self._change_order: ChangeOrder | None = None  # While it leads.
         self._cuts: LedgerCuts | None = None  # While it leads.
         self._attestations: AttestationHandler | None = None  # While it leads.
@@ -157,17 +152,6 @@ class LedgerService:
     def is_paused(self) -> bool:
         return self._state.live.is_paused
 
-    def contains_mark(self, mark: HistoryMark) -> bool:
-        return self._state.live.contains_mark(mark)
-
-    @contextlib.contextmanager
-    def start_comparison(self) -> Iterator[LeaderComparison]:
-        self._comparison = LeaderComparison(self._state.live)
-        try:
-            yield self._comparison
-        finally:
-            self._comparison = None
-
     def apply_command(self, index: int, command: bytes) -> object:
         decoded_command = decode_command(command)
         result = self._state.apply_command(index, decoded_command)
@@ -176,15 +160,12 @@ class LedgerService:
         self._schedule.record_state()
         if self._leader is not None:
             self._leader.notify_applied(decoded_command)
-        if self._comparison is not None:
-            self._comparison.record_view(isinstance(decoded_command, TickCommand | CloseCommand))
         if self._cuts is not None and isinstance(decoded_command, PublishCommand):
             self._cuts.record_model()
         return result
 
     def is_checkpoint_due(self, log_byte_count: int) -> bool:
-        factor = _UPGRADE_CHECKPOINT_FACTOR if self._context.has_earlier_peer.is_set() else 1
-        return log_byte_count >= factor * self._settings.checkpoint_log_bytes
+        return log_byte_count >= self._settings.checkpoint_log_bytes
 
     async def save_checkpoint(self) -> int:
         applied_index = self.applied_index
@@ -231,6 +212,9 @@ class LedgerService:
     async def run_leader(self, leadership: Leadership) -> None:
         timeline_id = self._context.runtime.random.randrange(1, 2**53)
         initial_version = self._context.config.manifest.initial_cluster_version
+        finalization = None
+        if max(self._state.live.cluster_version, initial_version) < CLUSTER_VERSION_5:
+            finalization = load_finalization(self._context.node_directory, self._state.settings)
         while True:
             try:
                 if self._state.live.cluster_version < initial_version:  # The topology below is awaited.
@@ -241,9 +225,9 @@ class LedgerService:
                 )
                 timeline_index = leadership.next_index
                 # Not awaited, which would lengthen a failover: it precedes this term's other commands anyway.
-                applied_timeline = leadership.propose_command(encode_command(timeline))
-                if self._state.live.deferred_updates:  # It adds them to the history, which handlers read.
-                    await applied_timeline
+                leadership.propose_command(encode_command(timeline))
+                if finalization:
+                    await leadership.propose_command(encode_command(finalization))
                 if self._state.live.control is None:
                     for encoded_command in self._context.config.initial_commands:
                         await leadership.propose_command(encoded_command)

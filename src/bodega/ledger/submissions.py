@@ -33,7 +33,6 @@ from bodega.protocol.manifest import Aggregation
 from bodega.protocol.outliers import ModelNorms
 from bodega.protocol.store_messages import BlobKey
 from bodega.protocol.topology import Topology
-from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.raft.interface import Leadership
 from bodega.transport.service import ServiceContext
 
@@ -66,9 +65,8 @@ class Submissions:
 
     async def accept_update(self, member_number: int, request: AcceptUpdate) -> object:
         command = build_accept_command(self._config, member_number, request)
-        if self._state.live.cluster_version >= CLUSTER_VERSION_5:
-            command.loss = read_loss(request.metrics)
-            command.learning_rate = compute_learning_rate(self._state.live)
+        command.loss = read_loss(request.metrics)
+        command.learning_rate = compute_learning_rate(self._state.live)
         verdict = await self._fetch_verdict(command, request)
         if isinstance(verdict, Verdict) and verdict.accepted and self._has_reused_id(command):
             return InputError(
@@ -121,8 +119,7 @@ class Submissions:
             raise
 
     def _logs_decisions(self) -> bool:
-        is_mean = self._config.manifest.aggregation == Aggregation.MEAN
-        return is_mean and self._state.live.cluster_version >= CLUSTER_VERSION_5
+        return self._config.manifest.aggregation == Aggregation.MEAN
 
     async def publish_model(self, request: PublishModelVersion) -> object:
         locations = request.model.new_blob_locations

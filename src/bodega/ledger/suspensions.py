@@ -9,7 +9,6 @@ from pathlib import Path
 from bodega.ledger.commands import BackupRecordCommand, SuspendExclusionsCommand, encode_command
 from bodega.ledger.live_state import LiveState
 from bodega.protocol.backup_messages import BackupRecord
-from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.raft.interface import Leadership
 from bodega.runtime.paths import match_paths
 
@@ -26,6 +25,6 @@ def list_suspending_run_ids(node_directory: Path, run_id: str) -> set[str]:
 
 async def commit_suspension(live: LiveState, leadership: Leadership, successor_ids: set[str]) -> None:
     new_ids = tuple(sorted(successor_ids.difference(live.backup_record.restored_run_ids)))
-    if new_ids and live.cluster_version >= CLUSTER_VERSION_5:
+    if new_ids:
         for command in (SuspendExclusionsCommand(True), BackupRecordCommand(BackupRecord(0, new_ids))):
             await leadership.propose_command(encode_command(command))

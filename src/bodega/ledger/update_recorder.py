@@ -7,12 +7,12 @@ replica computes it, under the rules of the release that logged the entry (`Live
 import msgspec
 
 from bodega.ledger.commands import AcceptCommand, DecidedAcceptCommand
-from bodega.ledger.format_2_replay import Format2Replay
-from bodega.ledger.format_4_outliers import Format4OutlierRule
-from bodega.ledger.format_4_weights import Format4WeightRule
 from bodega.ledger.history import History, UpdateEntry
 from bodega.ledger.live_state import LiveState, Refusal
 from bodega.ledger.outliers import NormSamples, UpdateNorms
+from bodega.migrations.ledger.format_2_replay import Format2Replay
+from bodega.migrations.ledger.format_4_outliers import Format4OutlierRule
+from bodega.migrations.ledger.format_4_weights import Format4WeightRule
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.manifest import Aggregation, RunManifest
 from bodega.protocol.outliers import Outlier

@@ -1,4 +1,4 @@
-"""The rule by which the ledger's leader weights an update, from cluster version 5.
+"""The rule by which the ledger's leader weights an update.
 
 The log has its decisions, so it may change in any release (journal/logged-decisions.md).
 """
@@ -9,10 +9,10 @@ from collections.abc import Callable
 
 import msgspec
 
-from bodega.ledger.format_4_weights import Format4WeightRule
 from bodega.ledger.outliers import MIN_OTHER_MEMBER_COUNT
 from bodega.ledger.stated_work import scale_other_statements
 from bodega.ledger.weighting import Peak, Task, Weighting, WorkStatements
+from bodega.migrations.ledger.format_4_weights import Format4WeightRule
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.limits import DEFAULT_MAX_RECORDS, MAX_UPDATE_RECORDS
 from bodega.protocol.weights import CountedWork, OuterStep, WeightDecision

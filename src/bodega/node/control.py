@@ -13,17 +13,23 @@ from bodega.protocol.errors import BodegaError, CorruptionError
 from bodega.protocol.ledger_messages import WatchControlState
 from bodega.protocol.relay_messages import RelayLedgerRequest
 from bodega.protocol.topology import LEDGER_GROUP, ControlState, ProcessRole, Topology
-from bodega.protocol.versions import CLUSTER_VERSION_4, LATEST_CLUSTER_VERSION
+from bodega.protocol.versions import (
+    CLUSTER_VERSION_4,
+    CLUSTER_VERSION_5,
+    LATEST_CLUSTER_VERSION,
+    create_unfinalized_error,
+)
 from bodega.raft.errors import is_damage_error
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
+from bodega.runtime.disk import Disk
 from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)
 
-# The file's format version at cluster version 4. Later, it is the pinned cluster version. Every process reads
-# the file before it serves, so a release that lacks that version exits with FormatVersionError.
-CONTROL_FORMAT_VERSION = 1
+# A file's format version is its pinned cluster version. Every process reads the file before it serves, so a
+# release that lacks that version exits with FormatVersionError.
+OLDEST_CONTROL_FORMAT_VERSION = 1
 _POLL_SECONDS = 3.0
 _RETRY_SECONDS = 1.0
 _MAX_RELAY_COUNT = 4  # Per poll.
@@ -40,7 +46,9 @@ def load_control_state(
     """The saved state counts only if it is from `run_id`, except that revocations count in every run."""
     initial = SavedControlState(configured_topology, [], run_id, limits=initial_limits or {})
     try:
-        saved = read_checked_file(path, SavedControlState, LATEST_CLUSTER_VERSION, CONTROL_FORMAT_VERSION)
+        saved = read_checked_file(
+            path, SavedControlState, LATEST_CLUSTER_VERSION, OLDEST_CONTROL_FORMAT_VERSION
+        )
     except (OSError, CorruptionError) as error:
         if not isinstance(error, FileNotFoundError) and not is_damage_error(error):
             raise
@@ -49,6 +57,10 @@ def load_control_state(
         return replace(initial, revoked_members=saved.revoked_members)
     is_current = saved.topology.version >= configured_topology.version
     return saved if is_current else replace(saved, topology=configured_topology)
+
+
+def save_control_state(disk: Disk, path: Path, state: SavedControlState) -> None:
+    write_checked_file(disk, path, state, state.pinned_version)
 
 
 class ControlFollower:
@@ -74,11 +86,13 @@ class ControlFollower:
             tasks.create_task(self._poll_followers())
             while True:
                 try:
-                    request = WatchControlState(self._known_digest, _POLL_SECONDS, has_full_digest=True)
-                    self._adopt_state(await self._router.call_leader(request))
+                    request = WatchControlState(self._known_digest, _POLL_SECONDS)
+                    state = await self._router.call_leader(request)
                 except (BodegaError, OSError) as error:
                     logger.warning("cannot follow the control state: %s", error)
                     await asyncio.sleep(_RETRY_SECONDS)
+                else:
+                    self._adopt_state(state)
 
     async def pin_version(self, version: int) -> None:
         """Return once the file durably keeps a release without cluster version `version` from starting."""
@@ -93,6 +107,8 @@ class ControlFollower:
         self._known_digest = state.digest
         if state.cluster_version < self._state.cluster_version:  # A deposed leader may answer a long poll.
             state = replace(state, cluster_version=self._state.cluster_version)
+        if state.cluster_version < CLUSTER_VERSION_5:  # An earlier release leads the ledger.
+            raise create_unfinalized_error()
         self._apply_state(state)
         self._state = replace(
             SavedControlState(**asdict(state)),
@@ -109,10 +125,8 @@ class ControlFollower:
         while True:
             await self._changed.wait_until(lambda: self._state is not self._saved_state)
             state = self._state
-            is_pinned = state.pinned_version > CLUSTER_VERSION_4
-            format_version = state.pinned_version if is_pinned else CONTROL_FORMAT_VERSION
             try:
-                await asyncio.to_thread(write_checked_file, disk, self._path, state, format_version)
+                await asyncio.to_thread(save_control_state, disk, self._path, state)
             except OSError as error:
                 logger.warning("cannot save the control state: %s", error)
                 await asyncio.sleep(_RETRY_SECONDS)
@@ -142,9 +156,7 @@ class ControlFollower:
             await asyncio.sleep(_POLL_SECONDS)
             for name in self._list_relays():
                 if (failed_replicas := self._list_failed_replicas()) and name not in failed_replicas:
-                    request = RelayLedgerRequest(
-                        WatchControlState(self._known_digest, has_full_digest=True), failed_replicas
-                    )
+                    request = RelayLedgerRequest(WatchControlState(self._known_digest), failed_replicas)
                     with contextlib.suppress(BodegaError, OSError):
                         response = await router.call_process(name, request, _RETRY_SECONDS)
                         self._adopt_state(msgspec.msgpack.decode(response, type=ControlState | None))

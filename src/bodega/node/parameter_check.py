@@ -2,26 +2,20 @@
 
 A process with a record needs nothing else. One without a record, whose disk is empty or is from release 0.4.0
 or earlier, asks the hosts of the ledger. It *accepts* its file's values, and starts its service, if a host
-runs with them, or has release 0.4.0 and cannot report its own. It *records* them, and also accepts them, if
-a host has recorded them or all hosts agree. A majority is not enough, because the data of a single host may
-be the only evidence of an edit.
+runs with them. It *records* them, and also accepts them, if a host has recorded them or all hosts agree. A
+majority is not enough, because the data of a single host may be the only evidence of an edit.
 
-Two cases also need a comparison with cluster.toml, whose values `bodega status` sends to another machine: a
-registry that only hosts with release 0.4.0 would admit, and hosts that agree but cannot verify their replay.
-In the first case, whoever reads cluster.toml first compares it with a gateway of release 0.4.0.
-
-An upgraded minority leaves the ledger's leadership to a host of release 0.4.0, and compares its results. An
-upgraded majority keeps the leadership, because release 0.4.0 applies an edited file at any restart.
+Hosts that agree but cannot verify their replay also need a comparison with cluster.toml, whose values
+`bodega status` sends to another machine.
 """
 
 import asyncio
 import contextlib
 import logging
 import pkgutil
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from bodega.node import layout
-from bodega.node.gateway_evidence import GATEWAY_SOURCE, fetch_original_parameters
 from bodega.node.parameter_record import (
     CLUSTER_COPY_FILE_NAME,
     RECORD_FILE_NAME,
@@ -31,8 +25,8 @@ from bodega.node.parameter_record import (
     write_record,
 )
 from bodega.node.run_identity import claim_store_directory
-from bodega.protocol.errors import BodegaError, InputError, RequestRefusedError
-from bodega.protocol.identity import Peer, Role
+from bodega.protocol.errors import BodegaError, RequestRefusedError
+from bodega.protocol.identity import Peer
 from bodega.protocol.run_parameters import (
     CompareClusterFile,
     GetRunParameters,
@@ -47,9 +41,6 @@ from bodega.protocol.topology import LEDGER_GROUP, ProcessRole
 from bodega.protocol.versions import CLUSTER_VERSION_4
 from bodega.transport.server import Handler
 from bodega.transport.service import Service, ServiceContext
-
-if TYPE_CHECKING:
-    from bodega.node.registry import RegistryService
 
 logger = logging.getLogger(__name__)
 
@@ -73,9 +64,6 @@ class ParameterCheck:
         self._has_started_service = self._has_logged_wait = False
         self._matches_cluster_file = self._is_operator_confirmed = self._is_replay_verified = False
         self._shard_positions: list[ShardPosition] = []
-        self._has_earlier_peer = context.has_earlier_peer
-        self._last_answers: dict[str, ParameterReport | None] = {}  # Also of hosts that are down now.
-        self._earlier_nodes: set[str] = set()  # Whose latest connection came from release 0.4.0.
         record = read_record(context.data_directory)
         has_run_data = role in (ProcessRole.REGISTRY, ProcessRole.STORE)
         if record and not has_run_data and record.manifest.run_id != self._parameters.manifest.run_id:
@@ -98,30 +86,13 @@ class ParameterCheck:
             self._is_replay_verified = await _import_check("stored_evidence:check_stored_state")(
                 self._context, self._shard_positions or await self._fetch_shard_positions()
             )
-            if self._has_earlier_peer.is_set():
-                await _import_check("stored_evidence:check_granted_leases")(self._context)
         if not self._is_recorded and self._role == ProcessRole.AGGREGATOR:
             _import_check("model_evidence:check_initial_schema")(self._context)
 
-    async def check_until_recorded(self, registry: "RegistryService | None") -> None:
+    async def check_until_recorded(self) -> None:
         while not self._is_recorded:
             await self._compare_with_peers(has_checked_data=True)
-            if registry and self._has_earlier_peer.is_set() and (ledger := registry.get_ledger()):
-                await _import_check("leader_evidence:check_ledger_replica")(
-                    self._context, ledger, registry.host.get_leader(LEDGER_GROUP)
-                )
             await asyncio.sleep(_RUNNING_POLL_SECONDS if self._accepted.is_set() else _STARTING_POLL_SECONDS)
-
-    def observe_peer_version(self, peer: Peer, cluster_version: int) -> None:
-        """A process with a record polls no host, so only a handshake shows that one has gone back."""
-        if peer.role != Role.NODE:
-            return
-        if cluster_version > CLUSTER_VERSION_4:
-            self._earlier_nodes.discard(peer.name)
-        else:
-            self._earlier_nodes.add(peer.name)
-        if self._is_recorded:
-            self._demote_downgraded_hosts()
 
     async def get_report(self, peer: Peer, request: GetRunParameters) -> ParameterReport:
         return self._create_report()
@@ -187,20 +158,15 @@ class ParameterCheck:
         ):
             return []
         while 2 * len(answers := await self._fetch_reports(list(shard_hosts[0]))) <= len(shard_hosts[0]):
-            if any(report is None or report.is_recorded for report in answers.values()):
-                break  # The servers were not all upgraded at once.
+            if any(report.is_recorded for report in answers.values()):
+                break
             await asyncio.sleep(_STARTING_POLL_SECONDS)
-        return [position for report in answers.values() if report for position in report.shard_positions]
+        return [position for report in answers.values() for position in report.shard_positions]
 
     async def _compare_with_peers(self, has_checked_data: bool) -> None:
         own_name = self._context.process_name
         hosts = self._context.router.topology.get_group_hosts(LEDGER_GROUP)
-        answers = await self._fetch_reports([name for name in hosts if name != own_name])
-        if has_earlier_peer := None in answers.values():
-            self._has_earlier_peer.set()
-        else:
-            self._has_earlier_peer.clear()
-        reports = {name: report for name, report in answers.items() if report is not None}
+        reports = await self._fetch_reports([name for name in hosts if name != own_name])
         if own_name in hosts:
             reports[own_name] = self._create_report()
         differences = {
@@ -217,86 +183,35 @@ class ParameterCheck:
             ):
                 hint = "" if reports[name].is_recorded else f" (the edit may be on the node of {name})"
                 raise create_mismatch_error(self._path, text + hint)
-        self._last_answers |= answers | reports
-        self._demote_earlier_hosts()
         is_unanimous = len(agreeing) == len(hosts)
         is_verified = any(report.is_verified for report in agreeing)
         if is_confirmed or (has_checked_data and is_unanimous and is_verified):
             await self._record_parameters()
         elif has_checked_data:
-            has_same_results = has_earlier_peer and await self._check_results()
             if self._role == ProcessRole.REGISTRY and any(r.is_accepted and r.is_verified for r in agreeing):
                 await self._save_confirmation()  # That host may be down at the next start.
-            if any(report.is_accepted for report in agreeing) or (
-                has_same_results and await self._check_original_manifest()
-            ):
+            if any(report.is_accepted for report in agreeing):
                 self._accept_parameters()
-            elif has_earlier_peer or is_unanimous:
+            elif is_unanimous:
                 self._log_wait()
-
-    def _demote_earlier_hosts(self) -> None:
-        hosts = self._context.router.topology.get_group_hosts(LEDGER_GROUP)
-        answers = {name: report for name, report in self._last_answers.items() if name in hosts}
-        agreeing = [
-            report
-            for name, report in answers.items()
-            if report and not describe_differences(self._parameters, report.parameters, name)
-        ]
-        self._context.demoted_ledger_hosts.clear()
-        if 2 * len(agreeing) > len(hosts) and any(report.is_accepted for report in agreeing):
-            self._context.demoted_ledger_hosts.update(name for name in answers if answers[name] is None)
-
-    def _demote_downgraded_hosts(self) -> None:
-        topology = self._context.router.topology
-        hosts = topology.get_group_hosts(LEDGER_GROUP)
-        earlier_hosts = [name for name in hosts if topology.processes[name].node in self._earlier_nodes]
-        self._context.demoted_ledger_hosts.clear()
-        if 2 * len(earlier_hosts) < len(hosts):
-            self._context.demoted_ledger_hosts.update(earlier_hosts)
-
-    async def _check_original_manifest(self) -> bool:
-        """Return whether the service may start beside hosts of release 0.4.0."""
-        if self._role != ProcessRole.REGISTRY or self._is_operator_confirmed or self._accepted.is_set():
-            return True
-        if not self._matches_cluster_file:
-            return False
-        original = await fetch_original_parameters(
-            self._context.node_directory.parent.parent, self._context.router.topology
-        )
-        check_run_parameters(self._path, self._parameters, original or self._parameters, GATEWAY_SOURCE)
-        return original is not None
 
     def _log_wait(self) -> None:
         if self._role == ProcessRole.REGISTRY and not (self._accepted.is_set() or self._has_logged_wait):
             self._has_logged_wait = True
             logger.warning(
-                "waiting until `bodega status DIR` has compared %s with cluster.toml and the gateways, "
-                "because release 0.4.0 did not store the run parameters; if no file was edited, `bodega node "
-                "confirm-config` and a restart also end the wait",
+                "waiting until `bodega status DIR` has compared %s with cluster.toml, because the data has "
+                "no record of the run parameters; if no file was edited, `bodega node confirm-config` and a "
+                "restart also end the wait",
                 self._path,
             )
 
-    async def _check_results(self) -> bool:
-        """Return whether the service may start. An aggregator needs an answer, since it cannot unpublish."""
-        if self._role in (ProcessRole.GATEWAY, ProcessRole.KEY_SERVICE):
-            return True
-        has_answer: bool = await _import_check("leader_evidence:check_newest_results")(self._context)
-        return has_answer or self._role != ProcessRole.AGGREGATOR
-
-    async def _fetch_reports(self, names: list[str]) -> dict[str, ParameterReport | None]:
-        """Return the answers, up to the first with a record. That of release 0.4.0 is None."""
-        answers: dict[str, ParameterReport | None] = {}
+    async def _fetch_reports(self, names: list[str]) -> dict[str, ParameterReport]:
+        """Return the answers, up to the first with a record."""
+        answers: dict[str, ParameterReport] = {}
 
         async def fetch_report(name: str) -> None:
             with contextlib.suppress(BodegaError):
-                try:
-                    report = await self._context.router.call_process(
-                        name, GetRunParameters(), _TIMEOUT_SECONDS
-                    )
-                except InputError as error:
-                    if type(error) is InputError:  # An unknown method, as opposed to denied access.
-                        answers[name] = None
-                    return
+                report = await self._context.router.call_process(name, GetRunParameters(), _TIMEOUT_SECONDS)
                 answers[name] = report
                 for call in calls if report.is_recorded else ():
                     call.cancel()
@@ -307,8 +222,6 @@ class ParameterCheck:
 
     async def _record_parameters(self) -> None:
         self._is_recorded = True
-        self._has_earlier_peer.clear()
-        self._demote_downgraded_hosts()
         self._accept_parameters()
         await self._save_parameters(RECORD_FILE_NAME)
 
@@ -324,4 +237,4 @@ class ParameterCheck:
 
 def _import_check(name: str) -> Any:
     """Import on demand, so that no process loads the ledger, the index or NumPy only for these checks."""
-    return pkgutil.resolve_name(f"bodega.node.{name}")
+    return pkgutil.resolve_name(f"bodega.migrations.node.{name}")

@@ -23,7 +23,6 @@ logger = logging.getLogger(__name__)
 
 RECORD_FILE_NAME = "run-parameters"
 CLUSTER_COPY_FILE_NAME = "cluster-parameters"  # Those of cluster.toml, from CompareClusterFile.
-GATEWAY_COPY_FILE_NAME = "gateway-parameters"  # Those of a gateway of release 0.4.0, beside cluster.toml.
 _FORMAT_VERSION = 1
 
 
@@ -78,10 +77,6 @@ def check_other_files(node_directory: Path, parameters: RunParameters) -> bool:
     if plan is None or plan.manifest.run_id != parameters.manifest.run_id:
         return False
     check_run_parameters(path, parameters, compute_run_parameters(plan), str(cluster_path))
-    copy_path = cluster_path.with_name(GATEWAY_COPY_FILE_NAME)
-    if not read_record(cluster_path.parent) and (saved := read_record(copy_path.parent, copy_path.name)):
-        source = f"{copy_path} (delete it only if release 0.4.0 has served with the new value)"
-        check_run_parameters(path, parameters, saved, source)
     return True
 
 

@@ -37,7 +37,7 @@ def read_local_pid(path: Path) -> int | None:
     """Like `read_running_pid`, but raise InputError for a pid that names another process here."""
     if (pid := read_running_pid(path)) is None:
         return None
-    with contextlib.suppress(FileNotFoundError):  # Release 0.5.0 and earlier do not write the file.
+    with contextlib.suppress(FileNotFoundError):  # The process may not have written the file yet.
         recorded_pid, _, namespace = path.with_suffix(_NAMESPACE_SUFFIX).read_text().partition(" ")
         if recorded_pid == str(pid) and namespace != _identify_pid_namespace():
             raise InputError(

@@ -113,11 +113,6 @@ class RegistryService:
         )
         self.host.disk_process_count = process_count
         self.host.has_backlog = self._claim_queues.has_backlog
-        # Hosts of release 0.4.0 lead the ledger until a majority is upgraded; see parameter_check.py.
-        self.host.demoted_peers[LEDGER_GROUP] = context.demoted_ledger_hosts
-        self.host.is_group_degraded = lambda group: (
-            group == LEDGER_GROUP and context.has_earlier_peer.is_set() and not context.demoted_ledger_hosts
-        )
         self._feed = FeedSubscription(
             context, lambda: len(context.router.topology.get_process_names(ProcessRole.REGISTRY))
         )

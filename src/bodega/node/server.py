@@ -36,7 +36,7 @@ from bodega.protocol.process_messages import (
 )
 from bodega.protocol.run_parameters import CompareClusterFile, GetRunParameters, ReportStartRefusal
 from bodega.protocol.topology import ControlState, ProcessRole, Topology
-from bodega.protocol.versions import CLUSTER_VERSION_5, LATEST_CLUSTER_VERSION, RELEASE, check_cluster_version
+from bodega.protocol.versions import LATEST_CLUSTER_VERSION, RELEASE
 from bodega.runtime.environment import Runtime
 from bodega.runtime.paths import path_exists
 from bodega.transport.router import Router
@@ -88,7 +88,6 @@ class ServerProcess:
         router = Router(runtime, control.topology, is_server=True)
         self.context = ServiceContext(process_name, config, runtime, router, node_directory, data_directory)
         self.context.control.state = control
-        router.bulk_channels.is_enabled = lambda: self.context.cluster_version >= CLUSTER_VERSION_5
         self._control_follower = ControlFollower(
             router, self._control_path, control, self._apply_control_state
         )
@@ -134,12 +133,11 @@ class ServerProcess:
     async def run(self) -> None:
         """Serve until cancelled."""
         router = self.context.router
-        self.rpc_server.observe_peer_version = self._parameter_check.observe_peer_version
         try:
             await self._parameter_check.check_before_start()
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._parameter_check.run_service(self.service))
-                tasks.create_task(self._parameter_check.check_until_recorded(self.registry))
+                tasks.create_task(self._parameter_check.check_until_recorded())
                 tasks.create_task(clear_refusal(router, self.context.node_directory, self.info.name))
                 listen_address = self.context.config.get_listen_address(self.info.address)
                 tasks.create_task(self.rpc_server.run(listen_address))
@@ -206,12 +204,11 @@ class ServerProcess:
         self.context.control.changed.notify_waiters()
 
     async def _issue_bulk_ticket(self, peer: Peer, request: IssueBulkTicket) -> BulkTicket:
-        check_cluster_version(self.context.cluster_version, CLUSTER_VERSION_5, "a bulk connection")
         return self.context.runtime.network.issue_ticket(self.info.name, peer, request.expiry_unix_time)
 
     async def _set_drained(self, peer: Peer, request: SetDrained) -> None:
-        if not request.sequence or request.sequence > self._drain_sequence:
-            self._drain_sequence = request.sequence or self._drain_sequence + 1
+        if request.sequence > self._drain_sequence:
+            self._drain_sequence = request.sequence
             self._is_drained = request.is_drained
             if self.info.role != ProcessRole.GATEWAY:  # Its members stay until it stops.
                 self.context.router.health.report_defect(Defect.NO_ROUTE, request.is_drained)

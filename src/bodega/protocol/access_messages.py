@@ -1,4 +1,4 @@
-"""Named operators, tokens, the change log and the ledger's certificates. All need cluster version 5."""
+"""Named operators, tokens, the change log and the ledger's certificates."""
 
 from typing import Annotated, Any, TypeAlias
 

@@ -1,4 +1,4 @@
-"""The requests with which `bodega backup` reads and records a cut. They need cluster version 5."""
+"""The requests with which `bodega backup` reads and records a cut."""
 
 from typing import Annotated
 

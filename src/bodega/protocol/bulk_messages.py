@@ -27,7 +27,7 @@ class BulkTicket(msgspec.Struct, frozen=True):
 
 
 class IssueBulkTicket(Request[BulkTicket]):
-    """Every call returns a new ticket. It needs cluster version 5, at which all gateways can relay."""
+    """Every call returns a new ticket."""
 
     roles = MEMBERS | NODES | OPERATORS
     # When the connection ends. Each server on the way lowers it to the expiry of its caller's certificate.

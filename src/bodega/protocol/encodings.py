@@ -21,11 +21,10 @@ from bodega.protocol.model_metadata import list_buffer_names
 from bodega.protocol.quantization import count_blocks
 from bodega.protocol.rotated_blocks import ROTATED_BLOCK_ELEMENTS
 from bodega.protocol.tensors import count_tensor_bytes, get_dtype, view_bytes
-from bodega.protocol.versions import CLUSTER_VERSION_5
 
 MIN_ENCODED_ELEMENTS = 4096  # Biases and normalization layers are sensitive, and have few of the bytes.
 ROTATED_BIT_COUNTS = {Encoding.ROTATED1: 1, Encoding.ROTATED2: 2, Encoding.ROTATED3: 3, Encoding.ROTATED4: 4}
-# A value of --download-encoding. The manifest has bf16, which release 0.4.0 can parse, and a feature.
+# A value of --download-encoding. The manifest stores it as bf16 and a feature.
 DIFFERENCES = "differences"
 
 _MAX_EXACT_MODEL_BYTES = 2**20  # The default encodings of a smaller model are exact.
@@ -56,15 +55,14 @@ def choose_encodings(
 
 
 def replace_upload_encoding(manifest: RunManifest, encoding: Encoding) -> RunManifest:
-    """Return the manifest of a new run with `encoding`. Cluster version 4 has int4 for a rotated one."""
+    """Return the manifest of a new run with `encoding`."""
     if encoding not in ROTATED_BIT_COUNTS:
         return msgspec.structs.replace(manifest, upload_encoding=encoding)
-    features = (ROTATED_UPLOADS,) if manifest.initial_cluster_version >= CLUSTER_VERSION_5 else ()
     return msgspec.structs.replace(
         manifest,
         upload_encoding=Encoding.INT4,
         rotated_upload_encoding=encoding,
-        required_features=manifest.required_features + features,
+        required_features=(*manifest.required_features, ROTATED_UPLOADS),
     )
 
 
@@ -76,8 +74,8 @@ def get_upload_encoding(manifest: RunManifest, enabled_features: Collection[str]
 
 
 def replace_download_option(manifest: RunManifest, option: str) -> RunManifest:
-    """Return the manifest of a new run with --download-encoding. Cluster version 4 has no differences."""
-    has_feature = option == DIFFERENCES and manifest.initial_cluster_version >= CLUSTER_VERSION_5
+    """Return the manifest of a new run with --download-encoding."""
+    has_feature = option == DIFFERENCES
     return msgspec.structs.replace(
         manifest,
         download_encoding=Encoding.BF16 if option == DIFFERENCES else Encoding(option),

@@ -21,7 +21,7 @@ _APPLICANTS = frozenset({Role.APPLICANT})
 class RunDescription(msgspec.Struct):
     manifest: RunManifest
     topology: Topology
-    unix_time: float = 0.0  # Of the gateway's clock. Release 0.4.0 does not send it.
+    unix_time: float = 0.0  # Of the gateway's clock.
 
 
 class DescribeRun(Request[RunDescription]):

@@ -120,7 +120,7 @@ class CorruptionError(BodegaError):
 
 
 class FormatVersionError(BodegaError):
-    """Stored data has a newer format than this release reads. It must be left untouched."""
+    """Stored data has a format that this release does not serve. It must be left untouched."""
 
     code = "format_version"
 

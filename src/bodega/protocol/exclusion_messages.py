@@ -1,4 +1,4 @@
-"""The requests that exclude records from training, and that lift exclusions. They need cluster version 5."""
+"""The requests that exclude records from training, and that lift exclusions."""
 
 from typing import Annotated
 
@@ -51,7 +51,7 @@ class ExcludeTags(ShardRequest[ExclusionStates]):
 
 
 class HasExcludedClaims(ShardRequest[bool]):
-    """Whether the caller's session holds an excluded tag that is not done. Release 0.5.0 lacks it."""
+    """Whether the caller's session holds an excluded tag that is not done."""
 
     roles = MEMBERS
     session_id: Count

@@ -14,7 +14,7 @@ class Defect(enum.StrEnum):
     SLOW_DISK = "slow_disk"  # Like the next one, it applies to every process of the node.
     PACKET_LOSS = "packet_loss"
     # A gateway is cut off from a leader or from all stores, or any other process is drained. A drain has
-    # no value of its own, because clients of release 0.4.0 cannot decode an unknown one.
+    # no value of its own, because clients cannot decode an unknown one.
     NO_ROUTE = "no_route"
 
 

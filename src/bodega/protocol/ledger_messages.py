@@ -79,9 +79,9 @@ class Lease(msgspec.Struct):
     mark: HistoryMark = START_MARK
     ledger_time_ms: int = 0  # When the request was applied.
     required_features: tuple[str, ...] = ()  # See features.py.
-    progress_timeout_seconds: float = 0.0  # 0 from release 0.4.0, which uses the manifest's.
+    progress_timeout_seconds: float = 0.0
     directive: Directive | None = None  # None until a schedule, a pause or a waiting exclusion.
-    topology_version: int = 0  # 0 up to release 0.5.0.
+    topology_version: int = 0
 
 
 class OpenSession(LedgerRequest[Lease]):
@@ -210,7 +210,7 @@ class AcceptMemberUpdate(LedgerRequest[Verdict]):
     roles = NODES
     member_number: Count
     acceptance: AcceptUpdate
-    key_version: Count | None = None  # Of the uploader. None from a store of release 0.5.0 or earlier.
+    key_version: Count = 0  # Of the uploader.
 
 
 class AcceptedUpdate(msgspec.Struct, array_like=True, gc=False):
@@ -394,7 +394,7 @@ class AggregationState(msgspec.Struct):
     mark: HistoryMark = START_MARK
     idle_seconds: float = 0.0  # Since the last publication, report of progress or election.
     skipped_update_numbers: tuple[int, ...] = ()  # See DiscardUpdate. Empty for a node.
-    is_version_due: bool | None = None  # See ledger/version_schedule.py. None from release 0.4.0.
+    is_version_due: bool = True  # See ledger/version_schedule.py.
 
     @property
     def aggregated_count(self) -> int:
@@ -556,7 +556,6 @@ class WatchControlState(LedgerRequest[ControlState | None]):
     roles = EVERYONE - {Role.MEMBER}
     known_digest: int
     wait_seconds: WaitSeconds = 0.0
-    has_full_digest: bool = False  # Release 0.4.0 sends `ControlState.version_4_digest` instead.
 
 
 class SetTopology(LedgerRequest[None]):

@@ -27,7 +27,7 @@ DEFAULT_MAX_RECORDS = 4096  # Of a task.
 MAX_COMBINED_EVENT_BYTES = 3 * 2**20
 MAX_MODEL_BYTES = 64 * 2**30  # Of its tensors, and so of those of an update.
 MAX_BLOB_CHUNK_BYTES = 2**20
-MAX_BLOB_RANGE_BYTES = 4 * MAX_BLOB_CHUNK_BYTES  # Of one request or reply, from cluster version 5 on.
+MAX_BLOB_RANGE_BYTES = 4 * MAX_BLOB_CHUNK_BYTES  # Of one request or reply.
 MAX_BULK_FRAME_BYTES = MAX_FRAME_BYTES + MAX_BLOB_RANGE_BYTES - MAX_BLOB_CHUNK_BYTES  # From a member.
 UPDATE_ID_PATTERN = r"\A[A-Za-z0-9_-]{1,64}\Z"
 

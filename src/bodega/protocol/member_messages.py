@@ -12,7 +12,7 @@ MAX_NAMES_PER_MESSAGE = 512
 
 
 class RecordMemberNames(LedgerRequest[None]):
-    """Needs cluster version 5. Enrolling or opening a session also records the member's name."""
+    """Enrolling or opening a session also records the member's name."""
 
     roles = OPERATORS
     names: Annotated[

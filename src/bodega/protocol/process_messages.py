@@ -54,7 +54,7 @@ class ProcessStatus(msgspec.Struct):
     max_cluster_version: int = CLUSTER_VERSION_4  # The latest that its release can run.
     cluster_version: int = CLUSTER_VERSION_4  # The latest that it has learned from the ledger.
     is_drained: bool = False
-    drain_sequence: int | None = None  # Of the last SetDrained. None from release 0.5.0 and earlier.
+    drain_sequence: int = 0  # Of the last SetDrained.
     # From the ledger's leader, by failed process: the seconds until a spare gets its data.
     replacement_delays: dict[str, float] = {}
 
@@ -67,7 +67,7 @@ class GetProcessStatus(Request[ProcessStatus], omit_defaults=True):
 
 
 class GetNodeSettings(Request[dict[str, dict[str, Any]]]):
-    """Return the `[settings.*]` of the process's configuration file. Release 0.5.0 lacks this request."""
+    """Return the `[settings.*]` of the process's configuration file."""
 
     roles = OPERATORS
 
@@ -88,8 +88,8 @@ class SetDrained(Request[None]):
     roles = OPERATORS
     is_drained: bool
     # One more than the status's `drain_sequence`. The first request with a number applies, and a later one
-    # with another `is_drained` gets ConflictError. 0 always applies.
-    sequence: Count = 0
+    # with another `is_drained` gets ConflictError.
+    sequence: Count
 
 
 class DeliverRaftPayload(Request[None]):

@@ -6,7 +6,7 @@ from bodega.protocol import ledger_messages as messages
 from bodega.protocol.identity import SERVER_ROLES
 from bodega.protocol.request import Request
 
-# A store refuses uploads without the answers to these. They are relayable from cluster version 5.
+# A store refuses uploads without the answers to these.
 AdmissionRequest: TypeAlias = messages.GetBlobRetention | messages.GetSessionOwner
 RelayableRequest: TypeAlias = (
     AdmissionRequest

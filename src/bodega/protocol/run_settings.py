@@ -67,7 +67,7 @@ LIMIT_SECTIONS: dict[str, str] = {
 
 
 class ChangeRunSettings(OrderedChange[RunSettings]):
-    """Return the settings after the changes. Any change needs cluster version 5."""
+    """Return the settings after the changes."""
 
     subject = "settings"
     changes: dict[str, int | float]

@@ -51,7 +51,7 @@ class ClaimResult(msgspec.Struct):
     receipt: ClaimReceipt
     ledger_position: int  # The shard has saved every ledger event up to here.
     mark: HistoryMark = START_MARK  # The answer holds while the ledger's history contains it.
-    # With `report_takeovers`: those of `offsets` whose tags a recent expiry freed. Release 0.4.0 omits it.
+    # With `report_takeovers`: those of `offsets` whose tags a recent expiry freed.
     takeover_offsets: bytes | None = None
 
 

@@ -40,7 +40,7 @@ class BlobRange(BlobChunk):
 
 
 class ReadRange(Request[BlobRange]):
-    """Read across chunk boundaries, and bypass the chunk cache. It needs cluster version 5."""
+    """Read across chunk boundaries, and bypass the chunk cache."""
 
     roles = NODES
     blob_name: BlobName

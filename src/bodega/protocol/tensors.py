@@ -369,7 +369,7 @@ class UpdateValidator:
         self._data_start, entries, self._buffer_names, rotation_seed = parse_header(data, self._byte_count)
         if any(is_rotated(get_dtype(name)) for name in {entry.dtype for entry in entries.values()}):
             if not self._rules.allows_rotation:
-                raise InputError("the update has rotated blocks, which need a mean run and cluster version 5")
+                raise InputError("the update has rotated blocks, which need a mean run")
             if not rotation_seed:
                 raise InputError("the update has rotated blocks, but its metadata has no rotation_seed")
         if unknown_names := self._buffer_names - entries.keys():

@@ -173,15 +173,11 @@ class ControlState(Membership, frozen=True, kw_only=True):
 
     @property
     def digest(self) -> int:
-        """At cluster version 4, it equals the digest that release 0.4.0 computes from its two fields."""
-        later_values = msgspec.structs.astuple(self)[2:] if self.cluster_version > CLUSTER_VERSION_4 else ()
-        if self.cluster_version == CLUSTER_VERSION_5:  # Release 0.6.0 lacks the fields after `is_paused`.
+        """Before cluster version 6, it equals that of release 0.6.0, whose last field is `is_paused`."""
+        later_values = msgspec.structs.astuple(self)[2:]
+        if self.cluster_version <= CLUSTER_VERSION_5:
             later_values = later_values[:4]
         return _compute_digest((self.topology.digest, self.revoked_members, *later_values))
-
-    @property
-    def version_4_digest(self) -> int:
-        return ControlState(self.topology, self.revoked_members).digest
 
 
 def _compute_digest(value: object) -> int:

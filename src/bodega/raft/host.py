@@ -25,12 +25,9 @@ from bodega.raft.driver.supervisor import ReplicaSupervisor
 from bodega.raft.interface import StateMachine, StateMachineOpener
 from bodega.raft.messages import (
     AnyMessage,
-    AppendResponse,
     Branch,
     BranchNotice,
     Heartbeat,
-    Readiness,
-    VoteRequest,
 )
 from bodega.raft.settings import MAX_PAYLOAD_BYTES, RaftSettings
 from bodega.raft.status import ReplicaStatus
@@ -43,7 +40,6 @@ logger = logging.getLogger(__name__)
 
 PAYLOAD_VERSION = 4
 _MAX_TICKS_PER_WAKEUP = 3
-_DEMOTION_TIMEOUT_COUNT = 4  # Election timeouts without a leader, before a demoted peer gets a pre-vote.
 _SPACE_CHECK_TICKS = 10
 _HANDOVER_POLL_SECONDS = 0.01
 
@@ -69,10 +65,6 @@ class ReplicaHost:
         """
         self.has_backlog: Callable[[], bool] = lambda: False
         self.failure_domains: FailureDomains = {}  # Takes effect with `set_group`.
-        self.is_group_degraded: Callable[[str], bool] = lambda group: False  # Apart from the whole process.
-        # By group, the peers that should lead only if no other voter can, whatever readiness they report.
-        self.demoted_peers: dict[str, set[str]] = {}
-        self._leaderless_ticks: dict[str, int] = {}  # For the groups in `demoted_peers`.
         self.disk_process_count = 1  # The processes whose replicas share the disk.
         self.has_defect = False  # Such as a slow disk.
         self._is_low_on_space = self._is_degraded = False
@@ -147,17 +139,14 @@ class ReplicaHost:
     def _handle_tick(self, tick_count: int) -> None:
         if tick_count % _SPACE_CHECK_TICKS == 1:
             self._divide_budgets()
-        for group in self.demoted_peers:
-            leaderless_ticks = self._leaderless_ticks.get(group, 0) + 1
-            self._leaderless_ticks[group] = 0 if self.get_leader(group) else leaderless_ticks
         self._is_degraded = self._is_low_on_space or self.has_defect
         may_hand_over = True  # One group per tick, as each handover fails the group's queued requests.
-        for group, supervisor in self._supervisors.items():
-            if supervisor.is_degraded != (is_degraded := self._is_degraded or self.is_group_degraded(group)):
+        for supervisor in self._supervisors.values():
+            if supervisor.is_degraded != self._is_degraded:
                 is_leader = supervisor.replica is not None and supervisor.replica.core.leader is not None
                 if may_hand_over or not is_leader:
                     may_hand_over &= not is_leader
-                    supervisor.is_degraded = is_degraded
+                    supervisor.is_degraded = self._is_degraded
                     supervisor.configure_core()
         self._leadership_return.handle_tick(
             tick_count, (s.replica for s in self._supervisors.values() if s.replica)
@@ -194,7 +183,7 @@ class ReplicaHost:
         supervisor = self._supervisors[group]
         supervisor.desired_voters, supervisor.is_retiring = voters, self._is_retiring
         supervisor.failure_domains = self.failure_domains
-        supervisor.is_degraded = self._is_degraded or self.is_group_degraded(group)
+        supervisor.is_degraded = self._is_degraded
         supervisor.awaited_witnesses = self._awaited_witnesses
         supervisor.has_polled_witnesses = self._has_polled_witnesses
         supervisor.configure_core()
@@ -341,24 +330,10 @@ class ReplicaHost:
             raise InputError(f"the Raft payload of {len(payload)} bytes is malformed: {error}") from error
         for group, heartbeat in heartbeats:
             if (replica := self._get_replica(group)) is not None:
-                if sender in self.demoted_peers.get(group, ()):
-                    heartbeat = (*heartbeat[:2], min(heartbeat[2], Readiness.DEGRADED))
                 replica.handle_heartbeat(sender, heartbeat)
         for group, message in messages:
             if (replica := self._get_replica(group)) is not None:
-                if sender in self.demoted_peers.get(group, ()):
-                    self._handle_demoted_message(group, replica, sender, message)
-                else:
-                    replica.handle_message(sender, message)
-
-    def _handle_demoted_message(self, group: str, replica: Replica, sender: str, message: AnyMessage) -> None:
-        """Cap the readiness of `sender`, and drop its pre-vote requests until other elections have failed."""
-        if isinstance(message, AppendResponse):
-            message = msgspec.structs.replace(message, readiness=min(message.readiness, Readiness.DEGRADED))
-        is_pre_vote = isinstance(message, VoteRequest) and message.is_pre_vote
-        delay_ticks = _DEMOTION_TIMEOUT_COUNT * self._settings.election_ticks
-        if not is_pre_vote or self._leaderless_ticks.get(group, 0) >= delay_ticks:
-            replica.handle_message(sender, message)
+                replica.handle_message(sender, message)
 
     def _send_message(self, group: str, peer: str, message: AnyMessage) -> None:
         self._outboxes.setdefault(peer, []).append((group, message))

@@ -25,7 +25,7 @@ class Membership(msgspec.Struct, frozen=True, array_like=True):
     learners: tuple[str, ...] = ()
     markers: tuple[BranchMarker, ...] = ()  # All since the group began, oldest first.
     is_upgraded: bool = False  # The group began without markers, and since then every voter has held one.
-    removed_voter: str | None = None  # By the change that led to this membership. Release 0.4.0 ignores it.
+    removed_voter: str | None = None  # By the change that led to this membership.
 
     @property
     def majority_count(self) -> int:
@@ -133,7 +133,7 @@ class AppendRequest(LogSlice, tag=3):
     commit_index: int
     read_sequence: int
     branch: Branch | None  # Omitted once the follower has acknowledged a request of this epoch.
-    # The log after this index is kept for a lagging peer, also by the next leader. Release 0.4.0 ignores it.
+    # The log after this index is kept for a lagging peer, also by the next leader.
     retained_index: int | None = None
 
 
@@ -173,7 +173,7 @@ class PollResponse(TermMessage, tag=7):
     is_lineage_confirmed: bool  # The request's lineage is the latest that the sender knows.
     damage: Damage | None
     commit_index: int = 0
-    # Release 0.4.0 sends and decodes values at these two positions. They are ignored.
+    # These two positions of the array are unused.
     reserved_digests: tuple[object, ...] = ()
     reserved_summary: object = None
     marked_positions: MarkedPositions = MarkedPositions()  # Set only while the sender is recovering.

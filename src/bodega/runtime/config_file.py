@@ -12,7 +12,6 @@ from bodega.protocol.config import CONFIG_FORMAT_VERSION, LATEST_CONFIG_FORMAT_V
 from bodega.protocol.errors import InputError, check_format_version
 from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.model_metadata import decode_compressed, encode_compressed
-from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.disk import Disk
 from bodega.runtime.paths import path_exists
 from bodega.runtime.temporary_files import open_output_file
@@ -60,13 +59,10 @@ def write_config_file(path: Path, config: msgspec.Struct) -> None:
 
 
 def _encode_config(config: msgspec.Struct) -> bytes:
-    """Compress a large model schema, unless release 0.4.0 may have to read the file."""
+    """Compress a large model schema."""
     document: dict[str, Any] = msgspec.to_builtins(config, str_keys=True)
     plan = document.get("plan", document)
-    if (
-        len(plan.get("model_schema", ())) > _MAX_PLAIN_TENSOR_COUNT
-        and plan["manifest"].get("initial_cluster_version", 0) >= CLUSTER_VERSION_5
-    ):
+    if len(plan.get("model_schema", ())) > _MAX_PLAIN_TENSOR_COUNT:
         plan[_COMPRESSED_SCHEMA_KEY] = encode_compressed(_ModelSchema(plan.pop("model_schema")))
     return msgspec.toml.encode(document)
 

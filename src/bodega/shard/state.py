@@ -45,7 +45,7 @@ class AddRegistrant(msgspec.Struct, array_like=True, tag=2):
 
 
 class AddExclusions(msgspec.Struct, array_like=True, tag=110):
-    """It needs the member's policy, which the ledger creates only from cluster version 5."""
+    """It needs the member's policy from the ledger."""
 
     member_number: int
     generation: int

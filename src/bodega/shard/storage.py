@@ -49,7 +49,7 @@ class Checkpoint(msgspec.Struct):
     sessions: dict[int, Session]
     done: IndexManifest | None
     registrants: IndexManifest | None = msgspec.field(name="holders")
-    exclusions: list[SavedExclusions] = []  # Omitted while it is empty, as at cluster version 4.
+    exclusions: list[SavedExclusions] = []  # Omitted while it is empty.
 
 
 class ShardStorage:

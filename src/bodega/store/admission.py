@@ -101,7 +101,7 @@ class Admission:
         if owners.get(session_id) != peer.member_number:  # A restored ledger uses session ids again.
             self._check_ledger_contact()
             owners[session_id] = await call_ledger(
-                self._router, GetSessionOwner(session_id), _OWNER_TIMEOUT_SECONDS, self._collector.may_relay
+                self._router, GetSessionOwner(session_id), _OWNER_TIMEOUT_SECONDS
             )
         if owners[session_id] != peer.member_number:
             raise AccessDeniedError(f"session {session_id} does not belong to member {peer.name!r}")

@@ -23,7 +23,6 @@ from bodega.protocol.limits import DOWNLOAD_TIMEOUT_SECONDS
 from bodega.protocol.process_messages import MIN_PARTITION_SECONDS
 from bodega.protocol.store_messages import BlobKey
 from bodega.protocol.timeouts import FAILOVER_SECONDS
-from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.batch_interval import compute_batch_delay
 from bodega.runtime.waiting import ChangeSignal
 from bodega.store.blob_storage import BlobStorage
@@ -96,11 +95,6 @@ class Collector:
         return self._reported_incarnation == self.incarnation
 
     @property
-    def may_relay(self) -> bool:
-        """Whether every follower of the ledger can relay an AdmissionRequest."""
-        return self._context.cluster_version >= CLUSTER_VERSION_5
-
-    @property
     def has_ledger_contact(self) -> bool:
         return bool(self._reported_incarnation) and asyncio.get_running_loop().time() < self._contact_deadline
 
@@ -168,7 +162,6 @@ class Collector:
                 topology_version=self._router.topology.version,
                 has_refused_update=has_refused_update,
             ),
-            may_relay=self.may_relay,
         )
         self._contact_deadline = math.inf
         # The store admits no blob before its first pass, so none is validated without these names.

@@ -20,7 +20,6 @@ from bodega.protocol.manifest import Aggregation
 from bodega.protocol.receipts import sign_blob
 from bodega.protocol.tensors import UpdateRules
 from bodega.protocol.upload_messages import ReplicateChunks, UploadChunk, UploadProgress
-from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.store.admission import Admission
 from bodega.store.blob_format import BlobInfo
 from bodega.store.blob_storage import BlobStorage
@@ -141,13 +140,8 @@ class UploadReceiver:
         if not chunk.data:
             return get_next_offset()
         min_free_bytes = self._admission.get_min_free_bytes(info, is_replica)
-        # Before cluster version 5, a store of release 0.4.0 could wait for a replica that its peers refuse,
-        # and an aggregator of that release could not fold rotated blocks.
-        is_upgraded_mean = (
-            self._context.config.manifest.aggregation == Aggregation.MEAN
-            and self._context.cluster_version >= CLUSTER_VERSION_5
-        )
-        rules = UpdateRules(checks_constants=is_upgraded_mean, allows_rotation=is_upgraded_mean)
+        is_mean = self._context.config.manifest.aggregation == Aggregation.MEAN
+        rules = UpdateRules(checks_constants=is_mean, allows_rotation=is_mean)
         write = storage.write_chunk(info, chunk.offset, chunk.data, min_free_bytes, rules)
         return self._wait_for_write(write)
 

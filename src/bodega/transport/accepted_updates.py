@@ -23,11 +23,10 @@ async def call_ledger(
     router: Router,
     request: GroupRequest[ResponseT],
     timeout_seconds: float | None = None,
-    may_relay: bool = True,
 ) -> ResponseT:
     """Ask the other replicas early, because the loss of a zone can silence the leader and the next one."""
     direct_call = router.call_leader(request, timeout_seconds, CHECK_INTERVAL_SECONDS)
-    if not may_relay or not isinstance(request, RelayableRequest):
+    if not isinstance(request, RelayableRequest):
         return await direct_call
     calls: list[asyncio.Task[ResponseT]] = [
         asyncio.create_task(direct_call),

@@ -140,7 +140,6 @@ class BlobReader:
     ) -> None:
         """With a server's `node`, nearby stores come first, and chunks may be longer; see ReadRange."""
         self._node = node
-        self._allows_ranges: Callable[[], bool] = lambda: bool(node) and router.bulk_channels.is_enabled()
         self._uses_http_cache = uses_http_cache
         self._router = router
         self._excluded_store = excluded_store
@@ -192,7 +191,7 @@ class BlobReader:
 
     async def iter_blob(self, location: BlobLocation) -> AsyncGenerator[BlobChunk, None]:
         """Like `iter_chunks`, for a whole blob of unknown size."""
-        request_bytes = self.window.choose_request_bytes(self._allows_ranges())
+        request_bytes = self.window.choose_request_bytes(bool(self._node))
         read = asyncio.create_task(self.read_prefix(location, request_bytes))
         if request_bytes > MAX_BLOB_CHUNK_BYTES:  # The window must shrink if the link has become slow.
             self.window.track_call(read, byte_count=request_bytes)
@@ -222,7 +221,7 @@ class BlobReader:
             for location, start, stop in ranges:
                 sources: list[str] = []
                 while start < stop:
-                    request_bytes = window.choose_request_bytes(allows_ranges := self._allows_ranges())
+                    request_bytes = window.choose_request_bytes(allows_ranges := bool(self._node))
                     if sum(reads.values()) + min(request_bytes, stop - start) > window.byte_count:
                         yield await pop_read()
                         # The requests that refill half of the window then share one packet.
@@ -244,7 +243,7 @@ class BlobReader:
     async def _read_chunk(self, byte_range: ByteRange, sources: list[str]) -> BlobChunk:
         """`sources` holds the store that served the previous chunk, which is asked first."""
         (name, digest, receipt_stores), start, stop = byte_range
-        request = (ReadRange if self._allows_ranges() else ReadChunk)(name, digest, start, stop - start)
+        request = (ReadRange if bool(self._node) else ReadChunk)(name, digest, start, stop - start)
         random = self._router.runtime.random
         while True:
             topology = self._router.topology

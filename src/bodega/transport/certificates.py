@@ -19,7 +19,7 @@ _AUTHORITY_VALIDITY = datetime.timedelta(days=3650)
 _CERTIFICATE_VALIDITY = datetime.timedelta(days=730)
 CLOCK_SKEW_MARGIN = datetime.timedelta(days=7)
 # It starts every subject that the ledger's issuer may sign; see key_bindings.py. It has the position of the
-# role, so a server of release 0.4.0, which verifies no proof, refuses the certificate for its unknown role.
+# role, so a program that verifies no proof refuses the certificate for its unknown role.
 DELEGATED_ATTRIBUTE = x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, "delegated")
 PARSE_ERRORS = (ValueError, x509.ExtensionNotFound, x509.DuplicateExtension, x509.InvalidVersion)
 

@@ -15,7 +15,6 @@ from bodega.protocol.bulk_messages import IssueBulkTicket
 from bodega.protocol.cache_messages import GetCacheKeys
 from bodega.protocol.errors import (
     BodegaError,
-    InputError,
     OutcomeUnknownError,
     RetryableError,
     UnreachableError,
@@ -220,16 +219,7 @@ class MemberRouter(Router):
     async def _call_until_answered(
         self, request: GroupRequest[ResponseT], hedge_delay: float, slack_seconds: float
     ) -> ResponseT:
-        try:
-            return await self.call_gateway(request, slack_seconds=slack_seconds)
-        except InputError as error:
-            method = type(request).__name__
-            if str(error).startswith(f"malformed request: Invalid value {method!r}"):
-                raise InputError(
-                    f"a server has an earlier release, such as 0.4.0, which lacks {method}; ask the "
-                    "operator to upgrade the cluster and to finalize the upgrade"
-                ) from error
-            raise
+        return await self.call_gateway(request, slack_seconds=slack_seconds)
 
     def _describe_process(self, process_name: str) -> ProcessInfo:
         return self.topology.processes[process_name].describe_for_members()

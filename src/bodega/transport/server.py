@@ -30,7 +30,7 @@ from bodega.protocol.operator_access import is_permitted_read
 from bodega.protocol.process_messages import GetTopology, RequestCredit
 from bodega.protocol.request import Request
 from bodega.protocol.revocations import describe_revocation
-from bodega.protocol.versions import CLUSTER_VERSION_4, read_peer_version
+from bodega.protocol.versions import read_peer_version
 from bodega.runtime.network import Network
 from bodega.runtime.tasks import cancel_tasks
 from bodega.transport.bulk.payloads import encode_around_payload
@@ -129,12 +129,10 @@ class RpcServer:
         self.accepts_members = True  # Otherwise their requests must come through a gateway.
         self.forwarder: Forwarder | None = None
         self.is_node_removed: Callable[[str], bool] = lambda node: False
-        self.get_cluster_version: Callable[[], int] = lambda: CLUSTER_VERSION_4
+        self.get_cluster_version: Callable[[], int] = lambda: 0
         # For a run that shares its authority with an earlier one. A member must then select the run by ALPN,
         # and a server's certificate must have the run's dnQualifier.
         self.requires_alpn = False
-        # Gets a server's latest cluster version, before any message of its connection is handled.
-        self.observe_peer_version: Callable[[Peer, int], None] = lambda peer, version: None
         self.required_run_qualifier = ""
         self.member_usage: dict[int, _MemberUsage] = {}  # By member number, negated for its token.
         self.members_with_unread_replies: set[int] = set()
@@ -254,8 +252,7 @@ class ServerConnection(FramedConnection):
         ssl_object = transport.get_extra_info("ssl_object")
         if not (ssl_object and (protocol := ssl_object.selected_alpn_protocol())):
             return
-        self._server.observe_peer_version(self.peer, peer_version := read_peer_version(protocol))
-        if peer_version < cluster_version:
+        if read_peer_version(protocol) < cluster_version:
             message = f"{self.peer.name} runs a release without {cluster_version=}; upgrade bodega there"
             self.fail_connection(FormatVersionError(message))
 

@@ -10,6 +10,7 @@ from bodega.protocol.config import NodeConfig
 from bodega.protocol.identity import Peer
 from bodega.protocol.request import GroupRequest
 from bodega.protocol.topology import ControlState
+from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.environment import Runtime
 from bodega.runtime.fair_queue import FairQueue
 from bodega.runtime.scheduler import Scheduler
@@ -52,10 +53,6 @@ class ServiceContext:
     )
     # Set once the run parameters of `config` may be used; see node/parameter_check.py.
     parameters_accepted: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
-    # Set while they are not recorded, and a host of the ledger answers with release 0.4.0.
-    has_earlier_peer: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
-    # Those hosts, once a majority of the ledger's hosts has this release and equal, accepted parameters.
-    demoted_ledger_hosts: set[str] = dataclasses.field(default_factory=set)
     gateway_contact: GatewayContact = dataclasses.field(default_factory=GatewayContact)
     control: ControlView = dataclasses.field(default_factory=ControlView)
     # Revocation ids of node.toml, reloads included, that this process commits if it leads the ledger.
@@ -65,7 +62,7 @@ class ServiceContext:
     def cluster_version(self) -> int:
         """A lower bound of the ledger's. It decides what to send or write, never how to apply an entry."""
         known_version = self.control.state.cluster_version if self.control.state else 0
-        return max(known_version, self.config.manifest.initial_cluster_version)
+        return max(known_version, self.config.manifest.initial_cluster_version, CLUSTER_VERSION_5)
 
     @property
     def scheduler(self) -> Scheduler:

@@ -10,7 +10,7 @@ from collections.abc import AsyncGenerator
 
 from bodega.protocol.config import Credentials
 from bodega.protocol.enrollment_messages import DescribeRun, RunDescription
-from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError, TagKeyMismatchError
+from bodega.protocol.errors import AccessDeniedError, BodegaError, TagKeyMismatchError
 from bodega.protocol.exclusion_messages import CountAwaitedMembers
 from bodega.protocol.key_messages import GetRemainingQuota
 from bodega.protocol.ledger_messages import GetModelVersion, ModelVersion
@@ -91,8 +91,7 @@ class ConnectionChecks:
     async def check_clock(self) -> str:
         self._require_connection()
         start_time = time.time()
-        if not (server_time := (await self._describe_run()).unix_time):
-            raise CheckSkippedError("a gateway of release 0.4.0 does not report its time")
+        server_time = (await self._describe_run()).unix_time
         offset_seconds = min(max(start_time, server_time), time.time()) - server_time
         summary = f"{offset_seconds:+.0f} s from the gateway's"
         if abs(offset_seconds) > _MAX_CLOCK_OFFSET_SECONDS:
@@ -116,8 +115,6 @@ class ConnectionChecks:
         counts = [result for result in results if isinstance(result, int)]
         if max(counts, default=0) >= MIN_BATCH_SIZE:
             return f"{sum(counts):,} evaluations are left, about one per record; {summary}"
-        if InputError in map(type, results):  # The method is unknown.
-            raise CheckSkippedError(f"a key service of release 0.4.0 does not report it; {summary}")
         if not counts:
             raise BodegaError(_describe_error(results[0]))
         raise CheckFailedError(
@@ -153,10 +150,7 @@ class ConnectionChecks:
 
     async def check_exclusions(self) -> str:
         self._require_connection()
-        try:
-            member_count = await self._router.call_leader(CountAwaitedMembers(), QUERY_TIMEOUT_SECONDS)
-        except InputError:  # The method is unknown.
-            raise CheckSkippedError("a server of release 0.4.0 has none") from None
+        member_count = await self._router.call_leader(CountAwaitedMembers(), QUERY_TIMEOUT_SECONDS)
         if member_count:
             raise CheckFailedError(
                 f"training waits for {member_count} of the members to repeat `bodega exclude`",

@@ -1,11 +1,9 @@
 """Finds out whether a session holds records that were excluded after it had claimed them."""
 
 import asyncio
-import contextlib
 
 from bodega.client.connection.directives import DirectiveFollower
 from bodega.client.pipeline.claimer import Claimer
-from bodega.protocol.errors import InputError
 from bodega.protocol.exclusion_messages import HasExcludedClaims
 from bodega.runtime.tasks import cancel_tasks
 from bodega.runtime.waiting import ChangeSignal
@@ -25,7 +23,8 @@ class ExclusionCheck:
         self._claimer = claimer
         self._directives = directives
         self._changed = changed
-        self._checked_time_ms = directives.current.exclusion_time_ms  # Those precede the session's claims.
+        # The shards refuse this session's claims of tags that were excluded before it opened.
+        self._checked_time_ms = directives.current.exclusion_time_ms
 
     @property
     def allows_task(self) -> bool:
@@ -48,7 +47,6 @@ class ExclusionCheck:
         return self._directives.current.exclusion_time_ms > self._checked_time_ms
 
     async def _ask_shard(self, shard: int) -> None:
-        with contextlib.suppress(InputError):  # The gateway or the shard has release 0.5.0.
-            if await self._router.call_leader(HasExcludedClaims(shard, self._claimer.session.session_id)):
-                self.has_excluded_claims = True
-                self._changed.notify_waiters()
+        if await self._router.call_leader(HasExcludedClaims(shard, self._claimer.session.session_id)):
+            self.has_excluded_claims = True
+            self._changed.notify_waiters()

@@ -19,9 +19,7 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import check_empty
 from bodega.cluster.planning.machines import Machine
 from bodega.cluster.planning.plan import OPERATOR, ClusterPlan
-from bodega.cluster.upgrades.releases import require_cluster_version
 from bodega.protocol import access_messages as messages
-from bodega.protocol.config import LATEST_CONFIG_FORMAT_VERSION
 from bodega.protocol.errors import InputError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.manifest import TagScheme
@@ -42,11 +40,8 @@ class OperatorReport(msgspec.Struct):
     revoked: bool
 
 
-async def prepare_access_change(cluster: ClusterDirectory, purpose: str) -> None:
-    """Raise unless the ledger serves at cluster version 5. It then has all that the roster has."""
-    cluster.check_started()
-    async with cluster.connect_as_operator() as router:
-        await require_cluster_version(router, CLUSTER_VERSION_5, purpose, COMMAND_TIMEOUT_SECONDS)
+async def prepare_access_change(cluster: ClusterDirectory) -> None:
+    """Raise unless the ledger serves. It then has all that the roster has."""
     await exchange_roster(cluster, COMMAND_TIMEOUT_SECONDS)
 
 
@@ -64,7 +59,7 @@ def check_output_path(path: Path) -> None:
 
 async def add_operator(cluster: ClusterDirectory, name: str, is_read_only: bool, output_path: Path) -> None:
     check_output_path(output_path)
-    await prepare_access_change(cluster, "a named operator")
+    await prepare_access_change(cluster)
     config, key = cluster.read_config(), certificates.generate_key()
     own_tls, public_key = config.operator_tls, certificates.encode_public_key(key)
     role = Role.READ_ONLY_OPERATOR if is_read_only else Role.OPERATOR
@@ -83,20 +78,20 @@ async def add_operator(cluster: ClusterDirectory, name: str, is_read_only: bool,
         if is_read_only:
             plan = replace(plan, fake_trainer_seed=b"", shared_tag_key=b"")
         create_config_file(
-            output_path, OperatorCredentials(LATEST_CONFIG_FORMAT_VERSION, tls, plan, config.machines)
+            output_path, OperatorCredentials(plan.config_format_version, tls, plan, config.machines)
         )
         await pull_roster(cluster, router, COMMAND_TIMEOUT_SECONDS)
 
 
 async def revoke_operator(cluster: ClusterDirectory, name: str, is_unlisted: bool) -> None:
-    await prepare_access_change(cluster, "a named operator")
+    await prepare_access_change(cluster)
     async with cluster.connect_as_operator() as router:
         await send_change(router, messages.RevokeOperator(name, is_unlisted), COMMAND_TIMEOUT_SECONDS)
         await pull_roster(cluster, router, COMMAND_TIMEOUT_SECONDS)
 
 
 async def list_operators(cluster: ClusterDirectory) -> list[OperatorReport]:
-    await prepare_access_change(cluster, "a named operator")
+    await prepare_access_change(cluster)
     roster = cluster.read_roster()
     return [
         OperatorReport(record.name, record.is_read_only, is_key_revoked(record.peer, roster.revoked_name_ids))
@@ -106,7 +101,7 @@ async def list_operators(cluster: ClusterDirectory) -> list[OperatorReport]:
 
 async def revoke_member_keys(cluster: ClusterDirectory, name: str) -> None:
     """Revoke every key and token of the member. The roster then yields a key version that nobody has."""
-    await prepare_access_change(cluster, "a reissue")
+    await prepare_access_change(cluster)
     if (member := cluster.get_member(name)).revoked:
         raise InputError(f"member {name!r} has been revoked; `bodega member add` admits it again")
     if member.is_unnamed:  # Range ids depend on the name in the certificates.
@@ -175,7 +170,7 @@ async def recover_directory(
         topology=router.topology,
         receipt_key=receipt_key,
         fake_trainer_seed=file.fake_trainer_seed,
-        pinned_cluster_version=CLUSTER_VERSION_5,
+        pinned_cluster_version=max(config.plan.pinned_cluster_version, CLUSTER_VERSION_5),
     )
     cluster.path.mkdir(mode=0o700, parents=True, exist_ok=True)
     cluster.nodes_path.mkdir(mode=0o700)

@@ -38,14 +38,12 @@ from bodega.protocol.errors import (
     OutcomeUnknownError,
 )
 from bodega.protocol.identity import Role
-from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.transport.key_bindings import read_member_number
 
 
 class RevocationResult(enum.Enum):
     DEFERRED = enum.auto()  # It is in every node's configuration, and the ledger's leader will commit it.
-    KNOWN_MEMBERS = enum.auto()  # Below cluster version 5, only known member numbers can be revoked.
     COMPLETE = enum.auto()
 
 
@@ -54,7 +52,7 @@ async def revoke_member(cluster: ClusterDirectory, name: str, is_unlisted: bool 
 
     That covers a cluster on this host; for any other, OutcomeUnknownError is raised.
     """
-    unix_time: float | None = None  # The end of the revoked epochs. It stays None below cluster version 5.
+    unix_time: float | None = None  # The end of the revoked epochs.
 
     def start_revocation(roster: Roster) -> Roster:
         roster = (roster.add_unlisted_name(name) if is_unlisted else roster).start_revocation(name)
@@ -68,9 +66,8 @@ async def revoke_member(cluster: ClusterDirectory, name: str, is_unlisted: bool 
     try:
         cluster.check_started()
         async with cluster.connect_as_operator() as router:
-            ledger_roster = await pull_roster(cluster, router)
-            if ledger_roster.names is not None:
-                unix_time = await router.call_leader(GetLedgerTime(), LEDGER_TIMEOUT_SECONDS)
+            await pull_roster(cluster, router)
+            unix_time = await router.call_leader(GetLedgerTime(), LEDGER_TIMEOUT_SECONDS)
         if cluster.read_roster().find_member(name) is None:
             raise InputError(
                 f"the cluster in {cluster.path} has no member {name!r}; pass --unlisted for one that a lost "
@@ -79,21 +76,13 @@ async def revoke_member(cluster: ClusterDirectory, name: str, is_unlisted: bool 
         cluster.update_roster(start_revocation)
         await exchange_roster(cluster)
     except get_tolerated_errors(cluster) as error:
-        if unix_time is None and _is_finalized(cluster):
+        if unix_time is None:
             await merge_stopped_ledger(cluster)
             unix_time = time.time()
             cluster.update_roster(start_revocation)
         await _defer_revocation(cluster, cluster.get_member(name).name, error)
         return RevocationResult.DEFERRED
-    if ledger_roster.names is not None or cluster.get_member(name).is_unnamed:
-        return RevocationResult.COMPLETE
-    if count := sum(member.is_unnamed and not member.revoked for member in cluster.list_members()):
-        raise InputError(
-            f"the member {name!r} of members.toml is revoked, but it lacks the names of {count} members. "
-            "If one may have the same name, revoke it by its name in `bodega member list`, or repeat this "
-            "command after `bodega upgrade DIR --finalize`"
-        )
-    return RevocationResult.KNOWN_MEMBERS
+    return RevocationResult.COMPLETE
 
 
 async def revoke_credentials(cluster: ClusterDirectory, credentials: Credentials) -> RevocationResult:
@@ -164,7 +153,7 @@ async def merge_stopped_ledger(cluster: ClusterDirectory) -> None:
 
 async def merge_local_ledger(cluster: ClusterDirectory) -> None:
     """Like `merge_stopped_ledger`, but the replicas may be running, for a ledger that has no leader."""
-    if _is_finalized(cluster) and cluster.list_local_processes():
+    if cluster.list_local_processes():
         await _merge_stored_ledgers(cluster)
 
 
@@ -173,10 +162,6 @@ async def _merge_stored_ledgers(cluster: ClusterDirectory) -> list[StoredLedger]
     for replica in replicas:
         cluster.update_roster(functools.partial(Roster.merge_roster, other=replica.roster))
     return replicas
-
-
-def _is_finalized(cluster: ClusterDirectory) -> bool:
-    return cluster.read_config().plan.known_cluster_version >= CLUSTER_VERSION_5
 
 
 def write_roster_to_nodes(cluster: ClusterDirectory) -> None:

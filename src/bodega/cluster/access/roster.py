@@ -78,7 +78,7 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True):
         return msgspec.structs.replace(self, access=access.merge_records(AccessRecords(tokens=used_tokens)))
 
     def revoke_past_keys(self, role: Role, name: str, unix_time: float) -> "Roster":
-        """Revoke every key issued for `name` until `unix_time`, listed or not. It needs cluster version 5."""
+        """Revoke every key issued for `name` until `unix_time`, listed or not."""
         current_key = find_current_key(Peer(role, name), self.revoked_name_ids)
         return self.merge_members({}, list_past_key_ids(current_key, unix_time))
 
@@ -150,7 +150,7 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True):
                 roster = roster.revoke_past_keys(Role.MEMBER, name, unix_time)
         return roster
 
-    def finish_revocations(self, *, uses_name_ids: bool) -> "Roster":
+    def finish_revocations(self) -> "Roster":
         """Revoke the pending names in full. The ledger's members and revocations must have been merged."""
         ids = []
         for name, revocation in self.pending_revocations.items():
@@ -162,9 +162,8 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True):
             last_generation = max(self._find_generation(name), max(numbers) // NUMBERS_PER_GENERATION)
             if later_numbers:
                 last_generation = min(later_numbers) // NUMBERS_PER_GENERATION - 1
-            if uses_name_ids:
-                ids.append(revocation.marker_id)
-                ids += [compute_name_id(name, generation) for generation in range(last_generation + 1)]
+            ids.append(revocation.marker_id)
+            ids += [compute_name_id(name, generation) for generation in range(last_generation + 1)]
         return msgspec.structs.replace(self.merge_members({}, ids), pending_revocations={})
 
     def _list_members(self, name: str) -> list[Member]:
@@ -180,7 +179,7 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def _format_placeholder_name(number: int) -> str:
-    """Below cluster version 5, the ledger keeps a member's name only while it has a session."""
+    """A ledger of release 0.4.0 or earlier kept a member's name only while it had a session."""
     return f"member {number}"
 
 

@@ -17,7 +17,6 @@ from bodega.protocol.errors import AccessDeniedError, BodegaError, RetryableErro
 from bodega.protocol.ledger_messages import GetLedgerSummary, RevokeMember, WatchControlState
 from bodega.protocol.member_messages import ListMemberNames, RecordMemberNames
 from bodega.protocol.revocations import MIN_NAME_ID
-from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.transport.router import Router
 
 LEDGER_TIMEOUT_SECONDS = 5.0
@@ -26,9 +25,9 @@ LEDGER_UNAVAILABLE_ERRORS = (RetryableError, AccessDeniedError)  # Another run m
 
 class LedgerRoster(NamedTuple):
     revocation_ids: list[int]
-    names: dict[int, str] | None  # By member number. None if the cluster version keeps none.
-    access: AccessRecords = AccessRecords()
-    cluster_version: int = 0  # 0 below cluster version 5.
+    names: dict[int, str]  # By member number.
+    access: AccessRecords
+    cluster_version: int
 
 
 def get_tolerated_errors(cluster: ClusterDirectory) -> tuple[type[BodegaError], ...]:
@@ -40,10 +39,8 @@ async def fetch_ledger_roster(
     router: Router, timeout_seconds: float = LEDGER_TIMEOUT_SECONDS
 ) -> LedgerRoster:
     control = await router.call_leader(WatchControlState(-1), timeout_seconds)
-    if control is not None:
-        router.update_topology(control.topology)
-    if control is None or control.cluster_version < CLUSTER_VERSION_5:
-        return LedgerRoster(control.revoked_members if control else [], None)
+    assert control is not None
+    router.update_topology(control.topology)
     names: dict[int, str] = {}
     while page := await router.call_leader(ListMemberNames(max(names, default=0)), timeout_seconds):
         names |= page
@@ -56,7 +53,7 @@ async def fetch_merged_roster(
 ) -> Roster:
     """Merge the ledger's names and revocations with members.toml in memory. Nothing is written."""
     ledger_roster = await fetch_ledger_roster(router, timeout_seconds)
-    return cluster.read_roster().merge_members(ledger_roster.names or {}, ledger_roster.revocation_ids)
+    return cluster.read_roster().merge_members(ledger_roster.names, ledger_roster.revocation_ids)
 
 
 async def pull_roster(
@@ -66,9 +63,7 @@ async def pull_roster(
     ledger_roster = await fetch_ledger_roster(router, timeout_seconds)
     summary = await router.call_leader(GetLedgerSummary(), timeout_seconds)
     cluster.cache_cluster_version(ledger_roster.cluster_version)
-    cluster.merge_roster(
-        summary.get_member_names() | (ledger_roster.names or {}), ledger_roster.revocation_ids
-    )
+    cluster.merge_roster(summary.get_member_names() | ledger_roster.names, ledger_roster.revocation_ids)
     cluster.update_roster(lambda roster: roster.merge_access(ledger_roster.access, summary.enrolled_members))
     return ledger_roster
 
@@ -78,31 +73,28 @@ async def exchange_roster(cluster: ClusterDirectory, timeout_seconds: float = LE
     cluster.check_started()
     async with cluster.connect_as_operator() as router:
         ledger_roster = await pull_roster(cluster, router, timeout_seconds)
-        # Release 0.4.0 ignores name ids, and would give a revoked generation to a member that it adds again.
-        uses_name_ids = ledger_roster.names is not None
-        if uses_name_ids and cluster.read_roster().pending_revocations:
+        if cluster.read_roster().pending_revocations:
             unix_time = await router.call_leader(GetLedgerTime(), timeout_seconds)
             cluster.update_roster(lambda roster: roster.extend_pending_revocations(unix_time))
-        cluster.update_roster(lambda roster: roster.finish_revocations(uses_name_ids=uses_name_ids))
+        cluster.update_roster(Roster.finish_revocations)
         roster = cluster.read_roster()
         new_ids = sorted(set(roster.list_revocation_ids()) - set(ledger_roster.revocation_ids))
         # A member number gets a request of its own, so that the change log names the member.
-        first_batched = bisect.bisect_left(new_ids, MIN_NAME_ID) if uses_name_ids else len(new_ids)
+        first_batched = bisect.bisect_left(new_ids, MIN_NAME_ID)
         for revocation_id in new_ids[:first_batched]:
             await router.call_leader(RevokeMember(revocation_id), timeout_seconds)
         for start in range(first_batched, len(new_ids), MAX_REVOCATION_IDS_PER_MESSAGE):
             batch = new_ids[start : start + MAX_REVOCATION_IDS_PER_MESSAGE]
             await router.call_leader(MergeRevocationIds(batch), timeout_seconds)
-        if (known_names := ledger_roster.names) is not None:
-            for names in roster.batch_member_names(known_names):
-                await router.call_leader(RecordMemberNames(names), timeout_seconds)
-            known = {
-                *ledger_roster.access.tokens,
-                *(record.peer for record in ledger_roster.access.operators),
-            }
-            records = AccessRecords(
-                tuple(record for record in roster.access.operators if record.peer not in known),
-                tuple(token for token in roster.access.tokens if token not in known),
-            )
-            for record_batch in records.batch_records():
-                await router.call_leader(MergeAccessRecords(record_batch), timeout_seconds)
+        for names in roster.batch_member_names(ledger_roster.names):
+            await router.call_leader(RecordMemberNames(names), timeout_seconds)
+        known = {
+            *ledger_roster.access.tokens,
+            *(record.peer for record in ledger_roster.access.operators),
+        }
+        records = AccessRecords(
+            tuple(record for record in roster.access.operators if record.peer not in known),
+            tuple(token for token in roster.access.tokens if token not in known),
+        )
+        for record_batch in records.batch_records():
+            await router.call_leader(MergeAccessRecords(record_batch), timeout_seconds)

@@ -17,7 +17,7 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.snapshot import fetch_policies, fetch_shard_counts
 from bodega.cluster.health.forks import describe_forks
 from bodega.cluster.health.status import poll_cluster
-from bodega.cluster.upgrades.initial_version import check_initial_version
+from bodega.migrations.cluster.initial_version import check_initial_version
 from bodega.node.blob_copies import count_blob_copies, count_version_copies, iter_accepted_updates
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.blobs import BlobLocation

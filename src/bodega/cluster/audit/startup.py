@@ -16,8 +16,8 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.status import are_groups_serving
 from bodega.cluster.launcher import hold_start_lock, launch_processes, stop_cluster, wait_until_serving
 from bodega.cluster.operations.recovery import ignore_stopped_witnesses
-from bodega.cluster.upgrades.initial_version import check_initial_copies
-from bodega.cluster.upgrades.migration import check_local_data
+from bodega.migrations.cluster.conversion import check_local_data
+from bodega.migrations.cluster.initial_version import check_initial_copies
 from bodega.node import layout
 from bodega.node.topology_changes import DATA_ROLES
 from bodega.protocol.errors import InputError, OutcomeUnknownError

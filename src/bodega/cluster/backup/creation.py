@@ -122,7 +122,7 @@ async def add_restore_point(
         machines=cluster.read_config().machines,
         authority_certificate=config.authority.certificate,
         node_name_suffix=config.authority.node_name_suffix,
-        roster=roster.finish_revocations(uses_name_ids=True),
+        roster=roster.finish_revocations(),
         superseded_run_ids=frozenset(lineage.list_predecessors(run_id)),
         successor_run_ids=frozenset(lineage.list_successors(run_id)),
         mark=cut.mark,

@@ -16,7 +16,6 @@ from bodega.protocol.ledger_messages import (
     ModelVersion,
     WatchControlState,
 )
-from bodega.protocol.versions import CLUSTER_VERSION_5, check_cluster_version
 from bodega.transport.router import Router
 
 STALL_TIMEOUT_SECONDS = 60.0  # A backup fails after this long without progress.
@@ -30,9 +29,7 @@ class Cut(NamedTuple):
 
 
 async def fetch_cut(router: Router) -> Cut:
-    # A leader of release 0.4.0 does not know ReadLedgerCut.
     if control := await router.call_leader(WatchControlState(-1), STALL_TIMEOUT_SECONDS):
-        check_cluster_version(control.cluster_version, CLUSTER_VERSION_5, "a backup")
         router.update_topology(control.topology)
     cut_id, start_time = router.runtime.random.randrange(2**53), asyncio.get_running_loop().time()
     while True:
@@ -44,7 +41,7 @@ async def fetch_cut(router: Router) -> Cut:
 
 
 async def fetch_ledger_state(router: Router, timeout_seconds: float) -> LiveState:
-    """Return the state of a new cut, without waiting for its model version. It needs cluster version 5."""
+    """Return the state of a new cut, without waiting for its model version."""
     cut_id = router.runtime.random.randrange(2**53)
     while True:
         page = await router.call_leader(ReadLedgerCut(cut_id), timeout_seconds)

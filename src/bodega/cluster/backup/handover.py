@@ -30,7 +30,6 @@ from bodega.node.stopped_replica import LogSummary
 from bodega.protocol.backup_messages import BackupRecord, ChangeBackupRecord
 from bodega.protocol.errors import InputError
 from bodega.protocol.exclusion_messages import GetExclusionPolicies, SuspendExclusions
-from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.disk import Disk
 from bodega.transport.ordered_changes import send_change
 from bodega.transport.router import Router
@@ -98,7 +97,7 @@ class Handover:
             return await _fetch_suspension_number(router)
 
         succession = _call_ledger(connect, fetch_succession)
-        if succession is None or not succession.can_be_suspended or self._is_trial:
+        if succession is None or self._is_trial:
             return succession
         if self._check_old_runs and not (succession.is_suspended or self._has_requested_suspension):
             self._check_old_runs()
@@ -115,22 +114,19 @@ class Handover:
         succession = None
         if not cluster.is_stopped_or_lost():
             succession = self.suspend_servers(cluster.connect_as_operator, cluster)
-        if succession is not None and succession.can_be_suspended:
+        if succession is not None:
             return
         self._completion_steps.append(lambda: add_successor(cluster, self._recorded_id))
-        if is_stopped := succession is None and cluster.is_stopped_or_lost():
+        if is_stopped := cluster.is_stopped_or_lost():
             self._stopped_clusters.append((cluster, _read_ledger_logs(cluster)))
         old_run_id, problem = cluster.read_config().plan.manifest.run_id, ""
-        # A serving, unfinalized ledger would read a marker at its next start, even after a resumption.
-        node_directories = cluster.list_node_directories() if succession is None else []
+        node_directories = cluster.list_node_directories()
         for node_directory in node_directories:
             try:
                 self._write_marker(node_directory, old_run_id)
             except OSError as error:  # The volume may be read-only.
                 problem = str(error)
-        if succession is not None:
-            problem = "its upgrade to cluster version 5 is not finalized"
-        elif not is_stopped:  # A process reads the marker only at its start.
+        if not is_stopped:  # A process reads the marker only at its start.
             problem = "its ledger does not answer"
         if problem:
             logger.warning(
@@ -188,8 +184,8 @@ def _read_ledger_logs(cluster: ClusterDirectory) -> list[LogSummary | None]:
 
 
 def _save_directory_suspension(cluster: ClusterDirectory) -> None:
-    """`bodega up` delivers it. Release 0.5.0 ignores the markers, and an unmounted node gets none."""
-    if cluster.read_config().plan.known_cluster_version >= CLUSTER_VERSION_5 and cluster.is_stopped_or_lost():
+    """`bodega up` delivers it. An unmounted node gets no marker."""
+    if cluster.is_stopped_or_lost():
         try:
             save_suspension(cluster, is_suspended=True)
         except (OSError, InputError) as error:

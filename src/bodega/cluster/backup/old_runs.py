@@ -81,8 +81,8 @@ def read_serving_run(
         roster,
         has_all_revocations=True,
         exclusions=collect_served_exclusions(connect),
-        controls=get_controls(state) if state else None,
-        is_rolled_back=not (state and state.contains_mark(newest.mark)),
+        controls=get_controls(state),
+        is_rolled_back=not state.contains_mark(newest.mark),
         succession=succession,
     )
 
@@ -123,14 +123,13 @@ def are_addresses_taken(cluster: ClusterDirectory) -> bool:
     return False
 
 
-async def _fetch_ledger(connect: Connector) -> tuple[Roster, LiveState | None] | None:
-    """The state is None below cluster version 5."""
+async def _fetch_ledger(connect: Connector) -> tuple[Roster, LiveState] | None:
     with contextlib.suppress(*LEDGER_UNAVAILABLE_ERRORS):
         async with connect() as router:
             revocation_ids, names, access, _ = await fetch_ledger_roster(router)
-            state = None if names is None else await fetch_ledger_state(router, LEDGER_TIMEOUT_SECONDS)
+            state = await fetch_ledger_state(router, LEDGER_TIMEOUT_SECONDS)
             if not await describe_stale_ledger(router):
-                return Roster(members=[], access=access).merge_members(names or {}, revocation_ids), state
+                return Roster(members=[], access=access).merge_members(names, revocation_ids), state
     return None
 
 
@@ -138,7 +137,7 @@ async def _collect_controls(cluster: ClusterDirectory, mark: HistoryMark) -> tup
     """Also tell whether the ledger lacks `mark`, or an entry that one of its voters knew to be committed."""
     if not cluster.is_stopped_or_lost() and (ledger := await _fetch_ledger(cluster.connect_as_operator)):
         _, state = ledger
-        return (get_controls(state), not state.contains_mark(mark)) if state else (None, False)
+        return get_controls(state), not state.contains_mark(mark)
     if replica := find_newest_replica(await read_stored_ledgers(cluster)):
         is_rolled_back = not replica.contains_mark(mark) or LEDGER_GROUP in list_rolled_back_groups(cluster)
         return RunControls(replica.steering, replica.options), is_rolled_back

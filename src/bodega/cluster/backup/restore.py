@@ -66,7 +66,6 @@ from bodega.protocol.run_settings import check_member_quota
 from bodega.protocol.steering import Steering
 from bodega.protocol.tensors import count_tensor_bytes
 from bodega.protocol.topology import ProcessRole
-from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.config_file import read_config_file
 from bodega.tagging.keys import check_tag_key
 from bodega.tagging.quota import IMPORT_MARKER_FILE_NAME
@@ -181,7 +180,7 @@ def restore_cluster(
         if options.awaits_exclusions:
             exclusions = [_mark_awaited(member, roster, backup) for member in exclusions]
         # An earlier schedule may be what damaged the model.
-        steering = controls.steering if state.cluster_version >= CLUSTER_VERSION_5 else None
+        steering = controls.steering
         initialize.write_cluster(cluster, config, tag_key, None, roster, write_data)
     if not options.is_trial:
         for known_cluster in filter(None, (cluster, previous_run)):
@@ -300,7 +299,7 @@ def _add_revocations(roster: Roster, options: RestoreOptions) -> Roster:
                 "the backup has no operator %r, only %s; revoking that name regardless", name, names
             )
         roster = roster.revoke_past_keys(Role.OPERATOR, name, time.time())
-    return roster.finish_revocations(uses_name_ids=True)
+    return roster.finish_revocations()
 
 
 def _mark_awaited(member: MemberExclusions, roster: Roster, backup: BackupContent) -> MemberExclusions:

@@ -23,8 +23,6 @@ from bodega.ledger.suspensions import get_suspension_path, list_suspending_run_i
 from bodega.protocol.backup_messages import ChangeBackupRecord
 from bodega.protocol.errors import InputError
 from bodega.protocol.exclusion_messages import GetExclusionPolicies
-from bodega.protocol.ledger_messages import WatchControlState
-from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.disk import Disk
 from bodega.runtime.paths import path_exists
 from bodega.runtime.tasks import run_blocking
@@ -48,7 +46,6 @@ class Succession(NamedTuple):
     successor_ids: frozenset[str] = frozenset()
     abandoned_ids: frozenset[str] = frozenset()  # The successors after which the operator resumed this run.
     next_run_ids: frozenset[str] = frozenset()  # The successors that were not restored from a backup.
-    can_be_suspended: bool = True  # False below cluster version 5, whose ledger records nothing.
 
 
 def add_backup_location(cluster: ClusterDirectory, location: str) -> None:
@@ -92,9 +89,6 @@ def read_predecessors(cluster: ClusterDirectory) -> list[str]:
 
 
 async def fetch_succession(router: Router) -> Succession:
-    control = await router.call_leader(WatchControlState(-1), LEDGER_TIMEOUT_SECONDS)
-    if control is None or control.cluster_version < CLUSTER_VERSION_5:
-        return Succession(can_be_suspended=False)
     policies = await router.call_leader(GetExclusionPolicies(), LEDGER_TIMEOUT_SECONDS)
     record = await router.call_leader(ChangeBackupRecord(), LEDGER_TIMEOUT_SECONDS)
     return _create_succession(policies.is_suspended, record.restored_run_ids)

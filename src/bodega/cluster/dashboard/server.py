@@ -20,7 +20,6 @@ from bodega.node.http import serve_application
 from bodega.protocol.curves import GetCurves
 from bodega.protocol.errors import BodegaError, RetryableError
 from bodega.protocol.topology import LEDGER_GROUP
-from bodega.protocol.versions import CLUSTER_VERSION_5
 
 _STATIC_DIRECTORY = Path(__file__).with_name("static")
 _SAMPLE_INTERVAL_SECONDS = 2.0
@@ -101,8 +100,7 @@ async def serve_dashboard(cluster: ClusterDirectory, port: int, announce_url: Ca
 
 
 async def _fetch_curves(cluster: ClusterDirectory, observation: Observation) -> RunCurves | None:
-    upgrade, leader = observation.status.upgrade, observation.poll.find_leader(LEDGER_GROUP)
-    if leader and upgrade and upgrade.cluster_version >= CLUSTER_VERSION_5:
+    if leader := observation.poll.find_leader(LEDGER_GROUP):
         async with cluster.connect_as_operator() as router:
             with contextlib.suppress(RetryableError):
                 history = await router.call_process(leader.process_name, GetCurves(), _CURVES_TIMEOUT_SECONDS)

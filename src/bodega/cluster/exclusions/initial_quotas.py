@@ -20,7 +20,7 @@ _FILE_NAME = "exclusion-quotas.toml"
 
 class _QuotasFile(msgspec.Struct):
     format_version: int = CONFIG_FORMAT_VERSION
-    is_suspended: bool = False  # For nodes without a marker (ledger/suspensions.py), and for release 0.5.0.
+    is_suspended: bool = False  # For nodes without a marker (ledger/suspensions.py).
     policies: list[ExclusionPolicy] = []
 
 

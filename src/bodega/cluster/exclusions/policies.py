@@ -14,13 +14,11 @@ from bodega.cluster.exclusions.initial_quotas import (
     save_suspension,
 )
 from bodega.cluster.exclusions.snapshot import fetch_policies, fetch_shard_counts
-from bodega.cluster.upgrades.releases import require_cluster_version
 from bodega.protocol.errors import InputError
 from bodega.protocol.exclusion_messages import LiftExclusions, SetExclusionQuota, SuspendExclusions
 from bodega.protocol.exclusions import DEFAULT_EXCLUSION_QUOTA
 from bodega.protocol.revocations import normalize_member_name
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
-from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.transport.ordered_changes import send_change
 from bodega.transport.router import Router
 
@@ -52,7 +50,6 @@ async def set_member_quota(
     """
     cluster.check_started()
     async with cluster.connect_as_operator() as router:
-        await require_cluster_version(router, CLUSTER_VERSION_5, "excluding records", COMMAND_TIMEOUT_SECONDS)
         member = (await fetch_merged_roster(cluster, router, COMMAND_TIMEOUT_SECONDS)).find_member(name)
         if member is None or member.revoked:
             raise InputError(f"the cluster has no member {name!r}, or has revoked it")
@@ -86,7 +83,6 @@ async def resume_exclusions(
 ) -> None:
     cluster.check_started()
     async with cluster.connect_as_operator() as router:
-        await require_cluster_version(router, CLUSTER_VERSION_5, "excluding records", COMMAND_TIMEOUT_SECONDS)
         await _prepare_resumption(cluster, record_resumption)
         await send_change(router, SuspendExclusions(is_suspended=False), COMMAND_TIMEOUT_SECONDS)
 

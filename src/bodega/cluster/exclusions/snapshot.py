@@ -10,10 +10,8 @@ from bodega.protocol.exclusion_messages import (
     ReadExcludedTags,
 )
 from bodega.protocol.exclusions import ExclusionPolicies, ExclusionPolicy, MemberExclusions
-from bodega.protocol.ledger_messages import WatchControlState
 from bodega.protocol.tags import TAG_BYTES, decode_tags, select_distinct_tags
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
-from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.transport.router import Router
 
 _VERIFICATION_TIMEOUT_SECONDS = 600.0
@@ -22,9 +20,6 @@ _VERIFICATION_TIMEOUT_SECONDS = 600.0
 async def fetch_policies(
     router: Router, timeout_seconds: float = COMMAND_TIMEOUT_SECONDS
 ) -> ExclusionPolicies:
-    control = await router.call_leader(WatchControlState(-1), timeout_seconds)
-    if control is None or control.cluster_version < CLUSTER_VERSION_5:
-        return ExclusionPolicies()
     return await router.call_leader(GetExclusionPolicies(), timeout_seconds)
 
 

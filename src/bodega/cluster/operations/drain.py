@@ -13,8 +13,7 @@ from bodega.cluster.health.stop_safety import list_stop_blockers
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import ConflictError, InputError, OutcomeUnknownError
 from bodega.protocol.process_messages import GetProcessStatus, ProcessStatus, SetDrained
-from bodega.protocol.topology import ProcessRole, Topology
-from bodega.protocol.versions import CLUSTER_VERSION_5
+from bodega.protocol.topology import Topology
 from bodega.transport.router import Router
 
 _POLL_INTERVAL_SECONDS = 0.25
@@ -68,15 +67,12 @@ async def cancel_drain(router: Router, nodes: Collection[str]) -> None:
 async def _set_drained(
     router: Router, poll: StatusPoll, nodes: Collection[str], is_drained: bool
 ) -> list[str]:
-    """Return the processes that were told. Those of release 0.4.0 and gateways of 0.5.0 refuse it."""
+    """Return the processes that were told."""
     _check_node_names(router.topology, nodes)
     names = [
         name
         for name, process in router.topology.processes.items()
-        if process.node in nodes
-        and name in poll.statuses
-        and poll.statuses[name].max_cluster_version >= CLUSTER_VERSION_5
-        and (process.role != ProcessRole.GATEWAY or poll.statuses[name].drain_sequence is not None)
+        if process.node in nodes and name in poll.statuses
     ]
     await asyncio.gather(
         *(_send_drain_state(router, name, poll.statuses[name], is_drained) for name in names)
@@ -88,7 +84,7 @@ async def _send_drain_state(router: Router, name: str, status: ProcessStatus, is
     """Each conflict means that the request of another command has applied since `status` was read."""
     while True:
         with contextlib.suppress(ConflictError):
-            return await router.call_process(name, SetDrained(is_drained, (status.drain_sequence or 0) + 1))
+            return await router.call_process(name, SetDrained(is_drained, status.drain_sequence + 1))
         status = await router.call_process(name, GetProcessStatus())
 
 

@@ -4,13 +4,10 @@ from bodega.cluster.access.roster import Roster
 from bodega.cluster.planning.plan import ClusterPlan
 from bodega.ledger import commands
 from bodega.protocol.outliers import LimitKind
-from bodega.protocol.versions import CLUSTER_VERSION_5
 
 
 def plan_initial_commands(plan: ClusterPlan, roster: Roster) -> tuple[bytes, ...]:
     """Return the value of `NodeConfig.initial_commands`."""
-    if plan.manifest.initial_cluster_version < CLUSTER_VERSION_5:
-        return ()
     result: list[commands.Command] = [
         *map(commands.MemberNamesCommand, roster.batch_member_names()),
         *map(commands.AccessRecordsCommand, roster.access.batch_records()),

@@ -1,1 +1,1 @@
-"""Takes a run from an earlier release to this one."""
+"""The progress and the finalization of a rolling upgrade."""

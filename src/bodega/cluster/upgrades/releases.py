@@ -16,7 +16,7 @@ class UpgradeReport(msgspec.Struct):
     finalization_blockers: list[str]
     required_features: list[str]
     # Release -> the names of the members with an open session of it. "unknown" lasts until a session's first
-    # renewal after an election, and for as long as release 0.4.0 leads the ledger.
+    # renewal after an election.
     member_releases: dict[str, list[str]]
 
 

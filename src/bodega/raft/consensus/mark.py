@@ -23,7 +23,7 @@ class HighWaterMark(msgspec.Struct, array_like=True, gc=False):
     position: LogPosition = (0, 0)  # Of the last durable entry.
     # The lineages that each peer may be continuing.
     peer_lineages: dict[str, tuple[int, ...]] = {}
-    # Release 0.4.0 ignores the following fields, and saves a mark without them.
+    # A mark that release 0.4.0 saved lacks the following fields.
     commit_position: LogPosition = (0, 0)  # Of the last entry that the replica knew to be committed.
     run_id: str | None = None
 

@@ -11,7 +11,6 @@ import msgspec
 from bodega.client.settings import ClientSettings
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.steering_messages import SetPaused
-from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.paths import is_regular_file, list_descendants
 from bodega.simulation.deterministic.cluster import ClusterShape, SimulatedCluster
 from bodega.simulation.deterministic.disk import damage_file
@@ -77,9 +76,9 @@ async def run_random_scenario(cluster: SimulatedCluster) -> None:
         )
 
     async with asyncio.TaskGroup() as tasks:
-        if cluster.shape.has_exclusions and cluster.shape.cluster_version >= CLUSTER_VERSION_5:
+        if cluster.shape.has_exclusions:
             tasks.create_task(run_random_exclusions(cluster, phase_seconds))
-        if cluster.shape.has_run_pause and cluster.shape.cluster_version >= CLUSTER_VERSION_5:
+        if cluster.shape.has_run_pause:
             tasks.create_task(_pause_run(cluster, phase_seconds))
         await _inject_faults(cluster, phase_seconds, is_long)
         cluster.clear_faults()  # The operator's calls may be waiting for a server that no fault restarts.

@@ -73,7 +73,6 @@ class _StoreState:
 
 class BulkChannels:
     def __init__(self, router: "Router") -> None:
-        self.is_enabled: Callable[[], bool] = lambda: True
         self._router = router
         self._states: dict[str, _StoreState] = {}
         self._channels: list[BulkChannel] = []  # Includes replaced ones, until their calls have ended.
@@ -95,7 +94,7 @@ class BulkChannels:
         loop, is_read = asyncio.get_running_loop(), isinstance(request, ReadChunk | ReadRange | ReadBlobs)
         state = self._states.get(store.name) or self._states.setdefault(store.name, _StoreState())
         is_slow = is_read and loop.time() < state.slow_read_time + _TLS_SECONDS_AFTER_SLOW_READ
-        if is_slow or not (self._is_large(request) and self.is_enabled()):
+        if is_slow or not self._is_large(request):
             call = self._router.start_tls_call(store.name, request, timeout_seconds, slack_seconds)
             if is_read:
                 call.add_done_callback(self._record_reply_size)

@@ -19,7 +19,7 @@ export function renderCurves(curves, staleTime) {
   getElement("curves-notice").hidden = staleTime === null;
   setChildren("curves-notice", staleTime === null ? "" : `These curves are from ${formatTime(staleTime)}: the ledger does not answer.`);
   if (curves === null) {
-    setChildren("curves", createElement("p", "card muted", "The curves need a leader of the ledger, and cluster version 5."));
+    setChildren("curves", createElement("p", "card muted", "The curves need a leader of the ledger."));
     return;
   }
   const { training, held_out, work_unit, invalid_metric_count } = curves;

@@ -3,6 +3,7 @@
 import msgspec
 
 from bodega.protocol.ledger_messages import ModelVersion
+from bodega.protocol.outliers import ModelNorms
 from bodega.protocol.request import OPERATORS, Request
 
 
@@ -10,9 +11,11 @@ class NodeData(msgspec.Struct, frozen=True):
     """What a stopped node's data directory holds."""
 
     replicas: list[tuple[str, str]]  # The process name and group of each log.
-    needs_migration: bool
+    lacks_run_id: bool  # Some of the data is from release 0.3.0 or earlier.
     has_own_data: bool  # A run id or a shard's checkpoint proves that some of the data is this run's.
     has_foreign_data: bool  # The same, for another run.
+    is_finalized: bool  # A process has learned that the ledger is at cluster version 5 or later.
+    has_finalization: bool  # An earlier ConvertNodeData has stored one.
 
 
 class DescribeNodeData(Request[NodeData]):
@@ -43,10 +46,19 @@ class SummarizeLog(Request[LogSummary | None]):
     group: str
 
 
+class Finalization(msgspec.Struct, frozen=True):
+    """The values of the entry that raises the cluster version. See RaiseClusterVersion."""
+
+    version: int
+    optional_buffer_names: tuple[str, ...] | None
+    model_norms: ModelNorms | None
+
+
 class ConvertNodeData(Request[None]):
-    """Store the run id in every log and store that lacks it."""
+    """Store the run id in every log and store that lacks it, and then `finalization`."""
 
     roles = OPERATORS
+    finalization: Finalization | None  # None if the run is finalized.
 
 
 class FinishMigration(Request[None]):

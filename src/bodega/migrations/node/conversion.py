@@ -1,6 +1,7 @@
 """A stopped node's side of `bodega migrate`: describes its data, and converts it on the operator's request.
 
-The conversion only stores the run id, one atomically replaced file at a time, so it may be repeated.
+The conversion stores the run id and the finalization. It replaces one file at a time, atomically, and may be
+repeated.
 """
 
 import asyncio
@@ -13,7 +14,18 @@ import xxhash
 from msgspec.structs import replace
 
 from bodega.ledger.commands import PublishCommand, decode_command
+from bodega.migrations.ledger.finalization import read_finalization, save_finalization
+from bodega.migrations.messages import (
+    ConvertNodeData,
+    DescribeNodeData,
+    Finalization,
+    FinishMigration,
+    LogSummary,
+    NodeData,
+    SummarizeLog,
+)
 from bodega.node import layout, run_identity
+from bodega.node.control import SavedControlState, load_control_state, save_control_state
 from bodega.node.pid_file import prevent_start
 from bodega.node.process_config import read_process_config
 from bodega.node.stopped_replica import iter_entries, open_database_copy
@@ -21,15 +33,8 @@ from bodega.node.topology_changes import DATA_ROLES
 from bodega.protocol.errors import CorruptionError, InputError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import ModelVersion
-from bodega.protocol.migration_messages import (
-    ConvertNodeData,
-    DescribeNodeData,
-    FinishMigration,
-    LogSummary,
-    NodeData,
-    SummarizeLog,
-)
 from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, Topology, parse_shard_group
+from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.raft.messages import Entry
 from bodega.raft.segments import METADATA_NAME, SegmentStore, read_metadata, write_metadata
 from bodega.raft.settings import RaftSettings
@@ -62,7 +67,7 @@ class NodeMigration:
         self.handlers: Handlers = {
             DescribeNodeData: lambda _, request: run_blocking(self._describe_data, request.run_id),
             SummarizeLog: self._summarize_replica,
-            ConvertNodeData: lambda *_: run_blocking(self._convert_data),
+            ConvertNodeData: lambda _, request: run_blocking(self._convert_data, request.finalization),
         }
 
     @contextlib.contextmanager
@@ -117,7 +122,21 @@ class NodeMigration:
                     matches.add(seed == derive_index_seed(config.receipt_key, parse_shard_group(group)))
         valid_run_ids = {run_id} if config.requires_run_id else {run_id, ""}
         has_foreign_data = not all(matches) or not run_ids <= valid_run_ids
-        return NodeData(list(replicas), "" in run_ids, any(matches), has_foreign_data)
+        versions = [state.cluster_version for state in self._load_control_states().values()]
+        return NodeData(
+            list(replicas),
+            lacks_run_id="" in run_ids,
+            has_own_data=any(matches),
+            has_foreign_data=has_foreign_data,
+            is_finalized=max([config.manifest.initial_cluster_version, *versions]) >= CLUSTER_VERSION_5,
+            has_finalization=read_finalization(self._node_directory) is not None,
+        )
+
+    def _load_control_states(self) -> dict[Path, SavedControlState]:
+        config = self._config
+        run_id = config.manifest.run_id if config.requires_run_id else ""
+        paths = [layout.get_control_path(self._node_directory, name) for name in self._data_directories]
+        return {path: load_control_state(path, config.topology, run_id) for path in paths}
 
     async def _summarize_replica(self, peer: Peer, request: SummarizeLog) -> LogSummary | None:
         directory = self._find_replicas()[request.process_name, request.group]
@@ -130,7 +149,7 @@ class NodeMigration:
             summary = replace(summary, initial_version=model)
         return summary if summary.last_index else None
 
-    def _convert_data(self) -> None:
+    def _convert_data(self, finalization: Finalization | None) -> None:
         disk, run_id = Disk(), self._config.manifest.run_id
         for directory in self._find_replicas().values():
             with contextlib.suppress(CorruptionError):  # The replica repairs itself from its peers.
@@ -141,6 +160,10 @@ class NodeMigration:
         for path in self._data_directories.values():
             if run_identity.read_store_run_id(path) == "":
                 run_identity.write_store_run_id(disk, path, run_id)
+        if finalization:
+            for path, state in self._load_control_states().items():  # No earlier release starts after this.
+                save_control_state(disk, path, replace(state, pinned_version=finalization.version))
+            save_finalization(self._node_directory, finalization)
 
 
 def _summarize_log(log_path: Path, is_ledger: bool) -> LogSummary:

@@ -6,14 +6,13 @@ from collections.abc import Iterator
 
 from bodega.ledger.commands import Command, decode_command
 from bodega.ledger.service import create_ledger_state
-from bodega.ledger.state import compute_lease_ms, may_be_truncated
-from bodega.ledger.trial_replay import find_contradiction, infer_other_aggregation
+from bodega.ledger.state import may_be_truncated
+from bodega.migrations.ledger.trial_replay import find_contradiction, infer_other_aggregation
+from bodega.migrations.node.model_evidence import check_run_results
 from bodega.node.layout import GROUPS_DIRECTORY_NAME, get_config_path
-from bodega.node.leader_evidence import LEADER_TIMEOUT_SECONDS
-from bodega.node.model_evidence import check_run_results
 from bodega.node.stopped_replica import iter_entries, open_database_copy
-from bodega.protocol.errors import CorruptionError, RetryableError
-from bodega.protocol.ledger_messages import EventBatch, GetLedgerSummary
+from bodega.protocol.errors import CorruptionError
+from bodega.protocol.ledger_messages import EventBatch
 from bodega.protocol.run_parameters import ShardPosition, create_mismatch_error, format_fingerprint
 from bodega.protocol.topology import LEDGER_GROUP, format_shard_group
 from bodega.raft.segments import SegmentStore, read_metadata
@@ -97,19 +96,6 @@ async def check_stored_state(context: ServiceContext, positions: list[ShardPosit
                 )
             return bool(positions) or not state.live.position
     return False
-
-
-async def check_granted_leases(context: ServiceContext) -> None:
-    """A leader of release 0.4.0 does not report its lease, but its open sessions give a lower bound."""
-    manifest = context.config.manifest
-    with contextlib.suppress(RetryableError):
-        summary = await context.router.call_leader(GetLedgerSummary(), LEADER_TIMEOUT_SECONDS)
-        seconds = max((session.remaining_lease_seconds for session in summary.sessions), default=0.0)
-        if seconds > compute_lease_ms(manifest.lease_seconds) / 1000:
-            raise create_mismatch_error(
-                get_config_path(context.node_directory),
-                f"{manifest.lease_seconds=}, but the ledger's leader grants at least {seconds:.1f} s",
-            )
 
 
 def _get_directory(context: ServiceContext, group: str) -> ReplicaDirectory:

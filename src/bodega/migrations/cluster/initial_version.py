@@ -1,5 +1,6 @@
-"""Checks version 0 of a run whose manifest has no digest, with which an aggregator would have done so."""
+"""Checks and measures model version 0 of a run whose manifest lacks its digest or its norms."""
 
+import contextlib
 import filecmp
 import itertools
 import logging
@@ -7,10 +8,16 @@ from pathlib import Path
 
 from bodega.client.models.model_files import map_file
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.planning.initial_model import compute_model_norms
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import ListModelVersions, ModelVersion
+from bodega.protocol.manifest import Aggregation
+from bodega.protocol.outliers import ModelNorms
+from bodega.protocol.tensors import view_tensors
 from bodega.protocol.timeouts import QUERY_TIMEOUT_SECONDS
+from bodega.protocol.topology import ProcessRole
+from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.paths import match_paths, path_exists
 from bodega.runtime.tasks import run_blocking
 from bodega.transport.router import Router
@@ -28,6 +35,18 @@ def require_reference_copy(cluster: ClusterDirectory) -> None:
         )
 
 
+def require_local_copies(cluster: ClusterDirectory) -> None:
+    """For an unpublished version 0: raise InputError if an aggregator on another machine has its source."""
+    processes = cluster.read_topology().processes.values()
+    aggregators = [process for process in processes if process.role == ProcessRole.AGGREGATOR]
+    if _lacks_digest(cluster) and not all(map(cluster.is_local, aggregators)):
+        raise InputError(
+            "model version 0 cannot be checked, because no aggregator has published it. The run has no "
+            "updates, so start a new one, or add --without-initial-model to continue unchecked. Nothing was "
+            "changed."
+        )
+
+
 def check_initial_copies(cluster: ClusterDirectory) -> None:
     """Before the first start, raise InputError if an aggregator's copy differs from the cluster's."""
     try:
@@ -38,9 +57,7 @@ def check_initial_copies(cluster: ClusterDirectory) -> None:
         _compare_copies(cluster, path)
 
 
-async def check_initial_version(
-    cluster: ClusterDirectory, router: Router, must_be_published: bool = False
-) -> None:
+async def check_initial_version(cluster: ClusterDirectory, router: Router) -> None:
     """Raise InputError if version 0, or its source until it is published, differs from the cluster's copy."""
     if (path := _find_reference_copy(cluster)) is None:
         if _lacks_digest(cluster):
@@ -51,10 +68,6 @@ async def check_initial_version(
     models = await router.call_leader(ListModelVersions(0, max_count=1), QUERY_TIMEOUT_SECONDS)
     if not models:
         await run_blocking(_compare_copies, cluster, path)
-        if must_be_published:  # The copies on other machines cannot be compared.
-            raise InputError(
-                "model version 0 cannot be checked before an aggregator publishes it; repeat then"
-            )
     for model in models:
         await run_blocking(check_published_version, cluster, model)
 
@@ -67,6 +80,24 @@ def check_published_version(cluster: ClusterDirectory, model: ModelVersion) -> N
             "file is damaged. Compare it with the model given to `init`. If the file is intact, start a "
             "new run; to continue this run regardless, move the file away."
         )
+
+
+def compute_initial_norms(cluster: ClusterDirectory) -> ModelNorms | None:
+    """Return None unless release 0.4.0 created this `mean` run, and its initial model is intact."""
+    manifest, path = cluster.read_config().plan.manifest, cluster.path / INITIAL_MODEL_FILE_NAME
+    digest, is_mean = manifest.initial_model_digest, manifest.aggregation == Aggregation.MEAN
+    if not (digest and is_mean) or manifest.initial_cluster_version >= CLUSTER_VERSION_5:
+        return None
+    with contextlib.suppress(OSError, InputError):
+        if hash_blob(data := map_file(path), digest) == digest:
+            return compute_model_norms(view_tensors(data), manifest.model_metadata)
+    logger.warning(
+        "%s is unreadable or differs from initial_model_digest, so masks and huge values still count in the "
+        "outlier limits. Copy it from an aggregator's node directory, and run "
+        "`bodega upgrade DIR --finalize`",
+        path,
+    )
+    return None
 
 
 def _find_reference_copy(cluster: ClusterDirectory) -> Path | None:

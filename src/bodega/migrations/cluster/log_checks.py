@@ -9,7 +9,7 @@ import itertools
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping
 
-from bodega.protocol.migration_messages import LogSummary, NodeData
+from bodega.migrations.messages import LogSummary, NodeData
 from bodega.protocol.topology import Topology
 
 _EMPTY_NODE_REMEDY = "Move the whole data/ away on each node that was restored from a copy."

@@ -8,32 +8,39 @@ from typing import NamedTuple, cast
 
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.planning.plan import OPERATOR
-from bodega.cluster.upgrades.initial_version import (
+from bodega.migrations.cluster.initial_version import (
     check_initial_copies,
     check_published_version,
+    compute_initial_norms,
+    require_local_copies,
     require_reference_copy,
 )
-from bodega.cluster.upgrades.migration_checks import (
+from bodega.migrations.cluster.log_checks import (
     get_position,
     list_history_problems,
     list_identity_problems,
 )
-from bodega.node import layout
-from bodega.node.migration import NodeMigration, get_migration_endpoints
-from bodega.node.process_config import read_process_config
-from bodega.node.run_identity import check_stored_run
-from bodega.node.topology_changes import DATA_ROLES
-from bodega.protocol.errors import BodegaError, InputError
-from bodega.protocol.migration_messages import (
+from bodega.migrations.cluster.optional_buffers import select_optional_buffers
+from bodega.migrations.messages import (
     ConvertNodeData,
     DescribeNodeData,
+    Finalization,
     FinishMigration,
     LogSummary,
     NodeData,
     SummarizeLog,
 )
+from bodega.migrations.node.conversion import NodeMigration, get_migration_endpoints
+from bodega.node import layout
+from bodega.node.control import load_control_state
+from bodega.node.process_config import read_process_config
+from bodega.node.run_identity import check_stored_run
+from bodega.node.topology_changes import DATA_ROLES
+from bodega.protocol.errors import BodegaError, InputError
 from bodega.protocol.request import Request, ResponseT
 from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo
+from bodega.protocol.versions import CLUSTER_VERSION_5, LATEST_CLUSTER_VERSION, create_unfinalized_error
+from bodega.runtime.tasks import run_blocking
 from bodega.transport.router import Router
 
 _READ_TIMEOUT_SECONDS = 600.0  # A leader's log may have 16 GiB.
@@ -45,15 +52,20 @@ class MigrationResult(NamedTuple):
 
 
 def check_local_data(cluster: ClusterDirectory) -> None:
-    """Raise InputError before any process starts, if one would refuse data of an earlier release's run."""
-    if cluster.read_config().plan.requires_run_id:
-        return
-    for process in cluster.list_local_processes():
-        if process.role in DATA_ROLES and cluster.get_local_process(process).read_pid() is None:
+    """Raise before any process starts, if one would refuse the data of an earlier release's run."""
+    plan = cluster.read_config().plan
+    processes = [process for process in cluster.list_local_processes() if process.role in DATA_ROLES]
+    for process in () if plan.requires_run_id else processes:
+        if cluster.get_local_process(process).read_pid() is None:
             directory = cluster.get_node_directory(process.node)
             check_stored_run(
                 layout.get_data_directory(directory, process.name), read_process_config(directory)
             )
+    if processes and plan.known_cluster_version < CLUSTER_VERSION_5:
+        # Another copy of cluster.toml may have finalized the run.
+        paths = (layout.get_control_path(cluster.get_node_directory(p.node), p.name) for p in processes)
+        if all(load_control_state(path, plan.topology).pinned_version < CLUSTER_VERSION_5 for path in paths):
+            raise create_unfinalized_error()
 
 
 async def migrate_cluster(
@@ -62,9 +74,10 @@ async def migrate_cluster(
     confirmed_nodes: Collection[str] = (),
     preferred_nodes: Collection[str] = (),
     without_initial_model: bool = False,
+    buffer_patterns: str | None = None,
 ) -> MigrationResult:
     """Check and convert all servers but `lost_nodes`. If a check fails, raise InputError with its remedy."""
-    topology = cluster.read_topology()
+    plan, topology = cluster.read_config().plan, cluster.read_topology()
     endpoints = get_migration_endpoints(topology)
     if unknown_nodes := sorted({*lost_nodes, *confirmed_nodes, *preferred_nodes} - {*endpoints}):
         raise InputError(f"{unknown_nodes[0]!r} is not one of the servers {', '.join(endpoints)}")
@@ -74,14 +87,24 @@ async def migrate_cluster(
             servers = _StoppedServers(cluster, router, endpoints)
             for migration in servers.local_migrations.values():
                 locks.enter_context(migration.lock_data())
-            nodes = await servers.describe_nodes(cluster.read_config().plan.manifest.run_id)
+            nodes = await servers.describe_nodes(plan.manifest.run_id)
             logs = await servers.summarize_logs(nodes)
-            if any(data.needs_migration or data.has_foreign_data for data in nodes.values()):
+            if any(data.lacks_run_id or data.has_foreign_data for data in nodes.values()):
                 _check_data(cluster, nodes, logs, confirmed_nodes, preferred_nodes)
-                if not without_initial_model:
-                    require_reference_copy(cluster)
-            converted_nodes = [node for node, data in nodes.items() if data.needs_migration]
-            await servers.convert_nodes(converted_nodes)
+            converted_nodes, finalization = [node for node, data in nodes.items() if data.lacks_run_id], None
+            is_finalized = any(data.is_finalized for data in nodes.values())
+            if is_finalized and buffer_patterns is not None:
+                raise InputError("the run is finalized; pass --buffers to `bodega upgrade DIR --finalize`")
+            has_finalization = all(data.has_finalization for data in nodes.values())
+            if not is_finalized and (converted_nodes or buffer_patterns is not None or not has_finalization):
+                _check_initial_version(cluster, logs.get(LEDGER_GROUP, {}), without_initial_model)
+                buffer_names = select_optional_buffers(plan, buffer_patterns, is_required=True)
+                model_norms = await run_blocking(compute_initial_norms, cluster)
+                finalization = Finalization(LATEST_CLUSTER_VERSION, buffer_names, model_norms)
+                converted_nodes = list(nodes)
+            await servers.convert_nodes(converted_nodes, finalization)
+            if not is_finalized:
+                cluster.save_cluster_version(LATEST_CLUSTER_VERSION)
     return MigrationResult(converted_nodes, [group for group in logs if not _has_majority(logs[group])])
 
 
@@ -104,8 +127,17 @@ def _check_data(
         problems += list_history_problems(topology, logs, preferred_nodes)
     if problems:
         raise _create_refusal(problems)
-    if model := max(logs[LEDGER_GROUP].values(), key=get_position).initial_version:
+
+
+def _check_initial_version(
+    cluster: ClusterDirectory, ledger_logs: dict[str, LogSummary], without_initial_model: bool
+) -> None:
+    if not without_initial_model:
+        require_reference_copy(cluster)
+    if ledger_logs and (model := max(ledger_logs.values(), key=get_position).initial_version):
         check_published_version(cluster, model)
+    elif not without_initial_model:
+        require_local_copies(cluster)
     check_initial_copies(cluster)
 
 
@@ -158,11 +190,11 @@ class _StoppedServers:
                     logs[group][name] = log
         return dict(logs)
 
-    async def convert_nodes(self, nodes: list[str]) -> None:
+    async def convert_nodes(self, nodes: list[str], finalization: Finalization | None) -> None:
         """The remote nodes keep listening until all are converted, so that the command can be repeated."""
         for node in nodes:
             try:
-                await self._call_node(node, ConvertNodeData())
+                await self._call_node(node, ConvertNodeData(finalization))
             except (BodegaError, OSError) as error:
                 raise BodegaError(
                     f"cannot convert the data of {node}: {error}. Nothing is lost; remove the cause, and "
