@@ -2,9 +2,9 @@
 
     python -m benchmarks.rolling_upgrade PREVIOUS_PYTHON [ROUND_COUNT]
 
-PREVIOUS_PYTHON has release 0.4.0 installed. Its members train throughout, and its probes claim ten new tags
+PREVIOUS_PYTHON has release 0.6.0 installed. Its members train throughout, and its probes claim ten new tags
 on every shard every 50 ms. Each round upgrades the servers, restarts them without and with a drain, and
-takes them back to 0.4.0.
+takes them back to 0.6.0.
 """
 
 import asyncio
@@ -72,7 +72,7 @@ def measure_stalls(directory: Path, previous_python: str, round_count: int) -> N
             probes.append(mixed.start_process(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
         wait_until(lambda: (get_status(mixed.cluster).accepted_update_count or 0) > 50)
         steps = [
-            ("0.4.0, SIGTERM", False, CURRENT_PYTHON),
+            ("previous, SIGTERM", False, CURRENT_PYTHON),
             ("current, SIGTERM", False, CURRENT_PYTHON),
             ("current, drain and SIGTERM", True, previous_python),
         ]

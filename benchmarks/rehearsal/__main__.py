@@ -20,7 +20,7 @@ from bodega.cli.options import PATH
 from bodega.cluster.planning.machines import LOOPBACK_HOST
 
 _PLAN_OPTIONS = [
-    ("--previous-python", "previous_python", ".venv-previous/bin/python", "Has release 0.4.0."),
+    ("--previous-python", "previous_python", ".venv-previous/bin/python", "Has the previous release."),
     ("--parameters", "parameter_count", 16_800_000, "A task's records and duration are scaled with it."),
     ("--load-fraction", "load_fraction", 1.0, "Of the target's records/s and parameters/s."),
     (

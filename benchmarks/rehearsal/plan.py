@@ -115,6 +115,8 @@ def prepare_run(path: Path, plan: Plan) -> RunDirectory:
         "--model",
         model_path,
         f"--lease-seconds={plan.lease_seconds}",
+        "--upload-encoding=int4",  # The operator later enables the features that replace these two.
+        "--download-encoding=bf16",
     ]
     subprocess.run(
         [plan.previous_python, "-P", "-m", "bodega", "init", path / "cluster", *options], check=True

@@ -1,4 +1,4 @@
-"""The schedule of one node: release 0.4.0, its turn in the upgrade, and the loss of its site."""
+"""The schedule of one node: the previous release, its turn in the upgrade, and the loss of its site."""
 
 import asyncio
 import shutil
@@ -75,7 +75,7 @@ async def _measure_previous_release(context: Context) -> None:
         )
 
     await context.wait_for_response(GetLedgerSummary(), is_load_running)
-    await context.run_phase("0.4.0")
+    await context.run_phase("previous")
     context.start_phase("upgrade")
 
 

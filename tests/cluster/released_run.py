@@ -11,8 +11,9 @@ without the open task, which release 0.4.0 does not start while two updates awai
 `sum` with a backup after the second member, in which "holder" has excluded EXCLUDED_IDS.
 
 released_runs/RELEASE-SCENARIO.tar.xz is such a directory from release 0.1.0 (commit 4c48f5f), 0.2.0
-(12c6ecb), 0.3.0 (9b86628), 0.4.0 (e250239) or 0.5.0 (b56ce79d), without its logs, with a NETWORK in
-127.0.0.0/8. Its certificates last a century, and its keys protect nothing.
+(12c6ecb), 0.3.0 (9b86628), 0.4.0 (e250239), 0.5.0 (b56ce79d) or 0.6.0 (ba731284), with a NETWORK in
+127.0.0.0/8. It lacks the logs, the pid files and `backup-locations`, which describe the host. Its
+certificates last a century, and its keys protect nothing.
 """
 
 import contextlib

@@ -270,9 +270,9 @@ def test_commands_that_need_the_ledger_name_a_stopped_cluster(create_cluster, tm
 
 def test_a_newer_format_is_refused(create_cluster):
     cluster = create_cluster()
-    text = cluster.config_path.read_text().replace("format_version = 2", "format_version = 3")
+    text = cluster.config_path.read_text().replace("format_version = 3", "format_version = 4")
     cluster.config_path.write_text(text)
-    assert "format version 3" in run_command("up", cluster.path, expected_exit_code=1).stderr
+    assert "format version 4" in run_command("up", cluster.path, expected_exit_code=1).stderr
     assert cluster.config_path.read_text() == text
 
 

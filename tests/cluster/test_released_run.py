@@ -57,7 +57,7 @@ def test_a_killed_run_of_release_0_4_0_continues_exactly_after_the_migration(tmp
         finish_run(tmp_path, shares)
         assert not run_command("audit", cluster_path)
     # Release 0.4.0 reads only format version 1 of these files.
-    assert tomllib.loads((cluster_path / "cluster.toml").read_text())["format_version"] == 2
+    assert tomllib.loads((cluster_path / "cluster.toml").read_text())["format_version"] == 3
     control_paths = list(cluster_path.glob("nodes/*/run/*.control"))
     assert len(control_paths) == 11
     for path in control_paths:
@@ -99,19 +99,32 @@ def test_finalization_logs_the_norms_that_the_migration_could_not_compute(tmp_pa
         assert asyncio.run(fetch_model_norms()).total > 0
 
 
-@pytest.mark.parametrize(("name", "shares"), [("0.5.0-backup", (1, 1)), ("0.5.0-pending", (1, 0.75))])
-def test_a_killed_run_of_release_0_5_0_continues_exactly(tmp_path, name, shares):
-    """`shares` are those with which release 0.5.0 itself aggregates the pending updates."""
-    with extract_run(name, tmp_path), contextlib.ExitStack() as cleanup:
+@pytest.mark.parametrize("release", ["0.5.0", "0.6.0"])
+@pytest.mark.parametrize(("scenario", "shares"), [("backup", (1, 1)), ("pending", (1, 0.75))])
+def test_a_killed_run_at_cluster_version_5_continues_exactly(tmp_path, release, scenario, shares):
+    """`shares` are those with which `release` itself aggregates the pending updates."""
+    with extract_run(f"{release}-{scenario}", tmp_path), contextlib.ExitStack() as cleanup:
         cleanup.callback(run_command, "down", tmp_path / "cluster")
         run_command("up", tmp_path / "cluster", "--detach")
+        assert read_status(tmp_path)["upgrade"]["cluster_version"] == 5
+        if release == "0.6.0":  # The run of the other release continues without the finalization.
+            run_command("upgrade", tmp_path / "cluster", "--finalize")
         finish_run(tmp_path, shares)
         assert not run_command("audit", tmp_path / "cluster")
 
 
-def test_a_backup_of_release_0_5_0_restores_its_model_done_tags_and_exclusions(tmp_path):
+def test_next_run_says_that_members_must_upgrade_only_if_it_tags_by_later_rules(tmp_path, capsys):
+    with extract_run("0.4.0-sum", tmp_path):
+        run_command("init", tmp_path / "second", "--previous-run", tmp_path / "cluster")
+        assert "must first install" in capsys.readouterr().err
+        run_command("init", tmp_path / "third", "--previous-run", tmp_path / "second")
+        assert "must first install" not in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("release", ["0.5.0", "0.6.0"])
+def test_a_backup_restores_its_model_done_tags_and_exclusions(tmp_path, release):
     run_directory, restored_path = tmp_path / "run", tmp_path / "restored"
-    with extract_run("0.5.0-backup", run_directory), contextlib.ExitStack() as cleanup:
+    with extract_run(f"{release}-backup", run_directory), contextlib.ExitStack() as cleanup:
         assert not run_command("backups", "verify", run_directory / "backup")
         options = ["--tag-key", run_directory / "key.toml", "--authority", run_directory / "authority.toml"]
         options += ["--previous-run", run_directory / "cluster"]

@@ -95,7 +95,7 @@ INVALID_CALLS = {
     "token of an earlier run": (build_enrollment(run_id="earlier"), NODE, "earlier run"),
     "token without a run": (build_enrollment(certificate=create_certificate(APPLICANT)), NODE, "earlier run"),
     "binding of another key": (build_enrollment(public_key=bytes(33)), NODE, "differs"),
-    "neither binding nor secret": (build_enrollment(binding=None), NODE, "later release"),
+    "neither binding nor secret": (build_enrollment(binding=None), NODE, "needs a `binding`"),
     "used token": (build_enrollment(replace(OWNER, role=Role.APPLICANT)), NODE, "already been used"),
     "revoked applicant": (build_enrollment(replace(REVOKED_MEMBER, role=Role.APPLICANT)), NODE, "revoked"),
     "revoked subject": (build_issuance(REVOKED_MEMBER), ADMIN, "revoked"),

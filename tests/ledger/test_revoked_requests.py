@@ -66,12 +66,11 @@ async def revoke_key(ledger, peer):
     await ledger.call(MergeRevocationIds([compute_key_id(peer)]), OPERATOR)
 
 
-@pytest.mark.parametrize(("key_version", "error_type"), [(0, AccessDeniedError), (None, ConflictError)])
-def test_store_cannot_submit_the_upload_of_a_revoked_key(run_scenario, key_version, error_type):
+def test_store_cannot_submit_the_upload_of_a_revoked_key(run_scenario):
     async def scenario(ledger, update):
         await revoke_key(ledger, OWNER)
-        with pytest.raises(error_type):
-            await ledger.call(AcceptMemberUpdate(OWNER.member_number, update, key_version), NODE)
+        with pytest.raises(AccessDeniedError):
+            await ledger.call(AcceptMemberUpdate(OWNER.member_number, update, 0), NODE)
         assert (await ledger.call(AcceptMemberUpdate(OWNER.member_number, update, 1), NODE)).accepted
 
     run_scenario(scenario)

@@ -18,7 +18,7 @@ from tests.waiting import wait_until
 def test_registry_without_a_ledger_replica_relays_the_control_state(tmp_path, monkeypatch, voters):
     processes = {name: describe_process(name) for name in (*voters, "relay")}
     topology = Topology(1, processes, {LEDGER_GROUP: voters})
-    state, applied_states = ControlState(topology, [7]), []
+    state, applied_states = ControlState(topology, [7], cluster_version=6), []
     relay = mock.Mock()
     relay._context.process_name, relay._context.router.topology = "relay", topology
     relay._context.router.call_leader = mock.AsyncMock(return_value=state)

@@ -1,4 +1,4 @@
-"""A key node returns to a disk image of release 0.4.0 after the finalization."""
+"""A key node returns to a disk image of release 0.6.0 after the finalization."""
 
 import asyncio
 import shutil
@@ -14,7 +14,7 @@ from tests.cluster.commands import get_status, run_command, wait_until
 from tests.upgrade.mixed_cluster import CURRENT_PYTHON, MixedCluster
 from tests.upgrade.test_rolling_upgrade import PREVIOUS_PYTHON
 
-pytestmark = pytest.mark.skipif(not PREVIOUS_PYTHON, reason="`make test-upgrade` installs release 0.4.0")
+pytestmark = pytest.mark.skipif(not PREVIOUS_PYTHON, reason="`make test-upgrade` installs release 0.6.0")
 
 
 def test_it_refuses_a_member_that_is_revoked_later(tmp_path):
@@ -49,4 +49,4 @@ def test_it_refuses_a_member_that_is_revoked_later(tmp_path):
         wait_until(lambda: asyncio.run(count_revocations()))
         with pytest.raises(AccessDeniedError, match="revoked"):
             asyncio.run(evaluate_elements())
-        assert "lacks cluster version 5" in str(get_status(mixed.cluster).problems)
+        assert "lacks cluster version 6" in str(get_status(mixed.cluster).problems)

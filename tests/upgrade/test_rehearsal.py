@@ -17,9 +17,19 @@ OPTIONS = (
     "--servers-per-site=1 --registry-processes=1 --workers=1 --members=40 --trainers=8 --parameters=300000 "
     "--load-fraction=0.001 --previous-load-ratio=1 --corpus-tasks=12 --phase-seconds=4 --timeout-seconds=500"
 )
-PHASES = ["0.4.0", "upgrade", "finalize", "features", "steady", "backup", "site lost", "rebuild", "recovered"]
+PHASES = [
+    "previous",
+    "upgrade",
+    "finalize",
+    "features",
+    "steady",
+    "backup",
+    "site lost",
+    "rebuild",
+    "recovered",
+]
 
-pytestmark = pytest.mark.skipif(not PREVIOUS_PYTHON, reason="`make test-upgrade` installs release 0.4.0")
+pytestmark = pytest.mark.skipif(not PREVIOUS_PYTHON, reason="`make test-upgrade` installs release 0.6.0")
 
 
 def repeat_update(result):

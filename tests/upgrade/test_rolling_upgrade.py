@@ -1,4 +1,4 @@
-"""Servers and members of releases 0.4.0 and 0.5.0 beside this release. `make test-upgrade` runs it."""
+"""Servers and members of release 0.6.0 beside this release. `make test-upgrade` runs it."""
 
 import json
 import os
@@ -20,10 +20,9 @@ from bodega.transport.router import Router
 from tests.cluster.commands import get_status, run_command, wait_until
 from tests.cluster.released_run import export_model
 from tests.upgrade.import_path.counting_trainer import SLOW_MARKER_NAME
-from tests.upgrade.mixed_cluster import CURRENT_PYTHON, MixedCluster
+from tests.upgrade.mixed_cluster import CURRENT_PYTHON, MixedCluster, build_command
 
 PREVIOUS_PYTHON = os.environ.get("BODEGA_PREVIOUS_PYTHON")
-RELEASE_PYTHONS = {"0.4.0": PREVIOUS_PYTHON, "0.5.0": os.environ.get("BODEGA_0_5_0_PYTHON")}
 VALUE_COUNT = 300_000  # Over 1 MiB, so that a blob has several chunks, and a `mean` run quantizes.
 # At 100 records a second, no member finishes before the test's timeout.
 RECORD_IDS = {"old-1": range(70_000), "old-2": range(50_000, 120_000), "new": range(0, 160_000, 2)}
@@ -33,26 +32,24 @@ CHECKPOINT_SETTINGS = "".join(
     f"\n[settings.{name}]\ncheckpoint_log_bytes = 4096\n" for name in ("ledger", "shard")
 )
 
-pytestmark = pytest.mark.skipif(not PREVIOUS_PYTHON, reason="`make test-upgrade` installs release 0.4.0")
+pytestmark = pytest.mark.skipif(not PREVIOUS_PYTHON, reason="`make test-upgrade` installs release 0.6.0")
 
 
 @pytest.fixture
-def mixed(tmp_path, monkeypatch, release, aggregation):
-    previous_python = RELEASE_PYTHONS[release]
-    assert previous_python, f"`make test-upgrade` installs {release=}"
+def mixed(tmp_path, monkeypatch, aggregation):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).with_name("import_path")))
     Path(SLOW_MARKER_NAME).touch()
     model = {"counts": np.zeros(VALUE_COUNT, np.int32 if aggregation == "sum" else np.float32)}
     safetensors.numpy.save_file(model, "model.safetensors")
     options = ["--model", "model.safetensors", "--aggregation", aggregation, "--registry-processes", 1]
-    if (release, aggregation) == ("0.5.0", "mean"):  # A rotated block can decode a trained value to 0.
+    if aggregation == "mean":  # A rotated block can decode a trained value to 0.
         options += ["--upload-encoding", "int8"]
-    with MixedCluster(tmp_path, previous_python, *options) as mixed:
+    with MixedCluster(tmp_path, PREVIOUS_PYTHON, *options) as mixed:
         for node in mixed.nodes:
             with (mixed.cluster.get_node_directory(node) / "node.toml").open("a") as file:
                 file.write(CHECKPOINT_SETTINGS)
-            mixed.start_node(node, previous_python)
+            mixed.start_node(node, PREVIOUS_PYTHON)
         for name, record_ids in RECORD_IDS.items():
             mixed.add_member(name, map(str, record_ids))
         mixed.wait_until_healthy()
@@ -66,7 +63,7 @@ def start_member(mixed, name, python, records_per_update=100):
 
 def start_members(mixed):
     members = {
-        name: start_member(mixed, name, CURRENT_PYTHON if name == "new" else mixed.previous_python)
+        name: start_member(mixed, name, CURRENT_PYTHON if name == "new" else PREVIOUS_PYTHON)
         for name in RECORD_IDS
     }
     wait_for_updates(mixed)
@@ -119,7 +116,7 @@ def check_previous_release_exits(mixed, node):
             command = [PREVIOUS_PYTHON, "-P", "-m", "bodega.node.process", directory, process.name]
             result = subprocess.run(command, capture_output=True, text=True, timeout=60)
             assert result.returncode == 1
-            assert "has format version 5, but this release reads version 1; upgrade bodega" in result.stderr
+            assert "has format version 6, but this release reads version 5; upgrade bodega" in result.stderr
     assert read_data() == data
 
 
@@ -139,17 +136,17 @@ def finish_training(mixed, members, python):
     return model["counts"]
 
 
-@pytest.mark.parametrize(("release", "aggregation"), [("0.4.0", "sum")])
+@pytest.mark.parametrize("aggregation", ["sum"])
 def test_counts_are_exact_after_kills_during_the_upgrade_and_its_finalization(mixed):
     members = start_members(mixed)
     status = mixed.replace_release("server-1", CURRENT_PYTHON)
-    assert {p["node"] for p in status["processes"] if p["release"] != "0.4.0"} == {"server-1"}
+    assert {p["node"] for p in status["processes"] if p["release"] != "0.6.0"} == {"server-1"}
     result = run_command("upgrade", mixed.path, "--finalize", expected_exit_code=1)
-    assert "release 0.4.0 runs on server-2-registry-1" in result.stderr
-    result = run_command("feature", "enable", mixed.path, "test-feature", expected_exit_code=2)
-    assert "finalize the upgrade first" in result.stderr
+    assert "release 0.6.0 runs on server-2-registry-1" in result.stderr
     restart_killed_node(mixed, "server-1", PREVIOUS_PYTHON)
     restart_killed_node(mixed, "server-2", CURRENT_PYTHON)
+    for command in (["pause"], ["resume"], ["settings", "--lease-seconds", 40]):
+        run_command(command[0], mixed.path, *command[1:])
     for node in ("server-1", "key-1", "key-2", "aggregator"):
         mixed.replace_release(node, CURRENT_PYTHON)
 
@@ -166,7 +163,7 @@ def test_counts_are_exact_after_kills_during_the_upgrade_and_its_finalization(mi
     result = finalize_with_fault(mixed, PinClusterVersion, lambda: mixed.kill_node("server-3"), 1)
     assert "interrupted" in result.stderr
     mixed.start_node("server-3", CURRENT_PYTHON)
-    assert mixed.wait_until_healthy()["upgrade"]["cluster_version"] == 4
+    assert mixed.wait_until_healthy()["upgrade"]["cluster_version"] == 5
     mixed.kill_node("server-2")
     check_previous_release_exits(mixed, "server-2")
     mixed.start_node("server-2", CURRENT_PYTHON)
@@ -176,20 +173,29 @@ def test_counts_are_exact_after_kills_during_the_upgrade_and_its_finalization(mi
     kill.join()
     check_previous_release_exits(mixed, leader_node)
     mixed.start_node(leader_node, CURRENT_PYTHON)
-    assert mixed.wait_until_healthy()["upgrade"]["cluster_version"] == 5
+    assert mixed.wait_until_healthy()["upgrade"]["cluster_version"] == 6
 
     # A machine returns with an image of its disk and of its software from before the upgrade.
     mixed.kill_node("server-3")
     shutil.rmtree(node_directory)
     os.rename("old-disk", node_directory)
     mixed.start_node("server-3", PREVIOUS_PYTHON)
-    wait_until(lambda: "lacks cluster version 5" in str(get_status(mixed.cluster).problems))
+    wait_until(lambda: "lacks cluster version 6" in str(get_status(mixed.cluster).problems))
     wait_for_updates(mixed)
     assert not any(p.is_ready for p in get_status(mixed.cluster).processes if p.name == "server-3-registry-1")
     mixed.replace_release("server-3", CURRENT_PYTHON)
     wait_until(
-        lambda: mixed.wait_until_healthy()["upgrade"]["member_releases"].get("0.4.0") == ["old-1", "old-2"]
+        lambda: mixed.wait_until_healthy()["upgrade"]["member_releases"].get("0.6.0") == ["old-1", "old-2"]
     )
+
+    members["old-1"].terminate()  # A member of the previous release also opens a session in a finalized run.
+    members["old-1"].wait()
+    members["old-1"] = start_member(mixed, "old-1", PREVIOUS_PYTHON)
+    wait_for_updates(mixed)
+    result = subprocess.run(
+        build_command(PREVIOUS_PYTHON, "pause", mixed.path), capture_output=True, text=True
+    )
+    assert "has format version 3" in result.stderr
 
     run_command("feature", "enable", mixed.path, "test-feature")
     for member in (members["old-1"], members["old-2"]):  # They are refused at acceptance.
@@ -201,29 +207,10 @@ def test_counts_are_exact_after_kills_during_the_upgrade_and_its_finalization(mi
     np.testing.assert_array_equal(counts, np.bincount(ALL_RECORD_IDS, minlength=VALUE_COUNT))
 
 
-@pytest.mark.parametrize(("release", "aggregation"), [("0.5.0", "sum")])
-def test_counts_are_exact_after_kills_during_an_upgrade_that_needs_no_finalization(mixed):
-    members = start_members(mixed)
-    mixed.replace_release("server-1", CURRENT_PYTHON)
-    restart_killed_node(mixed, "server-1", mixed.previous_python)
-    restart_killed_node(mixed, "server-2", CURRENT_PYTHON)
-    for command in (["pause"], ["resume"], ["settings", "--lease-seconds", 40]):
-        run_command(command[0], mixed.path, *command[1:])
-    restart_killed_node(mixed, "server-1", CURRENT_PYTHON)
-    for node in ("server-3", "key-1", "key-2", "aggregator"):
-        mixed.replace_release(node, CURRENT_PYTHON)
-    for command in ("pause", "resume"):
-        mixed.run_previous_command(command, mixed.path)
-    wait_for_updates(mixed)
-    counts = finish_training(mixed, members, CURRENT_PYTHON)
-    np.testing.assert_array_equal(counts, np.bincount(ALL_RECORD_IDS, minlength=VALUE_COUNT))
-
-
-@pytest.mark.parametrize("release", RELEASE_PYTHONS)
 @pytest.mark.parametrize("aggregation", ["mean"])
 def test_both_releases_compute_the_same_state_and_every_node_can_go_back(mixed):
     members = start_members(mixed)
-    for python in (CURRENT_PYTHON, mixed.previous_python):
+    for python in (CURRENT_PYTHON, PREVIOUS_PYTHON):
         for node in ("aggregator", "server-1", "server-2", "server-3", "key-1"):
             mixed.replace_release(node, python)
             if node == "server-2":
@@ -231,11 +218,10 @@ def test_both_releases_compute_the_same_state_and_every_node_can_go_back(mixed):
                 run_command("audit", mixed.path)  # It compares the digests of the replicas.
         wait_for_updates(mixed)
     mixed.run_previous_command("status", mixed.path)
-    counts = finish_training(mixed, members, mixed.previous_python)
+    counts = finish_training(mixed, members, PREVIOUS_PYTHON)
     np.testing.assert_array_equal(np.flatnonzero(counts), ALL_RECORD_IDS)
 
 
-@pytest.mark.parametrize("release", RELEASE_PYTHONS)
 @pytest.mark.parametrize("aggregation", ["sum"])
 def test_each_release_installs_a_snapshot_of_the_other(mixed):
     def restart_node(node, python, keeps_data=True):
@@ -248,12 +234,12 @@ def test_each_release_installs_a_snapshot_of_the_other(mixed):
     for node in ("server-1", "server-2", "server-3"):
         with (mixed.cluster.get_node_directory(node) / "node.toml").open("a") as file:
             file.write("\n[settings.raft]\nsegment_bytes = 8192\nmin_retained_log_bytes = 0\n")
-        restart_node(node, mixed.previous_python)
+        restart_node(node, PREVIOUS_PYTHON)
     start_members(mixed)
     log_path = get_log_path(mixed.cluster.get_node_directory("server-3"), "server-3-registry-1")
     for sender, receiver in (
-        (mixed.previous_python, CURRENT_PYTHON),
-        (CURRENT_PYTHON, mixed.previous_python),
+        (PREVIOUS_PYTHON, CURRENT_PYTHON),
+        (CURRENT_PYTHON, PREVIOUS_PYTHON),
     ):
         for node in ("server-1", "server-2"):
             restart_node(node, sender)

@@ -12,8 +12,9 @@ from bodega.protocol.manifest import RunManifest, TensorSpec
 from bodega.protocol.topology import Topology
 
 CONFIG_FORMAT_VERSION = 1
-# Of the servers' and operator's files that are written at cluster version 5. Release 0.4.0 refuses it.
-LATEST_CONFIG_FORMAT_VERSION = 2
+# Of the servers' and the operator's files, by cluster version. A release without that version refuses them.
+CONFIG_FORMAT_VERSIONS = {4: CONFIG_FORMAT_VERSION, 5: 2, 6: 3}
+LATEST_CONFIG_FORMAT_VERSION = max(CONFIG_FORMAT_VERSIONS.values())
 
 # Settings that a configuration written by an earlier release may hold, and that no longer have an effect.
 _RETIRED_SETTINGS = {

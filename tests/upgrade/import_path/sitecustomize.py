@@ -1,8 +1,6 @@
 """Gives the current release a member feature that the previous release lacks."""
 
-import importlib.util
+from bodega.protocol import features, versions
 
-if importlib.util.find_spec("bodega.protocol.features"):
-    from bodega.protocol import features
-
+if hasattr(versions, "CLUSTER_VERSION_6"):
     features.SUPPORTED_FEATURES += ("test-feature",)

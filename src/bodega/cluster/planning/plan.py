@@ -8,7 +8,7 @@ from bodega.cluster.planning.machines import Machine, validate_machines
 from bodega.node.placement import count_shard_processes, place_replicas
 from bodega.protocol.config import (
     CONFIG_FORMAT_VERSION,
-    LATEST_CONFIG_FORMAT_VERSION,
+    CONFIG_FORMAT_VERSIONS,
     Credentials,
     NodeConfig,
 )
@@ -21,7 +21,6 @@ from bodega.protocol.run_settings import (
     RunSettings,
 )
 from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole, Topology, format_shard_group
-from bodega.protocol.versions import CLUSTER_VERSION_5
 
 OPERATOR = Peer(Role.OPERATOR, "operator")
 
@@ -49,8 +48,7 @@ class ClusterPlan(msgspec.Struct, frozen=True, omit_defaults=True):
 
     @property
     def config_format_version(self) -> int:
-        is_latest = self.known_cluster_version >= CLUSTER_VERSION_5
-        return LATEST_CONFIG_FORMAT_VERSION if is_latest else CONFIG_FORMAT_VERSION
+        return CONFIG_FORMAT_VERSIONS[self.known_cluster_version]
 
     def __repr__(self) -> str:
         return f"ClusterPlan(run_id={self.manifest.run_id!r})"
