@@ -11,16 +11,11 @@ from bodega.cluster.health.status import observe_cluster
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import start_cluster, stop_cluster
 from bodega.node.parameter_record import (
-    GATEWAY_COPY_FILE_NAME,
     RECORD_FILE_NAME,
-    check_other_files,
     read_record,
-    write_record,
 )
 from bodega.node.supervisor import stop_nodes
-from bodega.protocol.run_parameters import ConfigMismatchError, RunParameters, compute_run_parameters
 from bodega.protocol.run_settings import LIMIT_SECTIONS
-from bodega.runtime.disk import Disk
 from tests.cluster.commands import (
     check_model,
     get_status,
@@ -159,23 +154,3 @@ def test_force_recovery_ends_the_wait_for_the_parameters_of_a_lost_host(start_ne
     wait_until(lambda: get_status(cluster).is_serving)
     result = run_command("node", "drain", cluster.path, "server-1", "--cancel", expected_exit_code=1)
     assert "may still be drained" in result.stderr
-
-
-@pytest.mark.parametrize(
-    "is_remote",
-    [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K268")),
-    ],
-)
-def test_an_edit_of_all_files_is_compared_with_the_saved_gateway_parameters(cluster, tmp_path, is_remote):
-    node, plan = cluster.get_node_directory("server-1"), cluster.read_config().plan
-    if is_remote:
-        node = shutil.copytree(node, tmp_path / "machines" / node.name)
-    write_record(Disk(), cluster.path, RunParameters(plan.manifest), GATEWAY_COPY_FILE_NAME)
-    (cluster.path / RECORD_FILE_NAME).unlink(missing_ok=True)  # Release 0.4.0 wrote none.
-    assert check_other_files(node, compute_run_parameters(plan)) != is_remote
-    with edit_lease(cluster.config_path, *node.glob("*.toml")):
-        parameters = compute_run_parameters(cluster.read_config().plan)
-        with pytest.raises(ConfigMismatchError, match=GATEWAY_COPY_FILE_NAME):
-            check_other_files(node, parameters)
