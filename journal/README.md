@@ -75,6 +75,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Unique records first](client-unique-first.md)
 - [Record sources](record-sources.md)
 - [What is one record](record-identity.md)
+- [Splitting documents into passages, and their identity](passage-identity.md)
 - [The client's cost per record, without the OPRF](client-record-cost.md)
 - [What the README's loop waits for](trainer-round-trips.md)
 - [Flower: who accepts an update](integrations-flower.md)

@@ -1,0 +1,1 @@
+"""Runs that train each passage once: splitting, identity, and the segments that trainers get."""

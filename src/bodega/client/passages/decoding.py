@@ -1,0 +1,147 @@
+"""Kernels that turn UTF-8 into folded characters, and the accessors of those."""
+
+import numpy as np
+import numpy.typing as npt
+
+from bodega.client.passages.characters import (
+    CLASS_SHIFT,
+    CLOSING,
+    CODE_POINT_MASK,
+    DIGIT,
+    EXPANSION,
+    IS_WIDE,
+    LINE_BREAK,
+    SPACE,
+    SYMBOL,
+    Characters,
+    Indexes,
+)
+from bodega.runtime.kernel_compiler import compile_inner_kernel, compile_kernel
+
+_CARRIAGE_RETURN, _LINE_FEED = (LINE_BREAK << CLASS_SHIFT | code_point for code_point in b"\r\n")
+_ASTERISK, _NUMBER_SIGN, _EXCLAMATION_MARK, _EQUALS_SIGN = b"*#!="
+
+
+@compile_inner_kernel
+def get_class(character: int) -> int:
+    return character >> CLASS_SHIFT
+
+
+@compile_inner_kernel
+def get_code_point(character: int) -> int:
+    return character & CODE_POINT_MASK
+
+
+@compile_inner_kernel
+def get_length(character: int) -> int:
+    return 2 if character & IS_WIDE else 1
+
+
+@compile_inner_kernel
+def is_significant(character: int) -> bool:
+    return get_class(character) <= SYMBOL
+
+
+@compile_inner_kernel
+def is_white_space(character: int) -> bool:
+    return (get_class(character) == SPACE) | (get_class(character) == LINE_BREAK)
+
+
+@compile_inner_kernel
+def skip_gap(characters: Characters, index: int) -> int:
+    """Return the index of the first significant character from `index`, or `len(characters)`."""
+    while index < len(characters) and not is_significant(characters[index]):
+        index += 1
+    return index
+
+
+@compile_inner_kernel
+def has_class(characters: Characters, start: int, end: int, character_class: int) -> bool:
+    while start < end and get_class(characters[start]) != character_class:
+        start += 1
+    return start < end
+
+
+@compile_kernel
+def list_nonzero_indexes(values: Indexes) -> Indexes:
+    """Like `np.flatnonzero`, in one pass without a branch."""
+    indexes, count = np.empty(len(values) + 1, np.int32), 0
+    for index in range(len(values)):
+        indexes[np.uint32(count)] = index
+        count += values[index] != 0
+    return indexes[:count]
+
+
+@compile_inner_kernel
+def _decode_text(
+    text: npt.NDArray[np.uint8],
+    table: Characters,
+    expansions: Characters,
+    output: Characters,
+    offsets: Indexes,
+) -> int:
+    """Return the count of characters, or -1 if `output` is too small."""
+    count = offset = 0
+    while offset < len(text):
+        start, code_point = offset, np.int64(text[offset])
+        offset += 1
+        if code_point >= 0xC0:
+            continuation_count = 1 + (code_point >= 0xE0) + (code_point >= 0xF0)
+            code_point &= 0x3F >> continuation_count
+            for _ in range(continuation_count):
+                code_point = code_point << 6 | text[offset] & 0x3F
+                offset += 1
+        character = table[code_point]
+        if get_class(character) == EXPANSION:
+            first = get_code_point(character) + 1
+            if count + expansions[first - 1] + len(text) - offset > len(output):
+                return -1
+            for index in range(first, first + expansions[first - 1]):
+                output[count], offsets[count] = expansions[index], start
+                count += 1
+            continue
+        while character == _LINE_FEED and count and output[count - 1] == _CARRIAGE_RETURN:
+            count -= 1
+            start = offsets[count]
+        output[count], offsets[count] = character, start
+        count += 1
+    return count
+
+
+@compile_inner_kernel
+def _is_operator(characters: Characters, index: int) -> bool:
+    """Return whether the `*`, `#` or `!` at `index` is a symbol, as in `a * b`, `C#` and `!=`."""
+    code_point = get_code_point(characters[index])
+    previous = characters[index - 1] if index else _LINE_FEED
+    following = characters[index + 1] if index + 1 < len(characters) else _LINE_FEED
+    if code_point == _EXCLAMATION_MARK:
+        return get_code_point(following) == _EQUALS_SIGN
+    if code_point == _NUMBER_SIGN:
+        return min(get_class(previous), get_class(following)) <= DIGIT
+    if is_significant(previous) and is_significant(following):
+        return True
+    start = index
+    while start and get_class(characters[start - 1]) == SPACE:
+        start -= 1
+    if not (0 < start < index and is_white_space(following)):
+        return False
+    return is_significant(characters[start - 1]) or get_class(characters[start - 1]) == CLOSING
+
+
+@compile_kernel
+def decode_characters(
+    text: npt.NDArray[np.uint8], table: Characters, expansions: Characters
+) -> tuple[Characters, Indexes]:
+    """Return the characters of `text`, which must be valid UTF-8, and the byte offset of each."""
+    capacity, count = len(text), -1
+    while count < 0:
+        characters, offsets = np.empty(capacity, np.int32), np.empty(capacity, np.int32)
+        count = _decode_text(text, table, expansions, characters, offsets)
+        capacity *= 2
+    characters = characters[:count]
+    for index in range(count):
+        code_point = get_code_point(characters[index])
+        is_ambiguous = code_point in (_ASTERISK, _NUMBER_SIGN, _EXCLAMATION_MARK)
+        if is_ambiguous and _is_operator(characters, index):
+            characters[index] = SYMBOL << CLASS_SHIFT | code_point
+    return characters, offsets[:count]
