@@ -84,7 +84,7 @@ def test_data_of_another_run_is_refused(cluster, tmp_path, nodes, has_checkpoint
     if nodes != SERVERS:
         assert "machine-3" in get_refusal(cluster, "--confirm", "machine-3")
         shutil.rmtree(path)
-        assert "Migrated machine-1, machine-2." in run_command("migrate", cluster.path).stderr
+        assert "Migrated machine-1, machine-2, machine-3." in run_command("migrate", cluster.path).stderr
 
 
 def test_own_data_without_a_checkpoint_needs_the_operators_statement(cluster):

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from bodega.cluster.launcher import launch_cluster, stop_cluster
-from bodega.cluster.upgrades import gateways as upgrade
+from bodega.migrations.cluster import gateways as upgrade
 from bodega.node import layout
 from bodega.node.supervisor import update_node_config
 from bodega.protocol.topology import ProcessRole
