@@ -162,6 +162,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Revoking a name, and the ledger's list of members](member-names.md)
 - [An explicit migration for the data of 0.3.0 and earlier](migration-of-released-data.md)
 - [Rolling upgrades](rolling-upgrades.md)
+- [Serving no run below cluster version 5](oldest-served-version.md)
 - [An edit of node.toml destroyed a run](run-parameters.md)
 - [Changing the lease of a running cluster](run-settings.md)
 - [Monitoring from one place](central-monitoring.md)

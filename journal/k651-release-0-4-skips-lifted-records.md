@@ -4,6 +4,6 @@
 
 **Cause.** That release knows no excluded state. It is told that the record is done, saves the answer, and never asks again ([K473](k473-lift-and-earlier-clients.md)).
 
-**Fix.** None has been tried. No server can correct the saved answer. `exclusions lift` names the members that must upgrade or delete `record-states`.
+**Fix.** None has been tried. No server can correct the saved answer. `exclusions lift` named the members that must upgrade or delete `record-states`.
 
-**Test.** An expected failure in `tests/upgrade/test_lift_for_old_member.py`, with the real release.
+**Closed** without a fix when [clients before 0.6.0 lost their support](oldest-served-version.md). The notice and the test with the real release were deleted; docs/upgrades.md keeps the remedy.
