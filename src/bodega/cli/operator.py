@@ -10,7 +10,7 @@ import msgspec
 
 from bodega.cli.operator_options import check_current_run, cluster_argument, this_run_only_option
 from bodega.cli.options import PATH, json_option, output_option, print_json, print_progress
-from bodega.cluster.access import operators
+from bodega.cluster.access import change_log, operators
 from bodega.cluster.access.members import escape_name
 from bodega.cluster.access.operator_file import OperatorFile
 from bodega.cluster.directory import ClusterDirectory
@@ -103,7 +103,7 @@ def print_changes(cluster: ClusterDirectory, after_number: int, name: str | None
     async def fetch_changes() -> list[Change]:
         await check_ledger_history(cluster)
         async with cluster.connect_as_operator() as router:
-            return await operators.fetch_changes(router, after_number)
+            return await change_log.fetch_changes(router, after_number)
 
     cluster.check_started()
     changes = [change for change in asyncio.run(fetch_changes()) if name in (None, change.name)]

@@ -114,14 +114,6 @@ async def revoke_member_keys(cluster: ClusterDirectory, name: str) -> None:
         await pull_roster(cluster, router, COMMAND_TIMEOUT_SECONDS)
 
 
-async def fetch_changes(router: Router, after_number: int = 0) -> list[messages.Change]:
-    changes: list[messages.Change] = []
-    while page := await router.call_leader(messages.ListChanges(after_number), COMMAND_TIMEOUT_SECONDS):
-        changes += page
-        after_number = page[-1].number
-    return changes
-
-
 async def refresh_operator(path: Path, address: str | None) -> str:
     """Point the file at the run that is now served, and return its id."""
     file = read_config_file(path, OperatorCredentials)

@@ -13,6 +13,7 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Self, TypeVar
 
+from bodega.cluster.access.change_log import fetch_changes
 from bodega.cluster.access.roster_exchange import LEDGER_TIMEOUT_SECONDS, LEDGER_UNAVAILABLE_ERRORS
 from bodega.cluster.access.stored_ledger import read_stored_ledgers
 from bodega.cluster.backup.successors import (
@@ -194,8 +195,6 @@ def _save_directory_suspension(cluster: ClusterDirectory) -> None:
 
 async def _fetch_suspension_number(router: Router) -> int:
     """Return the number of the change log's last SuspendExclusions, 0 without one, or -1 if it has ended."""
-    from bodega.cluster.access.operators import fetch_changes  # That module imports this one indirectly.
-
     if not (await router.call_leader(GetExclusionPolicies(), LEDGER_TIMEOUT_SECONDS)).is_suspended:
         return -1
     changes = await fetch_changes(router)
