@@ -5,9 +5,15 @@ import sys
 import numpy as np
 import pytest
 
+from bodega.bench.lagging_anchors import LaggingAnchorCache, _create_zero_step
 from bodega.bench.model_deltas import StandInModel
+from bodega.client.models.anchor_cache import SlicePlan
+from bodega.codec.differences import create_anchor
+from bodega.protocol.blobs import BlobLocation
+from bodega.protocol.digests import hash_blob
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.weights import UpdateWeight
+from bodega.transport.blobs import ByteRange
 
 SHARE = 0.001
 
@@ -28,6 +34,15 @@ def test_the_check_finds_one_missing_or_repeated_update_among_noisy_ones(name, e
     assert model.count_wrong_blocks(weights, updates) == abs(extra_count)
 
 
+def test_the_substitute_step_keeps_an_anchor_with_negative_zeros():
+    anchor = create_anchor(0, {"weights": np.full(4096, -0.0, np.float32)}, ["weights"])
+    whole = ByteRange(BlobLocation("anchor", hash_blob(anchor)), 0, len(anchor))
+    cache = LaggingAnchorCache(None, None)
+    cache._substitute_ranges = [ByteRange(BlobLocation("difference", b""), 0, 1)]
+    cache._save_slice(plan := SlicePlan(0, 0, whole, cache._substitute_ranges), anchor)
+    assert cache._advance_slice(plan, [_create_zero_step(len(anchor))], memoryview(bytearray(len(anchor))))
+
+
 def test_model_scenario_counts_bytes_and_limits_links(tmp_path):
     options = "--sessions 12 --active-members 6 --parameters 400000 --records 20000 --duration 2"
     options += " --nodes 1 --link 20 100"
@@ -40,5 +55,9 @@ def test_model_scenario_counts_bytes_and_limits_links(tmp_path):
     assert 0.2 < figures["download_bytes_per_parameter"] < 4.5
     assert figures["parameters_per_second"] * figures["upload_bytes_per_parameter"] < 2 * 6 * 20e6 / 8
     assert 0 < figures["trainer_idle_fraction"] < 1
-    assert figures["server_cpu_ms_per_million_parameters"] > 0
+    assert (
+        0 < figures["model_cpu_ms_per_million_parameters"] < figures["server_cpu_ms_per_million_parameters"]
+    )
+    assert "fold_read_bytes_within_zone" in figures["server_bytes_by_purpose"]  # The aggregator has a node.
+    assert figures["zone_bytes_per_uploaded_byte"] == 0
     assert not list(tmp_path.iterdir())

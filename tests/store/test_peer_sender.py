@@ -7,9 +7,11 @@ import pytest
 
 from bodega.protocol.errors import OutcomeUnknownError, RequestRefusedError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
+from bodega.protocol.topology import Topology
 from bodega.protocol.upload_messages import UploadChunk, UploadProgress
 from bodega.store.peer_sender import PeerSender
 from bodega.store.settings import StoreSettings
+from bodega.transport.transfer_meter import TransferMeter
 from tests.virtual_time import run_in_virtual_time
 
 CHUNK = UploadChunk("update.1.a", b"", 2 * MAX_BLOB_CHUNK_BYTES, 0, bytes(MAX_BLOB_CHUNK_BYTES))
@@ -26,7 +28,8 @@ def create_sender(replies):
         raise OutcomeUnknownError("the peer did not answer")
 
     router = SimpleNamespace(
-        start_call=lambda _peer, _request, seconds: asyncio.create_task(answer_call(seconds))
+        start_call=lambda _peer, _request, seconds: asyncio.create_task(answer_call(seconds)),
+        transfer_meter=TransferMeter(lambda: Topology(1, {}, {})),
     )
     return PeerSender("peer", router, StoreSettings())
 

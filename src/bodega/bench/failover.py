@@ -161,11 +161,16 @@ async def run_failover(options: BenchOptions) -> dict[str, object]:
     server_count, cpus = options.server_count or _DEFAULT_SERVER_COUNT, sorted(os.sched_getaffinity(0))
     can_pin = options.client_cpus is None and len(cpus) >= 2 * server_count
     server_cpus = options.server_cpus or (cpus[:server_count] if can_pin else None)
-    options = msgspec.structs.replace(options, server_count=server_count, server_cpus=server_cpus)
+    options = msgspec.structs.replace(
+        options,
+        server_count=server_count,
+        server_cpus=server_cpus,
+        zone_count=options.zone_count or _ZONE_COUNT,
+    )
     # Real members have a machine each, so the load processes must not be where requests or handshakes queue.
     if client_cpus := options.choose_client_cpus():
         options = msgspec.structs.replace(options, client_cpus=client_cpus[:_MAX_LOAD_CPU_COUNT])
-    async with start_testbed(options, zone_count=_ZONE_COUNT) as testbed:
+    async with start_testbed(options) as testbed:
         return await _measure_failover(testbed, options)
 
 

@@ -12,7 +12,7 @@ import numpy as np
 
 from bodega.client.model_cache import ModelCache
 from bodega.client.models.anchor_cache import AnchorCache, ByteWriter, SlicePlan
-from bodega.codec.differences import create_anchor, encode_step
+from bodega.codec.differences import apply_step, create_anchor, encode_step
 from bodega.protocol.anchors import Anchor
 from bodega.protocol.blobs import BlobKind
 from bodega.protocol.digests import hash_blob
@@ -54,6 +54,15 @@ class LaggingAnchorCache(AnchorCache):
             hash_blob(data := (await anext(chunks)).data)
             byte_count += len(data)
         return [_create_zero_step(plan.whole.stop)]
+
+    def _advance_slice(self, plan: SlicePlan, steps: list[memoryview], data: memoryview) -> bool:
+        """A copy takes the step of zeros, because it would turn each -0 of the anchor into +0."""
+        if plan.steps != [self._substitute_ranges[plan.slice_index]]:
+            return super()._advance_slice(plan, steps, data)
+        if is_verified := super()._advance_slice(plan, [], data):
+            apply_step(np.array(data).data, steps[0])
+            self._save_slice(plan, data)
+        return is_verified
 
 
 def discard_downloads(models: ModelCache, task_model: object) -> None:

@@ -5,6 +5,7 @@ import logging
 import random
 import tempfile
 import time
+from collections.abc import Mapping
 from pathlib import Path
 
 import msgspec
@@ -30,6 +31,7 @@ from bodega.protocol.limits import MAX_WAIT_SECONDS
 from bodega.store.settings import StoreSettings
 from bodega.transport.accepted_updates import list_updates
 from bodega.transport.router import Router
+from bodega.transport.transfer_meter import METRIC_NAMES, TransferPurpose
 
 logger = logging.getLogger(__name__)
 
@@ -108,6 +110,7 @@ async def _measure_members(
         logger.info("measuring")
         # The updates that are not aggregated yet add to the measured cost, but not to the measured work.
         first_state = await testbed.router.call_leader(GetAggregationState())
+        start_transfer_bytes = await testbed.read_transfer_bytes()
         start_time, start_cpu_seconds = time.monotonic(), testbed.read_cpu_seconds()
         await asyncio.gather(*(worker.call_method(ModelWorker.start_measurement) for worker in workers))
         await asyncio.sleep(options.duration_seconds)
@@ -118,6 +121,7 @@ async def _measure_members(
         )
         last_version = await _wait_for_aggregation(testbed)
         seconds, end_cpu_seconds = time.monotonic() - start_time, testbed.read_cpu_seconds()
+        transfer_bytes = await testbed.read_transfer_bytes() - start_transfer_bytes
     update_count = last_version.last_update_number - first_state.accepted_count
     parameter_count = update_count * options.model.parameter_count
     costs = {
@@ -132,10 +136,13 @@ async def _measure_members(
     version_count = last_version.version - (first_state.model.version if first_state.model else 0)
     updates = await list_updates(testbed.router, first_state.aggregated_count, 2**31)
     peak_mebibytes = _read_role_peaks(testbed)
+    upload_bytes_per_parameter = sum(cycle.sent_byte_count for cycle in cycles) / cycle_parameter_count
+    server_cost = sum(costs.values())
     return {
-        "server_cpu_ms_per_million_parameters": sum(costs.values()),
+        "server_cpu_ms_per_million_parameters": server_cost,
+        "model_cpu_ms_per_million_parameters": server_cost - costs["registry_cpu_ms_per_million_parameters"],
         "parameters_per_second": parameter_count / seconds,
-        "upload_bytes_per_parameter": sum(cycle.sent_byte_count for cycle in cycles) / cycle_parameter_count,
+        "upload_bytes_per_parameter": upload_bytes_per_parameter,
         "download_bytes_per_parameter": sum(c.received_byte_count for c in cycles) / cycle_parameter_count,
         "trainer_idle_fraction": idle_seconds / sum(cycle.seconds for cycle in cycles),
         "trainer_idle_seconds_per_task": idle_seconds / len(cycles),
@@ -146,10 +153,25 @@ async def _measure_members(
         "updates_per_version": update_count / version_count,
         "ended_round_count": sum(update.weight.ends_round for update in updates if update.weight),
         **costs,
+        **_describe_transfers(transfer_bytes, upload_bytes_per_parameter * parameter_count),
         "member_cpu_ms_per_million_parameters": sum(log.cpu_seconds for log in logs) / parameter_count * 1e9,
         **peak_mebibytes,
         "largest_server_mebibytes": max(peak_mebibytes.values()),
     }, logs
+
+
+def _describe_transfers(byte_counts: Mapping[str, int], uploaded_byte_count: float) -> dict[str, object]:
+    """Return the bytes between nodes per byte that members send: in all, between zones, and by metric."""
+    ratios = {key: byte_counts[name] / uploaded_byte_count for key, name in METRIC_NAMES.items()}
+    return {
+        "server_bytes_per_uploaded_byte": sum(ratios.values()),
+        "zone_bytes_per_uploaded_byte": sum(ratios[purpose, True] for purpose in TransferPurpose),
+        "server_bytes_by_purpose": {
+            METRIC_NAMES[key].removesuffix("_total"): round(ratio, 3)
+            for key, ratio in ratios.items()
+            if ratio
+        },
+    }
 
 
 def _read_role_peaks(testbed: Testbed) -> dict[str, int]:

@@ -39,6 +39,7 @@ class BenchOptions(msgspec.Struct, frozen=True):
     duration_seconds: float = 12.0
     session_count: int | None = None  # Default: the scenario's own.
     server_count: int | None = None  # Default: the scenario's own.
+    zone_count: int | None = None  # Default: the scenario's own.
     load_fraction: float = 0.8  # Of the sustained peak rate, while the failover scenario injects a fault.
     server_cpus: list[int] | None = None  # Default: not pinned.
     client_cpus: list[int] | None = None  # Default: the CPUs that `server_cpus` leaves, if any.

@@ -30,6 +30,7 @@ from bodega.protocol.identity import Peer, Role
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole
 from bodega.transport.certificates import issue_identity
 from bodega.transport.router import Router
+from bodega.transport.transfer_meter import METRIC_NAMES
 
 logger = logging.getLogger(__name__)
 
@@ -72,6 +73,16 @@ class Testbed:
             times = psutil.Process(pid).cpu_times()
             cpu_seconds[self.router.topology.processes[name].role] += times.user + times.system
         return cpu_seconds
+
+    async def read_transfer_bytes(self) -> collections.Counter[str]:
+        """Return the blob bytes that have crossed between nodes, by the name of their metric."""
+        statuses = (await poll_cluster(self.router)).statuses.values()
+        return collections.Counter(
+            {
+                name: sum(round(status.metrics.get(name, 0)) for status in statuses)
+                for name in METRIC_NAMES.values()
+            }
+        )
 
     def get_filesystem_type(self) -> str:
         mounts = [
@@ -119,7 +130,6 @@ async def start_testbed(
     options: BenchOptions,
     flush_when_idle: bool = True,
     model_path: Path | None = None,
-    zone_count: int = 1,
 ) -> AsyncIterator[Testbed]:
     """Yield a serving cluster; afterwards stop it and delete its files."""
     shard_settings = {
@@ -139,7 +149,7 @@ async def start_testbed(
         aggregation=None if model_path else options.aggregation,
         settings={**options.settings, "shard": shard_settings},
     )
-    if zone_count > 1:
+    if (zone_count := options.zone_count or 1) > 1:
         cluster_options = dataclasses.replace(
             cluster_options, machines=_plan_zones(cluster_options, zone_count)
         )
@@ -163,13 +173,18 @@ async def start_testbed(
 
 
 def _plan_zones(options: ClusterOptions, zone_count: int) -> list[machine_model.Machine]:
+    """With a model, the aggregators run on the servers, as in a deployment whose links limit the folds."""
     process_count = options.registry_process_count or machine_model.choose_registry_process_count()
-    machines = [
-        msgspec.structs.replace(machine, zone=f"zone-{index % zone_count + 1}")
-        for index, machine in enumerate(
-            machine_model.create_local_machines(options.node_count, process_count, 1)
-        )
-    ]
+    machines = []
+    for index, machine in enumerate(
+        machine_model.create_local_machines(options.node_count, process_count, 1)
+    ):
+        roles = machine.roles
+        if options.model_path and ProcessRole.AGGREGATOR in roles:
+            continue
+        if options.model_path and ProcessRole.STORE in roles:
+            roles += (ProcessRole.AGGREGATOR,)
+        machines.append(msgspec.structs.replace(machine, zone=f"zone-{index % zone_count + 1}", roles=roles))
     first_port = reserve_port_range(sum(machine.count_ports() for machine in machines))
     return machine_model.assign_consecutive_ports(machines, first_port)
 

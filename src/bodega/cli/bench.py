@@ -70,6 +70,12 @@ def _parse_settings(
 )
 @click.option("--shards", "shard_count", type=click.IntRange(1), help="Default: one per registry process.")
 @click.option("--nodes", "server_count", type=click.IntRange(1), help="Default: 3, or 9 for failover.")
+@click.option(
+    "--zones",
+    "zone_count",
+    type=click.IntRange(1),
+    help="Default: 1, or 3 for failover. With several, each node of the model scenario has an aggregator.",
+)
 @click.option("--server-cpus", callback=_parse_cpus, metavar="LIST", help="Pin the servers, for example 0-5.")
 @click.option(
     "--client-cpus", callback=_parse_cpus, metavar="LIST", help="Run one load process per listed CPU."

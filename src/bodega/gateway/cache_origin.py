@@ -109,6 +109,7 @@ class CacheOrigin:
                     404 if isinstance(error, InputError | NotFoundError) else 503, error.code
                 )
             self.object_count += 1
+            self._router.transfer_meter.record_relayed_bytes(store, True, len(body))
             response = web.Response(body=body, headers=_CACHEABLE_HEADERS)
             try:
                 async with asyncio.timeout(_RESPONSE_TIMEOUT_SECONDS):

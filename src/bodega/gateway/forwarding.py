@@ -138,6 +138,7 @@ class _Call:
     def receive_reply(self, kind: int, body: memoryview) -> None:
         if self.cache_key and kind == FrameKind.RESPONSE:
             self.forwarder.chunks.add_reply(self.cache_key, body, self.connection.loop.time())
+            self.forwarder.record_relayed_bytes(self.destination.name, True, len(body))
         reply_frame = join_frame(kind, self.member_call_id, b"", body)
         if self.is_credit and kind == FrameKind.RESPONSE:
             self.forwarder.schedule_grant(self, reply_frame)
@@ -161,6 +162,7 @@ class Forwarder:
     ) -> None:
         """Requests whose type is in `local_types` are left to the gateway's own handlers."""
         self.chunks = ChunkCache()
+        self.record_relayed_bytes = router.transfer_meter.record_relayed_bytes
         self._scheduler = scheduler
         self._router = router
         self._leaders = leaders
@@ -218,6 +220,8 @@ class Forwarder:
             self._scheduler.record_claim(connection.peer.member_number, is_urgent)
         elif envelope.type == "ReadChunk":
             call.cache_key = bytes(body)
+        elif envelope.type == "UploadChunk":
+            self.record_relayed_bytes(destination.name, False, len(body))
         elif envelope.type == "RequestCredit":
             call.is_credit, call.bulk_byte_count = True, envelope.byte_count
         elif envelope.type in _LOOKUP_TYPES:

@@ -86,6 +86,8 @@ class ServerProcess:
         self._run_id = config.manifest.run_id if config.requires_run_id else ""
         control = load_control_state(self._control_path, config.topology, self._run_id, config.initial_limits)
         router = Router(runtime, control.topology, is_server=True)
+        router.transfer_meter.own_process = info
+        runtime.network.count_relayed_bytes(router.transfer_meter.record_relayed_bytes)
         self.context = ServiceContext(process_name, config, runtime, router, node_directory, data_directory)
         self.context.control.state = control
         self._control_follower = ControlFollower(
@@ -170,6 +172,7 @@ class ServerProcess:
                 **self.certificate_metrics,
                 **self._self_check.metrics,
                 **self.context.credits.get_metrics(),
+                **self.context.router.transfer_meter.get_metrics(),
                 **self.service.get_metrics(),
                 **(_measure_resource_usage() if includes_resource_usage else {}),
             },

@@ -39,6 +39,9 @@ class Network(Protocol):
         A store on this process's `node` may take over the connection instead.
         """
 
+    def count_relayed_bytes(self, record_bytes: Callable[[str, bool, int], None]) -> None:
+        """`record_bytes` gets the store, `is_download` and a byte count, in the relay's thread."""
+
     def enable_http(self, protocol_factory: ProtocolFactory) -> None:
         """Serve the incoming connections that start with an HTTP GET request, without authentication."""
 

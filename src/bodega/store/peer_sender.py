@@ -12,6 +12,7 @@ from bodega.store.group_commit import delay_next_batch
 from bodega.store.settings import StoreSettings
 from bodega.transport.chunk_window import ChunkWindow
 from bodega.transport.router import Router
+from bodega.transport.transfer_meter import get_replica_purpose
 from bodega.transport.uploads import BULK_ROUND_TRIP_COUNT
 
 _PEER_TIMEOUT_SECONDS = 3.0  # Without progress. Waiting for the peer's credit is progress.
@@ -95,6 +96,9 @@ class PeerSender:
                 else:
                     result.set_exception(RequestRefusedError(str(reply)))
 
+        for _, chunk, _ in batch:
+            purpose = get_replica_purpose(chunk.blob_name)
+            self._router.transfer_meter.record_bytes(purpose, self._peer, len(chunk.data))
         request = ReplicateChunks([(item.member_number, item.chunk) for item in batch])
         call = self._router.start_call(self._peer, request, _PEER_TIMEOUT_SECONDS)
         if byte_count := sum(len(item.chunk.data) for item in batch):

@@ -60,7 +60,7 @@ class Repairer:
         self._update_byte_count = update_byte_count
         self._batch_size = compute_batch_size(update_byte_count)
         self._reader = BlobReader(
-            context.router, excluded_store=context.process_name, node=context.config.name
+            context.router, excluded_store=context.process_name, node=context.config.name, purpose=None
         )
         self._absence_times: dict[BlobKey, float] = {}  # When each needed blob was first found absent.
         self._assignments: dict[BlobKey, bool] = {}  # Whether an absent blob belongs here.

@@ -37,6 +37,7 @@ from bodega.runtime.tasks import cancel_futures, run_blocking
 from bodega.transport.chunk_window import ChunkWindow
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.router import Router
+from bodega.transport.transfer_meter import TransferPurpose, get_replica_purpose
 
 logger = logging.getLogger(__name__)
 
@@ -137,8 +138,13 @@ class BlobReader:
         excluded_store: str | None = None,
         uses_http_cache: bool = True,
         node: str = "",
+        purpose: TransferPurpose | None = TransferPurpose.FOLD_READ,
     ) -> None:
-        """With a server's `node`, nearby stores come first, and chunks may be longer; see ReadRange."""
+        """With a server's `node`, nearby stores come first, and chunks may be longer; see ReadRange.
+
+        A server counts the bytes under `purpose`, or with None as replicas.
+        """
+        self._purpose = purpose
         self._node = node
         self._uses_http_cache = uses_http_cache
         self._router = router
@@ -187,6 +193,7 @@ class BlobReader:
                 ):
                     if data is not None and hash_blob(data, key[1]) == key[1]:
                         blobs[key] = data
+                        self._record_bytes(key[0], store, len(data))
         return blobs
 
     async def iter_blob(self, location: BlobLocation) -> AsyncGenerator[BlobChunk, None]:
@@ -261,6 +268,7 @@ class BlobReader:
                     errors[store] = error
                 else:
                     sources[:] = [source]
+                    self._record_bytes(name, source, len(chunk.data))
                     return chunk
             await self._router.refresh_topology()
             replicas = topology.get_blob_stores(name, receipt_stores)
@@ -323,6 +331,10 @@ class BlobReader:
             return store, chunk
         finally:
             cancel_futures(calls)
+
+    def _record_bytes(self, blob_name: str, store: str, byte_count: int) -> None:
+        purpose = self._purpose or get_replica_purpose(blob_name)
+        self._router.transfer_meter.record_bytes(purpose, store, byte_count)
 
     def _rank_stores(self, stores: Iterable[str]) -> list[str]:
         processes = self._router.topology.processes

@@ -36,6 +36,7 @@ from bodega.transport.health import CHECK_INTERVAL_SECONDS, HealthTable
 from bodega.transport.peer_authentication import PeerConnector
 from bodega.transport.peer_monitor import MAX_SILENCE_SECONDS, PeerMonitor
 from bodega.transport.retry import MAX_BACKOFF_SECONDS, compute_backoff
+from bodega.transport.transfer_meter import TransferMeter
 
 logger = logging.getLogger(__name__)
 
@@ -72,6 +73,7 @@ class Router:
         self._is_closed = False
         self._channels: dict[tuple[str, bool], Channel] = {}  # By process name and `is_bulk`.
         self.bulk_channels = BulkChannels(self)
+        self.transfer_meter = TransferMeter(lambda: self.topology)
         self._monitor = PeerMonitor(self.health, self._find_channel, self._list_open_channels)
         self._attempts: dict[FutureCall, Attempt] = {}
         self._check_timer: asyncio.TimerHandle | None = None

@@ -95,6 +95,7 @@ class TlsNetwork:
         self._tickets = TicketTable(secrets.token_bytes, secrets.token_bytes(TICKET_PROCESS_ID_BYTES))
         self._find_issuer: Callable[[bytes], ProcessInfo | None] = lambda _: None
         self._relay_node = ""
+        self._record_relayed_bytes: Callable[[str, bool, int], None] = lambda *_: None
         self._http_protocol_factory: ProtocolFactory | None = None
         self._bulk_endpoint: BulkEndpoint | None = None
         self._client_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
@@ -202,6 +203,9 @@ class TlsNetwork:
     def enable_relay(self, find_issuer: Callable[[bytes], ProcessInfo | None], node: str = "") -> None:
         self._find_issuer, self._relay_node = find_issuer, node
 
+    def count_relayed_bytes(self, record_bytes: Callable[[str, bool, int], None]) -> None:
+        self._record_relayed_bytes = record_bytes
+
     def enable_http(self, protocol_factory: ProtocolFactory) -> None:
         self._http_protocol_factory = protocol_factory
 
@@ -249,9 +253,13 @@ class TlsNetwork:
         from bodega.transport.bulk.endpoint import BulkEndpoint
 
         self._bulk_endpoint = self._bulk_endpoint or BulkEndpoint(
-            self._tickets, self._connect_to_issuer, self._has_local_issuer
+            self._tickets, self._connect_to_issuer, self._has_local_issuer, self._create_byte_recorder
         )
         return self._bulk_endpoint
+
+    def _create_byte_recorder(self, ticket_id: bytes) -> Callable[[bool, int], None]:
+        store = self._find_issuer(ticket_id)
+        return functools.partial(self._record_relayed_bytes, store.name if store else "")
 
     def _has_local_issuer(self, ticket_id: bytes) -> bool:
         return (store := self._find_issuer(ticket_id)) is not None and store.node == self._relay_node

@@ -24,6 +24,7 @@ from bodega.transport.blobs import compute_digest, rank_by_distance
 from bodega.transport.chunk_window import MAX_TRANSFER_CHUNKS, ChunkWindow
 from bodega.transport.retry import compute_backoff
 from bodega.transport.router import Router
+from bodega.transport.transfer_meter import get_replica_purpose
 
 logger = logging.getLogger(__name__)
 
@@ -225,6 +226,7 @@ class Upload:
             store, request, CALL_TIMEOUT_SECONDS, slack_seconds=self._slack_seconds
         )
         self._slack_seconds = 0.0
+        self._router.transfer_meter.record_bytes(get_replica_purpose(self._blob_name), store, len(data))
 
         def record_attempt(_: object) -> None:
             if call.cancelled():

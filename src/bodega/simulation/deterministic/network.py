@@ -128,6 +128,9 @@ class Endpoint:
     def enable_relay(self, find_issuer: Callable[[bytes], ProcessInfo | None], node: str = "") -> None:
         self._find_issuer = find_issuer
 
+    def count_relayed_bytes(self, record_bytes: Callable[[str, bool, int], None]) -> None:
+        """The simulated relay counts nothing."""
+
     def enable_http(self, protocol_factory: ProtocolFactory) -> None:
         """No simulated process opens an HTTP connection."""
 

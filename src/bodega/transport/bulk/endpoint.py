@@ -26,10 +26,12 @@ class BulkEndpoint:
         tickets: TicketTable,
         connect_to_issuer: Callable[[bytes], Awaitable[socket.socket]],
         has_local_issuer: Callable[[bytes], bool],
+        create_byte_recorder: Callable[[bytes], Callable[[bool, int], None]],
     ) -> None:
         """`connect_to_issuer` takes the id of another process's ticket, and raises OSError to refuse it.
 
         `has_local_issuer` tells whether this process is a gateway, and the ticket's store is on its node.
+        `create_byte_recorder` returns the `record_bytes` of `Relay.add_connection` for a ticket's id.
         """
         self.relay: Relay | None = None
         self.handover_count = 0
@@ -37,6 +39,7 @@ class BulkEndpoint:
         self._tickets = tickets
         self._connect_to_issuer = connect_to_issuer
         self._has_local_issuer = has_local_issuer
+        self._create_byte_recorder = create_byte_recorder
         self._buffers = ThreadBuffers()
 
     async def open_connection(
@@ -100,7 +103,7 @@ class BulkEndpoint:
             _configure_socket(store_socket)
             store_socket.sendall(BULK_MAGIC + ticket_id)
             self.relay = self.relay or Relay()
-            self.relay.add_connection(tcp_socket, store_socket)
+            self.relay.add_connection(tcp_socket, store_socket, self._create_byte_recorder(ticket_id))
 
     def close_relay(self) -> None:
         relay, self.relay = self.relay, None

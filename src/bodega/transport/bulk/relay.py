@@ -6,10 +6,12 @@ It runs on a thread of its own, so model bytes do not delay the event loop that 
 import asyncio
 import contextlib
 import fcntl
+import functools
 import os
 import socket
 import sys
 import termios
+from collections.abc import Callable
 
 from bodega.runtime.loop_thread import LoopThread
 from bodega.transport.listener import check_socket_error
@@ -24,6 +26,7 @@ class Relay:
     def __init__(self) -> None:
         self.byte_count = 0
         self._destinations: dict[socket.socket, socket.socket] = {}  # By source.
+        self._byte_recorders: dict[socket.socket, Callable[[int], None]] = {}  # By source.
         # All connections share one pipe, which is empty between two callbacks.
         self._pipe_output, self._pipe_input = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         with contextlib.suppress(PermissionError):  # Beyond fs.pipe-user-pages-soft, it keeps its size.
@@ -35,12 +38,18 @@ class Relay:
     def connection_count(self) -> int:
         return len(self._destinations) // 2
 
-    def add_connection(self, member_socket: socket.socket, store_socket: socket.socket) -> None:
-        """Take over both sockets, and close them when either ends."""
+    def add_connection(
+        self,
+        member_socket: socket.socket,
+        store_socket: socket.socket,
+        record_bytes: Callable[[bool, int], None] = lambda is_download, byte_count: None,
+    ) -> None:
+        """Take over both sockets, and close them when either ends. The relay thread calls `record_bytes`."""
 
         def start_reading() -> None:
             for source, destination in ((member_socket, store_socket), (store_socket, member_socket)):
                 self._destinations[source] = destination
+                self._byte_recorders[source] = functools.partial(record_bytes, source is store_socket)
                 self._loop.add_reader(source.fileno(), self._move_bytes, source)
 
         self._loop.call_soon_threadsafe(start_reading)
@@ -66,6 +75,7 @@ class Relay:
             self._close_connection(source)
             return
         self.byte_count += byte_count
+        self._byte_recorders[source](byte_count)
         with contextlib.suppress(OSError):  # `_send_backlog` then waits, or gets an error too.
             byte_count -= os.splice(self._pipe_output, destination.fileno(), byte_count)
         if byte_count:
@@ -90,7 +100,7 @@ class Relay:
 
     def _close_connection(self, source: socket.socket) -> None:
         for tcp_socket in (source, self._destinations[source]):
-            del self._destinations[tcp_socket]
+            del self._destinations[tcp_socket], self._byte_recorders[tcp_socket]
             self._loop.remove_reader(tcp_socket.fileno())
             self._loop.remove_writer(tcp_socket.fileno())
             tcp_socket.close()
