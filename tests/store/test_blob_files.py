@@ -20,7 +20,7 @@ from bodega.store.partial_upload import PartialUpload
 def write_blob(directory, data):
     async def write_chunks():
         info = blob_format.BlobInfo("name", hash_blob(data), len(data), None, 0, 0)
-        upload = PartialUpload(info, directory / "1.partial", DirectWriter(Disk()), None)
+        upload = PartialUpload(info, directory / "1.partial", DirectWriter(Disk()))
         for offset in range(0, len(data), MAX_BLOB_CHUNK_BYTES):
             upload.add_chunks(data[offset : offset + MAX_BLOB_CHUNK_BYTES])
             upload.write_chunks()

@@ -145,7 +145,7 @@ def test_requests_shrink_to_one_chunk_after_two_slow_calls():
 
 def test_incomplete_upload_is_not_finished(tmp_path):
     async def finish_upload():
-        upload = PartialUpload(INFO, tmp_path / "1.partial", DirectWriter(Disk()), None)
+        upload = PartialUpload(INFO, tmp_path / "1.partial", DirectWriter(Disk()))
         upload.add_chunks(DATA[:MAX_BLOB_CHUNK_BYTES])
         upload.finish_file()
 

@@ -37,7 +37,7 @@ def create_sender(replies):
 async def send_chunks(sender, chunk_count):
     async def send_chunk(member_number):
         return await (
-            await sender.start_chunk(member_number, len(CHUNK.data), lambda: asyncio.sleep(0, CHUNK))
+            await sender.start_chunk(member_number, len(CHUNK.data), lambda: asyncio.sleep(0, (CHUNK, None)))
         )
 
     return await asyncio.gather(*map(send_chunk, range(1, chunk_count + 1)), return_exceptions=True)

@@ -1,6 +1,6 @@
 """The requests that bring a blob to one store, and from there to a second."""
 
-from typing import Annotated
+from typing import Annotated, TypeAlias
 
 import msgspec
 
@@ -12,6 +12,8 @@ from bodega.protocol.request import MEMBERS, NODES, Count, Digest, Request
 from bodega.protocol.store_messages import MAX_BATCH_BLOBS, BlobName
 
 MAX_SUSPECT_COUNT = 8
+
+Norms: TypeAlias = tuple[float, ...]  # Of an update, as in a BlobReceipt.
 
 
 class UploadProgress(msgspec.Struct):
@@ -56,3 +58,6 @@ class ReplicateChunks(Request[list[UploadProgress | str]]):
     is_bulk = True
     # With the number of the blob's member; 0 for a model.
     chunks: Annotated[list[tuple[Count, UploadChunk]], msgspec.Meta(max_length=MAX_BATCH_BLOBS)]
+    # From cluster version 6, the sender validates for the receiver, which only checks the digest. There is
+    # one item per chunk, which is ignored unless that chunk ends its blob.
+    norms: list[Norms] | msgspec.UnsetType = msgspec.UNSET

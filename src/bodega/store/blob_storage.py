@@ -32,6 +32,8 @@ from bodega.store.partial_upload import BLOB_SUFFIX, PARTIAL_SUFFIX, PartialUplo
 from bodega.store.read_timeout import ReadTimeout
 from bodega.store.settings import StoreSettings
 from bodega.store.upload_memory import UploadMemory
+from bodega.transport.call_times import current_progress_reporter
+from bodega.transport.framing import MIN_PROGRESS_INTERVAL_SECONDS
 
 logger = logging.getLogger(__name__)
 
@@ -85,7 +87,8 @@ class BlobStorage:
         self._recent_blobs: dict[BlobKey, bytes] = {}
         self._older_blobs: dict[BlobKey, bytes] = {}
         self._recent_byte_count = 0
-        self._unsynced_blobs: dict[BlobKey, bytes] = {}  # In the log's queue. They are replicated meanwhile.
+        # In the log's queue. They are replicated meanwhile.
+        self._unsynced_blobs: dict[BlobKey, tuple[BlobInfo, bytes]] = {}
         # The newest chunks that wait for replication, by file stem and offset. Older ones are read again.
         self._unsent_chunks: dict[tuple[str, int], bytes | memoryview] = {}
         self._buffered_uploads: dict[PartialUpload, int] = {}  # With their unwritten bytes.
@@ -122,8 +125,8 @@ class BlobStorage:
         """Return the next offset to write. It is `info.byte_count` once the blob is validated and durable.
 
         A single-chunk blob is validated before this returns, and `read_written_chunk` has it from then on.
-        A repair omits `rules`, since its update is accepted. With None, `info` has the norms from another
-        store's validation, and the digest proves that these bytes are the same.
+        A repair omits `rules`, since its update is accepted. With None, the `info` of the last chunk has the
+        norms from another store's validation, and the digest proves that these bytes are the same.
         """
 
         async def finish_write(write: Awaitable[int | None]) -> int:
@@ -143,9 +146,9 @@ class BlobStorage:
         if info.byte_count <= MAX_BLOB_CHUNK_BYTES:
             return finish_write(self._append_to_log(info, bytes(data), min_free_bytes, rules))
         if not offset and not self.has_started(info):
-            self._start_upload(info, min_free_bytes, rules)
+            self._start_upload(info, min_free_bytes)
         return finish_write(
-            self._append_to_file(info, offset, data, min(min_free_bytes, self._get_reserved_bytes()))
+            self._append_to_file(info, offset, data, min(min_free_bytes, self._get_reserved_bytes()), rules)
         )
 
     @property
@@ -175,7 +178,7 @@ class BlobStorage:
         if self._recent_byte_count < _MAX_RECENT_BYTES:
             self._recent_blobs[info.key] = data
             self._recent_byte_count += len(data)
-        self._unsynced_blobs[info.key] = data
+        self._unsynced_blobs[info.key] = info, data
         return self.log.append_blob(info, data)
 
     def get_next_offset(self, info: BlobInfo) -> int:
@@ -188,6 +191,15 @@ class BlobStorage:
             if upload
             else 0
         )
+
+    def get_norms(self, info: BlobInfo) -> tuple[float, ...]:
+        """Return the norms of a copy that has all of its bytes, durable or not. Otherwise return none."""
+        if blob := self.index.blobs.get(info.key):
+            return blob.info.norms
+        if unsynced_blob := self._unsynced_blobs.get(info.key):
+            return unsynced_blob[0].norms
+        upload = self.partial_uploads.get((info.key, info.byte_count))
+        return upload.info.norms if upload and upload.next_offset == info.byte_count else ()
 
     def mark_replicated(self, info: BlobInfo) -> None:
         """Keep the next chunks of an upload in memory until `read_written_chunk` takes them."""
@@ -211,7 +223,7 @@ class BlobStorage:
 
         Raise LookupError if the chunk is not there, and TimeoutError if the disk's reads hang.
         """
-        data: bytes | memoryview | None = self._unsynced_blobs.get(info.key)
+        data: bytes | memoryview | None = self._unsynced_blobs.get(info.key, (None, None))[1]
         if (upload := self.partial_uploads.get((info.key, info.byte_count))) and offset < upload.next_offset:
             data = (
                 self._pop_unsent_chunk(upload.path, offset)
@@ -400,15 +412,20 @@ class BlobStorage:
                 )
             )
 
-    def _start_upload(self, info: BlobInfo, min_free_bytes: int, rules: UpdateRules | None) -> None:
+    def _start_upload(self, info: BlobInfo, min_free_bytes: int) -> None:
         self._reserve_space(info, min_free_bytes)
         path = self._directory / self.index.allocate_file_name(PARTIAL_SUFFIX)
-        upload = PartialUpload(info, path, self._writer, self._create_validator(info, rules))
+        upload = PartialUpload(info, path, self._writer)
         self.partial_uploads[info.key, info.byte_count] = upload
         self.index.member_byte_counts[info.member_number] += info.byte_count
 
     async def _append_to_file(
-        self, info: BlobInfo, offset: int, data: bytes | memoryview, min_free_bytes: int
+        self,
+        info: BlobInfo,
+        offset: int,
+        data: bytes | memoryview,
+        min_free_bytes: int,
+        rules: UpdateRules | None,
     ) -> int:
         upload_key = (info.key, info.byte_count)
         upload = self.partial_uploads.get(upload_key)
@@ -420,7 +437,10 @@ class BlobStorage:
                 return self.get_next_offset(info)
             try:
                 if offset <= upload.next_offset < offset + len(data):
-                    self._add_chunks(upload, memoryview(data)[upload.next_offset - offset :], min_free_bytes)
+                    if upload.validator is None and (validator := self._create_validator(info, rules)):
+                        await self._start_validation(upload, validator)
+                    new_data = memoryview(data)[upload.next_offset - offset :]
+                    self._add_chunks(upload, new_data, info.norms, min_free_bytes)
                 if upload.next_offset < info.byte_count and self._is_write_due(upload):
                     await loop.run_in_executor(None, upload.write_chunks)
                     self._buffered_uploads.pop(upload, None)
@@ -438,9 +458,27 @@ class BlobStorage:
                 raise
             return upload.next_offset
 
-    def _add_chunks(self, upload: PartialUpload, data: memoryview, min_free_bytes: int) -> None:
+    async def _start_validation(self, upload: PartialUpload, validator: UpdateValidator) -> None:
+        """First validate any chunks that came from another store, whose uploader now continues here."""
+        loop = asyncio.get_running_loop()
+        report_time = loop.time()
+        for offset in range(0, upload.next_offset, MAX_BLOB_CHUNK_BYTES):
+            data = upload.find_unwritten_chunk(offset) or await self._read_from_disk(
+                upload.describe_blob(), offset
+            )
+            if data is None:
+                raise OSError(errno.EIO, f"the partial copy is unreadable at {offset=}")
+            validator.check_bytes(data)
+            if loop.time() >= report_time + MIN_PROGRESS_INTERVAL_SECONDS:
+                report_time = loop.time()
+                current_progress_reporter.get()()
+        upload.validator = validator
+
+    def _add_chunks(
+        self, upload: PartialUpload, data: memoryview, norms: tuple[float, ...], min_free_bytes: int
+    ) -> None:
         offset = upload.next_offset
-        upload.add_chunks(data)
+        upload.add_chunks(data, norms)
         self._buffered_uploads[upload] = upload.unwritten_byte_count
         self._upload_memory.charge_upload(upload)
         # Stores that share a disk do not see each other's reservations.

@@ -37,9 +37,7 @@ def check_digest(info: BlobInfo, digest: bytes) -> None:
 class PartialUpload:
     """The holder of `lock` calls the methods; those that write, in a worker thread."""
 
-    def __init__(
-        self, info: BlobInfo, path: Path, writer: DirectWriter, validator: UpdateValidator | None
-    ) -> None:
+    def __init__(self, info: BlobInfo, path: Path, writer: DirectWriter) -> None:
         self.info = info
         self.path = path
         self.next_offset = 0
@@ -48,9 +46,10 @@ class PartialUpload:
         self.changed = ChangeSignal()  # After a chunk, and when the upload ends.
         self.last_activity_time = asyncio.get_running_loop().time()
         self.is_replicated = False  # From this store to another.
+        # None for a model, and for as long as another store validates the update.
+        self.validator: UpdateValidator | None = None
         self._writer = writer
         self._disk = writer.disk
-        self._validator = validator  # None for a model, and for an update whose norms are known.
         self._synced_offset = 0
         self._unwritten_parts: dict[int, memoryview] = {}  # By file offset.
         self._hasher = BlobHasher(info.digest)
@@ -62,7 +61,7 @@ class PartialUpload:
     @property
     def retained_byte_count(self) -> int:
         """The memory that it keeps between chunks, apart from `unwritten_byte_count`."""
-        validator_byte_count = self._validator.retained_byte_count if self._validator else 0
+        validator_byte_count = self.validator.retained_byte_count if self.validator else 0
         checksum_byte_count = self._data_offset + self.info.byte_count // RANGE_BLOCK_BYTES * CHECKSUM_BYTES
         return _OVERHEAD_BYTES + checksum_byte_count + validator_byte_count
 
@@ -70,8 +69,8 @@ class PartialUpload:
     def unwritten_byte_count(self) -> int:
         return self.next_offset - self.written_offset
 
-    def add_chunks(self, data: bytes | memoryview) -> None:
-        """Verify and buffer the chunks at `next_offset`.
+    def add_chunks(self, data: bytes | memoryview, norms: tuple[float, ...] = ()) -> None:
+        """Verify and buffer the chunks at `next_offset`. Without a `validator`, the last ones bring `norms`.
 
         Call it on the event loop. In a thread, each of its many native calls would hand over the GIL.
         """
@@ -81,10 +80,13 @@ class PartialUpload:
             self._checksums += compute_checksum(chunk)
             if self.info.session_id is not None:
                 self._block_checksums += compute_checksums(chunk, RANGE_BLOCK_BYTES)
-        if self._validator is not None:
-            self._validator.check_bytes(data)
+        if self.validator is not None:
+            self.validator.check_bytes(data)
         if self.next_offset + len(data) == self.info.byte_count:
             check_digest(self.info, self._hasher.compute_digest())
+            self.info = msgspec.structs.replace(
+                self.info, norms=self.validator.norms if self.validator else norms or self.info.norms
+            )
         self._unwritten_parts[self._data_offset + self.next_offset] = data
         self.next_offset += len(data)
 
@@ -108,8 +110,6 @@ class PartialUpload:
         info = self.info
         if self.next_offset != info.byte_count:
             raise InputError(f"blob {info.name} has {self.next_offset} bytes, expected {info.byte_count}")
-        if self._validator is not None:
-            info = msgspec.structs.replace(info, norms=self._validator.norms)
         checksums = bytes(self._checksums)
         prefix = memoryview(encode_record_prefix(info, checksums))
         self._write_parts({0: prefix, **self._unwritten_parts}, needs_sync=True)

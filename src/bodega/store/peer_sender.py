@@ -4,9 +4,11 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
+import msgspec
+
 from bodega.protocol.errors import RequestRefusedError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
-from bodega.protocol.upload_messages import ReplicateChunks, UploadChunk, UploadProgress
+from bodega.protocol.upload_messages import Norms, ReplicateChunks, UploadChunk, UploadProgress
 from bodega.runtime.fair_queue import FairQueue
 from bodega.store.group_commit import delay_next_batch
 from bodega.store.settings import StoreSettings
@@ -23,6 +25,7 @@ _CHUNK_OVERHEAD_BYTES = 4096  # Also keeps a batch below MAX_BATCH_BLOBS.
 class _QueuedChunk(NamedTuple):
     member_number: int
     chunk: UploadChunk
+    norms: Norms | None
     result: asyncio.Future[UploadProgress]
 
 
@@ -39,9 +42,15 @@ class PeerSender:
         self._failed_call_count = 0
 
     async def start_chunk(
-        self, member_number: int, byte_count: int, read_chunk: Callable[[], Awaitable[UploadChunk]]
+        self,
+        member_number: int,
+        byte_count: int,
+        read_chunk: Callable[[], Awaitable[tuple[UploadChunk, Norms | None]]],
     ) -> asyncio.Future[UploadProgress]:
-        """Wait until the window has room for `byte_count`, then read the chunk and send it."""
+        """Wait until the window has room for `byte_count`, then read the chunk and send it.
+
+        `read_chunk` also returns the item of `ReplicateChunks.norms`, or None to make the peer validate.
+        """
         slot, failed_call_count = asyncio.Event(), self._failed_call_count
         result: asyncio.Future[UploadProgress] = asyncio.get_running_loop().create_future()
         result.add_done_callback(lambda _: self._slots.remove_item(slot))
@@ -50,7 +59,7 @@ class PeerSender:
             await slot.wait()
             if self._failed_call_count > failed_call_count:  # The queued chunks would time out in turn.
                 raise RequestRefusedError(f"a call to {self._peer} failed while this chunk was queued")
-            item = _QueuedChunk(member_number, await read_chunk(), result)
+            item = _QueuedChunk(member_number, *await read_chunk(), result)
         except BaseException:
             result.cancel()
             raise
@@ -96,10 +105,12 @@ class PeerSender:
                 else:
                     result.set_exception(RequestRefusedError(str(reply)))
 
-        for _, chunk, _ in batch:
+        for _, chunk, *_ in batch:
             purpose = get_replica_purpose(chunk.blob_name)
             self._router.transfer_meter.record_bytes(purpose, self._peer, len(chunk.data))
-        request = ReplicateChunks([(item.member_number, item.chunk) for item in batch])
+        norms = [item.norms for item in batch if item.norms is not None]
+        chunks = [(item.member_number, item.chunk) for item in batch]
+        request = ReplicateChunks(chunks, norms if len(norms) == len(batch) else msgspec.UNSET)
         call = self._router.start_call(self._peer, request, _PEER_TIMEOUT_SECONDS)
         if byte_count := sum(len(item.chunk.data) for item in batch):
             self.window.track_call(call, BULK_ROUND_TRIP_COUNT, byte_count)

@@ -1,4 +1,4 @@
-"""Copies what this store receives to the rest of a quorum: on other nodes, and in other zones if possible.
+"""Copies what this store receives to the rest of a quorum: on other nodes, one per zone if possible.
 
 A replication follows the local copy, and reads a chunk only when its peer's window has room. So a slow peer
 costs time, and no memory. It tries a few peers once; if all fail, the uploader gets a refusal and tries
@@ -19,13 +19,15 @@ from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.store_messages import BlobKey
 from bodega.protocol.topology import Topology
 from bodega.protocol.upload_messages import UploadChunk, UploadProgress
+from bodega.protocol.versions import CLUSTER_VERSION_6
 from bodega.runtime.waiting import ChangeSignal
 from bodega.store.blob_format import BlobInfo
 from bodega.store.blob_storage import BlobStorage
 from bodega.store.peer_sender import PeerSender
 from bodega.store.settings import StoreSettings
 from bodega.transport.chunk_window import MAX_TRANSFER_CHUNKS
-from bodega.transport.router import Router
+from bodega.transport.service import ServiceContext
+from bodega.transport.store_choice import rank_replica_stores
 from bodega.transport.uploads import choose_first_offset, send_chunks
 
 _MAX_LAG_CHUNKS = MAX_TRANSFER_CHUNKS
@@ -55,10 +57,11 @@ class Replication:
 
 
 class Replicator:
-    def __init__(self, name: str, router: Router, storage: BlobStorage, settings: StoreSettings) -> None:
+    def __init__(self, context: ServiceContext, storage: BlobStorage, settings: StoreSettings) -> None:
         self.replications: dict[BlobKey, Replication] = {}
-        self._name = name
-        self._router = router
+        self._name = context.process_name
+        self._router = router = context.router
+        self._context = context
         self._storage = storage
         self._get_sender = functools.cache(lambda peer: PeerSender(peer, router, settings))
         self._small_blob_peers: tuple[Topology | None, list[str]] = None, []
@@ -128,20 +131,8 @@ class Replicator:
             if self._router.topology.is_blob_quorum((self._name,)):
                 outcome = []
                 return
-            peers = self._list_peers(replication.info)
-            if peers and (suspects := replication.suspects):
-                processes = self._router.topology.processes
-                own_zone = processes[self._name].zone
-                zones = {processes[store].zone for store in suspects if store in processes}
-                peers = sorted(
-                    peers,
-                    key=lambda peer: (
-                        peer in suspects,
-                        processes[peer].zone == own_zone,
-                        processes[peer].zone in zones,
-                    ),
-                )
-            copy_blob = functools.partial(self._copy_blob, replication, self._router.topology, list(peers))
+            peers = list(self._list_peers(replication.info))
+            copy_blob = functools.partial(self._copy_blob, replication, self._router.topology, peers)
             if (peer_count := self._router.topology.blob_quorum_size - 1) <= 1:
                 outcome = await copy_blob()  # Saves a task for each update.
                 return
@@ -163,7 +154,9 @@ class Replicator:
 
         failure = "too few other stores are active"
         for _ in range(_MAX_PEER_COUNT):
-            peer = next(filter(extends_quorum, self._router.health.rank_peers(untried_peers)), None)
+            holders = self._name, *replication.peer_offsets
+            peers = rank_replica_stores(self._router, untried_peers, holders, replication.suspects)
+            peer = next(filter(extends_quorum, peers), None)
             if peer is None:
                 break
             untried_peers.remove(peer)
@@ -186,11 +179,18 @@ class Replicator:
         def choose_request_bytes() -> int:
             return sender.window.choose_request_bytes(self._router.bulk_channels.is_connected(peer))
 
-        async def read_chunks(start: int, stop: int) -> UploadChunk:
+        async def read_chunks(start: int, stop: int) -> tuple[UploadChunk, tuple[float, ...] | None]:
             offsets = range(start, stop, MAX_BLOB_CHUNK_BYTES)
             chunks = [await self._storage.read_written_chunk(info, offset) for offset in offsets] or [b""]
             data: Any = BufferList(chunks) if len(chunks) > 1 else chunks[0]
-            return UploadChunk(info.name, info.digest, info.byte_count, start, data)
+            # Without three norms, as after the local copy is discarded, the peer validates the update.
+            norms = self._storage.get_norms(info) if start < stop == info.byte_count else info.norms
+            is_validated = (
+                len(norms) == len(info.norms) and self._context.cluster_version >= CLUSTER_VERSION_6
+            )
+            return UploadChunk(
+                info.name, info.digest, info.byte_count, start, data
+            ), norms if is_validated else None
 
         async def start_request(start: int) -> tuple[int, asyncio.Future[UploadProgress]]:
             stop = min(start + choose_request_bytes(), info.byte_count)
@@ -238,5 +238,4 @@ class Replicator:
         if self._name not in topology.active_stores:  # Its own copy does not count.
             return [store for store in stores if topology.is_blob_quorum((store,))]
         processes = topology.processes
-        peers = [store for store in stores if processes[store].node != processes[self._name].node]
-        return sorted(peers, key=lambda store: processes[store].zone == processes[self._name].zone)
+        return [store for store in stores if processes[store].node != processes[self._name].node]

@@ -59,7 +59,7 @@ class StoreService:
         self._index = storage.index
         self._collector = collector = Collector(context, storage, settings, limits)
         self._admission = Admission(context, storage, collector, settings, limits.update_byte_count, limits)
-        self._replicator = Replicator(self._name, context.router, storage, settings)
+        self._replicator = Replicator(context, storage, settings)
         self._receiver = UploadReceiver(
             context, storage, collector, self._admission, self._replicator, self._check_loaded
         )

@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
 
+import msgspec
+
 from bodega.protocol.blobs import BlobReceipt, parse_blob_name
 from bodega.protocol.errors import (
     AccessDeniedError,
@@ -84,18 +86,22 @@ class UploadReceiver:
     async def replicate_chunks(self, _peer: Peer, request: ReplicateChunks) -> list[UploadProgress | str]:
         incarnation = self._collector.incarnation
 
-        async def replicate_chunk(member_number: int, chunk: UploadChunk) -> UploadProgress | str:
+        async def replicate_chunk(index: int) -> UploadProgress | str:
+            member_number, chunk = request.chunks[index]
             try:
                 info = self._describe_blob(member_number, chunk)
-                if (next_offset := await self._start_write(info, chunk, is_replica=True)) < info.byte_count:
+                if request.norms:
+                    info = msgspec.structs.replace(info, norms=request.norms[index])
+                write = self._start_write(info, chunk, is_replica=True, is_validated=bool(request.norms))
+                if (next_offset := await write) < info.byte_count:
                     return UploadProgress(next_offset)
                 return UploadProgress(next_offset, [self._sign_blob(info, incarnation)])
             except BodegaError as error:
                 return str(error)
 
         if len(request.chunks) == 1:
-            return [await replicate_chunk(*request.chunks[0])]
-        return await asyncio.gather(*(replicate_chunk(*item) for item in request.chunks))
+            return [await replicate_chunk(0)]
+        return await asyncio.gather(*map(replicate_chunk, range(len(request.chunks))))
 
     async def _write_both_copies(self, peer: Peer, info: BlobInfo, chunk: UploadChunk) -> UploadProgress:
         loop = asyncio.get_running_loop()
@@ -122,8 +128,13 @@ class UploadReceiver:
             chunk.blob_name, chunk.digest, chunk.byte_count, session_id, member_number, update_number
         )
 
-    def _start_write(self, info: BlobInfo, chunk: UploadChunk, is_replica: bool) -> Awaitable[int]:
-        """A single-chunk blob that is sent again is written again, which replaces a corrupt copy."""
+    def _start_write(
+        self, info: BlobInfo, chunk: UploadChunk, is_replica: bool, is_validated: bool = False
+    ) -> Awaitable[int]:
+        """A single-chunk blob that is sent again is written again, which replaces a corrupt copy.
+
+        With `is_validated`, another store checks the same bytes, and the last chunk's `info` has the norms.
+        """
         storage = self._storage
 
         async def get_next_offset() -> int:
@@ -141,7 +152,7 @@ class UploadReceiver:
             return get_next_offset()
         min_free_bytes = self._admission.get_min_free_bytes(info, is_replica)
         is_mean = self._context.config.manifest.aggregation == Aggregation.MEAN
-        rules = UpdateRules(checks_constants=is_mean, allows_rotation=is_mean)
+        rules = None if is_validated else UpdateRules(checks_constants=is_mean, allows_rotation=is_mean)
         write = storage.write_chunk(info, chunk.offset, chunk.data, min_free_bytes, rules)
         return self._wait_for_write(write)
 

@@ -114,7 +114,7 @@ class NodeDataWriter:
 
     def _write_blob(self, path: Path, location: BlobLocation, item: BackupObject) -> None:
         info = BlobInfo(*location.key, item.byte_count, None, member_number=0, collected_update_number=0)
-        upload = PartialUpload(info, path, DirectWriter(self._disk), validator=None)
+        upload = PartialUpload(info, path, DirectWriter(self._disk))
         for chunk in self._repository.iter_chunks(item, MAX_BLOB_CHUNK_BYTES):
             upload.add_chunks(chunk)
             upload.write_chunks()
