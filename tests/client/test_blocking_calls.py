@@ -51,7 +51,8 @@ def test_blocking_call_on_the_event_loop_thread_is_refused(create_member):
 
 def test_records_are_taken_over_while_a_step_blocks_the_event_loop(create_member):
     async def block_event_loop():
-        async with bodega.AsyncClient(*create_member("waiter", range(60))) as waiter:
+        settings = bodega.ClientSettings(min_update_records=10)
+        async with bodega.AsyncClient(*create_member("waiter", range(60)), settings=settings) as waiter:
             task = await anext(waiter.iter_tasks())
             await anext(task.iter_batches(10))
             while waiter.get_statistics().contested_record_count < 50:

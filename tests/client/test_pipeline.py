@@ -48,7 +48,8 @@ async def test_training_starts_while_tagging_and_updates_stay_full(harness):
 
 @simulate()
 async def test_task_ends_when_tagging_stalls(harness):
-    async with harness.create_client(MemoryCorpus(create_texts(60), 30, window_seconds=6.0)) as client:
+    corpus = MemoryCorpus(create_texts(60), 30, window_seconds=6.0)
+    async with harness.create_client(corpus, min_update_records=30) as client:
         assert [len(update) for update in await harness.train_all(client)] == [30, 30]
 
 
@@ -142,7 +143,7 @@ async def test_unreachable_shards_do_not_block_the_others(harness, is_registered
             is_request_to_shard(frame, shard) for shard in range(5)
         )
 
-    client = harness.create_client(texts, max_registrations_in_flight=3)
+    client = harness.create_client(texts, max_registrations_in_flight=3, min_update_records=1)
     if not is_registered:
         harness.cluster.network.filter_frame = drop_requests
     async with client:
@@ -214,7 +215,7 @@ async def test_mirrors_finish_together_without_deadlock(harness):
     texts = create_texts(900)
 
     async def train_mirror():
-        async with harness.create_client(texts, claim_tag_count=50) as client:
+        async with harness.create_client(texts, claim_tag_count=50, min_update_records=1) as client:
             await run_fake_training(client, records_per_update=1000, delay_seconds_per_record=0.01)
         return client.get_statistics().trained_record_count, harness.get_time()
 

@@ -1,13 +1,23 @@
 """A recipe is refused if it is malformed, or names anything but Hub repositories and built-in choices."""
 
+import asyncio
 from types import SimpleNamespace
 
 import msgspec
 import pytest
 
 from bodega import InputError
-from bodega.client.recipe import check_training_fields, create_source_options, find_pinned_recipe
+from bodega.client import enrollment
+from bodega.client.opening import load_credentials
+from bodega.client.recipe import (
+    Recipe,
+    apply_minimum,
+    check_training_fields,
+    create_source_options,
+    find_pinned_recipe,
+)
 from bodega.client.sources.source import iter_texts
+from bodega.protocol.enrollment_messages import RunDescription
 from bodega.protocol.model_metadata import RECIPE_KEY, encode_compressed
 from tests.cluster.commands import run_command
 
@@ -41,6 +51,35 @@ def test_the_operator_and_members_refuse_an_invalid_recipe(tmp_path, changes, me
     pinned = {"recipe": RECIPE | changes, "model_config": "{}", "tokenizer_hashes": {}}
     with pytest.raises(InputError, match=message):
         find_pinned_recipe({RECIPE_KEY: encode_compressed(pinned)})
+
+
+@pytest.mark.parametrize(("recipe_count", "expected_count"), [(1, 100), (256, 256)])
+def test_a_recipe_cannot_lower_the_members_minimum(recipe_count, expected_count):
+    recipe = msgspec.convert(RECIPE | {"records_per_update": recipe_count}, Recipe)
+    assert apply_minimum(recipe, 100).records_per_update == expected_count
+
+
+def test_a_changed_recipe_needs_the_members_confirmation(create_member, monkeypatch):
+    def serve_recipe(**changes):
+        pinned = {"recipe": RECIPE | changes, "model_config": "{}", "tokenizer_hashes": {}}
+        metadata = {RECIPE_KEY: encode_compressed(pinned)}
+        manifest = msgspec.structs.replace(credentials.manifest, model_metadata=metadata)
+        run = RunDescription(manifest, credentials.topology)
+        monkeypatch.setattr(enrollment, "fetch_run", lambda *_: asyncio.sleep(0, run))
+
+    path, _ = create_member("a", [])
+    credentials, refresh = load_credentials(path), ["refresh", "--credentials", path]
+    serve_recipe()
+    assert 'model.name: (none) -> "owner/model"' in run_command(*refresh, "--accept-recipe").stderr
+    run_command(*refresh)
+
+    serve_recipe(records_per_update=1)
+    content = path.read_bytes()
+    for command in ("refresh", "replace-key"):
+        message = run_command(command, "--credentials", path, expected_exit_code=2).stderr
+        assert "records_per_update: 256 -> 1" in message
+        assert "model.name" not in message
+    assert path.read_bytes() == content
 
 
 def test_a_text_file_is_read_whatever_the_recipe_selects(tmp_path):

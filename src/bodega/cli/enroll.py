@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+import sys
 from pathlib import Path
 
 import click
@@ -65,9 +66,19 @@ _state_directory_option = click.option(
 @_credentials_option
 @_state_directory_option
 @click.option("--address", metavar="HOST:PORT", help="A gateway to ask instead, if the servers have moved.")
-def refresh_credentials(path: Path, state_directory: Path | None, address: str | None) -> None:
+@click.option("--accept-recipe", is_flag=True, help="Accept a changed recipe without a prompt.")
+def refresh_credentials(
+    path: Path, state_directory: Path | None, address: str | None, accept_recipe: bool
+) -> None:
     """Point a credentials file at the run that the cluster now serves, and at its current addresses."""
-    credentials = asyncio.run(enrollment.refresh_credentials(path, state_directory, address))
+
+    def confirm_recipe(changes: str) -> bool:
+        if accept_recipe:
+            print_progress(changes)
+            return True
+        return sys.stdin.isatty() and click.confirm(f"{changes}\nAccept it?", err=True)
+
+    credentials = asyncio.run(enrollment.refresh_credentials(path, state_directory, address, confirm_recipe))
     print_progress(f"{path} is now for run {credentials.manifest.run_id}.")
 
 

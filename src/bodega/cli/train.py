@@ -32,7 +32,7 @@ from bodega.cli.training_progress import TrainingProgress
 from bodega.cli.user_functions import load_function, redirect_stdout_to_stderr
 from bodega.client.async_client import AsyncClient
 from bodega.client.fake_training import run_fake_training
-from bodega.client.recipe import find_pinned_recipe
+from bodega.client.recipe import apply_minimum, find_pinned_recipe
 from bodega.client.settings import ClientSettings
 from bodega.client.statistics import StepStatistics
 from bodega.client.stopping import WARNING_SIGNAL, Deadline
@@ -42,7 +42,7 @@ from bodega.client.training.task_state import SubmitResult
 from bodega.client.training.update_encoding import Delta
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError, NotFoundError
-from bodega.protocol.limits import DEFAULT_MAX_RECORDS, MAX_UPDATE_RECORDS
+from bodega.protocol.limits import DEFAULT_MAX_RECORDS, DEFAULT_MIN_RECORDS, MAX_UPDATE_RECORDS
 from bodega.protocol.tensors import Tensors
 from bodega.runtime.tasks import cancel_tasks, unwrap_exception_group
 
@@ -92,6 +92,16 @@ def _parse_deadline(_context: click.Context, _option: click.Parameter, text: str
     help=f"The most records in one update.  [default: the recipe's, else {DEFAULT_MAX_RECORDS}]",
 )
 @click.option(
+    "--min-update-records",
+    type=click.IntRange(1, MAX_UPDATE_RECORDS),
+    default=DEFAULT_MIN_RECORDS,
+    show_default=True,
+    help="Neither the recipe nor a server can make an update smaller, except for your last records.",
+)
+@click.option(
+    "--decline-remainder", is_flag=True, help="Leave your last records untrained if they are fewer than that."
+)
+@click.option(
     "--seconds-per-update",
     type=click.FloatRange(0, min_open=True),
     help="End an update at the first step after this much training.  [default: no limit]",
@@ -127,6 +137,8 @@ def train_records(
     filter_name: str | None,
     base_model_path: Path | None,
     records_per_update: int | None,
+    min_update_records: int,
+    decline_remainder: bool,
     seconds_per_update: float | None,
     batch_size: int | None,
     delay_seconds_per_record: float,
@@ -150,7 +162,11 @@ def train_records(
         DeferredSignal(signal.SIGHUP) as hangup,  # It stays ignored under nohup.
     ):
         record_filter = load_function("--record-filter", filter_name, "row") if filter_name else None
-        settings = ClientSettings(report_metrics=report_loss)
+        settings = ClientSettings(
+            min_update_records=min_update_records,
+            decline_remainder=decline_remainder,
+            report_metrics=report_loss,
+        )
         client = AsyncClient(
             source=list(data), record_filter=record_filter, settings=settings, **client_options
         )
@@ -165,16 +181,25 @@ def train_records(
         if base_model_path and not pinned:
             raise click.UsageError("--base-model applies only to a run that has a recipe")
         trainer = load_function("--trainer", trainer_name, "weights", "batches") if trainer_name else None
+        min_count = min(min_update_records, records_per_update or min_update_records)
         recipe_trainer = (
             _create_recipe_trainer(
-                client.credentials, base_model_path, batch_size, client_options["skip_invalid"]
+                client.credentials, base_model_path, batch_size, client_options["skip_invalid"], min_count
             )
             if pinned
             else None
         )
         max_records = records_per_update or (
-            pinned.recipe.records_per_update if pinned else DEFAULT_MAX_RECORDS
+            apply_minimum(pinned.recipe, min_count).records_per_update
+            if pinned
+            else max(DEFAULT_MAX_RECORDS, min_count)
         )
+        if pinned and not records_per_update and max_records > pinned.recipe.records_per_update:
+            click.echo(
+                f"The recipe's records_per_update={pinned.recipe.records_per_update} is below your minimum; "
+                f"using {max_records}.",
+                err=True,
+            )
         records_per_batch = batch_size or DEFAULT_BATCH_SIZE
 
         async def train() -> None:
@@ -220,12 +245,13 @@ def _create_recipe_trainer(
     base_model_path: Path | None,
     batch_size: int | None,
     skip_invalid: bool,
+    min_update_records: int,
 ) -> "RecipeTrainer":
     with require_huggingface_extra():
         from bodega.integrations.recipes import load_recipe
         from bodega.integrations.recipes.trainer import RecipeTrainer
 
-    loaded = load_recipe(credentials, base_model=base_model_path)
+    loaded = load_recipe(credentials, base_model=base_model_path, min_update_records=min_update_records)
     trainer = RecipeTrainer(loaded, batch_size, skip_invalid)
     click.echo(f"Fine-tuning {loaded.recipe.model.name} on {trainer.device}.", err=True)
     return trainer

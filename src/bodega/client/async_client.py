@@ -270,6 +270,9 @@ class AsyncClient:
 
         A client has one open task: asking for the next abandons one whose `submit` has not been called.
 
+        A task starts once it can have `ClientSettings.min_update_records` records, or `max_records` if that
+        is smaller, or all that remain. If the service shortens it below that, `submit` returns its records.
+
         With `max_seconds`, a task ends at the first step boundary after that much training, and gets only as
         many records as fit into that time at the previous task's rate.
         """
@@ -311,6 +314,8 @@ class AsyncClient:
         if not self._task_count:
             self._initial_step_count = count_process_steps()
         self._task_count += 1
+        max_records = engine.choose_task_size(max_records)
+        expected_count = min(expected_count, max_records)
         update_id = f"{claimer.session.session_id}-{self._task_count}"
         self._task = TaskState(
             engine, claimer, update_id, max_records, expected_count, self._initial_step_count, max_seconds

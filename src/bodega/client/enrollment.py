@@ -5,7 +5,7 @@ import contextlib
 import hashlib
 import logging
 import os
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable
 from pathlib import Path
 
 import msgspec
@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from bodega.client.connection.saved_topology import add_saved_addresses
 from bodega.client.opening import load_credentials
+from bodega.client.recipe import describe_recipe_changes
 from bodega.client.state_directory import get_default_state_directory
 from bodega.protocol.access_messages import CertifyNewKey, RevokeOldKeys
 from bodega.protocol.config import CONFIG_FORMAT_VERSION, Credentials
@@ -88,11 +89,15 @@ async def enroll_member(token: EnrollmentToken, output_path: Path) -> Credential
 
 
 async def refresh_credentials(
-    path: Path, state_directory: Path | None = None, address: str | None = None
+    path: Path,
+    state_directory: Path | None = None,
+    address: str | None = None,
+    confirm_recipe: Callable[[str], bool] = lambda changes: False,
 ) -> Credentials:
     """Replace the file's manifest and addresses. Its certificate authority and tag public key stay pinned.
 
-    With `address`, only the gateway there is asked, since a replaced cluster may still serve.
+    With `address`, only the gateway there is asked, since a replaced cluster may still serve. If the
+    run's recipe differs from the file's, `confirm_recipe` gets the differences and must return True.
     """
     credentials = load_credentials(path)
     state_root = state_directory or get_default_state_directory(credentials)
@@ -102,6 +107,12 @@ async def refresh_credentials(
     if address is not None:
         processes = [describe_gateway(address)]
     run = await fetch_run(credentials.tls, processes, credentials.manifest.tags.public_key)
+    lines = describe_recipe_changes(credentials.manifest.model_metadata, run.manifest.model_metadata)
+    changes = "The run's recipe differs from the one that you have accepted:\n  " + "\n  ".join(lines)
+    if lines and not confirm_recipe(changes):
+        raise InputError(
+            f"{changes}\n{path} was not changed; to accept this recipe, run `bodega refresh --accept-recipe`"
+        )
     credentials = msgspec.structs.replace(credentials, manifest=run.manifest, topology=run.topology)
     write_config_file(path, credentials)
     async with _connect_as_member(credentials) as router:

@@ -3,6 +3,8 @@
 The operator writes it and members read it, so no field may name code or a file (journal/recipes.md).
 """
 
+import hashlib
+import json
 import math
 from collections.abc import Mapping, Sequence
 from typing import Annotated, Any, Literal, TypeAlias
@@ -95,6 +97,42 @@ def find_pinned_recipe(model_metadata: Mapping[str, str]) -> PinnedRecipe | None
         return decode_compressed(model_metadata[RECIPE_KEY], PinnedRecipe)
     except msgspec.DecodeError as error:
         raise InputError(f"the run's recipe is invalid, or needs a newer bodega: {error}") from error
+
+
+def apply_minimum(recipe: Recipe, min_update_records: int) -> Recipe:
+    """Programs pass `records_per_update` to `iter_tasks`, where it would count as the member's own choice."""
+    return msgspec.structs.replace(
+        recipe, records_per_update=max(recipe.records_per_update, min_update_records)
+    )
+
+
+def describe_recipe_changes(old_metadata: Mapping[str, str], new_metadata: Mapping[str, str]) -> list[str]:
+    """Return one line per value that differs. Values are in JSON, which escapes control characters."""
+    old, new = _list_recipe_values(old_metadata), _list_recipe_values(new_metadata)
+    return [
+        f"{name}: {old.get(name, '(none)')} -> {new.get(name, '(none)')}"
+        for name in sorted(old.keys() | new.keys())
+        if old.get(name) != new.get(name)
+    ]
+
+
+def _list_recipe_values(model_metadata: Mapping[str, str]) -> dict[str, str]:
+    def hash_value(value: object) -> str:
+        return hashlib.sha256(json.dumps(value, sort_keys=True).encode()).hexdigest()[:16]
+
+    try:
+        if (pinned := find_pinned_recipe(model_metadata)) is None:
+            return {}
+    except InputError:
+        return {"hash of an unreadable recipe": hash_value(model_metadata[RECIPE_KEY])}
+    values = {
+        "hash of config.json": hash_value(pinned.model_config),
+        "hash of the tokenizer": hash_value(pinned.tokenizer_hashes),
+    }
+    for name, value in msgspec.to_builtins(pinned.recipe).items():
+        fields = {f"{name}.{key}": value[key] for key in value} if isinstance(value, dict) else {name: value}
+        values |= {key: json.dumps(item) for key, item in fields.items() if item is not None}
+    return values
 
 
 class _RecipeSourceOptions(SourceOptions, frozen=True):

@@ -5,10 +5,18 @@ import math
 import msgspec
 
 from bodega.protocol.errors import InputError
-from bodega.protocol.limits import MAX_CLAIM_TAGS, MAX_REGISTER_TAGS
+from bodega.protocol.limits import DEFAULT_MIN_RECORDS, MAX_CLAIM_TAGS, MAX_REGISTER_TAGS, MAX_UPDATE_RECORDS
 
 
 class ClientSettings(msgspec.Struct, frozen=True, kw_only=True):
+    # No server can shorten an update below this, or below `max_records` if that is smaller
+    # (docs/security.md#the-size-of-updates).
+    min_update_records: int = DEFAULT_MIN_RECORDS
+    # Decline the last records if they are fewer than that, which also defeats a registry that fakes a last
+    # remainder. It is off because those records may then stay untrained; turn it on if single records are
+    # secret (journal/minimum-update-size.md).
+    decline_remainder: bool = False
+
     # Claim records that no other member holds before shared ones (journal/client-unique-first.md).
     unique_first: bool = True
     # At the start, shared records wait this long for registration to find unique ones.
@@ -50,6 +58,7 @@ class ClientSettings(msgspec.Struct, frozen=True, kw_only=True):
 
     def __post_init__(self) -> None:
         limits = {
+            "min_update_records": MAX_UPDATE_RECORDS,
             "claim_tag_count": MAX_CLAIM_TAGS,
             "register_tag_count": MAX_REGISTER_TAGS,
             "max_claims_in_flight": math.inf,

@@ -132,7 +132,7 @@ class _BaseTask:
     @property
     def is_lease_valid(self) -> bool:
         """For a trainer that prefetches: whether a training step may start now."""
-        return self._state.session.is_lease_valid
+        return self._state.check_lease()
 
     @property
     def is_over(self) -> bool:
@@ -215,7 +215,7 @@ class Task(_BaseTask):
 
         If the client is stopped, 5 s of an outage end the wait, and the task's records are given up.
         """
-        return self.is_lease_valid or self._call_on_loop(self._state.wait_for_lease())
+        return self._state.session.is_lease_valid or self._call_on_loop(self._state.wait_for_lease())
 
     def iter_batches(
         self, batch_size: int = DEFAULT_BATCH_SIZE, *, auto_mark: bool = True
@@ -258,6 +258,9 @@ class Task(_BaseTask):
         batches it contains. Correct that and submit again. After a verdict, another call returns that
         verdict and ignores its delta. A `mean` run's refusal of an outlier is a verdict that is raised as
         InputError; a later task gets its records.
+
+        If the service has shortened the task below the member's minimum, nothing is sent: the rejection is
+        "below_minimum", and a later task gets the records.
 
         After `Client.stop`, 30 s of an outage raise OutcomeUnknownError.
 

@@ -21,6 +21,7 @@ FILTER_PAGE_COUNT = 64
 MAX_BLINDED_ELEMENTS = 16_384
 
 MAX_UPDATE_RECORDS = 500_000
+DEFAULT_MIN_RECORDS = 100  # Per update; see docs/security.md#the-size-of-updates.
 DEFAULT_MAX_RECORDS = 4096  # Of a task.
 # Of the ledger events that share an entry of a shard's log. A larger event gets its own entry, which has
 # room for the 8 bytes per record that the ranges of an update take at most.

@@ -10,6 +10,7 @@ from bodega.client.corpus import Corpus
 from bodega.client.pipeline.backlog import Backlog, Stage, sort_by_tag, split_by_shard
 from bodega.client.pipeline.consumption import Consumption
 from bodega.client.pipeline.identical_rows import RowComparison, find_identical_rows
+from bodega.client.pipeline.minimum_size import MinimumSize
 from bodega.client.pipeline.offset_filter import OffsetFilter
 from bodega.client.pipeline.record_queue import UNCLAIMED_OFFSET, Entries, RecordQueue
 from bodega.client.pipeline.record_states import RecordState
@@ -51,7 +52,9 @@ class Claimer:
         watcher: ClaimWatcher,
         settings: ClientSettings,
         corpus: Corpus | None = None,
+        minimum_size: MinimumSize | None = None,
     ) -> None:
+        self._minimum_size = minimum_size
         self.session = session
         self._router = router
         self._backlog = backlog
@@ -135,6 +138,12 @@ class Claimer:
         self.declined_record_count += record_count
         self._backlog.declined_record_count += record_count
         self._backlog.changed.notify_waiters()
+
+    def decline_hot_queue(self) -> None:
+        """Decline its records and their duplicates. No task may be open."""
+        duplicate_count = sum(len(offsets.pop_pending_duplicates()) for offsets in self._offset_filters)
+        self._backlog.skipped_record_count -= duplicate_count
+        self.record_declined(len(self.hot_queue.pop_entries(len(self.hot_queue))) + duplicate_count)
 
     def queue_duplicates(self, declined: Entries, records: TaskRecords) -> None:
         """Queue the next row with the tag of each declined entry, since the trainer may accept that one.
@@ -269,7 +278,8 @@ class Claimer:
             or not self.session.is_lease_valid
         ):
             return None
-        stages = [Stage.FREED]  # These are claimed at once, however long the hot queue is.
+        is_delayed = self._minimum_size and self._minimum_size.delays_freed_claims(self.hot_queue)
+        stages = [] if is_delayed else [Stage.FREED]  # These are claimed however long the hot queue is.
         if self._needs_records():
             stages += [Stage.UNIQUE, Stage.SHARED] if self._can_claim_shared() else [Stage.UNIQUE]
         for stage in stages:
@@ -287,6 +297,8 @@ class Claimer:
         settings, in_flight_count = self._settings, self.calls.active_record_count
         max_count = max(self.max_update_records, self._target_win_count)
         lookahead = min(max_count, max(self._consumption.recent_record_count, self._target_win_count / 2))
+        if self._minimum_size:
+            lookahead = max(lookahead, self._minimum_size.required_count)
         # After a run of losses the claims in flight may all win, which would leave a mirror without work.
         expected_count = max(self._win_ratio, _MIN_EXPECTED_WIN_RATIO) * in_flight_count
         return (

@@ -22,6 +22,7 @@ from bodega.client.pipeline.backlog import Backlog, Stage
 from bodega.client.pipeline.claimer import Claimer
 from bodega.client.pipeline.exclusion_check import ExclusionCheck
 from bodega.client.pipeline.lift_watcher import LiftWatcher, wait_for_saved_position
+from bodega.client.pipeline.minimum_size import MinimumSize, balance_task_size
 from bodega.client.pipeline.record_queue import BlockStore, decode_entries
 from bodega.client.pipeline.record_states import RecordStates
 from bodega.client.pipeline.registrar import Registrar
@@ -105,6 +106,13 @@ class Engine:
         self._registrar = Registrar(router, self._backlog, settings, self.history)
         self._watcher = ClaimWatcher(router, self._backlog, settings.unique_first)
         self._lift_watcher = LiftWatcher(router, self._backlog, self._is_settled)
+        self._minimum_size = MinimumSize(
+            settings.min_update_records,
+            self._backlog,
+            self._watcher,
+            router.runtime.random,
+            self.has_unclaimed_records,
+        )
         self._claimer: Claimer | None = None
         self._exclusion_check: ExclusionCheck | None = None  # Of the claimer's session.
         self._required_positions = [0] * shard_count  # Of this client's last update on each shard.
@@ -280,6 +288,30 @@ class Engine:
         """Whether more records may be won soon, without waiting for another client or an outage."""
         return self._registrar.is_progressing() or bool(self._claimer and self._claimer.is_progressing())
 
+    def has_unclaimed_records(self) -> bool:
+        """Whether a record is still being tagged, or is unsettled and in neither the hot queue nor a task."""
+        hot_count = len(self._claimer.hot_queue) if self._claimer else 0
+        return self._backlog.is_tagging or self._count_records_outside_tasks() > hot_count
+
+    def _count_records_outside_tasks(self) -> int:
+        task_count = sum(task.records.taken_count for task in self._list_open_tasks())
+        return self.get_statistics().remaining_record_count - task_count
+
+    def choose_task_size(self, max_records: int) -> int:
+        if self._backlog.is_tagging:
+            return max_records
+        remaining_count = self._count_records_outside_tasks() - self._watcher.record_count
+        return balance_task_size(max_records, remaining_count, self.settings.min_update_records)
+
+    def _has_enough_records(self, claimer: Claimer) -> bool:
+        """With `decline_remainder`, this declines a last remainder once no verdict can enlarge it."""
+        if not self._minimum_size.is_last_remainder(claimer.hot_queue):
+            return bool(claimer.hot_queue) and not self._minimum_size.is_blocking(claimer.hot_queue)
+        if self.settings.decline_remainder and not self._list_open_tasks():
+            logger.warning("declining the last %d records, too few for an update", len(claimer.hot_queue))
+            claimer.decline_hot_queue()
+        return not self.settings.decline_remainder
+
     async def wait_for_work(self, max_update_records: int) -> Claimer | None:
         """Return a claimer that has records in its hot queue, or None when done or stopping."""
 
@@ -287,7 +319,7 @@ class Engine:
             claimer = self._claimer
             return bool(
                 claimer
-                and claimer.hot_queue
+                and self._has_enough_records(claimer)
                 and claimer.session.is_lease_valid
                 and claimer.session.has_current_directive
                 and not self._is_session_closing
@@ -305,10 +337,12 @@ class Engine:
 
         self.set_demand(max_update_records)
         self._is_trainer_waiting = True
+        self._minimum_size.start_waiting(max_update_records)
         try:
             await self.wait_until(is_decided)
         finally:
             self._is_trainer_waiting = False
+            self._minimum_size.stop_waiting()
             self._watcher.set_client_idle(False)
         if self._source_error:
             await self._wait_for_submissions()  # The error would cancel them.
@@ -512,7 +546,13 @@ class Engine:
             ) as session:
                 self._session_count += 1
                 self._claimer = claimer = Claimer(
-                    session, self._router, self._backlog, self._watcher, self.settings, self.corpus
+                    session,
+                    self._router,
+                    self._backlog,
+                    self._watcher,
+                    self.settings,
+                    self.corpus,
+                    self._minimum_size,
                 )
                 check = ExclusionCheck(self._router, claimer, self.directives, self.changed)
                 self._exclusion_check = check
@@ -521,10 +561,16 @@ class Engine:
                 async with asyncio.TaskGroup() as tasks:
                     claiming = self._start_until_stop(tasks, claimer.run())
                     checking = self._start_until_stop(tasks, check.run())
+                    releasing = tasks.create_task(
+                        self._minimum_size.schedule_release(
+                            claimer.hot_queue, claimer.calls, lambda: self.directives.current.is_paused
+                        )
+                    )
                     cause = await self._wait_for_session_end(claimer, check)
+                    releasing.cancel()
                     claiming.cancel()
                     checking.cancel()
-                self._claimer = None
+                self._claimer, self._minimum_size.is_release_due = None, False
                 claimer.requeue_records()
             await self.history.verify_marks()  # A restored ledger lacks the session, or has reused its id.
             self._is_session_closing = False
@@ -542,16 +588,16 @@ class Engine:
                 self.set_demand(0)  # Leave the records to others until the trainer asks again.
 
     async def _wait_for_session_end(self, claimer: Claimer, check: ExclusionCheck) -> BodegaError | None:
-        """Return why the session ended, or None if it must be closed to free declined or excluded records."""
+        """Return why the session ended, or None if it must be closed to free its records."""
         session = claimer.session
-        await self.changed.wait_until(
-            lambda: session.has_ended or check.has_excluded_claims or claimer.declined_record_count
-        )
+
+        def must_end() -> bool:
+            return session.has_ended or check.has_excluded_claims or self._minimum_size.is_release_due
+
+        await self.changed.wait_until(lambda: must_end() or claimer.declined_record_count)
         await self.changed.wait_until(
             lambda: (
-                session.has_ended
-                or check.has_excluded_claims
-                or not (claimer.hot_queue or self._list_open_tasks() or self.has_pending_records())
+                must_end() or not (claimer.hot_queue or self._list_open_tasks() or self.has_pending_records())
             ),
             min(
                 _DECLINED_HOLD_LEASE_COUNT * session.lease_seconds,
@@ -574,7 +620,8 @@ class Engine:
             return True
         lacks_lease = not claimer.session.is_lease_valid and not claimer.session.lacks_progress
         is_calling = (self._service_calls and not self.unproductive_task_count) or self._submissions
-        if not (is_calling or lacks_lease or not claimer.held_record_count):
+        is_blocked = is_calling or lacks_lease or self._minimum_size.is_blocking(claimer.hot_queue)
+        if not is_blocked and claimer.held_record_count:
             self._unblocked_time = now
             return False
         return now - self._unblocked_time < claimer.session.get_progress_timeout_seconds(self.manifest)

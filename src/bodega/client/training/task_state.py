@@ -13,6 +13,7 @@ from bodega.client.models.model_copy import Model
 from bodega.client.pipeline.backlog import split_by_shard
 from bodega.client.pipeline.claimer import Claimer
 from bodega.client.pipeline.engine import Engine
+from bodega.client.pipeline.minimum_size import measure_task, measure_update
 from bodega.client.pipeline.record_queue import Entries
 from bodega.client.pipeline.task_claims import TaskClaims
 from bodega.client.session import Session
@@ -51,7 +52,8 @@ class SubmitResult(msgspec.Struct, frozen=True):
     update_id: str
     record_count: int  # The records that the update covers. If it is rejected, they are queued again.
     update_number: int = 0  # From 1, in the order in which the ledger accepted updates.
-    rejection: str | None = None  # "session_expired", "no_records" or "offsets_already_accepted".
+    # "session_expired", "no_records", "below_minimum" or "offsets_already_accepted".
+    rejection: str | None = None
 
 
 class TaskState:
@@ -89,6 +91,8 @@ class TaskState:
         self._is_model_outdated = False
         self._is_exhausted = False
         self._has_ended_batches = False  # The trainer has asked for a batch and got none.
+        self._is_interrupted = False  # The trainer has been told that no step may start for lack of a lease.
+        self._is_below_minimum = False  # Decided when the task is sealed.
         self._is_abandoned = False
         self._submission: asyncio.Task[SubmitResult] | None = None
         self._is_encoded = False
@@ -123,6 +127,12 @@ class TaskState:
     def has_optimizer_steps(self) -> bool:
         """Whether a PyTorch optimizer has stepped since the client's first task began."""
         return count_process_steps() != self._initial_step_count
+
+    def check_lease(self) -> bool:
+        """Return whether the lease is valid, to a trainer that may end the task otherwise."""
+        is_valid = self.session.is_lease_valid
+        self._is_interrupted |= not is_valid
+        return is_valid
 
     async def load_model(self, as_reference: bool) -> Tensors:
         if self.model is None:
@@ -164,7 +174,7 @@ class TaskState:
         """A trainer that ended this task early will probably end the next, so few records are claimed."""
         handed_count = self.records.handed_count
         is_ended_early = self.is_stopped or not self._has_ended_batches
-        if is_ended_early and 0 < handed_count < self.max_records:
+        if is_ended_early and not self._is_below_minimum and 0 < handed_count < self.max_records:
             return min(max_records, _DEMAND_GROWTH_FACTOR * handed_count)
         return max_records
 
@@ -190,7 +200,9 @@ class TaskState:
                     "call submit before asking for the next task"
                 )
             self.records.is_sealed = True
-            self.time_limit.record_end(self.records.trained_count + self.records.declined_count)
+            self._is_below_minimum = self._is_shortened_by_service()
+            if not (self._is_below_minimum or self._claims.is_lost):
+                self.time_limit.record_end(self.records.trained_count + self.records.declined_count)
             self._engine.submitted_counts.append(self.records.trained_count)
             self._is_encoded = False
             self._engine.models.record_submission(self._compute_size())
@@ -201,6 +213,21 @@ class TaskState:
         if submission.done():
             await self.wait_for_result(submission)
         return submission
+
+    def _is_shortened_by_service(self) -> bool:
+        """Whether withheld renewals or grants have ended the task below its size and the member's minimum."""
+        engine, records = self._engine, self.records
+        required_count = min(self.max_records, engine.settings.min_update_records)
+        if engine.is_stopping or self._claims.is_lost or not 0 < measure_update(records) < required_count:
+            return False
+        is_finished = self._has_ended_batches and measure_update(records) == measure_task(records)
+        if self._is_interrupted and not is_finished:
+            return True
+        has_run_out = self._is_exhausted and records.handed_count == records.taken_count
+        if not has_run_out or measure_task(records) >= required_count:
+            return False
+        has_more_records = bool(self._claims.claimer.hot_queue) or engine.has_unclaimed_records()
+        return has_more_records or engine.settings.decline_remainder
 
     async def wait_for_result(self, submission: asyncio.Task[SubmitResult]) -> SubmitResult:
         if not await self._wait_unless_stopped(submission, _STOP_VERDICT_TIMEOUT_SECONDS):
@@ -245,7 +272,9 @@ class TaskState:
             )
         )
         try:
-            if not await self._wait_unless_stopped(decision, _STOP_LEASE_TIMEOUT_SECONDS):
+            with self.time_limit.exclude_wait():
+                is_decided = await self._wait_unless_stopped(decision, _STOP_LEASE_TIMEOUT_SECONDS)
+            if not is_decided:
                 self._claims.is_lost = True
                 await self.session.close()
         finally:
@@ -287,9 +316,10 @@ class TaskState:
 
     async def _wait_until_trainable(self) -> bool:
         """Return whether the task may go on, waiting while the state of the lease is unknown."""
-        await self._engine.wait_until(
-            lambda: self.session.is_lease_valid or self._has_lost_claims() or self.is_over()
-        )
+        with self.time_limit.exclude_wait():
+            await self._engine.wait_until(
+                lambda: self.session.is_lease_valid or self._has_lost_claims() or self.is_over()
+            )
         return not self.session.has_ended and not self.is_over()
 
     async def _take_records(self, claimer: Claimer, batch_size: int) -> None:
@@ -318,10 +348,11 @@ class TaskState:
                 return
             claimer.is_batch_incomplete = True
             try:
-                await engine.wait_until(
-                    lambda: hot_queue or has_ended() or not engine.has_pending_records(),
-                    engine.settings.linger_seconds,
-                )
+                with self.time_limit.exclude_wait():
+                    await engine.wait_until(
+                        lambda: hot_queue or has_ended() or not engine.has_pending_records(),
+                        engine.settings.linger_seconds,
+                    )
             finally:
                 claimer.is_batch_incomplete = False
             self._is_exhausted = not hot_queue and not claimer.session.has_ended
@@ -358,6 +389,15 @@ class TaskState:
         if not trained_count:
             self._return_all_records()
             return SubmitResult(False, self.update_id, 0, rejection="no_records")
+        if self._is_below_minimum:
+            logger.warning(
+                "update %s was not sent: the service ended its task after %d records, below the minimum; "
+                "they are queued again",
+                self.update_id,
+                trained_count,
+            )
+            self._return_all_records()
+            return SubmitResult(False, self.update_id, trained_count, rejection="below_minimum")
         try:
             verdict = await self._send_update(change)
         except Exception as error:
@@ -491,7 +531,7 @@ class TaskState:
         if self._engine.is_running:
             if self.records.declined_count:
                 self._engine.unproductive_task_count = 0
-            elif not self.session.has_ended:
+            elif not (self.session.has_ended or self._is_below_minimum):
                 self._engine.unproductive_task_count += 1
             self._engine.report_task(self.session, self.update_id, self._task_number, 0)
             self._engine.discarded_record_count += self.records.trained_count

@@ -1,8 +1,9 @@
 """Sizes tasks by time (journal/batch-queues.md)."""
 
+import contextlib
 import math
 import numbers
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from bodega.protocol.errors import InputError
 
@@ -18,23 +19,42 @@ def check_max_seconds(max_seconds: object) -> None:
 
 
 class TimeLimit:
-    """Measures one task from the end of its model's download to the start of its submission."""
+    """Measures one task from the end of its model's download to the start of its submission.
+
+    Waits for the service do not count, since a server could otherwise shorten this task and the later ones.
+    """
 
     def __init__(self, max_seconds: float | None, get_time: Callable[[], float]) -> None:
         self._max_seconds = max_seconds
         self._get_time = get_time
         self._start_time = get_time()
         self._records_per_second = 0.0
+        self._wait_count = 0
+        self._wait_start_time = 0.0
 
     @property
     def is_exceeded(self) -> bool:
-        return self._max_seconds is not None and self._get_time() - self._start_time >= self._max_seconds
+        return self._max_seconds is not None and self._read_clock() - self._start_time >= self._max_seconds
+
+    @contextlib.contextmanager
+    def exclude_wait(self) -> Iterator[None]:
+        self._wait_start_time = self._read_clock()
+        self._wait_count += 1
+        try:
+            yield
+        finally:
+            if self._wait_count == 1:
+                self._start_time += self._get_time() - self._wait_start_time
+            self._wait_count -= 1
+
+    def _read_clock(self) -> float:
+        return self._wait_start_time if self._wait_count else self._get_time()
 
     def record_start(self) -> None:
-        self._start_time = self._get_time()
+        self._start_time = self._read_clock()
 
     def record_end(self, record_count: int) -> None:
-        if seconds := self._get_time() - self._start_time:
+        if seconds := self._read_clock() - self._start_time:
             self._records_per_second = record_count / seconds
 
     def predict_record_count(self, max_seconds: float) -> int | None:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from bodega.client.models.model_files import LOCAL_CONFIG_KEYS
 from bodega.client.models.saved_layout import parse_config
 from bodega.client.opening import PathArgument, load_credentials
-from bodega.client.recipe import PinnedRecipe, Recipe, find_pinned_recipe
+from bodega.client.recipe import PinnedRecipe, Recipe, apply_minimum, find_pinned_recipe
 from bodega.integrations.fingerprint import create_fingerprint, list_frozen_tensors
 from bodega.integrations.initial_model import describe_initial_model
 from bodega.integrations.model_tensors import convert_to_array, list_tensors
@@ -25,6 +25,7 @@ from bodega.integrations.tokenizer_check import check_tokenizer, hash_tokenizer
 from bodega.integrations.transformers_checkpoint import describe_full_model
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError
+from bodega.protocol.limits import DEFAULT_MIN_RECORDS
 from bodega.protocol.model_metadata import BUFFER_NAMES_KEY, RECIPE_KEY, encode_compressed
 from bodega.protocol.tensors import Tensors
 
@@ -41,14 +42,19 @@ class LoadedRecipe(NamedTuple):
 
 
 def load_recipe(
-    credentials: PathArgument | Credentials, *, base_model: PathArgument | None = None
+    credentials: PathArgument | Credentials,
+    *,
+    base_model: PathArgument | None = None,
+    min_update_records: int = DEFAULT_MIN_RECORDS,
 ) -> LoadedRecipe:
     """Build the model and the tokenizer of the run's recipe. This does not contact the cluster.
 
     `base_model` is a directory with a copy of their files, which replaces the Hub. InputError means that the
-    run has no recipe, or that the files are missing or differ from the operator's.
+    run has no recipe, or that the files are missing or differ from the operator's. The recipe's
+    `records_per_update` is raised to `min_update_records`, which should equal that of the ClientSettings.
     """
-    return load_pinned_recipe(load_credentials(credentials).manifest.model_metadata, base_model)
+    loaded = load_pinned_recipe(load_credentials(credentials).manifest.model_metadata, base_model)
+    return loaded._replace(recipe=apply_minimum(loaded.recipe, min_update_records))
 
 
 def load_pinned_recipe(metadata: Mapping[str, str], base_model: PathArgument | None) -> LoadedRecipe:

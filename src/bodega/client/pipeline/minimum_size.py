@@ -1,0 +1,141 @@
+"""Keeps a server from shortening a member's updates (journal/minimum-update-size.md).
+
+A task starts only once the hot queue has the minimum, or all that remains. Members that wait for this may
+each hold what the others wait for. So a waiting member closes its session after a timeout, and claims freed
+records that cannot complete its minimum after a delay. Both favour the member that holds the most, which
+therefore collects the shared records. Neither causes a submission, so a server gains nothing from them.
+"""
+
+import asyncio
+import logging
+import random
+from collections.abc import Callable, Sized
+
+from bodega.client.pipeline.backlog import Backlog, Stage
+from bodega.client.pipeline.shard_calls import ShardCalls
+from bodega.client.pipeline.watcher import ClaimWatcher
+from bodega.client.training.batch import TaskRecords
+
+logger = logging.getLogger(__name__)
+
+# A gateway notifies its members within 15 s, so this delay leaves time for the takeover (P4).
+_MAX_CLAIM_DELAY_SECONDS = 3.0
+_JITTER_FRACTION = 0.15  # Separates members that hold equal counts.
+# The newest waiter of a cycle has the shortest timeout, so the others' may grow.
+_RELEASE_TIMEOUTS_SECONDS = (5.0, 20.0, 80.0, 320.0)
+
+
+def measure_task(records: TaskRecords) -> int:
+    """Return the size of the records that the trainer has got and not declined, in the minimum's unit."""
+    return records.handed_count - records.declined_count
+
+
+def measure_update(records: TaskRecords) -> int:
+    return records.trained_count
+
+
+def measure_queue(hot_queue: Sized) -> int:
+    return len(hot_queue)
+
+
+def balance_task_size(max_records: int, remaining_count: int, min_count: int) -> int:
+    """Shorten the last task but one, so that the last one has `min_count` records too if that is possible."""
+    if min_count < max_records < remaining_count < max_records + min_count:
+        return max(min_count, remaining_count - min_count)
+    return max_records
+
+
+class MinimumSize:
+    """`has_unclaimed_records` tells whether any record is still being tagged, queued or contested."""
+
+    def __init__(
+        self,
+        min_count: int,
+        backlog: Backlog,
+        watcher: ClaimWatcher,
+        generator: random.Random,
+        has_unclaimed_records: Callable[[], bool],
+    ) -> None:
+        self.required_count = 0  # Of the next task: the minimum, or its size if that is smaller.
+        self.is_release_due = False  # The session must be closed.
+        self._min_count = min_count
+        self._backlog = backlog
+        self._watcher = watcher
+        self._random = generator
+        self._has_unclaimed_records = has_unclaimed_records
+        self._is_waiting = False
+        self._release_count = 0  # Since the trainer began to wait.
+        self._claim_timer: asyncio.TimerHandle | None = None
+        self._is_claim_due = False
+
+    def start_waiting(self, max_records: int) -> None:
+        self.required_count = min(self._min_count, max_records)
+        self._is_waiting, self._release_count = True, 0
+
+    def stop_waiting(self) -> None:
+        self._is_waiting = False
+        self._backlog.changed.notify_waiters()
+
+    def is_blocking(self, hot_queue: Sized) -> bool:
+        """Whether the trainer waits although the session holds records for it."""
+        return self._is_waiting and 0 < measure_queue(hot_queue) < self.required_count
+
+    def is_last_remainder(self, hot_queue: Sized) -> bool:
+        return self.is_blocking(hot_queue) and not self._has_unclaimed_records()
+
+    def delays_freed_claims(self, hot_queue: Sized) -> bool:
+        freed_count = self._backlog.total_counts[Stage.FREED]
+        is_insufficient = freed_count and measure_queue(hot_queue) + freed_count < self.required_count
+        if not (self._is_waiting and is_insufficient and self._watcher.record_count):
+            if self._claim_timer:
+                self._claim_timer.cancel()
+            self._claim_timer, self._is_claim_due = None, False
+            return False
+        if self._claim_timer is None:
+            delay_seconds = _MAX_CLAIM_DELAY_SECONDS * (1 - self._rank_queue(hot_queue))
+            self._claim_timer = asyncio.get_running_loop().call_later(delay_seconds, self._allow_claims)
+        return not self._is_claim_due
+
+    async def schedule_release(
+        self, hot_queue: Sized, claims: ShardCalls, is_paused: Callable[[], bool]
+    ) -> None:
+        """Run once per session. Set `is_release_due` if it holds too few records for the whole timeout.
+
+        A stalled claim may wait for the member's quota of open claims, which the held records count towards.
+        """
+        changed = self._backlog.changed
+
+        def may_deadlock() -> bool:
+            is_refused = bool(self._watcher.record_count or claims.stalled_shard_count)
+            return self.is_blocking(hot_queue) and is_refused and not is_paused()
+
+        def has_changed() -> bool:
+            return measure_queue(hot_queue) != held_count or not self._is_waiting
+
+        while not self.is_release_due:
+            await changed.wait_until(may_deadlock)
+            held_count = measure_queue(hot_queue)
+            timeout_seconds = _RELEASE_TIMEOUTS_SECONDS[
+                min(self._release_count, len(_RELEASE_TIMEOUTS_SECONDS) - 1)
+            ]
+            await changed.wait_until(has_changed, timeout_seconds * (1 + self._rank_queue(hot_queue)))
+            await changed.wait_until(lambda: has_changed() or may_deadlock())
+            self.is_release_due = not has_changed()
+        if not self._release_count:
+            logger.info(
+                "waiting with %d records, fewer than the minimum of %d; other sessions hold %d more",
+                held_count,
+                self.required_count,
+                self._watcher.record_count,
+            )
+        self._release_count += 1
+        changed.notify_waiters()
+
+    def _rank_queue(self, hot_queue: Sized) -> float:
+        """Return a random value in [0, 1) that grows with the held fraction of the minimum."""
+        held_fraction = measure_queue(hot_queue) / self.required_count
+        return (1 - _JITTER_FRACTION) * held_fraction + _JITTER_FRACTION * self._random.random()
+
+    def _allow_claims(self) -> None:
+        self._is_claim_due = True
+        self._backlog.changed.notify_waiters()

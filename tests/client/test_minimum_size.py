@@ -1,0 +1,178 @@
+"""No server can make an update smaller than the member's minimum, and waiting members do not deadlock."""
+
+import asyncio
+
+import pytest
+
+from bodega.client.pipeline.minimum_size import balance_task_size
+from bodega.protocol.steering_messages import SetPaused
+from tests.client.simulated import LEASE_SECONDS, MemoryCorpus, create_texts, simulate
+
+
+async def hold_records(harness, texts):
+    """Return an open client and its task, which has all of `texts`."""
+    client = harness.create_client(texts)
+    task = await anext(client.iter_tasks(1000))
+    assert len(await harness.train_task(task)) == len(texts)
+    return client, task
+
+
+@simulate()
+async def test_task_waits_for_contested_records_and_takes_them_over(harness):
+    texts = create_texts(150)
+    holder, _ = await hold_records(harness, texts[1:])
+    async with harness.create_client(texts) as client:
+        training = asyncio.create_task(harness.train_all(client, 1000))
+        await asyncio.sleep(60)
+        assert (await harness.fetch_summary()).accepted_update_count == 0
+        harness.disconnect(holder)
+        updates = await asyncio.wait_for(training, LEASE_SECONDS + 30)
+    assert min(map(len, updates)) >= 100
+    harness.reconnect_all()
+    await holder.close()
+    await harness.check_model(texts)
+
+
+@simulate()
+async def test_last_remainder_is_trained_once_the_contested_records_are_done(harness):
+    texts = create_texts(150)
+    holder, task = await hold_records(harness, texts[3:])
+    async with holder, harness.create_client(texts) as client:
+        training = asyncio.create_task(harness.train_all(client, 1000))
+        await asyncio.sleep(20)
+        await task.submit(harness.compute_delta(texts[3:]))
+        assert list(map(sorted, await training)) == [texts[:3]]
+    await harness.check_model(texts)
+
+
+@simulate()
+async def test_slow_supply_does_not_shorten_tasks(harness):
+    texts = create_texts(250)
+    async with harness.create_client(MemoryCorpus(texts, window_size=10, window_seconds=5.0)) as client:
+        sizes = list(map(len, await harness.train_all(client, 1000)))
+    assert min(sizes[:-1]) >= 100
+    await harness.check_model(texts)
+
+
+@pytest.mark.parametrize(("member_count", "unique_count"), [(2, 0), (2, 20), (12, 0), (12, 20)])
+@simulate(shard_count=8)
+async def test_members_that_hold_each_others_records_finish(harness, member_count, unique_count):
+    shared = create_texts(60)
+    corpora = []
+    for index in range(member_count):  # Each member claims its own part before it has tagged the others.
+        texts = shared[index::member_count] + create_texts(unique_count, f"member {index}")
+        other_texts = [text for text in shared if text not in texts]
+        corpora.append(MemoryCorpus(texts + other_texts, window_size=len(texts), window_seconds=2.0))
+    clients = [harness.create_client(corpus) for corpus in corpora]
+
+    async def train_and_close(client):
+        async with client:
+            await harness.train_all(client, 1000)
+
+    await asyncio.gather(*map(train_and_close, clients))
+    assert sum(client.get_statistics().session_count for client in clients) > member_count
+    await harness.check_model([text for corpus in corpora for text in corpus.texts])
+
+
+@simulate()
+async def test_pause_does_not_shorten_a_task_below_the_minimum(harness):
+    async with harness.create_client(create_texts(2000), claim_tag_count=10) as client:
+        task = await anext(client.iter_tasks(1000))
+        await harness.cluster.router.call_leader(SetPaused(True))
+        await harness.wait_until(lambda: client.get_statistics().is_paused)
+        texts = await harness.train_task(task)
+        assert 100 <= len(texts) < 1000
+        assert (await task.submit(harness.compute_delta(texts))).accepted
+
+
+@simulate()
+async def test_task_that_loses_its_supply_with_a_session_returns_its_records(harness):
+    texts = create_texts(150)
+    async with harness.create_client(texts) as client:
+        tasks = client.iter_tasks(1000)
+        task = await anext(tasks)
+        batches = task.iter_batches(1)
+        trained = (await anext(batches)).texts
+        harness.disconnect(client)
+        holder, _ = await hold_after_expiry(harness, [text for text in texts if text not in trained])
+        harness.reconnect_all()
+        assert [batch async for batch in batches] == []
+        result = await task.submit(harness.compute_delta(trained))
+        assert (result.accepted, result.rejection) == (False, "below_minimum")
+        await holder.close()
+        assert min(map(len, await harness.train_all(client, 1000))) >= 100
+    await harness.check_model(texts)
+
+
+async def hold_after_expiry(harness, texts):
+    await asyncio.sleep(3 * LEASE_SECONDS)
+    return await hold_records(harness, texts)
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+@simulate()
+async def test_withheld_renewal_does_not_shorten_a_prefetched_task(harness, is_stopped):
+    texts = create_texts(150)
+    async with harness.create_client(texts) as client:
+        task = await anext(client.iter_tasks(1000))
+        batches = [batch async for batch in task.iter_batches(1, auto_mark=False)]
+        batches[0].mark_trained()
+        harness.disconnect(client)
+        await harness.wait_until(lambda: not task.is_lease_valid)
+        harness.reconnect_all()
+        await harness.wait_until(lambda: task.is_lease_valid)
+        if is_stopped:
+            client.stop()
+        result = await task.submit(harness.compute_delta(batches[0].texts))
+        assert result.rejection == (None if is_stopped else "below_minimum")
+
+
+@simulate()
+async def test_outage_does_not_count_towards_the_time_limit(harness):
+    async with harness.create_client(create_texts(150)) as client:
+        task = await anext(client.iter_tasks(1000, max_seconds=LEASE_SECONDS + 3))
+        batches = task.iter_batches(1)
+        texts = (await anext(batches)).texts
+        harness.disconnect(client)
+        await asyncio.sleep(LEASE_SECONDS)
+        asyncio.get_running_loop().call_later(20, harness.reconnect_all)
+        texts += [text async for batch in batches for text in batch.texts]
+        assert len(texts) == 150
+
+
+@simulate()
+async def test_members_own_size_and_stop_are_respected(harness):
+    async with harness.create_client(create_texts(300)) as client:
+        for max_records, expected_count in [(5, 5), (1000, 8)]:
+            task, texts = await anext(client.iter_tasks(max_records)), []
+            async for batch in task.iter_batches(8):
+                texts += batch.texts
+                task.stop()
+            result = await task.submit(harness.compute_delta(texts))
+            assert (result.accepted, result.record_count) == (True, expected_count)
+
+
+@simulate()
+async def test_last_two_tasks_avoid_a_small_remainder(harness):
+    async with harness.create_client(create_texts(515)) as client:
+        assert list(map(len, await harness.train_all(client, 256))) == [256, 159, 100]
+
+
+@pytest.mark.parametrize(
+    ("max_records", "remaining_count", "expected_count"),
+    [(256, 256, 256), (256, 257, 157), (256, 356, 256), (150, 160, 100), (100, 101, 100), (20, 21, 20)],
+)
+def test_balanced_task_keeps_the_minimum(max_records, remaining_count, expected_count):
+    assert balance_task_size(max_records, remaining_count, 100) == expected_count
+
+
+@simulate()
+async def test_declined_remainder_is_left_to_other_members(harness):
+    texts = create_texts(130)
+    async with harness.create_client(texts * 2, decline_remainder=True) as client:
+        assert list(map(len, await harness.train_all(client, 100))) == [100]
+        statistics = client.get_statistics()
+        assert (statistics.is_complete, statistics.declined_record_count) == (True, 60)
+        async with harness.create_client(texts) as other:
+            assert list(map(len, await harness.train_all(other))) == [30]
+    await harness.check_model(texts)
