@@ -1,17 +1,17 @@
 PYTHON ?= python3
 BIN := .venv/bin
 INSTALLED := .venv/.installed
-# A test starts up to 20 processes, so more workers than this only slow each other down.
-MAX_TEST_WORKERS ?= 8
+# A test keeps about one core busy. In .ci/run, the other jobs use the other half of 32 cores.
+MAX_TEST_WORKERS ?= 16
 # Otherwise pytest counts the cores of the machine, even those that this process may not use.
 export PYTEST_XDIST_AUTO_NUM_WORKERS ?= $(shell nproc)
+PYTEST := pytest -n auto --dist worksteal --durations 5
 
 EXTRAS_BIN := .venv-extras/bin
 EXTRAS_INSTALLED := .venv-extras/.installed
-# The releases from which a rolling upgrade works: 0.4.0 and 0.5.0.
-PREVIOUS_INSTALLED := .venv-previous/.installed .venv-0.5.0/.installed
-.venv-previous/.installed: PREVIOUS_COMMIT := e250239
-.venv-0.5.0/.installed: PREVIOUS_COMMIT := b56ce79d
+# The release from which a rolling upgrade works: 0.6.0.
+PREVIOUS_COMMIT := ba731284
+PREVIOUS_INSTALLED := .venv-previous/.installed
 NODE_INSTALLED := examples/node-client/node_modules/.package-lock.json
 # The tests that use the libraries most. The others would double the time of .ci/run.
 LOWEST_TESTS ?= tests/cli tests/cluster/test_dashboard.py tests/cluster/test_enrollment.py \
@@ -25,8 +25,8 @@ NEWEST_TESTS ?= tests/runtime tests/raft/test_log.py tests/raft/test_reopening.p
 	tests/raft/test_storage.py tests/ledger/test_database_errors.py tests/ledger/test_segments.py \
 	tests/store/test_blob_files.py tests/store/test_read_errors.py tests/client/test_stopping.py
 
-.PHONY: benchmark demo mutation test test-extras test-independent test-latest test-lowest test-newest test-upgrade lint \
-	environment extra-environments
+.PHONY: benchmark demo mutation test test-core test-extras test-independent test-independent-sum test-independent-mean \
+	test-latest test-lowest test-newest test-upgrade lint environment extra-environments
 
 demo: $(INSTALLED)
 	$(BIN)/bodega demo
@@ -34,31 +34,33 @@ demo: $(INSTALLED)
 benchmark: $(INSTALLED)
 	$(BIN)/python benchmarks/peers/whole_job.py
 
-test: lint
-	$(BIN)/pytest -n auto --maxprocesses $(MAX_TEST_WORKERS) --dist worksteal
+test: lint test-core
+
+test-core: $(INSTALLED)
+	$(BIN)/$(PYTEST) --maxprocesses $(MAX_TEST_WORKERS)
 
 mutation: $(INSTALLED)
 	$(BIN)/python -m tests.mutation.run $(MUTANTS)
 
 # Real processes under faults, checked by benchmarks/independent_check. A failed run stays in build/.
-test-independent: export PATH := $(CURDIR)/$(BIN):$(PATH)
-test-independent: $(INSTALLED)
-	rm -rf build/independent-check
-	benchmarks/independent_check/run_on_one_host.sh build/independent-check/sum sum 6 80
-	$(BIN)/python benchmarks/independent_check/check_mutations.py build/independent-check/sum/run
-	benchmarks/independent_check/run_on_one_host.sh build/independent-check/mean mean 10 70
-	$(BIN)/python benchmarks/independent_check/check_mutations.py build/independent-check/mean/run
-	rm -rf build/independent-check
+test-independent: test-independent-sum test-independent-mean
+test-independent-sum: SEED_AND_SECONDS := 6 80
+test-independent-mean: SEED_AND_SECONDS := 10 70
+test-independent-sum test-independent-mean: export PATH := $(CURDIR)/$(BIN):$(PATH)
+test-independent-sum test-independent-mean: test-independent-%: $(INSTALLED)
+	rm -rf build/independent-check/$*
+	benchmarks/independent_check/run_on_one_host.sh build/independent-check/$* $* $(SEED_AND_SECONDS)
+	$(BIN)/python benchmarks/independent_check/check_mutations.py build/independent-check/$*/run
+	rm -rf build/independent-check/$*
 
-# Rolling upgrades from the two previous releases, which are built from this repository's history.
+# Rolling upgrades from the previous release, which is built from this repository's history.
 test-upgrade: $(INSTALLED) $(PREVIOUS_INSTALLED)
-	BODEGA_PREVIOUS_PYTHON=$(CURDIR)/.venv-previous/bin/python BODEGA_0_5_0_PYTHON=$(CURDIR)/.venv-0.5.0/bin/python \
-		$(BIN)/pytest -n 3 --dist worksteal tests/upgrade
+	BODEGA_PREVIOUS_PYTHON=$(CURDIR)/.venv-previous/bin/python $(BIN)/$(PYTEST) --maxprocesses 2 tests/upgrade
 
 # PyTorch, Hugging Face, Flower and the Node.js client. Flower pins other versions of our dependencies.
 test-extras: $(EXTRAS_INSTALLED) $(NODE_INSTALLED)
 	$(EXTRAS_BIN)/mypy --cache-dir .venv-extras/mypy-cache src/bodega/integrations
-	BODEGA_REQUIRE_EXTRAS=1 $(EXTRAS_BIN)/pytest -n auto --maxprocesses 6 --dist loadfile tests/integrations
+	BODEGA_REQUIRE_EXTRAS=1 $(EXTRAS_BIN)/$(PYTEST) --maxprocesses 10 tests/integrations
 
 # The wheel, installed without a compiler and with the lowest versions that pyproject.toml allows.
 test-lowest: $(INSTALLED)
@@ -69,13 +71,13 @@ test-lowest: $(INSTALLED)
 	.venv-lowest/bin/pip install --quiet --disable-pip-version-check --only-binary :all: \
 		-c .venv-lowest/constraints.txt .venv-lowest/*.whl $$(grep -E '^(pytest|hypothesis|rbcl|zstandard)' requirements-dev.txt)
 	cd .venv-lowest && bin/bodega demo
-	.venv-lowest/bin/pytest -n auto --maxprocesses $(MAX_TEST_WORKERS) --dist worksteal $(LOWEST_TESTS)
+	.venv-lowest/bin/$(PYTEST) --maxprocesses 2 $(LOWEST_TESTS)
 
 # The storage and signal tests on the newest supported Python.
 test-newest:
 	$(NEWEST_PYTHON) -m venv --clear .venv-newest
 	.venv-newest/bin/pip install --quiet --disable-pip-version-check --only-binary :all: -r requirements-dev.txt .
-	.venv-newest/bin/pytest -n auto --maxprocesses 4 --dist worksteal $(NEWEST_TESTS)
+	.venv-newest/bin/$(PYTEST) --maxprocesses 1 $(NEWEST_TESTS)
 
 # The README's install, with the versions that pip resolves today. With CUDA's libraries that takes 6 GB.
 test-latest:
@@ -83,7 +85,7 @@ test-latest:
 	$(PYTHON) -m venv .venv-latest
 	.venv-latest/bin/pip install --quiet --disable-pip-version-check '.[trl,lightning]' \
 		$$(grep -E '^(pytest|hypothesis|zstandard)' requirements-dev.txt)
-	.venv-latest/bin/pytest -n auto --maxprocesses 4 --dist loadfile $(LATEST_TESTS)
+	.venv-latest/bin/$(PYTEST) --maxprocesses 5 $(LATEST_TESTS)
 	rm -rf .venv-latest
 
 lint: $(INSTALLED)

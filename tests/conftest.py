@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import random
+import signal
 import sys
 from types import SimpleNamespace
 
@@ -13,6 +14,9 @@ from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import launch_cluster, stop_cluster
 
 _SMALL_CLUSTER_OPTIONS = {"registry_process_count": 1, "key_process_count": 1}
+
+# A shell's background job ignores SIGINT, which the commands under test would inherit.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @pytest.fixture(autouse=True)
