@@ -7,6 +7,7 @@ import shutil
 
 import pytest
 
+from bodega.protocol.versions import CLUSTER_VERSION_6
 from bodega.raft.driver.context import ReplicaContext
 from bodega.raft.driver.snapshots import SnapshotReceiver, SnapshotSender
 from bodega.raft.messages import Damage, Entry, LogBase, SnapshotRequest, WriteBatch
@@ -24,6 +25,7 @@ class KilledError(Exception):
 def open_replica(disk, root):
     directory = ReplicaDirectory(disk, root / "group")
     with contextlib.closing(directory.open_store(SETTINGS)) as store:
+        store.get_cluster_version = lambda: CLUSTER_VERSION_6
         yield directory, store, store.load_log()[0]
 
 

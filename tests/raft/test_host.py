@@ -20,7 +20,7 @@ from bodega.raft.segments import FORMAT_VERSION
 from bodega.raft.settings import MAX_COMMAND_BYTES
 from bodega.raft.storage import bootstrap_replica
 from bodega.runtime.checked_file import write_checked_file
-from bodega.runtime.disk import Disk
+from bodega.runtime.disk import DIRECT_BLOCK_BYTES, Disk
 from tests.raft.host_cluster import GROUP, HostCluster
 from tests.waiting import wait_until
 
@@ -35,7 +35,9 @@ def run_async(test):
 
 def flip_bit(path, offset):
     data = bytearray(path.read_bytes())
-    data[offset] ^= 1
+    is_mirrored = data[:32] == data[DIRECT_BLOCK_BYTES:][:32]  # A segment's first frame can have two copies.
+    for start in (0, DIRECT_BLOCK_BYTES) if is_mirrored else (0,):
+        data[start + offset] ^= 1
     path.write_bytes(data)
 
 

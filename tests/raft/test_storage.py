@@ -2,10 +2,12 @@
 
 import itertools
 import random
+import shutil
 
 import pytest
 
 from bodega.protocol.errors import CorruptionError, InputError
+from bodega.protocol.versions import CLUSTER_VERSION_5, CLUSTER_VERSION_6
 from bodega.raft.host import ReplicaHost
 from bodega.raft.messages import Entry, LogBase, WriteBatch
 from bodega.raft.settings import RaftSettings
@@ -34,8 +36,9 @@ class CrashingDisk(Disk):
         self.sync_file(-1)
 
 
-def open_log(directory):
+def open_log(directory, cluster_version=CLUSTER_VERSION_5):
     store = ReplicaDirectory(CrashingDisk(), directory).open_store(SETTINGS)
+    store.get_cluster_version = lambda: cluster_version
     return store, store.load_log()[0]
 
 
@@ -79,6 +82,8 @@ def test_log_equals_a_list_under_replacement_compaction_reuse_and_reopening(tmp_
         entries = [
             Entry(term, generator.randbytes(generator.randrange(900))) for _ in range(generator.randrange(4))
         ]
+        if term >= 20 * seed:
+            store.get_cluster_version = lambda: CLUSTER_VERSION_6
         write_batch(store, WriteBatch(term, kept_count + 1, entries))
         if entries:
             expected[kept_count:] = entries
@@ -111,6 +116,46 @@ def test_invalid_last_frame_is_a_torn_write_and_any_other_is_corruption(tmp_path
         damage_frame(directory, write_frames(directory, 20)[frame_index], offset)
         with pytest.raises(CorruptionError, match=f"frame {frame_index + 1} "):
             open_log(directory)
+
+
+@pytest.mark.parametrize("max_command_bytes", [30, 1500, 9000])
+def test_destruction_of_the_written_blocks_loses_no_synced_frame(tmp_path, max_command_bytes):
+    generator, expected = random.Random(0), []
+    store, _ = open_log(tmp_path / "replica", CLUSTER_VERSION_6)
+    write_at = store._disk.write_at
+
+    def check_power_loss(descriptor, data, offset):
+        write_at(descriptor, data, offset)
+        copy = shutil.copytree(tmp_path / "replica", tmp_path / str(len(expected)))
+        with max(copy.glob("log/*.segment")).open("r+b") as file:
+            file.seek(offset)
+            file.write(generator.randbytes(len(data)))
+        assert read_log(*open_log(copy)) == expected
+
+    store._disk.write_at = check_power_loss
+    for index in range(1, 90):
+        entry = Entry(1, generator.randbytes(generator.randrange(max_command_bytes)))
+        write_batch(store, WriteBatch(1, index, [entry]))
+        expected.append(entry)
+    store.close()
+
+
+def test_frame_without_an_intact_copy_is_corruption(tmp_path):
+    store, _ = open_log(tmp_path, CLUSTER_VERSION_6)
+    for index in range(1, 7):
+        write_batch(store, WriteBatch(1, index, [Entry(1, b"command %d" % index)]))
+    store.close()
+    (path,) = tmp_path.glob("log/*.segment")
+    path.write_bytes(path.read_bytes().replace(b"command 3", b"command x", 1))
+    assert len(read_log(*open_log(tmp_path))) == 6
+    path.write_bytes(path.read_bytes().replace(b"command 3", b"command x"))
+    with pytest.raises(CorruptionError, match="frame 3 "):
+        open_log(tmp_path)
+
+
+def test_log_is_packed_for_the_previous_release_below_cluster_version_6(tmp_path):
+    first, second, third = write_frames(tmp_path, 3)
+    assert [second.offset, third.offset] == [first.byte_count, 2 * first.byte_count]
 
 
 def test_damage_after_opening_is_found_on_read(tmp_path):

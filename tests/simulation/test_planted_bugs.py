@@ -50,7 +50,9 @@ def acknowledge_before_ledger_fsync(monkeypatch):
     """The unsynced writes are always lost, since otherwise a seed may leave the checker nothing to find."""
     acknowledge_before_fsync(monkeypatch, "ledger")
     lose_writes, generator = disk._lose_writes, mock.Mock(choice=max, random=lambda: 0.5)
-    monkeypatch.setattr(disk, "_lose_writes", lambda data, writes, _: lose_writes(data, writes, generator))
+    monkeypatch.setattr(
+        disk, "_lose_writes", lambda data, writes, *_: lose_writes(data, writes, generator, False)
+    )
 
 
 def recover_task_without_its_lost_records(monkeypatch):

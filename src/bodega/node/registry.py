@@ -9,7 +9,6 @@ from pathlib import Path
 from typing import Any, cast
 
 import msgspec
-import psutil
 
 from bodega.index.resources import IndexResources
 from bodega.ledger import service as ledger_service
@@ -49,6 +48,7 @@ from bodega.raft.errors import is_damage_error
 from bodega.raft.host import ReplicaHost
 from bodega.raft.interface import StateMachine
 from bodega.raft.settings import RaftSettings
+from bodega.runtime.memory_limit import read_memory_limit
 from bodega.shard import service as shard_service
 from bodega.shard.feed_subscription import FeedSubscription
 from bodega.shard.ledger_route import call_ledger
@@ -69,7 +69,7 @@ _RELAY_TIMEOUT_SECONDS = 0.5  # Short, because the caller cannot ask this proces
 # Each checks or makes signatures after a shared wait for a quorum, so all that wait run in one iteration.
 _SIGNATURE_REQUEST_TYPES = (CertifyNewKey, RenewCertificate, ReportEvaluation, RevokeOldKeys, SignAttestation)
 _SIGNATURE_QUEUE_BYTES = 2**17  # About a dozen of them.
-_DEFAULT_MEMORY_FRACTION = 2 / 3  # Of a machine's RAM, for all of its registry processes.
+_DEFAULT_MEMORY_FRACTION = 2 / 3  # Of a machine's or container's memory, for all of its registry processes.
 
 
 def count_machine_registries(topology: Topology, process_name: str) -> int:
@@ -91,7 +91,7 @@ class RegistryService:
         settings = context.config.get_settings("shard", ShardSettings)
         upload_reserve_bytes = compute_upload_reserve_bytes(context.config)
         process_count = count_machine_registries(context.config.topology, context.process_name)
-        default_memory_bytes = int(_DEFAULT_MEMORY_FRACTION * psutil.virtual_memory().total / process_count)
+        default_memory_bytes = int(_DEFAULT_MEMORY_FRACTION * read_memory_limit() / process_count)
         self._memory_budget = MemoryBudget(settings.memory_bytes or default_memory_bytes)
         context.credits.max_suspended_bytes = int(_SUSPENDED_MEMORY_FRACTION * self._memory_budget.byte_count)
         self._index_resources = IndexResources(
@@ -112,6 +112,7 @@ class RegistryService:
             memory_bytes=self._memory_budget.byte_count,
         )
         self.host.disk_process_count = process_count
+        self.host.get_cluster_version = lambda: context.cluster_version
         self.host.has_backlog = self._claim_queues.has_backlog
         self._feed = FeedSubscription(
             context, lambda: len(context.router.topology.get_process_names(ProcessRole.REGISTRY))

@@ -17,6 +17,7 @@ from pathlib import Path
 import msgspec
 
 from bodega.protocol.errors import InputError, NotFoundError, check_format_version
+from bodega.protocol.versions import LATEST_CLUSTER_VERSION
 from bodega.raft.consensus.failure_domains import FailureDomains
 from bodega.raft.driver.context import ReplicaContext, SnapshotLink
 from bodega.raft.driver.leadership_return import LeadershipReturn
@@ -64,6 +65,7 @@ class ReplicaHost:
         `memory_bytes` is the budget of the whole process, of which the logs take fixed fractions.
         """
         self.has_backlog: Callable[[], bool] = lambda: False
+        self.get_cluster_version: Callable[[], int] = lambda: LATEST_CLUSTER_VERSION
         self.failure_domains: FailureDomains = {}  # Takes effect with `set_group`.
         self.disk_process_count = 1  # The processes whose replicas share the disk.
         self.has_defect = False  # Such as a slow disk.
@@ -178,6 +180,7 @@ class ReplicaHost:
                 partial(self._send_message, group),
                 partial(self._request_flush, group),
                 self._snapshot_links,
+                self.get_cluster_version,
             )
             self._supervisors[group] = ReplicaSupervisor(context, voters)
         supervisor = self._supervisors[group]

@@ -6,6 +6,10 @@ already in the log replaces the entries from there on. A reused segment ends in 
 
 Frame layout: the log's random marker, frame number, body length, XXH3-64 of the body seeded with the
 frame number (all little-endian), then the MessagePack body. A segment is named after its first frame.
+
+Direct I/O writes whole blocks, and a power loss may destroy a block that is being written. So no write covers
+the only copy of a synced frame: small frames share a block that is written to two adjacent offsets in turn,
+and any other frame starts a new block. Below cluster version 6, frames are packed for release 0.6.0 to read.
 """
 
 import mmap
@@ -14,6 +18,7 @@ import secrets
 import struct
 from bisect import bisect_right
 from collections import deque
+from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -22,6 +27,7 @@ import xxhash
 from msgspec.structs import replace
 
 from bodega.protocol.errors import CorruptionError
+from bodega.protocol.versions import CLUSTER_VERSION_5, CLUSTER_VERSION_6
 from bodega.raft.consensus.log import Log
 from bodega.raft.messages import Entry, LogBase, WriteBatch
 from bodega.raft.settings import RaftSettings
@@ -77,6 +83,7 @@ class SegmentStore:
     """
 
     def __init__(self, disk: Disk, directory: Path, settings: RaftSettings, run_id: str = "") -> None:
+        self.get_cluster_version: Callable[[], int] = lambda: CLUSTER_VERSION_5
         self._disk = disk
         self._directory = directory
         self._settings = settings
@@ -90,13 +97,16 @@ class SegmentStore:
         self._locations: list[FrameLocation] = []  # The frames that hold live entries, by first_index.
         self._next_number = self._segment = self.metadata.first_segment
         self._descriptor: int | None = None
-        self._offset = 0
+        self._is_packed = True  # The layout of the current segment.
+        self._frame_bytes = 0  # The sum of the sizes of the current segment's frames.
+        self._free_offset = 0  # Of the first block after all frames.
         self._written_end = 0  # Of the frames and zeros in the current segment.
         self._spare_paths: deque[Path] = deque()
-        # Direct I/O writes whole blocks from aligned memory, so each write repeats the last partial block.
         self._aligned_buffer = memoryview(mmap.mmap(-1, _BUFFER_BYTES))
         self._staged_blocks = self._aligned_buffer[:0]
-        self._partial_block = b""
+        self._staged_offset = 0
+        self._partial_block = b""  # The bytes that the next frame may share its first block with.
+        self._mirror_offset = 0  # Of the block that `_partial_block` is written to next.
         self._encoder = msgspec.msgpack.Encoder()
         self._decoder = msgspec.msgpack.Decoder(WriteBatch)
 
@@ -123,9 +133,10 @@ class SegmentStore:
                 data = file.read()
                 if segment == segments[-1]:  # After a process crash it may be only in the page cache.
                     self._disk.sync_file(file.fileno())
-            offset = 0
-            while (frame := self._parse_frame(data, offset)) is not None and frame[0] == self._next_number:
-                batch, byte_count = self._decoder.decode(frame[1]), _HEADER.size + len(frame[1])
+            frames = self._find_frames(data, segment)
+            while (frame := frames.pop(self._next_number, None)) is not None:
+                offset, body = frame
+                batch, byte_count = self._decoder.decode(body), _HEADER.size + len(body)
                 term = max(term, batch.term)
                 # The first frames after a compaction can start above the base; a later one replaced them.
                 if batch.entries and (self._locations or batch.first_index <= log.last_index + 1):
@@ -134,11 +145,23 @@ class SegmentStore:
                 else:
                     self._next_number += 1
                 log.record_commit(min(batch.committed_membership_index, log.last_index))
-                offset += byte_count
-            while (offset := data.find(self.metadata.marker, offset + 1)) >= 0:
-                if (frame := self._parse_frame(data, offset)) is not None and frame[0] >= self._next_number:
-                    raise CorruptionError(f"frame {self._next_number} of {path} does not match its checksum")
+            if frames:
+                raise CorruptionError(f"frame {self._next_number} of {path} does not match its checksum")
         return log, term
+
+    def _find_frames(self, data: bytes, first_number: int) -> dict[int, tuple[int, memoryview]]:
+        """Return the offset and body of one valid copy of each frame from `first_number` on, by number."""
+        frames: dict[int, tuple[int, memoryview]] = {}
+        offset = 0
+        while (offset := data.find(self.metadata.marker, offset)) >= 0:
+            if (frame := self._parse_frame(data, offset)) is None:
+                offset += 1
+                continue
+            number, body = frame
+            if number >= first_number:
+                frames[number] = offset, body
+            offset += _HEADER.size + len(body)
+        return frames
 
     def verify_files(self) -> None:
         """Raise CorruptionError unless the metadata and all recorded frames can still be loaded."""
@@ -149,9 +172,9 @@ class SegmentStore:
             raise CorruptionError(f"{self._directory} has no {METADATA_NAME} file") from None
         for segment in self._list_segments():
             if segment == number < end_number:
-                data, offset = self._get_path(segment).read_bytes(), 0
-                while (frame := self._parse_frame(data, offset)) is not None and frame[0] == number:
-                    number, offset = number + 1, offset + _HEADER.size + len(frame[1])
+                frames = self._find_frames(self._get_path(segment).read_bytes(), segment)
+                while number in frames:
+                    number += 1
         if number < end_number:
             raise CorruptionError(f"frame {number} in {self._directory} is damaged or missing")
 
@@ -181,22 +204,27 @@ class SegmentStore:
 
     def stage_batch(self, batch: WriteBatch) -> FrameLocation:
         """Encode the next frame for `write_frame`. Call `record_frame` once that has returned."""
+        is_packed = self.get_cluster_version() < CLUSTER_VERSION_6
         if (
             self._descriptor is None
-            or self._offset >= self._settings.segment_bytes
+            or self._frame_bytes >= self._settings.segment_bytes
             or self._next_number - self._segment >= self._settings.segment_frame_count
+            or is_packed != self._is_packed
         ):
             self.close()
-            self._segment, self._offset, self._partial_block = self._next_number, 0, b""
-            self._written_end = 0
+            self._segment, self._is_packed, self._partial_block = self._next_number, is_packed, b""
+            self._frame_bytes = self._free_offset = self._written_end = 0
         body = self._encoder.encode(batch)
         checksum = xxhash.xxh3_64_intdigest(body, self._next_number)
+        byte_count = _HEADER.size + len(body)
+        start = self._choose_write_offset(byte_count)
         prefix = self._partial_block + _HEADER.pack(
             self.metadata.marker, self._next_number, len(body), checksum
         )
         end = len(prefix) + len(body)
         padding_count = -end % DIRECT_BLOCK_BYTES
-        start = self._offset - self._offset % DIRECT_BLOCK_BYTES
+        self._frame_bytes += byte_count
+        self._free_offset = max(self._free_offset, start + end + padding_count)
         if start + end > self._written_end:
             if 4 * len(body) < _GROWTH_BYTES < self._settings.segment_bytes:
                 padding_count += _GROWTH_BYTES
@@ -206,16 +234,26 @@ class SegmentStore:
         blocks[: len(prefix)] = prefix
         blocks[len(prefix) : end] = body
         blocks[end:] = bytes(padding_count)
-        self._staged_blocks, self._partial_block = blocks, bytes(blocks[end - end % DIRECT_BLOCK_BYTES : end])
-        return self._locate_batch(batch, self._segment, self._offset, _HEADER.size + len(body))
+        self._staged_blocks, self._staged_offset = blocks, start
+        is_shared = is_packed or end < DIRECT_BLOCK_BYTES
+        self._partial_block = bytes(blocks[end - end % DIRECT_BLOCK_BYTES : end]) if is_shared else b""
+        return self._locate_batch(batch, self._segment, start + end - byte_count, byte_count)
+
+    def _choose_write_offset(self, byte_count: int) -> int:
+        """Return the offset for `_partial_block` and the next frame, and clear the former if it is full."""
+        if self._is_packed:
+            return self._frame_bytes - len(self._partial_block)
+        if self._partial_block and len(self._partial_block) + byte_count <= DIRECT_BLOCK_BYTES:
+            offset, self._mirror_offset = self._mirror_offset, self._staged_offset
+            return offset
+        self._partial_block, self._mirror_offset = b"", self._free_offset + DIRECT_BLOCK_BYTES
+        return self._free_offset
 
     def write_frame(self) -> None:
         """Make the staged frame durable. After ENOSPC the call may be repeated."""
         if self._descriptor is None:
             self._descriptor = self._create_segment()
-        self._disk.write_at(
-            self._descriptor, self._staged_blocks, self._offset - self._offset % DIRECT_BLOCK_BYTES
-        )
+        self._disk.write_at(self._descriptor, self._staged_blocks, self._staged_offset)
         self._disk.sync_file(self._descriptor)
 
     def _create_segment(self) -> int:
@@ -229,7 +267,7 @@ class SegmentStore:
         return descriptor
 
     def record_frame(self, location: FrameLocation) -> None:
-        self._next_number, self._offset = location.number + 1, location.offset + location.byte_count
+        self._next_number = location.number + 1
         if location.last_index < location.first_index:
             return
         locations = self._locations
@@ -255,9 +293,10 @@ class SegmentStore:
         return self._locations[start:end]
 
     def read_entries(self, locations: list[FrameLocation]) -> list[Entry]:
-        start, path = locations[0].offset, self._get_path(locations[0].segment)
+        path, start = self._get_path(locations[0].segment), min(location.offset for location in locations)
+        end = max(location.offset + location.byte_count for location in locations)
         with path.open("rb", buffering=0) as file:
-            data = os.pread(file.fileno(), locations[-1].offset + locations[-1].byte_count - start, start)
+            data = os.pread(file.fileno(), end - start, start)
         entries: list[Entry] = []
         for location in locations:
             frame = self._parse_frame(data, location.offset - start)

@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from bodega.protocol.versions import LATEST_CLUSTER_VERSION
 from bodega.raft.interface import StateMachineOpener
 from bodega.raft.messages import AnyMessage
 from bodega.raft.settings import RaftSettings
@@ -33,3 +34,4 @@ class ReplicaContext:
     # Schedules one call of the replica's `flush`.
     request_flush: Callable[[], None]
     snapshot_links: defaultdict[str, SnapshotLink] = field(default_factory=lambda: defaultdict(SnapshotLink))
+    get_cluster_version: Callable[[], int] = lambda: LATEST_CLUSTER_VERSION

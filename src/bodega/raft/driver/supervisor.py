@@ -71,6 +71,7 @@ class ReplicaSupervisor:
         context, directory = self._context, self._context.directory
         self._log = None
         store = await run_blocking(directory.open_store, context.settings)
+        store.get_cluster_version = context.get_cluster_version
         if self._has_io_error:
             await run_blocking(store.rewrite_last_segment)
             self._has_io_error = False

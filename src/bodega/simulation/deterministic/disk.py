@@ -1,7 +1,8 @@
 """A Disk over real files that remembers what is not synced, so that a power loss can lose or tear it.
 
 A power loss undoes all, or a random part, of:
-- the 512-byte sectors of each write since the file's last sync, and the file's growth;
+- the 512-byte sectors of each write since the file's last sync, and the file's growth.
+  A torn sector can also lose its earlier content, so a write must not repeat the only copy of synced data;
 - the creates, links, renames and deletions since the directory's last sync, in any order. A rename is atomic.
 It also clears the volatile memory. A kill loses nothing, but what was unsynced stays unsynced.
 Other faults: a full disk, one failed sync, and `damage_file`.
@@ -38,7 +39,9 @@ class _UnsyncedWrite(NamedTuple):
 
 
 class FaultyDisk(Disk):
-    def __init__(self) -> None:
+    def __init__(self, destroys_torn_sectors: bool = True) -> None:
+        """The packed Raft log of a cluster below version 6 does not survive `destroys_torn_sectors`."""
+        self._destroys_torn_sectors = destroys_torn_sectors
         self.is_full = False
         self.sync_seconds = 0.0  # Each sync occupies the disk this long, and delays its worker thread.
         self.fails_next_sync = False
@@ -101,14 +104,16 @@ class FaultyDisk(Disk):
 
     def copy_after_crash(self, source: Path, target: Path, generator: random.Random | None) -> "FaultyDisk":
         """Copy `source` as a restart would find it: after a kill, or with `generator` a power loss."""
-        successor = FaultyDisk()
+        successor = FaultyDisk(self._destroys_torn_sectors)
 
         def copy_unsynced_writes(inode_number: int, path: Path) -> None:
             if writes := self._unsynced_writes.get(inode_number):
                 if generator is None:
                     successor._unsynced_writes[path.stat().st_ino] = list(writes)
                 else:
-                    path.write_bytes(_lose_writes(path.read_bytes(), writes, generator))
+                    path.write_bytes(
+                        _lose_writes(path.read_bytes(), writes, generator, self._destroys_torn_sectors)
+                    )
 
         if generator is None:
             successor._directories = self._directories.copy_after_kill(source, target, copy_unsynced_writes)
@@ -134,16 +139,20 @@ def damage_file(path: Path, generator: random.Random, truncation_probability: fl
     path.write_bytes(content)
 
 
-def _lose_writes(data: bytes, writes: list[_UnsyncedWrite], generator: random.Random) -> bytes:
-    """Undo all of the writes, or random sectors of them, and perhaps their growth of the file."""
+def _lose_writes(
+    data: bytes, writes: list[_UnsyncedWrite], generator: random.Random, may_destroy: bool
+) -> bytes:
+    """Undo all of the writes, or undo or destroy random sectors of them, and perhaps the file's growth."""
     content = bytearray(data)
     loss_probability = generator.choice((1.0, 0.5, 0.1))
     for write in reversed(writes):
         stop = min(len(content), write.offset + len(write.old_content))
         for sector_start in range(write.offset - write.offset % _SECTOR_BYTES, stop, _SECTOR_BYTES):
             start, end = max(sector_start, write.offset), min(sector_start + _SECTOR_BYTES, stop)
-            if start < end and generator.random() < loss_probability:
-                content[start:end] = write.old_content[start - write.offset : end - write.offset]
+            if start < end and (draw := generator.random()) < loss_probability:
+                is_destroyed = may_destroy and draw < loss_probability / 2 < 0.5
+                old_content = write.old_content[start - write.offset : end - write.offset]
+                content[start:end] = bytes(end - start) if is_destroyed else old_content
     if generator.random() < 0.5:
         del content[generator.randint(min(writes[0].old_file_size, len(content)), len(content)) :]
     return bytes(content)

@@ -25,6 +25,7 @@ from bodega.protocol.identity import Peer
 from bodega.protocol.request import Request
 from bodega.protocol.shard_messages import ClaimTags, LookUpTags
 from bodega.protocol.tags import TAG_BYTES, TagArray, compute_shards, decode_tags
+from bodega.protocol.versions import CLUSTER_VERSION_6
 from bodega.runtime.environment import CallObserver, Runtime
 from bodega.simulation.deterministic.disk import FaultyDisk
 from bodega.simulation.deterministic.local_settings import vary_settings
@@ -109,7 +110,7 @@ class SimulatedServer(SimulatedProcess):
         super().__init__(network, name, peer)
         self.config = config
         self.directory = directory
-        self.disk = FaultyDisk()
+        self.disk = FaultyDisk(config.manifest.initial_cluster_version >= CLUSTER_VERSION_6)
         self.server: ServerProcess | None = None
         self.settings_generator: random.Random | None = None  # If set, each start has other local settings.
         self._observe_server = observe_server
