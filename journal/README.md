@@ -160,6 +160,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Figures that `status` and the dashboard may state](status-figures.md)
 - [A backup that a run can continue from](backups.md)
 - [The dashboard's time left](dashboard-time-left.md)
+- [The dashboard shows measurements only](dashboard-without-estimates.md)
 - [When a gateway is ready](gateway-readiness.md)
 - [Revoking a name, and the ledger's list of members](member-names.md)
 - [An explicit migration for the data of 0.3.0 and earlier](migration-of-released-data.md)

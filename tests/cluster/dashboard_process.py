@@ -27,8 +27,8 @@ def wait_for_snapshot(url, predicate):
     return wait_until(fetch_matching_snapshot)
 
 
-def get_forecast(snapshot):
-    return snapshot["progress"]["forecast"] or {}
+def get_activity(snapshot):
+    return snapshot["progress"]["activity"] or {}
 
 
 def get_member_totals(snapshot):

@@ -110,7 +110,7 @@ def test_dashboard_tells_the_truth_about_4000_members_and_about_its_own_data(sta
 
             await page.wait_for_text("#lost-leases", r"crashed<U\+202E>\t.*\tabout 0 of 40")
             await page.wait_for_text(
-                "#figures", r"Time left\s+finished\s+Live members\s+0\s+Leases lost\s+[1-9]"
+                "#figures", r"ago\s+State\s+finished\s+Live members\s+0\s+Leases lost\s+[1-9]"
             )
             async with Session(
                 router := create_router(successor), successor.manifest.tags.test_tag
@@ -140,7 +140,7 @@ def test_dashboard_tells_the_truth_about_4000_members_and_about_its_own_data(sta
             with run_dashboard(cluster):  # It gets the same port.
                 await page.wait_for_text("#health", "not serving")
                 assert "The progress is unknown" in await page.read_text("#progress-text")
-                assert (await page.read_text("#figures")).count("unknown") == 6
+                assert (await page.read_text("#figures")).count("unknown") == 7
 
     with run_dashboard(cluster) as (dashboard, url):
         assert fetch_url(url, Host="example.org")[0] == 403

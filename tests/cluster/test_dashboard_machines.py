@@ -5,7 +5,7 @@ import subprocess
 
 from bodega.node.supervisor import terminate_node_processes
 from tests.cluster.commands import BODEGA_COMMAND, run_command, train_texts
-from tests.cluster.dashboard_process import get_forecast, get_member_totals, run_dashboard, wait_for_snapshot
+from tests.cluster.dashboard_process import get_activity, get_member_totals, run_dashboard, wait_for_snapshot
 
 TEXTS = [f"record {number}" for number in range(300)]
 
@@ -20,7 +20,7 @@ def get_ledger_node(snapshot):
 
 def has_current_data(snapshot):
     is_current = snapshot["curves"] and snapshot["stale_curves_time"] is None
-    return is_current and get_forecast(snapshot).get("state") == "finished"
+    return is_current and get_activity(snapshot).get("state") == "finished"
 
 
 def has_no_majority(snapshot):
@@ -64,5 +64,5 @@ def test_figures_survive_the_loss_of_one_machine_and_are_unknown_without_a_major
         last_snapshot = wait_for_snapshot(url, has_no_majority)
         assert last_snapshot["stale_curves_time"]
         assert last_snapshot["curves"] == snapshot["curves"]
-        assert last_snapshot["progress"]["forecast"] is None
+        assert last_snapshot["progress"]["activity"] is None
         assert get_member_totals(last_snapshot) == {"library": ("unknown", None)}

@@ -104,7 +104,7 @@ def test_page_plots_the_curves_on_a_narrow_screen(cluster, tmp_path):
             )
             await page.wait_for_text("#curves", r"Training loss\s+3 median of 3 members; 1 invalid report")
             await page.wait_for_text("#curves", r"Held-out loss\s+3.5 median of 3 members")
-            await page.wait_for_text("#figures", r"Time left\s+paused")
+            await page.wait_for_text("#figures", r"State\s+paused")
             paths = await page.evaluate(
                 "[...document.querySelectorAll('#curves .series')].map(p => p.outerHTML)"
             )
@@ -117,6 +117,11 @@ def test_page_plots_the_curves_on_a_narrow_screen(cluster, tmp_path):
                 "{computeRange: plots.computeFittedRange, allowsLogScale: true, formatX: String})))"
             )
             await page.wait_for_text("header", r"(?s)\s1\s+31.62K\s+1B\s.*log scale")
+            for low_value in (0, -3):
+                assert "log scale" in await page.evaluate(
+                    f"import('./static/plots.js').then(plots => plots.createPlot('', [[0, {low_value}], "
+                    "[1, 1e9], [2, 2]], {allowsLogScale: true}).textContent)"
+                )
 
     with run_dashboard(cluster) as (_, url):
         asyncio.run(check_page(url))

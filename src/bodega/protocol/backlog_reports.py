@@ -1,4 +1,4 @@
-"""What a client reports about its remaining records. The time left and shares are estimated from it."""
+"""What a client reports about its remaining records. Shares in a `mean` run are estimated from it."""
 
 import msgspec
 

@@ -45,9 +45,11 @@ class _RunHistory:
         for member in members:
             member.name = escape_name(member.name)
         lost_leases = await self._takeovers.list_lost_leases(cluster, observation)
-        progress = self._timeline.add_observation(time.time(), observation)
+        observation_time = time.time()
         if curves := await _fetch_curves(cluster, observation):
             self._curves, self._curves_time = curves, time.time()
+        last_verdict_time = curves.training[-1].unix_time if curves and curves.training else None
+        progress = self._timeline.add_observation(observation_time, observation, last_verdict_time)
         stale_time = None if curves else self._curves_time
         return Snapshot(observation.status, progress, members, lost_leases, self._curves, stale_time)
 

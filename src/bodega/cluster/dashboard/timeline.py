@@ -7,8 +7,7 @@ import msgspec
 
 from bodega.cluster.access.members import MemberReport
 from bodega.cluster.curves import RunCurves
-from bodega.cluster.dashboard.forecast import Forecast, RunState, compute_forecast
-from bodega.cluster.dashboard.member_progress import ProgressTracker
+from bodega.cluster.dashboard.activity import Activity, ActivityMeter, get_run_state
 from bodega.cluster.dashboard.takeovers import LostLeaseRow
 from bodega.cluster.health.status import ClusterStatus, Observation
 from bodega.protocol.latency import BUCKET_BOUNDS_SECONDS
@@ -27,8 +26,8 @@ class Sample(msgspec.Struct):
 
 class Progress(msgspec.Struct):
     registered_tag_count: int | None  # Without the excluded ones.
-    excluded_tag_count: int  # Of the registered records.
-    forecast: Forecast | None  # None during an outage.
+    exclusion_count: int  # Of registered and unregistered records, once per member that excludes them.
+    activity: Activity | None  # None during an outage.
     samples: list[Sample]
 
 
@@ -48,50 +47,38 @@ class Timeline:
 
     def __init__(self) -> None:
         self._samples: list[Sample] = []
-        self._tracker = ProgressTracker()
+        self._meter = ActivityMeter()
         self._latency_counts: dict[tuple[str, int], list[int]] = {}  # By process name and pid.
         self._observation_count = 0
         self._stride = 1
 
-    def add_observation(self, time: float, observation: Observation) -> Progress:
+    def add_observation(
+        self, time: float, observation: Observation, last_verdict_time: float | None = None
+    ) -> Progress:
         status, poll, ledger, _ = observation
         groups = [group.name for group in status.groups]
         registered_count = poll.sum_current_metric(groups, "registered_tag_count")
         excluded_count = poll.sum_current_metric(groups, "excluded_registered_tag_count") or 0
         if registered_count is not None:
             registered_count -= excluded_count
-        forecast, tracker = None, self._tracker
-        if status.is_paused:
-            tracker.record_outage()  # A pause must not lower the rates either.
-            is_finished = (
-                ledger is not None
-                and registered_count is not None
-                and 0 < registered_count <= ledger.accepted_record_count
-                and not any(s.backlog and s.backlog.report.is_tagging for s in ledger.sessions)
-            )
-            forecast = Forecast(RunState.FINISHED) if is_finished else Forecast(RunState.PAUSED, None)
-        elif ledger and status.is_serving and registered_count is not None:
-            members = tracker.add_summary(time, ledger, registered_count)
-            forecast = compute_forecast(
-                members,
-                registered_count,
-                ledger.accepted_record_count,
-                excluded_count,
-                tracker.abandoned_record_count,
-            )
+        activity = None
+        if ledger and (status.is_serving or status.is_paused) and registered_count is not None:
+            state = get_run_state(ledger, registered_count, status.is_paused)
+            activity = self._meter.add_summary(time, ledger, state, last_verdict_time)
         else:
-            tracker.record_outage()
+            self._meter.record_outage()
         sample = Sample(
             time=time,
             done_tag_count=status.done_tag_count,
-            done_tags_per_second=forecast.records_per_second if forecast else None,
+            done_tags_per_second=activity.records_per_second if activity else None,
             live_member_count=len({session.member_number for session in ledger.sessions}) if ledger else None,
             freed_tag_count=poll.sum_current_metric(groups, "released_tags_total"),
             claim_p99_ms=self._compute_claim_p99_ms(observation),
         )
         samples = [*self._samples, sample]
         self._retain_sample(sample)
-        return Progress(registered_count, excluded_count, forecast, samples)
+        exclusion_count = poll.sum_current_metric(groups, "exclusion_count") or 0
+        return Progress(registered_count, exclusion_count, activity, samples)
 
     def _retain_sample(self, sample: Sample) -> None:
         if self._observation_count % self._stride == 0:

@@ -14,20 +14,25 @@ const SERIES = {
   live_member_count: "Live members",
   freed_tag_count: "Records freed for takeover",
 };
-const RUN_STATES = { empty: "no records", waiting: "waiting", paused: "paused", finished: "finished" };
+const LOG_SCALE_SERIES = ["done_tags_per_second", "claim_p99_ms"];
+const STATE_NOTES = {
+  empty: "No record is registered.",
+  waiting: "Registered records remain, and no member is connected.",
+  paused: "The run is paused: members submit the work in flight, and then wait for bodega resume.",
+  finished: "Every registered record is done. A member can still add more.",
+};
 
 const formatRate = (rate) => rate?.toLocaleString("en", { maximumSignificantDigits: 3 }) ?? "unknown";
 
 function formatDuration(seconds) {
   const units = [[86400, "days"], [3600, "h"], [60, "min"]];
   const [size, name] = units.find(([size]) => seconds >= 3 * size) ?? [1, "s"];
-  return `${Math.round(seconds / size)}\u00a0${name}`;
+  return `${Math.floor(seconds / size)}\u00a0${name}`;
 }
 
-function formatTimeLeft({ state, max_remaining_seconds }) {
-  if (state in RUN_STATES) return RUN_STATES[state];
-  if (max_remaining_seconds === null) return "unknown";
-  return `up to ${formatDuration(Math.max(1, max_remaining_seconds))}`;
+function formatUpdateAge({ update_age_seconds, is_age_lower_bound }) {
+  if (update_age_seconds === null) return "none";
+  return `${is_age_lower_bound ? "over " : ""}${formatDuration(update_age_seconds)} ago`;
 }
 
 const createCard = (title, content) => createElement("section", "card", createElement("h2", "", title), content);
@@ -64,42 +69,27 @@ function renderLostLeases(lostLeases, members) {
   renderTable("lost-leases", ["Member", "Time", "Records taken over"], rows ?? [["unknown", "", ""]]);
 }
 
-function renderProgress(doneCount, registeredCount, excludedCount) {
+function renderProgress(doneCount, registeredCount, exclusionCount) {
   const isKnown = doneCount !== null && registeredCount !== null;
   const totalCount = Math.max(registeredCount, doneCount);
-  const exclusions = excludedCount ? `, not counting ${formatQuantity(excludedCount, "excluded record")}` : "";
+  const exclusions = exclusionCount ? `, not counting the records of ${formatQuantity(exclusionCount, "exclusion")}` : "";
   const text = `${formatCount(doneCount)} records done, of about ${formatCount(totalCount)} distinct records registered so far${exclusions}`;
   setChildren("progress-text", isKnown ? text : "The progress is unknown, because some shard does not answer or is starting");
   Object.assign(getElement("progress"), { max: totalCount || 1, value: doneCount ?? 0, hidden: !isKnown });
 }
 
-function describeStrandedRecords({ state, min_stranded_record_count: minCount, max_stranded_record_count: maxCount }) {
-  const outlook = state === "waiting" ? "waits" : minCount ? "will then wait" : "may then wait";
-  const prefix = minCount === maxCount ? "" : minCount ? `${formatCount(minCount)} to ` : "up to ";
-  return `The run ${outlook} for members that have left: there is no live member for ${prefix}${formatQuantity(maxCount, "registered record")}, counting any that were declined or removed from a source.`;
-}
-
-function describeForecast(forecast) {
-  const { state, max_stranded_record_count, unmeasured_member_count } = forecast;
-  const notes = [
-    state === "paused" && "The run is paused: members submit the work in flight, and then wait for bodega resume.",
-    state === "finished" && "Every registered record is done. A member can still add more.",
-    max_stranded_record_count && describeStrandedRecords(forecast),
-    unmeasured_member_count && `The rate leaves out ${formatQuantity(unmeasured_member_count, "member")} whose rate is not measured yet.`,
-  ];
-  return notes.filter(Boolean).join(" ");
-}
-
 function renderSnapshot({ status, progress, members, lost_leases, curves, stale_curves_time }) {
-  const { samples, forecast } = progress;
+  const { samples, activity } = progress;
   setChildren("run", `run ${status.run_id}, model version ${formatCount(status.model_version)}`);
   const createProblem = ({ description, action }) =>
     createElement("li", "", createElement("p", "", description), createElement("p", "muted", action));
   setChildren("problems", ...status.problems.map(createProblem));
-  renderProgress(status.done_tag_count, progress.registered_tag_count, progress.excluded_tag_count);
+  renderProgress(status.done_tag_count, progress.registered_tag_count, progress.exclusion_count);
+  const windowText = activity?.window_seconds ? `, last ${formatDuration(activity.window_seconds)}` : "";
   const figures = {
-    "Records per second": formatRate(samples.at(-1).done_tags_per_second),
-    "Time left": forecast ? formatTimeLeft(forecast) : "unknown",
+    [`Records per second${windowText}`]: formatRate(activity?.records_per_second),
+    "Last accepted update": activity ? formatUpdateAge(activity) : "unknown",
+    State: activity?.state ?? "unknown",
     "Live members": formatCount(samples.at(-1).live_member_count),
     "Leases lost": formatCount(status.timed_out_session_count),
     "Updates accepted": formatCount(status.accepted_update_count),
@@ -107,10 +97,10 @@ function renderSnapshot({ status, progress, members, lost_leases, curves, stale_
   };
   setChildren("figures", ...Object.entries(figures).map(([title, text]) => createCard(title, createElement("p", "figure", text))));
   const exclusionNote = status.awaited_excluder_count ? "Training waits for the members' exclusions; see bodega exclusions list. " : "";
-  setChildren("forecast-notes", exclusionNote + (forecast ? describeForecast(forecast) : ""));
+  setChildren("state-notes", exclusionNote + (STATE_NOTES[activity?.state] ?? ""));
   renderCurves(curves, stale_curves_time);
   const listPoints = (field) => samples.map((sample) => [sample.time, sample[field]]);
-  setChildren("plots", ...Object.entries(SERIES).map(([field, title]) => createCard(title, createPlot(title, listPoints(field)))));
+  setChildren("plots", ...Object.entries(SERIES).map(([field, title]) => createCard(title, createPlot(title, listPoints(field), { allowsLogScale: LOG_SCALE_SERIES.includes(field) }))));
   renderNodes(status.processes);
   renderGroups(status.groups);
   renderLostLeases(lost_leases, members);

@@ -3,7 +3,7 @@
 import { formatTime } from "./dom.js";
 
 const PLOT = { width: 300, height: 130, left: 54, right: 296, top: 8, bottom: 112 };
-const MAX_LINEAR_RATIO = 100; // Of the largest value to the smallest. Beyond it, a linear axis flattens the small ones.
+const MAX_LINEAR_RATIO = 100; // Of the largest magnitude to the smallest above 0. Beyond it, a linear axis flattens the small ones.
 
 const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 4 });
 export const formatCompact = (value) => (value && Math.abs(value) < 0.01 ? Number(value.toPrecision(4)).toExponential() : compactFormat.format(value));
@@ -27,14 +27,26 @@ export function computeFittedRange(values) {
   return [step * Math.floor(low / step), step * (Math.floor(high / step) + 1)];
 }
 
+// Returns null if a linear axis suffices. With a zero or a negative value, the axis is linear near 0.
+function createLogAxis(values) {
+  const magnitudes = values.map(Math.abs).filter(Boolean);
+  const unit = Math.min(...magnitudes);
+  if (!(Math.max(...magnitudes) > MAX_LINEAR_RATIO * unit)) return null;
+  const [minValue, maxValue] = [Math.min(...values), Math.max(...values)];
+  if (minValue > 0) {
+    return { toAxis: Math.log10, fromAxis: (exponent) => 10 ** exponent, range: [Math.floor(Math.log10(minValue)), Math.ceil(Math.log10(maxValue))] };
+  }
+  const toAxis = (value) => Math.asinh(value / unit);
+  return { toAxis, fromAxis: (position) => unit * Math.sinh(position), range: [toAxis(minValue), toAxis(maxValue)] };
+}
+
 export function createPlot(title, points, { formatX = formatTime, computeRange = computeRangeFromZero, allowsLogScale = false } = {}) {
   const positions = points.map(([x]) => x);
   const [start, end] = [Math.min(...positions), Math.max(...positions)];
   const values = points.map(([, y]) => y).filter((y) => y !== null);
-  const [minValue, maxValue] = [Math.min(...values), Math.max(...values)];
-  const isLogScale = allowsLogScale && minValue > 0 && maxValue > MAX_LINEAR_RATIO * minValue;
-  const [toAxis, fromAxis] = isLogScale ? [Math.log10, (exponent) => 10 ** exponent] : [Number, Number];
-  const [low, high] = isLogScale ? [Math.floor(toAxis(minValue)), Math.ceil(toAxis(maxValue))] : computeRange(values);
+  const logAxis = allowsLogScale ? createLogAxis(values) : null;
+  const { toAxis, fromAxis, range } = logAxis ?? { toAxis: Number, fromAxis: Number, range: computeRange(values) };
+  const [low, high] = range;
   const scaleX = (x) => PLOT.left + ((PLOT.right - PLOT.left) * (x - start)) / (end - start || 1);
   const scaleY = (y) => PLOT.bottom - ((PLOT.bottom - PLOT.top) * (y - low)) / (high - low);
   const segments = points.map(([x, y], index) => {
@@ -53,6 +65,6 @@ export function createPlot(title, points, { formatX = formatTime, computeRange =
     createShape("text", { x: PLOT.left, y: PLOT.height - 3 }, formatX(start)),
     createShape("text", { x: PLOT.right, y: PLOT.height - 3, "text-anchor": "end" }, end > start ? formatX(end) : ""),
     createShape("path", { class: values.length === 1 ? "series single" : "series", d: segments.join("") }),
-    createShape("text", { x: PLOT.left + 4, y: PLOT.top + 11 }, isLogScale ? "log scale" : ""),
+    createShape("text", { x: PLOT.left + 4, y: PLOT.top + 11 }, logAxis ? "log scale" : ""),
   );
 }
