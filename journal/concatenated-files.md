@@ -37,7 +37,7 @@ Still unnoticed: a header that shares no name, and one without a mark that share
 **Cost.** Rows whose text has at most 64 characters are searched for the column's name. Parsing a million such rows took 2.08-2.38 CPU-s against 1.77-2.01, and a million of 330
 characters 3.43-4.15 against 3.51-4.11 (three alternating runs each, on busy cores).
 
-### K596: a second header that does not name `text_field` (open)
+### K596: a second header that does not name `text_field` (partly open)
 
 A model checking the documents found that the lines `id,text`, `1,a`, `key,body` and `2,b` give the records `a`, `body` and `b`. The rows after such a header are read by the first one.
 
@@ -45,7 +45,10 @@ No check can decide it: the same bytes are a valid table whose second record has
 has no evidence at all.
 
 One attempt was reverted: refusing a row that has only identifiers, one of them in a column of numbers. It refused the example, but also all three ordinary tables that were tried (the rows `NA,Thanks` and `Boring,unknown`, and
-hexadecimal ids), and it missed a second header in a table without numbers. Pass the parts as separate files. The expected failure is `test_a_second_header_without_the_text_field_is_refused` in `tests/sources/test_appended_parts.py`.
+hexadecimal ids), and it missed a second header in a table without numbers.
+
+The present rule also needs a usual name of a text column, such as `body` or `review_text`, and ignores `NA` and its synonyms. It accepts those three tables. Other evidence than numbers is a byte-order mark, or another name of the first header.
+A header with neither a usual name nor such evidence stays unnoticed. The expected failure is a case of `test_a_second_header_without_the_text_field_is_refused` in `tests/sources/test_appended_parts.py`.
 
 ## A part without a final line break
 

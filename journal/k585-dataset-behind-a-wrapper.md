@@ -6,8 +6,11 @@
 
 **Fix.** From identity version 4, the indexes of a `Subset` or `ConcatDataset` are followed to each Dataset, whose JSON columns are parsed exactly.
 
-**What remains.** A transform, another wrapper or `list(dataset)` gives the inexact numbers, which no reader can tell from intended ones. The check for float32 and decimal columns also needs the Dataset itself.
+**Copies.** A transform, another wrapper or `list(dataset)` has no schema. If the process has imported `datasets`, a number in such rows is refused if it is exactly what that library makes of a short decimal:
+its JSON parser of one with up to 9 digits, or a float32 column of one with up to 5. Correcting it instead would change the tag of an intended 0.30000000000000004. None of 20,000 random normal values is refused.
 
-**Test.** `test_numbers_are_parsed_exactly_behind_a_wrapper` in `tests/integrations/test_datasets_json.py`, with an xfail for a list.
+**What remains.** Longer originals, rows that another process has copied, and timestamps, decimals and float16 behind a wrapper.
+
+**Tests.** `tests/integrations/test_datasets_json.py`.
 
 **Cost.** These columns are parsed twice; not timed.

@@ -8,4 +8,4 @@
 
 **Test.** `test_start_does_not_wait_for_a_minority_whose_disks_are_full` edits the observed status, since a full volume needs root. The original case, on a full ext4 volume, passes too.
 
-**Remains (K761).** A model testing the fix found that `up` succeeds while the disks of all key nodes are full, although no member can tag. Such a service counts as ready, so its disk is not checked. No fix was tried. The expected failure is in `tests/cluster/test_known_startup_bugs.py`.
+**K761.** A model testing the fix found that `up` succeeded while the disks of all key nodes were full, although no member could tag. Such a service counts as ready, so its disk was not checked. `up` now counts it as failed (`tests/cluster/test_start_with_full_key_nodes.py`).

@@ -1,4 +1,4 @@
-# K683: an exclusion in another form than the trained one matches nothing (open)
+# K683: an exclusion in another form than the trained one matches nothing
 
 **Found by** a model testing [K584](k584-queries-of-untrainable-forms.md)'s fix. `exclude` succeeds for a chat with ShareGPT's `from` and `value`, and the same chat with `role` and `content` stays unclaimed.
 
@@ -10,4 +10,7 @@
 | Convert the form before tagging | Changes the tags of an existing run. Not tried. |
 | Require `--allow-other-fields` | ShareGPT's field is `conversations`, which needs that option anyway, so it would confirm nothing. Not tried. |
 
-**Test.** The expected failure `test_an_exclusion_in_another_form_covers_the_chat_or_is_refused` in `tests/sources/test_query_confirmation.py`.
+**Fix.** In a run with a recipe, messages without a role need `--allow-other-fields` *under the recipe's field names*, as serialized messages do. A renamed field therefore confirms nothing, and no refusal is final.
+Without a recipe no form is known, and only equal records match.
+
+**Test.** `test_an_exclusion_in_another_form_needs_a_confirmation` in `tests/sources/test_query_confirmation.py`.

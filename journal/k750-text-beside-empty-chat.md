@@ -5,6 +5,6 @@ If the text is in `text`, TRL raises `IndexError` instead. TRL alone raises it f
 
 **Cause.** `_is_empty_chat` considers only TRL's own columns, although an option says that the text is elsewhere.
 
-**Open.** Decline an empty chat only if no option selects the text, and give TRL None for the empty list. `formatting_func` needs the original row ([K751](k751-formatting-func-gets-changed-tools.md)).
+**Fix.** An empty chat is declined only if no option selects a text, and TRL does not get the empty column.
 
-**Test.** `test_text_beside_an_empty_chat_is_trained`, a strict xfail.
+**Test.** `test_text_beside_an_empty_chat_is_trained`.

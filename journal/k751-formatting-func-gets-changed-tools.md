@@ -4,6 +4,6 @@
 
 **Cause.** `_restore_values` replaces the empty string, which TRL would parse as JSON, before TRL calls `formatting_func`.
 
-**Open.** Call `formatting_func` with the original example, found by the row's index column.
+**Fix.** `formatting_func` gets the original values of the changed columns, found by the row's index column.
 
-**Test.** `test_formatting_func_gets_empty_tools_unchanged`, a strict xfail.
+**Test.** `test_formatting_func_gets_empty_tools_unchanged`.

@@ -4,6 +4,6 @@
 
 **Cause.** Each read of a [segment](ledger-segments.md) opens its file. The log and the connections are open already, so replication continues. The disk probe gets `EMFILE`, and reports no defect for it.
 
-**Open.** Set the host's `has_defect` while the probe fails with `EMFILE` or `ENFILE`, which transfers the leadership.
+**Fix.** While the probe fails with `EMFILE` or `ENFILE`, a registry or store reports the defect of a slow disk, which transfers the leadership. A new kind of defect would have needed a cluster version.
 
-**Test.** `test_sealed_updates_are_listed_while_one_replica_lacks_descriptors`, a strict xfail.
+**Test.** `test_sealed_updates_are_listed_while_one_replica_lacks_descriptors`.

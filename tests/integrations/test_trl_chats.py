@@ -221,7 +221,6 @@ def test_an_empty_chat_is_declined_and_empty_tools_are_ignored(cluster, tmp_path
     assert sum(result.record_count for result in results) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K750: the unused column decides")
 @pytest.mark.parametrize(
     ("chat_fields", "config_options", "options"),
     [
@@ -240,7 +239,6 @@ def test_text_beside_an_empty_chat_is_trained(cluster, tmp_path, chat_fields, co
     assert [bytes(ids[:-1]).decode() for ids, _ in sequences] == ["A text."]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K751: it gets None")
 def test_formatting_func_gets_empty_tools_unchanged(cluster, tmp_path):
     rows, args = [{"id": str(tmp_path), "tools": ""}], create_config(tmp_path)
     options = {"formatting_func": lambda row: f"Tools: {row['tools']}."}

@@ -4,8 +4,6 @@ import asyncio
 import errno
 from unittest import mock
 
-import pytest
-
 from bodega.ledger.block_file import BlockFile
 from bodega.protocol.ledger_messages import ListUpdates
 from bodega.protocol.topology import LEDGER_GROUP
@@ -19,11 +17,6 @@ ERROR_MESSAGE = "Too many open files"
 SETTINGS = SMALL_SETTINGS | {"ledger": SMALL_SETTINGS["ledger"] | {"scrub_interval_seconds": 86400.0}}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="did not answer ListUpdates"),
-    reason="K753: it keeps the leadership",
-)
 def test_sealed_updates_are_listed_while_one_replica_lacks_descriptors():
     async def scenario(cluster):
         def open_block_file(file, path):

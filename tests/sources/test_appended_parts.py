@@ -80,10 +80,36 @@ def test_a_different_second_header_is_always_refused(tmp_path, header, options):
         read_texts(tmp_path / "a.csv", f"id,text\n1,a\n{header}\nb,2\n".encode(), **options)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K596: the header is also a valid row")
-def test_a_second_header_without_the_text_field_is_refused(tmp_path):
-    with pytest.raises(InputError):
-        read_texts(tmp_path / "a.csv", b"id,text\n1,a\nkey,body\n2,b\n")
+@pytest.mark.parametrize(
+    "content",
+    [
+        "id,text\n1,a\nkey,body\n2,b\n",
+        "id,text\n1,a\nReview_Text,stars\nb,2\n",
+        "source,text\nweb,a\nsource,content\nweb,b\n",
+        "source,text\nweb,a\n\ufefforigin,sentence\nweb,b\n",
+        pytest.param(
+            "source,text\nweb,a\norigin,wording\nweb,b\n",
+            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K596: a valid row"),
+        ),
+    ],
+)
+def test_a_second_header_without_the_text_field_is_refused(tmp_path, content):
+    with pytest.raises(InputError, match=r"a\.csv:3: the row could be a second header"):
+        read_texts(tmp_path / "a.csv", content.encode())
+    assert len(read_texts(tmp_path / "a.csv", content.encode(), format="csv")) == 3
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "id,text\n1,a\nNA,Thanks\nNA,content\n",
+        "text,stars\na,1\nBoring,unknown\nstory,2\n",
+        "id,text\n10,a\nface,Hello\nbeef,body\n",
+        "kind,text\nreview,a\nreview,Great\ncomment,Thanks\n",
+    ],
+)
+def test_rows_of_single_words_are_records(tmp_path, content):
+    assert len(read_texts(tmp_path / "a.csv", content.encode())) == 3
 
 
 @pytest.mark.parametrize("header", ["id,text", "ID,Text", '\ufeff"id","text"', "\ufeffsep=,\nid,text"])

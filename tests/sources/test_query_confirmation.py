@@ -1,6 +1,5 @@
 """In a run with a recipe, `allow_other_fields` lets every query take messages that are strings of JSON."""
 
-import contextlib
 import json
 from types import SimpleNamespace
 
@@ -79,16 +78,12 @@ def test_a_scorer_gets_serialized_messages(start_new_cluster, tmp_path, monkeypa
     assert json.loads(result.stdout)["loss"] == len(ROW["messages"][0])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K683: the other form is another record")
-def test_an_exclusion_in_another_form_covers_the_chat_or_is_refused(start_new_cluster, tmp_path, monkeypatch):
+def test_an_exclusion_in_another_form_needs_a_confirmation(start_new_cluster, tmp_path, monkeypatch):
     cluster = start_new_cluster(node_count=1)
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
     run_command("member", "add", cluster.path, "owner", "--output", "owner.toml", "--may-exclude")
-    row = {"messages": [{"role": "user", "content": "Where?"}]}
-    with contextlib.suppress(bodega.InputError):
-        bodega.exclude_records("owner.toml", [{"messages": [{"from": "human", "value": "Where?"}]}])
-        result = run_command(
-            "lookup", "--text-field", "messages", json.dumps(row), "--credentials", "owner.toml"
-        )
-        assert result.stdout.startswith("excluded")
+    rows = [{"messages": [{"from": "human", "value": "Where?"}]}]
+    with pytest.raises(bodega.InputError, match="convert them to role and content"):
+        bodega.exclude_records("owner.toml", rows)
+    assert bodega.exclude_records("owner.toml", rows, allow_other_fields=True).excluded_record_count == 1

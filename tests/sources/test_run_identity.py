@@ -215,12 +215,23 @@ def test_training_refuses_a_plain_text_in_the_field_messages():
         read_identities([{"messages": "Dear reader"}], text_field="messages", recipe=CHAT_RECIPE)
 
 
+@pytest.mark.parametrize("message", [{"from": "human", "value": "Hi"}, {"speaker": "A", "content": "Hi"}])
+@pytest.mark.parametrize("field", ["messages", "conversations"])
+def test_a_query_needs_a_confirmation_for_messages_without_a_role(create_source, field, message):
+    source = create_source([{field: [message]}])
+    with pytest.raises(InputError, match=r"without a role.*--allow-other-fields"):
+        read_identities(source, text_field=field, recipe=RecipeFields(("messages",)))
+    recipe = RecipeFields((field,), allows_serialized_messages=True)
+    assert read_identities(source, text_field=field, recipe=recipe) == read_identities(
+        source, text_field=field
+    )
+
+
 @pytest.mark.parametrize(
     "row",
     [
         {"messages": "Dear reader"},  # Release 0.5.0 trains it. A custom `split_row` can train the others.
         {"messages": "[Draft] {name}"},
-        {"conversations": [{"from": "human", "value": "Hi"}]},
         {"text": {"body": "a"}},
         {"prompt": "2 + 2", "completion": 4},
         {"prompt": CHATS[0], "completion": "b"},

@@ -73,7 +73,7 @@ async def wait_until_serving(
 ) -> None:
     """Wait until the cluster serves and `process_names`, by default all that run here, have caught up.
 
-    A process whose disk has failed or is full is not awaited.
+    A process whose disk has failed or is full is not awaited. A full key service is ready, but cannot tag.
     """
     failed_names: set[str] = set()
     deadline = asyncio.get_running_loop().time() + timeout_seconds
@@ -89,7 +89,13 @@ async def wait_until_serving(
                 process.name
                 for process in status.processes
                 if (process.pid is not None if process_names is None else process.name in process_names)
-                and not process.is_ready
+                and (
+                    not process.is_ready
+                    or (
+                        process.role == ProcessRole.KEY_SERVICE
+                        and _has_full_disk(observation.poll, process.name)
+                    )
+                )
             }
             if unprobed_names := unready_names - failed_names:
                 failed_names |= await _find_failed_processes(cluster, unprobed_names, observation.poll)
@@ -105,6 +111,10 @@ async def wait_until_serving(
             await asyncio.sleep(supervisor.POLL_SECONDS)
 
 
+def _has_full_disk(poll: StatusPoll, process_name: str) -> bool:
+    return bool((status := poll.statuses.get(process_name)) and status.metrics.get("is_disk_full"))
+
+
 async def _find_failed_processes(
     cluster: ClusterDirectory, names: Collection[str], poll: StatusPoll
 ) -> set[str]:
@@ -115,7 +125,7 @@ async def _find_failed_processes(
     for process, error in zip(processes, errors, strict=True):
         if error:
             failures[process.name] = f"has failed: {error}"
-        elif (status := poll.statuses.get(process.name)) and status.metrics.get("is_disk_full"):
+        elif _has_full_disk(poll, process.name):
             failures[process.name] = "is full"
     for name, description in failures.items():
         logger.warning("not waiting for %s, whose disk %s", name, description)

@@ -91,7 +91,7 @@ def train_task(
     start_attempt(task, model)
     with abandon_on_error(task, "train_task"):
         dataset = TaskDataset(task, transform, split_row=split_row, pack_length=pack_length)
-        combined_class.prepare_dataset(dataset, args)
+        combined_class.prepare_dataset(dataset, args, trainer_options)
         if dataset and dataset.can_start_step:
             with isolate_model(model):
                 trainer = _create_trainer(combined_class, dataset, model, args, trainer_options)

@@ -59,8 +59,11 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
         return functools.partial(build_example, field_paths, _has_recipe(task))
 
     @classmethod
-    def prepare_dataset(cls, dataset: TaskDataset, args: Any) -> None:
+    def prepare_dataset(cls, dataset: TaskDataset, args: Any, options: dict[str, Any]) -> None:
         """Apply `transform` now, on rank 0, because SFTTrainer reads all examples when it is constructed."""
+
+        def has_selected_text(example: Mapping[str, Any]) -> bool:
+            return bool(options.get("formatting_func") or example.get(args.dataset_text_field))
 
         def list_examples() -> list[list[Any]]:
             examples = _list_examples(dataset)
@@ -73,7 +76,7 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
             return [
                 []
                 if example is None
-                or _is_empty_chat(example)
+                or (_is_empty_chat(example) and not has_selected_text(example))
                 or (args.assistant_only_loss and _lacks_answer(example))
                 else [example]
                 for example in examples
@@ -83,11 +86,13 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
 
     def _create_train_dataset(self) -> Any:
         """TRL's constructor accepts `assistant_only_loss` only if the first example is a chat."""
-        return _create_dataset(sorted(_list_examples(self._task_dataset), key=_is_chat, reverse=True))
+        examples = map(_remove_empty_chats, _list_examples(self._task_dataset))
+        return _create_dataset(sorted(examples, key=_is_chat, reverse=True))
 
     def _iter_datasets_by_form(self, has_formatting_func: bool) -> Iterator[Any]:
         """TRL prepares a whole dataset in the form of its first example, so each form needs its own."""
-        examples, forms = _list_examples(self._task_dataset), dict[object, list[int]]()
+        examples = list(map(_remove_empty_chats, _list_examples(self._task_dataset)))
+        forms: dict[object, list[int]] = {}
         for index, example in enumerate(examples):
             if not has_formatting_func:
                 example = {
@@ -142,6 +147,8 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
         uses_trl_split = packing and args.packing_strategy == "bfd_split" and not self._has_recipe
         item_lists: list[list[Any]] = [[] for _ in range(len(dataset))]
         examples = []
+        if formatting_func:
+            formatting_func = _format_originals(formatting_func, _list_examples(self._task_dataset))
         for rows in self._iter_datasets_by_form(formatting_func is not None):
             if not (formatting_func or "input_ids" in next(iter(rows))):
                 self._check_chats(rows, processing_class, args.assistant_only_loss)
@@ -204,6 +211,26 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
 
 def _list_examples(dataset: TaskDataset) -> list[Any]:
     return [dataset[index] for index in range(len(dataset))]
+
+
+def _remove_empty_chats(example: Mapping[str, Any]) -> Mapping[str, Any]:
+    """TRL reads the first message of any such column, even if the example's text is in another."""
+    return {
+        name: value
+        for name, value in example.items()
+        if not (name in ("messages", "conversations") and isinstance(value, list) and not value)
+    }
+
+
+def _format_originals(formatting_func: Any, examples: list[Any]) -> Any:
+    """Give `formatting_func` the original values of the columns that were changed or removed for TRL."""
+
+    def format_row(row: Mapping[str, Any]) -> Any:
+        example = examples[row[_INDEX_COLUMN]]
+        names = example.keys() & {"messages", "conversations", "tools"}
+        return formatting_func({**row, **{name: example[name] for name in names if not row.get(name)}})
+
+    return format_row
 
 
 def _is_chat(example: Mapping[str, Any]) -> bool:

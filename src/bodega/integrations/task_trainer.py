@@ -49,7 +49,7 @@ class TaskTrainer(Trainer):
         return None
 
     @classmethod
-    def prepare_dataset(cls, dataset: TaskDataset, args: Any) -> None:
+    def prepare_dataset(cls, dataset: TaskDataset, args: Any, options: dict[str, Any]) -> None:
         """Runs before the construction, which is omitted if `dataset` is then empty."""
 
     def train_records(self, count_tokens: TokenCounter | None) -> StepLosses:

@@ -96,6 +96,7 @@ class SelfCheck:
         )
         self._sync_end_times = collections.deque([self._loop.time()], maxlen=_SYNC_SAMPLE_COUNT)
         self._probe_start_time = math.inf  # Of the running probe.
+        self._lacks_descriptors = False  # In the last probe.
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -159,6 +160,8 @@ class SelfCheck:
             if slow_seconds >= _SLOW_DISK_SECONDS:
                 slow_seconds = 0.0
                 await record_slow_disk(sync_seconds)
+            elif self._lacks_descriptors and self._process.role in _PROBE_PERIODS:
+                latch.record_sample(self._loop.time(), "no file can be opened, for lack of descriptors")
             elif hung_probe_count >= _HUNG_READ_PROBE_COUNT:
                 latch.record_sample(self._loop.time(), f"{disk.pending_read_count} reads from the disk hang")
             else:
@@ -186,8 +189,9 @@ class SelfCheck:
             sync_seconds = self._context.runtime.disk.measure_sync_seconds(self._context.data_directory)
         except OSError as error:  # The count of free bytes shows neither a quota nor a lack of inodes.
             self.metrics["is_disk_full"] = float(error.errno in (errno.ENOSPC, errno.EDQUOT))
+            self._lacks_descriptors = error.errno in (errno.EMFILE, errno.ENFILE)
             return None if error.errno in _DISK_FAILURE_ERRNOS else 0.0
-        self.metrics["is_disk_full"] = 0.0
+        self.metrics["is_disk_full"], self._lacks_descriptors = 0.0, False
         return sync_seconds
 
     async def _should_report_slow_disk(self, sync_seconds: float) -> bool:

@@ -10,6 +10,13 @@ from bodega.client.sources.table_ambiguity import TableRow
 
 _DELIMITER = re.compile(r"[,;\t|]")
 _NUMBER = re.compile(r"\d[\d.,:/ TZ+-]*")  # Or a date and time.
+# A second header that lacks the selected column probably has one of these names instead.
+_TEXT_COLUMN_NAME = re.compile(
+    r"(\w+_)?(abstract|answer|article|body|caption|comment|completion|content|description|doc|document|input"
+    r"|instruction|line|message|output|paragraph|passage|prompt|question|response|review|sentence|story"
+    r"|summary|text|title|transcript|tweet|utterance)s?(_\w+|\d)?"
+)
+_MISSING_VALUES = frozenset({"na", "nan", "nil", "null", "none", "missing", "unknown", "undefined", "inf"})
 
 
 class HeaderDetector:
@@ -45,7 +52,11 @@ class HeaderDetector:
         if len(values) != len(self._header):  # The part may have another delimiter.
             values = _DELIMITER.split(",".join(values))
         names = set(map(_normalize_name, values))
-        if self.text_name not in names or any(name[:1].isdigit() for name in names - self._names):
+        if self.text_name not in names:
+            if self._declaration_hint and self._may_rename_text_column(line, values, follows_mark):
+                raise self._create_ambiguity_error(line)
+            return None
+        if any(name[:1].isdigit() for name in names - self._names):
             return None
         shared_count = len(names & self._names)
         if shared_count > 1 and shared_count in (len(values), len(self._names)):
@@ -65,12 +76,29 @@ class HeaderDetector:
             )
             or self._is_only_row_with_name(values)
         ):
-            raise InvalidFileError(
-                line,
-                f"the row could be a second header; if so, {SEPARATE_FILES_HINT}; "
-                f"otherwise {self._declaration_hint}",
-            )
+            raise self._create_ambiguity_error(line)
         return None
+
+    def _create_ambiguity_error(self, line: int) -> InvalidFileError:
+        return InvalidFileError(
+            line,
+            f"the row could be a second header; if so, {SEPARATE_FILES_HINT}; "
+            f"otherwise {self._declaration_hint}",
+        )
+
+    def _may_rename_text_column(self, line: int, values: list[str], follows_mark: bool) -> bool:
+        names = list(map(_normalize_name, values))
+        if not (all(map(str.isidentifier, names)) and any(map(_TEXT_COLUMN_NAME.fullmatch, names))):
+            return False
+        return (
+            follows_mark
+            or not self._names.isdisjoint(names)
+            or any(
+                self._has_only_numbers(index, line)
+                for index, name in enumerate(names)
+                if name not in _MISSING_VALUES
+            )
+        )
 
     def _has_only_numbers(self, index: int, end_line: int) -> bool:
         """Whether the column has numbers, and no other values, between the header and `end_line`."""

@@ -324,9 +324,9 @@ class _TableReader:
 
 
 def _may_start_part(values: list[str], text_name: str) -> bool:
-    """A cheap test that passes every header with the column `text_name`, and every `sep=` line."""
+    """A cheap test that passes every `sep=` line, and every header of identifiers or with `text_name`."""
     row = "".join(values)
-    return text_name in row.casefold() or "sep=" in row
+    return text_name in row.casefold() or "sep=" in row or row.isidentifier()
 
 
 def _find_column(header: list[str], path: str) -> int:

@@ -53,6 +53,17 @@ def check_row_form(row: Mapping[str, Any], paths: Sequence[str], recipe: RecipeF
     """Raise InvalidRecordError for values whose tag would not be that of the record that they stand for."""
     values = [value.decode() if isinstance(value, bytes) else value for value in select_values(row, paths)]
     check_serialized_messages(values, paths, recipe)
+    is_unconfirmed_query = not (recipe.is_training or recipe.allows_serialized_messages)
+    if (
+        is_unconfirmed_query
+        and recipe.field_paths != (DEFAULT_TEXT_FIELD,)
+        and any(map(_lacks_roles, values))
+    ):
+        raise InvalidRecordError(
+            f"{list(paths)} has messages without a role, as in ShareGPT's form, which do not match the chats "
+            "that the recipe trains; convert them to role and content. If members train them as they are, "
+            "give them under the recipe's field names, with --allow-other-fields (allow_other_fields=True)"
+        )
     if recipe.is_training and all(isinstance(value, str) for value in values):
         folded_paths = tuple(path.strip().casefold() for path in paths)
         if folded_paths == recipe.field_paths and _IS_CHAT_BY_FIELD.get(folded_paths):
@@ -82,6 +93,11 @@ def _is_json_object_list(value: Any) -> bool:
     return isinstance(items, list) and any(
         isinstance(item, str) and _JSON_OBJECT.fullmatch(item) for item in items
     )
+
+
+def _lacks_roles(value: Any) -> bool:
+    items = convert_to_tagged_value(value)
+    return isinstance(items, list) and any(isinstance(item, Mapping) and "role" not in item for item in items)
 
 
 def is_chat(value: object) -> bool:

@@ -1,5 +1,6 @@
 """Records in a Python sequence or a Hugging Face dataset, read in place. A line is the index plus 1."""
 
+import itertools
 import threading
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -8,16 +9,18 @@ from typing import Any
 import numpy as np
 import numpy.typing as npt
 
+from bodega.client.sources.dataset_numbers import iter_changed_numbers, may_have_changed_number
 from bodega.client.sources.dataset_wrappers import create_json_replacer
 from bodega.client.sources.identity import (
     InvalidRecordError,
     LostSpellingError,
     decode_identities,
     encode_identities,
+    select_values,
 )
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.payloads import MAX_RECORD_BYTES, OVERSIZED_REASON
-from bodega.client.sources.recipe_rows import TEMPLATE_FIELDS, has_tagged_variables
+from bodega.client.sources.recipe_rows import TEMPLATE_FIELDS, has_chats, has_tagged_variables
 from bodega.client.sources.records import (
     INDEX_ENTRY_DTYPE,
     IndexEntries,
@@ -76,7 +79,7 @@ class SequenceSource:
         self._rules = RunIdentityRules(options, normalization, identity_version)
         self._record_count = self._count_records()
         self._spelling_check = self._replace_json_values = None
-        has_variables = has_tagged_variables(options, identity_version)
+        has_variables = self._has_tagged_variables = has_tagged_variables(options, identity_version)
         # With another format, a dataset's values have their own types, which need not be the schema's.
         if schema and format_name is None:
             from bodega.client.sources.spellings import SpellingCheck  # It imports pyarrow.
@@ -84,6 +87,10 @@ class SequenceSource:
             self._spelling_check = SpellingCheck(
                 dict(zip(schema.names, schema.types, strict=True)), self._paths, has_variables
             )
+        # A Dataset's own rows are read exactly and checked by their schema, but copies of them have none.
+        self._may_have_changed_numbers = identity_version >= _EXACT_JSON_IDENTITY_VERSION and (
+            not schema or format_name == "custom"
+        )
         if identity_version >= _EXACT_JSON_IDENTITY_VERSION:
             paths = [*self._paths, *(TEMPLATE_FIELDS if has_variables else ())]
             self._replace_json_values = create_json_replacer(records, paths)
@@ -124,7 +131,10 @@ class SequenceSource:
     def iter_blocks(self, start: SourcePosition, progress: ScanProgress) -> Iterator[RecordBlock]:
         for first_index in range(start.line, self._record_count, _SCAN_ROW_COUNT):
             indexes = range(first_index, min(first_index + _SCAN_ROW_COUNT, self._record_count))
-            texts, lines, rejections = self._validate_rows(self._get_rows(indexes), first_index + 1)
+            texts, lines, rejections = self._validate_rows(rows := self._get_rows(indexes), first_index + 1)
+            if self._may_have_changed_numbers:
+                for line in itertools.compress(lines, map(may_have_changed_number, texts)):
+                    self._check_numbers(rows[line - 1 - first_index], line)
             entries = np.zeros(len(texts), INDEX_ENTRY_DTYPE)
             entries["line"] = lines
             entries["length"] = list(map(len, texts))
@@ -136,6 +146,18 @@ class SequenceSource:
             progress.fraction_read = indexes.stop / self._record_count
             yield RecordBlock(texts, [b""] * len(texts), entries, invalid_counts)
         progress.fraction_read = 1.0
+
+    def _check_numbers(self, row: Any, line: int) -> None:
+        values = select_values(row, self._paths)
+        if self._has_tagged_variables and has_chats(row, self._paths):
+            values = [*values, *map(row.get, TEMPLATE_FIELDS)]
+        for number, original in iter_changed_numbers(values):
+            raise InputError(
+                f"{self.get_name(0)}:{line}: the number {number!r} is what the `datasets` library makes of "
+                f"{original!r} in a JSON or float32 column, so the record would not match its copies. Pass "
+                "the Dataset itself, with `map` or `select` instead of a transform or a copy. If the number "
+                "is intended, or these rows have already been trained in the run, write them as JSON Lines"
+            )
 
     def _validate_rows(
         self, rows: list[Any], first_line: int

@@ -1,4 +1,4 @@
-"""Open bugs of `bodega up`; see docs/known-bugs.md."""
+"""`bodega up` does not report success while no member can tag."""
 
 import asyncio
 
@@ -11,7 +11,6 @@ from bodega.protocol.topology import ProcessRole
 from tests.cluster.commands import wait_until
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K761: they still count as ready")
 def test_start_fails_if_the_disks_of_all_key_nodes_are_full(start_new_cluster, monkeypatch):
     async def iter_observations(cluster):
         while True:
