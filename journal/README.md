@@ -21,6 +21,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 ## Consensus
 
 - [The Raft log and the cost of an entry](raft-log.md)
+- [A torn block must not hold synced Raft frames](raft-torn-blocks.md)
 - [Raft: our own implementation, and what its simulator found](raft-own-implementation.md)
 - [The restart protocol for old and empty disks](raft-restart-protocol.md)
 - [Raft's cost with many groups and small entries](raft-cost.md)

@@ -76,7 +76,7 @@ The final defaults, mostly on a much busier machine (load average up to 53, disk
   start above the log's base, because a later frame replaced it.
 - **Frames are packed, not padded.** Padding each to 4 KiB for `O_DIRECT` would multiply the size of the ledger's log. Each
   write repeats the last partial block instead, which assumes that rewriting a sector with the same leading bytes cannot
-  destroy them. If it does, the result is corruption or an old disk, and both are repaired.
+  destroy them. That holds below cluster version 6; see [torn blocks](raft-torn-blocks.md).
 - **The term travels in the frames**, so an election costs one sync on the same path.
 
 ## Snapshots

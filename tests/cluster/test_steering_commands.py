@@ -118,10 +118,11 @@ def test_page_plots_the_curves_on_a_narrow_screen(cluster, tmp_path):
             )
             await page.wait_for_text("header", r"(?s)\s1\s+31.62K\s+1B\s.*log scale")
             for low_value in (0, -3):
-                assert "log scale" in await page.evaluate(
-                    f"import('./static/plots.js').then(plots => plots.createPlot('', [[0, {low_value}], "
-                    "[1, 1e9], [2, 2]], {allowsLogScale: true}).textContent)"
+                await page.evaluate(
+                    "import('./static/plots.js').then(plots => document.querySelector('header').append("
+                    f"plots.createPlot('', [[0, {low_value}], [1, 1e9], [2, 2]], {{allowsLogScale: true}})))"
                 )
+            await page.wait_for_text("header", r"(?s)(log scale.*){3}")
 
     with run_dashboard(cluster) as (_, url):
         asyncio.run(check_page(url))

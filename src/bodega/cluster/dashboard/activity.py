@@ -75,10 +75,8 @@ def get_run_state(ledger: LedgerSummary, registered_count: int, is_paused: bool)
     """`registered_count` lacks the excluded records."""
     is_tagging = any(session.backlog and session.backlog.report.is_tagging for session in ledger.sessions)
     has_records_left = is_tagging or registered_count > ledger.accepted_record_count
-    if ledger.accepted_record_count and not has_records_left:
-        return RunState.FINISHED
-    if is_paused:
+    if is_paused and (has_records_left or not registered_count):
         return RunState.PAUSED
     if not has_records_left:
-        return RunState.EMPTY
+        return RunState.FINISHED if ledger.accepted_record_count else RunState.EMPTY
     return RunState.RUNNING if ledger.sessions else RunState.WAITING

@@ -63,7 +63,7 @@ class Timeline:
             registered_count -= excluded_count
         activity = None
         if ledger and (status.is_serving or status.is_paused) and registered_count is not None:
-            state = get_run_state(ledger, registered_count, status.is_paused)
+            state = get_run_state(ledger, registered_count, bool(status.is_paused))
             activity = self._meter.add_summary(time, ledger, state, last_verdict_time)
         else:
             self._meter.record_outage()
