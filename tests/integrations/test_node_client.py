@@ -232,7 +232,7 @@ def test_lock_file_names_no_registry():
     assert not any("resolved" in package for package in packages.values())
 
 
-@pytest.mark.parametrize("normalization", Normalization)
+@pytest.mark.parametrize("normalization", [name for name in Normalization if name != Normalization.PASSAGES])
 def test_node_client_normalizes_like_the_python_client(normalization):
     generator = random.Random(1)
     texts = ["".join(generator.choices(f"ae\u0301\r\n\x1c\ufeff{WHITE_SPACE}", k=n % 8)) for n in range(2000)]

@@ -40,7 +40,7 @@ def marked_table_path(tmp_path):
     return path
 
 
-@pytest.mark.parametrize("normalization", list(Normalization))
+@pytest.mark.parametrize("normalization", [name for name in Normalization if name != Normalization.PASSAGES])
 @pytest.mark.parametrize("text_field", ["text", ["note", "text"]])
 def test_leading_mark_does_not_affect_a_tag(create_source, marked_table_path, normalization, text_field):
     options = {"normalization": normalization, "text_field": text_field}

@@ -57,7 +57,7 @@ from bodega.runtime.config_file import read_config_file
 )
 @click.option(
     "--normalization",
-    type=click.Choice([normalization.value for normalization in Normalization]),
+    type=click.Choice([name.value for name in Normalization if name != Normalization.PASSAGES]),
     help="Which texts are one record: equal after NFC; also after unifying line endings and trimming both "
     "ends; also after collapsing white space (best for prose, wrong for programs). Fixed for the run.  "
     "[default: that of --previous-run, else lines]",

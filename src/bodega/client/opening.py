@@ -12,6 +12,7 @@ import numpy as np
 
 from bodega.client.connection.member_certificate import renew_member_certificate
 from bodega.client.connection.saved_topology import add_saved_addresses, save_topology_changes
+from bodega.client.passages.corpus import PassageCorpus
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.source import Source
 from bodega.client.state_directory import get_default_state_directory, lock_state_directory
@@ -100,8 +101,9 @@ async def open_member_corpus(
     with lock_state_directory(root, source) as directory:
         credentials = await run_in_thread(add_saved_addresses, credentials, root)
         async with open_tagger(credentials, tagging_worker_count) as (router, tagger):
+            corpus_type = PassageCorpus if credentials.manifest.tags.has_passages else CachedCorpus
             corpus = await run_in_thread(
-                CachedCorpus, source, options, tagger, credentials.manifest.tags, directory, state_root=root
+                corpus_type, source, options, tagger, credentials.manifest.tags, directory, state_root=root
             )
             with contextlib.closing(corpus):
                 saving = asyncio.create_task(save_topology_changes(router, credentials, directory))

@@ -32,6 +32,9 @@ class Normalization(enum.StrEnum):
     EXACT = "exact"  # NFC.
     LINES = "lines"  # NFC, every line ending as LF, both ends trimmed.
     WHITESPACE = "whitespace"  # NFC, every run of white space as one space, both ends trimmed.
+    # NFC, and then a tag per passage. A client that does not know this value cannot read the manifest, so it
+    # cannot exclude or look up whole records in such a run.
+    PASSAGES = "passages"
 
 
 class Aggregation(enum.StrEnum):
@@ -70,6 +73,15 @@ class TagManifest(msgspec.Struct, frozen=True):
     run_salt: bytes  # Derives this run's tags from the cached, run-independent record keys.
     test_tag: bytes  # The tag of the fixed test record.
     normalization: Normalization = Normalization.EXACT  # Absent from the files of release 0.1.0.
+
+    @property
+    def has_passages(self) -> bool:
+        return self.normalization == Normalization.PASSAGES
+
+    @property
+    def unit_name(self) -> str:
+        """What a tag stands for, and so what every `record_count` of the run counts."""
+        return "passages" if self.has_passages else "records"
 
     @property
     def unicode_table_version(self) -> str:

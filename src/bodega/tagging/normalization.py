@@ -16,6 +16,8 @@ WHITE_SPACE = (
     "\u2028\u2029\u202f\u205f\u3000"
 )
 
+_NFC_NORMALIZATIONS = frozenset([Normalization.EXACT, Normalization.PASSAGES])
+
 # Its tag is pinned in the manifest. U+10EFD is a combining mark since Unicode 15, so older tables do
 # not compose the "a" with U+0301. The rest tests a singleton, reordering and Hangul composition.
 TEST_RECORD = "Bodega test record: a\U00010efd\u0301 \u212b q\u0307\u0323 \u1112\u1161\u11ab"
@@ -26,7 +28,7 @@ _WHITE_SPACE_TEST_RECORD = f"{WHITE_SPACE}\ufeff{TEST_RECORD}\r\na\rb{WHITE_SPAC
 def normalize_text(text: str, normalization: Normalization = Normalization.EXACT) -> str:
     if not text.isascii():
         text = unicodedata2.normalize("NFC", text)
-    if normalization == Normalization.EXACT:
+    if normalization in _NFC_NORMALIZATIONS:
         return text
     if normalization == Normalization.LINES:
         text = text.replace("\r\n", "\n").replace("\r", "\n") if "\r" in text else text
@@ -41,7 +43,7 @@ def normalize_text(text: str, normalization: Normalization = Normalization.EXACT
 
 def normalize_texts(texts: Iterable[str], normalization: Normalization = Normalization.EXACT) -> list[str]:
     """Apply `normalize_text`, without a call for the common case."""
-    if normalization == Normalization.EXACT:
+    if normalization in _NFC_NORMALIZATIONS:
         return [text if text.isascii() else normalize_text(text) for text in texts]
     if normalization == Normalization.LINES:
         return [

@@ -91,7 +91,9 @@ def anchor_pattern(pattern: str) -> str:
 class FileFinder:
     """Directories and globs never match the client's own files under `state_root`."""
 
-    def __init__(self, options: SourceOptions, state_root: str | None) -> None:
+    def __init__(self, options: SourceOptions, state_root: str | None, has_passages: bool = False) -> None:
+        """With `has_passages`, a .txt file is one record by default."""
+        self._formats = _FORMATS | {".txt": SourceFormat.TEXT_FILE} if has_passages else _FORMATS
         self.warnings: list[str] = []
         self._options = options
         self._state_root = state_root
@@ -205,7 +207,7 @@ class FileFinder:
         extension, compression = _split_extensions(path)
         is_source_code = extension in _MARKUP_KINDS and self._options.format == SourceFormat.TEXT_FILE
         is_document = extension in _DOCUMENT_KINDS and not is_source_code
-        source_format = self._options.format or _FORMATS.get(extension)
+        source_format = self._options.format or self._formats.get(extension)
         if source_format is None or is_document or extension in _ARCHIVE_EXTENSIONS:
             raise InputError(f"{path} {_explain_extension(path)}")
         status = os.stat(path)

@@ -81,7 +81,7 @@ class FileSource:
         self._state_root = state_root
         self._identity_version = identity_version
         self._rules = RunIdentityRules(options, normalization, identity_version)
-        finder = FileFinder(options, state_root)
+        finder = FileFinder(options, state_root, normalization == Normalization.PASSAGES)
         files = list(
             {file.path: file for pattern in patterns for file in finder.find_files(pattern)}.values()
         )
@@ -134,7 +134,7 @@ class FileSource:
     def _scan_files(self, start: SourcePosition, progress: ScanProgress) -> Iterator[RecordBlock]:
         for source_file in self._files[start.file_index + 1 : start.file_index + _MAX_PRECHECKED_FILES]:
             check_file(source_file, self._options)
-        if self._options.format == SourceFormat.TEXT_FILE:
+        if all(file.format is SourceFormat.TEXT_FILE for file in self._files):
             yield from self._iter_document_blocks(start, progress)
             return
         total_bytes = max(sum(file.byte_count for file in self._files), 1)
@@ -184,7 +184,7 @@ class FileSource:
         self._change_detector.check_records(entries, may_block)
 
     def describe_unread_data(self) -> list[str]:
-        finder = FileFinder(self._options, self._state_root)
+        finder = FileFinder(self._options, self._state_root, self._normalization == Normalization.PASSAGES)
         current_files: list[SourceFile] = []
         messages = []
         for pattern in self._patterns:

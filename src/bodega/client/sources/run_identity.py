@@ -18,14 +18,23 @@ from bodega.client.sources.recipe_rows import (
     has_tagged_variables,
     read_template_variables,
 )
+from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import TEMPLATE_VARIABLES_IDENTITY_VERSION, Normalization
 from bodega.tagging.normalization import normalize_text
 
 _ENCODED_MARK = BYTE_ORDER_MARK.encode()
+PLAIN_TEXT_REASON = (
+    "a run with granularity passage needs one field of plain text, because cutting passages out of a chat or "
+    "a pair would separate answers from their questions"
+)
 
 
 class RunIdentityRules:
     def __init__(self, options: SourceOptions, normalization: Normalization, identity_version: int) -> None:
+        if normalization == Normalization.PASSAGES and len(options.field_paths) > 1:
+            raise InputError(
+                f"text_field={list(options.field_paths)} has several fields; {PLAIN_TEXT_REASON}"
+            )
         self._paths = options.field_paths
         self._recipe = options.recipe
         self._normalization = normalization
@@ -41,6 +50,8 @@ class RunIdentityRules:
 
         `rows` is None for plain text, and is consumed only in a run with a recipe.
         """
+        if self._normalization == Normalization.PASSAGES and max(identities, default=b"") >= STRUCTURE_PREFIX:
+            raise InvalidRecordError(f"field {self._paths[0]!r} is a list or an object; {PLAIN_TEXT_REASON}")
         if self._identity_version == IGNORED_MARK_IDENTITY_VERSION and _ENCODED_MARK in b"".join(identities):
             identities = list(map(self._remove_leading_marks, identities))
         if self._recipe is None:

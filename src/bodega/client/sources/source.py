@@ -59,8 +59,8 @@ def iter_texts(
     source: Source, options: SourceOptions | None = None, normalization: str = Normalization.EXACT
 ) -> Iterator[str]:
     """Yield every record's normalized text in order, duplicates included, without tagging."""
-    if normalization not in list(Normalization):
-        raise InputError(f"{normalization=} is not one of {', '.join(Normalization)}")
+    if normalization not in (names := [name for name in Normalization if name != Normalization.PASSAGES]):
+        raise InputError(f"{normalization=} is not one of {', '.join(names)}")
     record_source = open_source(source, options or SourceOptions(), Normalization(normalization))
     for block in record_source.iter_blocks(SourcePosition(), ScanProgress()):
         yield from decode_identities(block.texts)

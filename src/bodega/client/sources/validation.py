@@ -99,7 +99,7 @@ def check_content_prefix(prefix: bytes, source_file: SourceFile, options: Source
             1,
             f"the byte-order mark contradicts encoding={options.encoding!r}; pass --encoding {encodings[0]}",
         )
-    if source_file.format is SourceFormat.TEXT_FILE:
+    if options.format == SourceFormat.TEXT_FILE:
         return
     text = prefix[:PREFIX_BYTES].decode(options.encoding, "replace").removeprefix("\ufeff")
     if markup := _MARKUP.match(text):
@@ -107,13 +107,15 @@ def check_content_prefix(prefix: bytes, source_file: SourceFile, options: Source
     lines = _LINE_END.split(text)
     if "\0" in (text[:2] if source_file.format in JSON_FORMATS else lines[0]):
         raise InvalidFileError(1, NUL_REASON)
-    if source_file.format is SourceFormat.TEXT_LINES and options.format is None:
+    if source_file.format in PLAIN_TEXT_FORMATS and options.format is None:
         complete_lines = lines[:-1] if len(prefix) >= PREFIX_BYTES else lines
         if likely_format := _find_table_format(text, complete_lines, options):
+            unit = "whole lines" if source_file.format is SourceFormat.TEXT_LINES else "it whole"
             raise InvalidFileError(
                 1,
                 f"the file has the extension of plain text, but starts like {likely_format}; pass "
-                f"--format {likely_format} to read its text field, or --format text to read whole lines",
+                f"--format {likely_format} to read its text field, or --format {source_file.format} to read "
+                f"{unit}",
             )
 
 

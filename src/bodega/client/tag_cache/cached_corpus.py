@@ -3,6 +3,7 @@
 import asyncio
 import fcntl
 import functools
+import itertools
 import logging
 import os
 import threading
@@ -94,11 +95,12 @@ class CachedCorpus:
         self.quota_error: QuotaExceededError | None = None  # From then on, only cached keys are used.
         self._refused_counts: dict[bytes, int] = {}  # The records of each chunk that got no keys, by digest.
         self._tagger = tagger
+        self._field_paths = options.field_paths
         self._hasher = ChunkHasher(tagger.hash_texts, tag_manifest.normalization)
         self._run_salt = tag_manifest.run_salt
         self._settings = settings or TagCacheSettings()
         self._directory = Path(state_directory) / TAG_CACHE_NAME
-        self._tagged_windows: list[Window] = []
+        self._tagged_windows: list[tuple[Window, int]] = []  # Each with its count of tags.
         self._yielded_record_count = 0
         self._progress_signal = ChangeSignal()
         self._read_lock = threading.Lock()
@@ -124,7 +126,7 @@ class CachedCorpus:
 
     @property
     def is_tagging_complete(self) -> bool:
-        return bool(self._tagged_windows) and self._tagged_windows[-1].is_last and not self.quota_error
+        return bool(self._tagged_windows) and self._tagged_windows[-1][0].is_last and not self.quota_error
 
     async def iter_tags(self) -> AsyncGenerator[TagArray]:
         # A TaskGroup around `yield` would cancel the consumer, so this generator owns the task itself.
@@ -140,10 +142,10 @@ class CachedCorpus:
                     tagging.result()
                 if window_index == len(self._tagged_windows):
                     break
-                window = self._tagged_windows[window_index]
+                window, tag_count = self._tagged_windows[window_index]
                 window_index += 1
                 if window.record_count:
-                    tags = await run_blocking(self._derive_window_tags, window)
+                    tags = await run_blocking(self._derive_window_tags, window, tag_count)
                     self._yielded_record_count += len(tags)
                     yield tags
         finally:
@@ -173,19 +175,22 @@ class CachedCorpus:
     async def _tag_window(
         self, scanned_window: ScannedWindow, previous_task: asyncio.Task[None] | None
     ) -> None:
-        window, untagged_hashes = scanned_window
+        window, untagged_hashes, _ = scanned_window
         tagged = await self._obtain_keys(untagged_hashes)
         if previous_task:
             await previous_task
-        self._tagged_windows.append(window)
-        self.tagged_record_count += window.record_count
+        self._add_window(scanned_window)
         untagged_count = sum(
             len(untagged_hashes[digest]) for digest in window.chunk_digests if digest in tagged
         )
-        self.cached_record_count += window.record_count - untagged_count
+        self.cached_record_count += scanned_window.tag_count - untagged_count
         self.invalid_record_count = window.end.invalid_record_count
         self.fraction_read = window.fraction_read
         self._progress_signal.notify_waiters()
+
+    def _add_window(self, scanned_window: ScannedWindow) -> None:
+        self._tagged_windows.append((scanned_window.window, scanned_window.tag_count))
+        self.tagged_record_count += scanned_window.tag_count
 
     async def _obtain_keys(self, hashes_by_digest: TextHashes) -> set[bytes]:
         """Put every chunk's keys into the key store. Return the chunks that no other client supplied."""
@@ -239,19 +244,19 @@ class CachedCorpus:
             self.quota_error = error
             return None
 
-    def _read_window_keys(self, window: Window) -> bytes:
+    def _read_window_keys(self, window: Window, tag_count: int) -> bytes:
         keys = b"".join(
             self._key_store.read_keys(digest) or bytes(TAG_BYTES * self._refused_counts.get(digest, 0))
             for digest in window.chunk_digests
         )
-        if len(keys) != window.record_count * TAG_BYTES:
+        if len(keys) != tag_count * TAG_BYTES:
             raise CorruptionError(
                 f"the keys in {self._directory} were damaged while in use; restart to rebuild them"
             )
         return keys
 
-    def _derive_window_tags(self, window: Window) -> TagArray:
-        tags = derive_tags(keys := self._read_window_keys(window), self._run_salt)
+    def _derive_window_tags(self, window: Window, tag_count: int) -> TagArray:
+        tags = derive_tags(keys := self._read_window_keys(window, tag_count), self._run_salt)
         return tags * decode_tags(keys).any(axis=1, keepdims=True) if self.quota_error else tags
 
     def _read_entries(self, record_indexes: npt.ArrayLike) -> tuple[IndexEntries, npt.NDArray[Any]]:
@@ -280,7 +285,7 @@ class CachedCorpus:
         if not self.is_tagging_complete:
             raise InvariantError("count_distinct_records was called before iter_tags had ended")
         return count_distinct_keys(
-            lambda: map(self._read_window_keys, self._tagged_windows),
+            lambda: itertools.starmap(self._read_window_keys, self._tagged_windows),
             self.tagged_record_count,
             self._settings.distinct_count_partition_records,
             self._directory,

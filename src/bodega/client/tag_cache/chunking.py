@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 import numpy.typing as npt
 
+from bodega.client.passages.splitting import split_documents
 from bodega.client.sources.identity import STRUCTURE_PREFIX
 from bodega.client.sources.records import IndexEntries, RecordBlock, compute_checksums, concatenate_blocks
 from bodega.client.tag_cache.settings import TagCacheSettings
@@ -29,11 +30,12 @@ class Chunk(NamedTuple):
     """It has no texts: they are hashed and freed while they are still in the CPU's cache."""
 
     digest: bytes
-    text_hashes: npt.NDArray[np.uint64]  # One row per record: the input of the tagger.
+    text_hashes: npt.NDArray[np.uint64]  # One row per tag: the input of the tagger.
     entries: IndexEntries
     spooled_payloads: list[bytes]
     invalid_record_count: int  # In the source, before the last record.
     is_complete: bool  # False if only the end of the source ended it.
+    passage_counts: bytes  # One uint32 per record, or empty if each record has one tag.
 
 
 def iter_chunks(
@@ -74,17 +76,22 @@ def _get_lengths(values: list[bytes]) -> npt.NDArray[np.int64]:
 
 def _create_chunk(parts: list[RecordBlock], hasher: ChunkHasher, *, is_complete: bool) -> Chunk:
     records = parts[0] if len(parts) == 1 else concatenate_blocks(parts)
-    text_hashes = hasher.hash_texts(records.texts)
+    identities, passage_counts = records.texts, b""
+    if hasher.normalization == Normalization.PASSAGES:
+        counts, _, identities = split_documents(records.texts)
+        passage_counts = counts.astype("<u4").tobytes()
+    text_hashes = hasher.hash_texts(identities)
     # Under `exact`, chunks of plain texts keep their digests of release 0.1.0, at the cost of hashing twice.
     if hasher.normalization == Normalization.EXACT and not max(records.texts).startswith(STRUCTURE_PREFIX):
         content = b"\xff".join(records.texts)  # That byte never occurs in UTF-8, and neither does 0xFE.
     else:
-        content = b"\xfe" + text_hashes
+        content = b"\xfe" + text_hashes + passage_counts
     return Chunk(
         hashlib.sha256(content).digest()[:16],
-        np.frombuffer(text_hashes, np.uint64).reshape(len(records), -1),
+        np.frombuffer(text_hashes, np.uint64).reshape(len(identities), -1),
         records.entries,
         records.spooled_payloads,
         int(records.invalid_counts[-1]),
         is_complete,
+        passage_counts,
     )

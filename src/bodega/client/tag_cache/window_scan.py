@@ -14,13 +14,21 @@ from bodega.client.tag_cache.key_store import KeyStore
 from bodega.client.tag_cache.record_index import RecordIndex, Window
 from bodega.client.tag_cache.settings import TagCacheSettings
 from bodega.protocol.errors import InputError
+from bodega.protocol.manifest import Normalization
 
 TextHashes: TypeAlias = dict[bytes, npt.NDArray[np.uint64]]  # By chunk digest.
+
+_COUNTS_SUFFIX = b"counts"  # The key store has a chunk's passage counts under its digest with this suffix.
 
 
 class ScannedWindow(NamedTuple):
     window: Window
     untagged_hashes: TextHashes
+    passage_counts: npt.NDArray[np.uint32]  # Of each record, or empty if each has one tag.
+
+    @property
+    def tag_count(self) -> int:
+        return int(self.passage_counts.sum()) or self.window.record_count
 
 
 def iter_windows(
@@ -36,14 +44,23 @@ def iter_windows(
     `stop` ends the scan early, even while it passes over the part of a file that is already indexed.
     """
 
+    has_passages = hasher.normalization == Normalization.PASSAGES
+
+    def read_passage_counts(window: Window) -> npt.NDArray[np.uint32]:
+        digests = window.chunk_digests if has_passages else []
+        parts = (key_store.read_keys(digest + _COUNTS_SUFFIX) or b"" for digest in digests)
+        return np.frombuffer(b"".join(parts), "<u4")
+
     def is_reusable(window: Window) -> bool:
         fingerprint = source.get_fingerprint(None if window.is_last else window.end.file_index)
         is_unchanged = fingerprint is not None and fingerprint == window.source_fingerprint
+        if is_unchanged and has_passages and len(read_passage_counts(window)) != window.record_count:
+            return False
         return is_unchanged and all(map(key_store.read_keys, window.chunk_digests))
 
     start, fraction_read = SourcePosition(), 0.0
     for window in index.replay_windows(is_reusable):
-        yield ScannedWindow(window, {})
+        yield ScannedWindow(window, {}, read_passage_counts(window))
         if window.is_last:
             return
         start, fraction_read = window.end, window.fraction_read
@@ -64,9 +81,16 @@ def iter_windows(
             is_last,
             source.get_fingerprint(None if is_last else end.file_index),
         )
+        counts = {chunk.digest + _COUNTS_SUFFIX: chunk.passage_counts for chunk in chunks if has_passages}
+        if new_counts := {name: data for name, data in counts.items() if key_store.read_keys(name) is None}:
+            key_store.write_keys(new_counts)
         index.append_window(window, chunks)
         untagged_chunks = [chunk for chunk in chunks if key_store.read_keys(chunk.digest) is None]
-        return ScannedWindow(window, {chunk.digest: chunk.text_hashes for chunk in untagged_chunks})
+        return ScannedWindow(
+            window,
+            {chunk.digest: chunk.text_hashes for chunk in untagged_chunks},
+            np.frombuffer(b"".join(chunk.passage_counts for chunk in chunks), "<u4"),
+        )
 
     chunks: list[Chunk] = []
     record_count = byte_count = 0
@@ -74,7 +98,7 @@ def iter_windows(
     blocks = takewhile(lambda _: not stop.is_set(), source.iter_blocks(start, progress))
     for chunk in iter_chunks(blocks, hasher, settings):
         chunks.append(chunk)
-        record_count += len(chunk.entries)
+        record_count += len(chunk.text_hashes)
         byte_count += int(chunk.entries["length"].sum())
         if chunk.is_complete and (record_count >= record_limit or byte_count >= settings.max_window_bytes):
             scanned_window = store_window(chunks, is_last=False)
