@@ -19,17 +19,14 @@ import contextlib
 import dataclasses
 import math
 from collections.abc import AsyncIterator, Callable, Hashable
-from typing import TYPE_CHECKING, Any, TypeAlias
+from typing import Any, Protocol, TypeAlias
 
 from bodega.protocol.errors import RequestRefusedError
 from bodega.protocol.limits import CREDIT_SECONDS, MAX_UNCREDITED_BYTES
 from bodega.protocol.timeouts import REFUSAL_RETRY_SECONDS
 from bodega.runtime.fair_queue import FairQueue
 from bodega.runtime.scheduler import Scheduler, Step
-from bodega.transport.framing import CONNECTION_CALL_ID, FrameKind, encode_frame
-
-if TYPE_CHECKING:
-    from bodega.transport.server import ServerConnection
+from bodega.transport.framing import CONNECTION_CALL_ID, Frame, FrameKind, encode_frame
 
 REQUEST_COST_BYTES = 8192  # The fixed work of a request, as a number of bytes that cause as much.
 
@@ -48,11 +45,23 @@ _REPORTS_PER_TIMEOUT = 3
 CallQueue: TypeAlias = "FairQueue[QueuedCall]"
 
 
+class CallerConnection(Protocol):
+    """The part of a server's connection that flow control uses."""
+
+    loop: asyncio.AbstractEventLoop
+    transport: asyncio.Transport | None
+    receive_time: float
+
+    def send_frame(self, kind: FrameKind, call_id: int, body: object) -> None: ...
+
+    def finish_call(self, byte_count: int, reply_frame: Frame | None) -> None: ...
+
+
 @dataclasses.dataclass(eq=False, slots=True)
 class QueuedCall:
     """A request that waits for its handler to start, or a request for credit."""
 
-    connection: "ServerConnection"
+    connection: CallerConnection
     call_id: int
     frame_byte_count: int  # For `finish_call`.
     sender: Hashable  # A member's number, or the name of a node.
@@ -104,7 +113,7 @@ class CreditPool:
         self._suspended_byte_count = 0
         self._accounts: dict[Hashable, _Account] = collections.defaultdict(_Account)
         self._granted: dict[QueuedCall, None] = {}  # In the order of expiry.
-        self._waiting: dict[ServerConnection, _WaitingCalls] = {}
+        self._waiting: dict[CallerConnection, _WaitingCalls] = {}
         self._uncredited_bytes: collections.Counter[Hashable] = collections.Counter()  # By sender.
         self._uncredited_byte_count = 0
         self._counters = dict.fromkeys(
@@ -193,7 +202,7 @@ class CreditPool:
         elif queue.queued_cost:
             queue.capacity = min(_RUNNING_BYTES, queue.capacity + byte_count // 4)
 
-    def cancel_call(self, connection: "ServerConnection", call_id: int) -> None:
+    def cancel_call(self, connection: CallerConnection, call_id: int) -> None:
         """Drop a call whose caller has given up, unless its handler is running."""
         if (waiting := self._waiting.get(connection)) and (call := waiting.calls.get(call_id)):
             if call.suspended_task is not None:
@@ -206,7 +215,7 @@ class CreditPool:
             else:
                 self.finish_request(call)
 
-    def cancel_connection(self, connection: "ServerConnection") -> None:
+    def cancel_connection(self, connection: CallerConnection) -> None:
         if waiting := self._waiting.get(connection):
             for call_id in reversed(list(waiting.calls)):
                 self.cancel_call(connection, call_id)
