@@ -2,7 +2,7 @@
 
     python benchmarks/store_disk_path.py
 
-A cycle writes two copies of an update, reads one, deletes both, and reads a download that all cycles share.
+A cycle writes two copies of an update, reads one and deletes both.
 """
 
 import asyncio
@@ -20,7 +20,7 @@ from bodega.store.blob_storage import BlobStorage
 from bodega.store.settings import StoreSettings
 
 PARAMETER_COUNT = 12_000_000
-UPDATE_BYTES, DOWNLOAD_BYTES = round(0.27 * PARAMETER_COUNT), round(0.66 * PARAMETER_COUNT)
+UPDATE_BYTES = round(0.27 * PARAMETER_COUNT)
 VERSION_COUNT, CYCLES_PER_VERSION = 4, 40
 
 
@@ -40,14 +40,12 @@ async def measure_cycles(directory):
             if not await storage.read_chunk(blob, offset):
                 raise RuntimeError(f"{blob.path} is corrupt at {offset=}")
 
-    update, model = os.urandom(UPDATE_BYTES), os.urandom(DOWNLOAD_BYTES)
-    download, digest = await write_blob("model", model, hash_blob(model)), hash_blob(update)
+    digest = hash_blob(update := os.urandom(UPDATE_BYTES))
     start_seconds = time.process_time()
     for _ in range(VERSION_COUNT):
         blobs = [await write_blob(str(i), memoryview(update), digest) for i in range(2 * CYCLES_PER_VERSION)]
         for blob in blobs[::2]:
             await read_blob(blob)
-            await read_blob(download)
         for blob in blobs:
             storage.index.remove_blob(blob.info.key)
         await storage.reclaim_space(0)

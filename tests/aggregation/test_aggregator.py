@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from bodega.protocol.aggregator_messages import CheckActivity
 from bodega.protocol.tensors import encode_update
 from bodega.transport.accepted_updates import list_updates
-from bodega.transport.blobs import BlobReader
+from bodega.transport.store_choice import ReadSources
 from bodega.transport.uploads import upload_blob
 from tests.store.store_cluster import both_sizes, create_chunk, run_scenario, send_chunks
 from tests.waiting import wait_until
@@ -151,14 +151,14 @@ def test_superseded_aggregator_stands_by_while_two_stores_are_down(tmp_path):
         cluster.ledger.versions.append(replace(model, version=model.version + 1, last_update_number=2))
         await wait_until(lambda: not cluster.get_metric("aggregator", "is_active"), 10)
 
-    original = BlobReader._iter_sources
+    original = ReadSources.iter_stores
 
     def record_read(reader, location, stores):
         if "deleted" in location.name:
             failed_read()
         return original(reader, location, stores)
 
-    with mock.patch.object(BlobReader, "_iter_sources", record_read):
+    with mock.patch.object(ReadSources, "iter_stores", record_read):
         failed_read = mock.Mock()
         run_scenario(tmp_path, scenario)
 

@@ -15,7 +15,7 @@ from bodega.protocol.blobs import BlobLocation
 from bodega.protocol.manifest import Aggregation, Encoding
 from bodega.protocol.store_messages import BlobChunk
 from bodega.protocol.tensors import describe_tensors, view_update
-from bodega.protocol.topology import ProcessInfo, ProcessRole
+from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 from bodega.transport.chunk_window import MAX_TRANSFER_CHUNKS, ChunkWindow
 from bodega.transport.tensors import TensorReader
 from tests.aggregation.test_folding import create_rounds
@@ -129,9 +129,10 @@ def test_an_aggregator_reads_from_the_nearest_copy(stores, expected_store):
     router = mock.Mock(call_process=mock.AsyncMock())
     router.runtime.random = Random(0)
     router.health = types.SimpleNamespace(rank_peers=list, is_suspect=lambda _: False)
-    router.topology.processes = {
+    processes = {
         name: ProcessInfo(name, name, ProcessRole.STORE, "", "", zone=name[0]) for name in ("a1", *stores)
     }
+    router.topology = Topology(1, processes, {})
     reader = TensorReader(router, "a1").blob_reader
     for _ in range(20):
         asyncio.run(reader.read_prefix(BlobLocation("update.1.1", bytes(32), stores), 1))

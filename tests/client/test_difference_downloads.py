@@ -161,6 +161,7 @@ async def test_http_cache_that_forges_the_last_slice_does_not_change_the_model(
 ):
     class ForgingCache:
         is_enabled, forged_count = True, 0
+        is_available = property(lambda self: self.is_enabled)
 
         async def read_chunk(self, store, request):
             chunk = await router.call_process(store, request)

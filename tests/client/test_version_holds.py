@@ -41,7 +41,7 @@ def delay_first_step(monkeypatch, module, seconds=SLOW_STEP_SECONDS):
 
 def hold_small_blobs(monkeypatch):
     """The stores otherwise ignore the reads of weights and states that fit into one chunk."""
-    monkeypatch.setattr("bodega.store.service.DIFFERENCE_KINDS", set(BlobKind))
+    monkeypatch.setattr("bodega.store.reads.DIFFERENCE_KINDS", set(BlobKind))
 
 
 def kill_stores(harness, count):
@@ -54,7 +54,7 @@ def kill_stores(harness, count):
 @simulate_mean_run
 async def test_version_is_held_past_the_http_cache_while_a_stale_anchor_is_read(harness, monkeypatch):
     class RecordingCache:
-        is_enabled = True
+        is_enabled = is_available = True
 
         async def read_chunk(self, store, request):
             cached_byte_counts.append(request.max_byte_count)

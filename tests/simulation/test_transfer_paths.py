@@ -1,13 +1,20 @@
 """Which servers the bytes of updates and downloads pass, on nine nodes in three zones."""
 
+import asyncio
+import collections
+
 import msgspec
 import pytest
 
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import InputError
+from bodega.protocol.ledger_messages import GetModelVersion
+from bodega.protocol.store_messages import ReadChunk
 from bodega.protocol.tensors import UpdateValidator, decode_tensors, encode_update
 from bodega.protocol.upload_messages import ReplicateChunks, UploadChunk
+from bodega.transport.tensors import download_model
 from bodega.transport.uploads import upload_blob
+from tests.simulation.scripting import ScriptedMember
 from tests.simulation.test_store_scenarios import (
     ZONED_SHAPE,
     check_scenario,
@@ -75,4 +82,106 @@ def test_a_replica_validates_the_whole_update_if_its_member_continues_there(monk
                 await call
 
     use_small_chunks(monkeypatch, CHUNK_BYTES)
+    check_scenario(scenario, SHAPE)
+
+
+def sum_transfer_bytes(cluster):
+    totals = collections.Counter()
+    for server in cluster.servers.values():
+        if server.server is not None:
+            totals.update(server.server.context.router.transfer_meter.get_metrics())
+    return totals
+
+
+async def publish_version(cluster, member):
+    """The initial version is written while stores are starting, so it may lack a copy in one zone."""
+    await member.train_texts(["text"])
+    return await cluster.router.call_leader(GetModelVersion(1, 10.0))
+
+
+def create_member_at(cluster, node):
+    member = ScriptedMember(cluster)
+    gateways = member.router.gateways
+    gateways.select_link(next(link for link in gateways.links if link.process.node == node))
+    return member
+
+
+async def download_at_each_node(cluster, version):
+    """Return the bytes that two members per gateway move between servers, over the size of `version`."""
+    expected_model, start_totals = await download_model(cluster.router, version), sum_transfer_bytes(cluster)
+    for _ in range(2):
+        members = [create_member_at(cluster, f"server-{number}") for number in range(1, 10)]
+        for model in await asyncio.gather(*(download_model(member.router, version) for member in members)):
+            assert model == expected_model
+        await asyncio.gather(*(member.router.close() for member in members))
+    totals = sum_transfer_bytes(cluster) - start_totals
+    return {name: count / len(expected_model) for name, count in totals.items() if "replica" not in name}
+
+
+def test_a_version_reaches_each_server_once_from_its_own_zone(monkeypatch):
+    async def scenario(cluster, member):
+        version = await publish_version(cluster, member)
+        assert await download_at_each_node(cluster, version) == {"cache_fill_bytes_within_zone_total": 6}
+
+    use_small_chunks(monkeypatch, CHUNK_BYTES)
+    check_scenario(scenario, SHAPE)
+
+
+def test_a_version_enters_a_zone_without_a_copy_once(monkeypatch):
+    async def scenario(cluster, member):
+        version = await publish_version(cluster, member)
+        parts = []
+        for part, location in zip(version.slices, version.weight_locations, strict=True):
+            *stores, dropped_store = part.receipt_stores
+            service = cluster.servers[dropped_store].server.service
+            service._repairer._is_missing = lambda _: False
+            service._index.remove_blob(location.key)
+            parts.append(msgspec.structs.replace(part, receipt_stores=tuple(stores)))
+        version = msgspec.structs.replace(version, slices=tuple(parts))
+        assert await download_at_each_node(cluster, version) == {
+            "cache_fill_bytes_within_zone_total": 6,
+            "cache_fill_bytes_between_zones_total": 1,
+        }
+
+    use_small_chunks(monkeypatch, CHUNK_BYTES)
+    check_scenario(scenario, SHAPE)
+
+
+def test_stores_fetch_nothing_for_members_before_cluster_version_6():
+    async def scenario(cluster, member):
+        ratios = await download_at_each_node(cluster, await publish_version(cluster, member))
+        assert ratios.keys() == {"relayed_download_bytes_within_zone_total"}
+
+    check_scenario(scenario, msgspec.structs.replace(SHAPE, cluster_version=5))
+
+
+@pytest.mark.parametrize(
+    ("fault", "max_seconds"), [("dead holder", 1), ("paused holder", 3), ("hung holder", 3), ("no route", 1)]
+)
+def test_a_download_outlasts_the_failure_of_a_fill(monkeypatch, fault, max_seconds):
+    async def scenario(cluster, member):
+        version = await publish_version(cluster, member)
+        expected_model = await download_model(cluster.router, version)
+        processes, receipt_stores = cluster.router.topology.processes, version.slices[0].receipt_stores
+        holder = cluster.servers[receipt_stores[0]]
+        store = next(
+            processes[name]
+            for name in cluster.router.topology.active_stores
+            if name not in receipt_stores and processes[name].zone == processes[receipt_stores[0]].zone
+        )
+        if fault == "dead holder":
+            holder.kill()
+        elif fault == "paused holder":
+            holder.set_paused(True)
+        elif fault == "hung holder":  # It answers pings.
+            holder.server.rpc_server.handlers[ReadChunk] = lambda *_: asyncio.Event().wait()
+        else:
+            router = cluster.servers[store.name].server.context.router
+            monkeypatch.setattr(router, "start_call", lambda name, *_, **__: router._refuse_call(name))
+        member = create_member_at(cluster, store.node)
+        async with asyncio.timeout(max_seconds):
+            assert await download_model(member.router, version) == expected_model
+        await member.router.close()
+        monkeypatch.undo()
+
     check_scenario(scenario, SHAPE)

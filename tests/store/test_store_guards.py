@@ -12,8 +12,7 @@ from bodega.protocol.errors import AccessDeniedError, InputError, RequestRefused
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.store_messages import CheckBlob, FindBlobs, ReadBlobs, ReadChunk
 from bodega.protocol.topology import Topology
-from bodega.store import blob_format, blob_storage
-from bodega.store import service as store_service
+from bodega.store import blob_format, blob_storage, reads
 from bodega.store.collector import Collector
 from tests.store.store_cluster import (
     LARGE_ELEMENT_COUNT,
@@ -83,7 +82,7 @@ def test_chunks_and_reads_of_a_large_blob_are_checked(tmp_path, monkeypatch):
             await service._storage.read_written_chunk(absent_info, 0)
 
         model_key = format_model_blob_name(0, chunk.digest), chunk.digest
-        monkeypatch.setattr(store_service, "_MAX_READS_PER_MEMBER", 0)
+        monkeypatch.setattr(reads, "_MAX_READS_PER_MEMBER", 0)
         with mock.patch.dict(
             service._index.blobs, {model_key: service._index.blobs[BLOB_NAME, chunk.digest]}
         ):

@@ -87,7 +87,6 @@ class ServerProcess:
         control = load_control_state(self._control_path, config.topology, self._run_id, config.initial_limits)
         router = Router(runtime, control.topology, is_server=True)
         router.transfer_meter.own_process = info
-        runtime.network.count_relayed_bytes(router.transfer_meter.record_relayed_bytes)
         self.context = ServiceContext(process_name, config, runtime, router, node_directory, data_directory)
         self.context.control.state = control
         self._control_follower = ControlFollower(
@@ -135,6 +134,7 @@ class ServerProcess:
     async def run(self) -> None:
         """Serve until cancelled."""
         router = self.context.router
+        router.runtime.network.count_relayed_bytes(router.transfer_meter.record_relayed_bytes)
         try:
             await self._parameter_check.check_before_start()
             async with asyncio.TaskGroup() as tasks:

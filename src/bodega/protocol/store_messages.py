@@ -14,6 +14,7 @@ from bodega.protocol.request import MEMBERS, NODES, OPERATORS, Count, Digest, Re
 
 MAX_BATCH_BLOBS = 4096
 MAX_BATCH_BYTES = 4 * 2**20
+MAX_HOLDER_COUNT = 8
 
 BlobName: TypeAlias = Annotated[str, msgspec.Meta(max_length=128)]
 BlobKey: TypeAlias = tuple[BlobName, Digest]
@@ -33,6 +34,9 @@ class ReadChunk(Request[BlobChunk]):
     digest: Digest
     offset: Count
     max_byte_count: Count = MAX_BLOB_CHUNK_BYTES
+    # The receipt stores of a model's blob. With them, a store that lacks the blob fetches and caches the
+    # chunk, from cluster version 6 on.
+    holders: Annotated[tuple[BlobName, ...], msgspec.Meta(max_length=MAX_HOLDER_COUNT)] | None = None
 
 
 class BlobRange(BlobChunk):

@@ -64,6 +64,23 @@ class Topology(msgspec.Struct, frozen=True, dict=True):
     def get_process_names(self, role: ProcessRole) -> list[str]:
         return [process.name for process in self.processes.values() if process.role == role]
 
+    def count_host_processes(self, process_name: str, role: ProcessRole) -> int:
+        """Count those of `role` on the machine of `process_name`. The nodes of a local cluster share one."""
+        hosts = {name: process.address.rpartition(":")[0] for name, process in self.processes.items()}
+        return sum(hosts[name] == hosts[process_name] for name in self.get_process_names(role))
+
+    @functools.cached_property
+    def node_zones(self) -> dict[str, str]:
+        return {process.node: process.zone for process in self.processes.values()}
+
+    @functools.cached_property
+    def node_stores(self) -> dict[str, list[str]]:
+        """The stores of each node that has any."""
+        stores: dict[str, list[str]] = {}
+        for name in self.get_process_names(ProcessRole.STORE):
+            stores.setdefault(self.processes[name].node, []).append(name)
+        return stores
+
     def list_member_gateways(self) -> list[ProcessInfo]:
         """Credentials from before gateways list none. The upgrade gives gateways the stores' addresses."""
         names = self.get_process_names(ProcessRole.GATEWAY) or self.get_process_names(ProcessRole.STORE)

@@ -26,7 +26,6 @@ from bodega.store import blob_format
 from bodega.store.blob_format import DAMAGE_ERRNOS, STORE_FORMAT_VERSION, BlobInfo, FileScan, StoredBlob
 from bodega.store.blob_index import BlobIndex
 from bodega.store.blob_log import SEGMENT_SUFFIX, BlobLog
-from bodega.store.chunk_cache import ChunkCache
 from bodega.store.direct_io import DirectWriter
 from bodega.store.partial_upload import BLOB_SUFFIX, PARTIAL_SUFFIX, PartialUpload, check_digest
 from bodega.store.read_timeout import ReadTimeout
@@ -92,7 +91,6 @@ class BlobStorage:
         # The newest chunks that wait for replication, by file stem and offset. Older ones are read again.
         self._unsent_chunks: dict[tuple[str, int], bytes | memoryview] = {}
         self._buffered_uploads: dict[PartialUpload, int] = {}  # With their unwritten bytes.
-        self._chunk_cache = ChunkCache(settings.chunk_cache_bytes, self._read_requested_chunk)
         self._upload_memory = UploadMemory(settings.upload_memory_bytes)
         self._read_timeout = ReadTimeout()
         self.log = BlobLog(self._directory, disk, self.index, settings)
@@ -240,7 +238,7 @@ class BlobStorage:
             data = (
                 self._get_recent_blob(info.key)
                 or self._pop_unsent_chunk(blob.path, offset)
-                or await self._read_timeout.run_read(lambda: self.read_chunk(blob, offset, uses_cache=False))
+                or await self._read_timeout.run_read(lambda: self.read_chunk(blob, offset))
             )
         if data is None:
             raise LookupError(f"the local copy of {info.name} is gone")
@@ -250,30 +248,27 @@ class BlobStorage:
         return self._unsent_chunks.pop((path.stem, offset), None)
 
     async def read_chunk(
-        self, blob: StoredBlob, offset: int, uses_cache: bool = True
+        self, blob: StoredBlob, offset: int, is_download: bool = False
     ) -> bytes | memoryview | None:
-        """Return None, and drop the copy, if it is corrupt."""
-        if uses_cache and (recent_data := self._get_recent_blob(blob.info.key)):
+        """Return None, and drop the copy, if it is corrupt. Only a download may be served from memory."""
+        if is_download and (recent_data := self._get_recent_blob(blob.info.key)):
             return recent_data
-        data = await (self._chunk_cache.read_chunk if uses_cache else self._read_from_disk)(blob, offset)
+        blob.read_chunk_count += is_download
+        chunk_count = len(blob.checksums) // blob_format.CHECKSUM_BYTES
+        is_popular = blob.read_chunk_count > _MAX_DIRECT_READS_PER_CHUNK * chunk_count
+        data = await self._read_from_disk(blob, offset, uses_page_cache=is_download and is_popular)
         if data is None:
             self._drop_corrupt_blob(blob)
         return data
 
     async def read_range(self, blob: StoredBlob, offset: int, max_byte_count: int) -> memoryview | None:
-        """Like `read_chunk` for any range, which is not cached: a server reads each range once."""
+        """Like `read_chunk` for any range. A server reads each range once, so it bypasses the page cache."""
         if recent_data := self._get_recent_blob(blob.info.key):
             return memoryview(recent_data)[offset : offset + max_byte_count]
         data = await self._read_from_disk(blob, offset, max_byte_count=max_byte_count)
         if data is None:
             self._drop_corrupt_blob(blob)
         return data
-
-    async def _read_requested_chunk(self, blob: StoredBlob, offset: int) -> memoryview | None:
-        blob.read_chunk_count += 1
-        chunk_count = len(blob.checksums) // blob_format.CHECKSUM_BYTES
-        uses_page_cache = blob.read_chunk_count > _MAX_DIRECT_READS_PER_CHUNK * chunk_count
-        return await self._read_from_disk(blob, offset, uses_page_cache)
 
     async def _read_from_disk(
         self,
@@ -334,7 +329,7 @@ class BlobStorage:
     async def _verify_blob(self, blob: StoredBlob, delay_seconds: float) -> None:
         """Read every chunk, pausing `delay_seconds` after each."""
         for offset in range(0, blob.info.byte_count, MAX_BLOB_CHUNK_BYTES):
-            if await self.read_chunk(blob, offset, uses_cache=False) is None:
+            if await self.read_chunk(blob, offset) is None:
                 return
             await asyncio.sleep(delay_seconds)
 
@@ -346,7 +341,6 @@ class BlobStorage:
     async def reclaim_space(self, collected_update_number: int) -> None:
         """Delete files without blobs, and move the blobs out of the sparsest old segment."""
         self._older_blobs, self._recent_blobs, self._recent_byte_count = self._recent_blobs, {}, 0
-        self._chunk_cache.evict_idle_chunks()
         if not is_directory(self._directory):
             logger.error("recreating %s, which was deleted", self._directory)
             await asyncio.to_thread(self._create_directory)

@@ -1,53 +1,91 @@
-"""Recently read chunks of large blobs, so that a popular chunk is read and verified once."""
+"""The verified chunks that downloads have read, so that a chunk leaves the disk or another server once.
+
+An entry is addressed by its blob's digest, so it stays right whatever happens to the copy that it came from.
+"""
 
 import asyncio
 import collections
-from collections.abc import Callable, Coroutine
-from typing import Any
+from collections.abc import Callable, Collection, Coroutine
+from typing import Any, TypeAlias
 
-from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
-from bodega.store.blob_format import StoredBlob
+from bodega.protocol.blobs import BlobKind, ParsedBlobName
+from bodega.protocol.store_messages import BlobChunk, BlobKey
 
-# A copy is compared by identity, so the chunks of a withdrawn copy are not served for its replacement.
-_ChunkKey = tuple[StoredBlob, int]
-_Read = asyncio.Task[memoryview | None]
+ChunkKey: TypeAlias = tuple[BlobKey, int]  # With the chunk's offset.
+
+_ENTRY_OVERHEAD_BYTES = 2**16  # A pooled buffer has this much beyond its payload.
+# Every task reads these. A pass over a whole model, as by a new member, must not evict them.
+_PROTECTED_KINDS = frozenset({BlobKind.DIFFERENCE, BlobKind.STEP})
 
 
 class ChunkCache:
-    """Evicts the least recently used chunk. Concurrent requests for a chunk share one disk read."""
+    """Evicts the least recently used chunk, unprotected ones first. Concurrent misses share one load."""
 
-    def __init__(
-        self,
-        max_bytes: int,
-        read_from_disk: Callable[[StoredBlob, int], Coroutine[Any, Any, memoryview | None]],
-    ) -> None:
-        self._max_chunk_count = max_bytes // MAX_BLOB_CHUNK_BYTES
-        self._read_from_disk = read_from_disk
+    def __init__(self, max_bytes: int) -> None:
+        self.max_bytes = max_bytes
+        self.byte_count = 0
+        self.hit_count = 0
+        self.miss_count = 0
+        # By whether they are protected. Each chunk has the download name of its blob.
+        self._chunks: dict[bool, collections.OrderedDict[ChunkKey, tuple[str, BlobChunk]]] = {
+            False: collections.OrderedDict(),
+            True: collections.OrderedDict(),
+        }
+        self._loads: dict[ChunkKey, asyncio.Task[BlobChunk | None]] = {}
         self._generation = 0
-        # With the generation of each chunk's last use, in ascending order.
-        self._chunks: collections.OrderedDict[_ChunkKey, tuple[int, memoryview]] = collections.OrderedDict()
-        self._reads: dict[_ChunkKey, _Read] = {}
+        self._last_generations: dict[str, int] = {}  # Of a use, by the download names of the chunks.
 
-    async def read_chunk(self, blob: StoredBlob, offset: int) -> memoryview | None:
-        """Return None if the chunk is missing or corrupt."""
-        key = blob, offset
-        if entry := self._chunks.pop(key, None):
-            self._chunks[key] = self._generation, entry[1]
-            return entry[1]
-        if (read := self._reads.get(key)) is None:
-            read = self._reads[key] = asyncio.create_task(self._read_from_disk(blob, offset))
-            read.add_done_callback(lambda _: self._finish_read(key))
-        return await asyncio.shield(read)
+    def find_chunk(self, name: ParsedBlobName, key: ChunkKey) -> BlobChunk | None:
+        chunks = self._chunks[name.kind in _PROTECTED_KINDS]
+        if (entry := chunks.get(key)) is None:
+            return None
+        chunks.move_to_end(key)
+        self._last_generations[entry[0]] = self._generation
+        self.hit_count += 1
+        return entry[1]
 
-    def evict_idle_chunks(self) -> None:
-        """Evict the chunks that were not used since the previous call."""
-        while self._chunks and next(iter(self._chunks.values()))[0] < self._generation:
-            self._chunks.popitem(last=False)
+    def start_load(
+        self,
+        name: ParsedBlobName,
+        key: ChunkKey,
+        load_chunk: Callable[[], Coroutine[Any, Any, BlobChunk | None]],
+    ) -> asyncio.Task[BlobChunk | None]:
+        """Return the task that loads the chunk, which callers share and must not cancel."""
+        if (load := self._loads.get(key)) is None:
+            self.miss_count += 1
+            load = self._loads[key] = asyncio.create_task(load_chunk())
+            load.add_done_callback(lambda _: self._finish_load(name, key))
+        return load
+
+    def evict_idle_downloads(self, current_names: Collection[str]) -> None:
+        """Evict the other download names of which no chunk was used since the previous call.
+
+        A superseded version therefore stays whole for as long as any member is reading it.
+        """
+        idle_names = {
+            name
+            for name, generation in self._last_generations.items()
+            if generation < self._generation and name not in current_names
+        }
         self._generation += 1
+        for name in idle_names:
+            del self._last_generations[name]
+        for chunks in self._chunks.values() if idle_names else ():
+            for key in [key for key, (name, _) in chunks.items() if name in idle_names]:
+                self.byte_count -= _count_entry_bytes(chunks.pop(key)[1])
 
-    def _finish_read(self, key: _ChunkKey) -> None:
-        read = self._reads.pop(key)
-        if not read.cancelled() and read.exception() is None and (data := read.result()):
-            self._chunks[key] = self._generation, data
-            if len(self._chunks) > self._max_chunk_count:
-                self._chunks.popitem(last=False)
+    def _finish_load(self, name: ParsedBlobName, key: ChunkKey) -> None:
+        load = self._loads.pop(key)
+        if load.cancelled() or load.exception() is not None or (chunk := load.result()) is None:
+            return
+        self._chunks[name.kind in _PROTECTED_KINDS][key] = name.download_name, chunk
+        self._last_generations[name.download_name] = self._generation
+        self.byte_count += _count_entry_bytes(chunk)
+        while self.byte_count > self.max_bytes:
+            _, (_, evicted_chunk) = (self._chunks[False] or self._chunks[True]).popitem(last=False)
+            self.byte_count -= _count_entry_bytes(evicted_chunk)
+
+
+def _count_entry_bytes(chunk: BlobChunk) -> int:
+    """A buffer's capacity is rounded up to a power of two."""
+    return (1 << (len(chunk.data) - 1).bit_length()) + _ENTRY_OVERHEAD_BYTES

@@ -9,7 +9,7 @@ class StoreSettings(msgspec.Struct, frozen=True):
     # New updates are refused while this much is accepted but not yet aggregated.
     max_pending_update_count: int = 200_000
     max_pending_bytes: int = 0  # 0 for 64 GiB, or 64 updates if that is more.
-    chunk_cache_bytes: int = 512 * 2**20  # For chunks that were read in the last two collection intervals.
+    chunk_cache_bytes: int = 0  # For downloads. 0 for this store's share of an eighth of the machine's RAM.
     segment_bytes: int = 16 * 2**20
     commit_interval_seconds: float = 0.03  # The longest delay between fsyncs of the log.
     upload_memory_bytes: int = 256 * 2**20  # For unfinished uploads: 20 KiB each, and 25 bytes per tensor.

@@ -6,8 +6,8 @@ import contextlib
 import io
 import logging
 import weakref
-from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
-from typing import NamedTuple, TypeVar
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Mapping, Sequence
+from typing import TYPE_CHECKING, NamedTuple, TypeVar
 
 import numpy as np
 
@@ -20,9 +20,10 @@ from bodega.protocol.errors import (
     NotFoundError,
     RetryableError,
 )
-from bodega.protocol.limits import CALL_TIMEOUT_SECONDS, MAX_BLOB_CHUNK_BYTES
+from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.store_messages import (
     MAX_BATCH_BLOBS,
+    MAX_HOLDER_COUNT,
     BlobChunk,
     BlobKey,
     FindBlobs,
@@ -37,7 +38,11 @@ from bodega.runtime.tasks import cancel_futures, run_blocking
 from bodega.transport.chunk_window import ChunkWindow
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.router import Router
+from bodega.transport.store_choice import ReadSources
 from bodega.transport.transfer_meter import TransferPurpose, get_replica_purpose
+
+if TYPE_CHECKING:
+    from bodega.transport.cache_reader import CacheReader
 
 logger = logging.getLogger(__name__)
 
@@ -55,21 +60,6 @@ _windows: weakref.WeakKeyDictionary[Router, ChunkWindow] = weakref.WeakKeyDictio
 
 async def compute_digest(data: BlobData) -> bytes:
     return hash_blob(data) if len(data) <= MAX_BLOB_CHUNK_BYTES else await run_in_thread(hash_blob, data)
-
-
-def rank_by_distance(router: Router, stores: Iterable[str], node: str = "") -> list[str]:
-    """Put first the stores on `node` or on that of a member's gateway, then those in the same zone."""
-    node = router.gateways.current.process.node if isinstance(router, MemberRouter) else node
-    processes = router.topology.processes
-    zone = (
-        next((process.zone for process in processes.values() if process.node == node), None) if node else None
-    )
-
-    def compute_distance(store: str) -> tuple[bool, bool]:
-        process = processes.get(store)
-        return (True, True) if process is None else (process.node != node, process.zone != zone)
-
-    return sorted(stores, key=compute_distance)
 
 
 async def download_blob(
@@ -148,10 +138,8 @@ class BlobReader:
         self._node = node
         self._uses_http_cache = uses_http_cache
         self._router = router
-        self._excluded_store = excluded_store
+        self._sources = ReadSources(router, node, excluded_store)
         self.window = _windows.setdefault(router, ChunkWindow())
-        self._hedge_delay_seconds = CALL_TIMEOUT_SECONDS
-        self._slow_stores: set[str] = set()  # Another store answered a hedged read before them.
 
     async def copy_blob(
         self, location: BlobLocation, write_chunk: Callable[[int, BlobChunk], object]
@@ -182,10 +170,10 @@ class BlobReader:
         topology = self._router.topology
         counts = collections.Counter(store for location in locations for store in location.receipt_stores)
         stores = [store for store, _ in counts.most_common()] + topology.get_process_names(ProcessRole.STORE)
-        for store in self._rank_stores(dict.fromkeys(stores)):
+        for store in self._sources.rank_stores(dict.fromkeys(stores)):
             locations = [location for location in locations if location.key not in blobs]
             keys = [location.key for location in locations if store in (location.receipt_stores or (store,))]
-            if not keys or store == self._excluded_store:
+            if not keys:
                 continue
             with contextlib.suppress(RetryableError):
                 for key, data in zip(
@@ -249,32 +237,31 @@ class BlobReader:
 
     async def _read_chunk(self, byte_range: ByteRange, sources: list[str]) -> BlobChunk:
         """`sources` holds the store that served the previous chunk, which is asked first."""
-        (name, digest, receipt_stores), start, stop = byte_range
-        request = (ReadRange if bool(self._node) else ReadChunk)(name, digest, start, stop - start)
+        name, _, receipt_stores = location = byte_range.location
         random = self._router.runtime.random
         while True:
             topology = self._router.topology
-            absent_stores = {self._excluded_store}
+            absent_stores = {self._sources.excluded_store}
             errors: dict[str, BodegaError] = {}  # Of the stores that may have the blob.
-            stores = rank_by_distance(
-                self._router, random.sample(receipt_stores, len(receipt_stores)), self._node
-            )
-            for store in self._iter_sources(byte_range.location, sources + stores):
+            gateway_store = None if self._get_http_cache() else self._sources.find_gateway_store(name)
+            for store in self._sources.iter_stores(location, [*sources, gateway_store]):
                 try:
-                    source, chunk = await self._request_chunk(store, request, receipt_stores)
+                    source, chunk = await self._request_chunk(store, byte_range, store == gateway_store)
                 except NotFoundError:
                     absent_stores.add(store)
                 except RetryableError as error:
                     errors[store] = error
                 else:
-                    sources[:] = [source]
+                    sources[:] = [] if source == gateway_store else [source]
                     self._record_bytes(name, source, len(chunk.data))
                     return chunk
             await self._router.refresh_topology()
             replicas = topology.get_blob_stores(name, receipt_stores)
             if (absent_count := len(absent_stores.intersection(replicas))) > len(replicas) // 2:
                 if topology is self._router.topology:
-                    raise NotFoundError(f"no reachable store has blob {name} with digest {digest.hex()}")
+                    raise NotFoundError(
+                        f"no reachable store has blob {name} with digest {location.digest.hex()}"
+                    )
             else:
                 await self._handle_failed_round(byte_range, errors, absent_count > 0)
                 await asyncio.sleep(_MAX_BACKOFF_SECONDS * random.uniform(0.2, 1.0))
@@ -285,75 +272,29 @@ class BlobReader:
         """Called before a read is repeated at all stores. A subclass may end it with NotFoundError."""
 
     async def _request_chunk(
-        self, store: str, request: ReadChunk | ReadRange, receipt_stores: tuple[str, ...]
+        self, store: str, byte_range: ByteRange, may_fill: bool
     ) -> tuple[str, BlobChunk]:
-        """Return the store that answered first and its chunk, or raise the error of `store`.
-
-        A gateway does not time out a read whose queue advances. So a member hedges a slow read at another
-        replica, unless its own link is the bottleneck. The delay follows the winner's latency, so that
-        few reads are duplicated if all stores are slow.
-        """
-        router, loop = self._router, asyncio.get_running_loop()
-        if isinstance(request, ReadRange):
-            return store, await router.call_process(store, request)
+        """Return the store that delivered and its chunk. With `may_fill`, `store` need not hold the blob."""
+        router, (location, start, stop) = self._router, byte_range
+        if self._node:
+            return store, await router.call_process(store, ReadRange(*location.key, start, stop - start))
+        holders = location.receipt_stores[:MAX_HOLDER_COUNT] if may_fill else None
+        request = ReadChunk(*location.key, start, stop - start, holders)
         if not isinstance(router, MemberRouter):
             return store, await router.call_process(store, request)
-        cache = router.get_cache_reader() if self._uses_http_cache else None
-        if cache and (cached_chunk := await cache.read_chunk(store, request)):
+        if (cache := self._get_http_cache()) and (cached_chunk := await cache.read_chunk(store, request)):
             return store, cached_chunk
-        start_time = loop.time()
-        calls = [read := router.start_call(store, request, CALL_TIMEOUT_SECONDS)]
-        try:
-            while True:
-                wait_start_time = loop.time()
-                await asyncio.wait(calls, timeout=self._hedge_delay_seconds)
-                if read.done():
-                    return store, read.result()
-                router.bulk_channels.record_slow_read(store)
-                # After a gateway change, the read continues on the previous gateway's channel.
-                channels = [channel for link in router.gateways.links for channel in link.channels.values()]
-                channels += router.bulk_channels.list_channels()
-                if all(channel.transfer_due_time < wait_start_time for channel in channels):
-                    break
-            replicas = [*receipt_stores, *router.topology.get_blob_stores(request.blob_name, receipt_stores)]
-            for replica in self._rank_stores(name for name in dict.fromkeys(replicas) if name != store):
-                hedge_time = loop.time()
-                calls.append(hedge := router.start_call(replica, request, CALL_TIMEOUT_SECONDS))
-                await asyncio.wait([read, hedge], return_when=asyncio.FIRST_COMPLETED)
-                if read.done():
-                    break
-                if hedge.exception() is None:
-                    self._slow_stores = self._slow_stores - {replica} | {store}
-                    self._hedge_delay_seconds = max(CALL_TIMEOUT_SECONDS, 2 * (loop.time() - hedge_time))
-                    return replica, hedge.result()
-            chunk = await read
-            self._hedge_delay_seconds = 2 * (loop.time() - start_time)
-            return store, chunk
-        finally:
-            cancel_futures(calls)
+        return await self._sources.call_with_hedge(store, request, location)
+
+    def _get_http_cache(self) -> "CacheReader | None":
+        if not (self._uses_http_cache and isinstance(self._router, MemberRouter)):
+            return None
+        cache = self._router.get_cache_reader()
+        return cache if cache and cache.is_available else None
 
     def _record_bytes(self, blob_name: str, store: str, byte_count: int) -> None:
         purpose = self._purpose or get_replica_purpose(blob_name)
         self._router.transfer_meter.record_bytes(purpose, store, byte_count)
-
-    def _rank_stores(self, stores: Iterable[str]) -> list[str]:
-        processes = self._router.topology.processes
-        stores = sorted(stores, key=lambda store: store in self._slow_stores)
-        return self._router.health.rank_peers(store for store in stores if store in processes)
-
-    def _iter_sources(self, location: BlobLocation, likely_stores: list[str]) -> Iterator[str]:
-        """Yield all stores: after a topology change, a blob may be outside those that should hold it."""
-        topology = self._router.topology
-        asked_stores = {self._excluded_store}
-        for store in self._rank_stores(name for name in likely_stores if name not in self._slow_stores):
-            if store not in asked_stores and not self._router.health.is_suspect(store):
-                asked_stores.add(store)
-                yield store
-        stores = topology.get_blob_stores(location.name, location.receipt_stores)
-        stores = [*likely_stores, *stores, *topology.get_process_names(ProcessRole.STORE)]
-        for store in self._rank_stores(dict.fromkeys(stores)):
-            if store not in asked_stores:
-                yield store
 
 
 async def copy_verified_blob(

@@ -33,10 +33,14 @@ class CacheReader:
         self._keys: dict[str, CacheKeys] = {}  # By blob name.
         self._keys_expiry_time = self._retry_time = -math.inf
 
+    @property
+    def is_available(self) -> bool:
+        return self.is_enabled and asyncio.get_running_loop().time() >= self._retry_time
+
     async def read_chunk(self, store: str, request: ReadChunk) -> BlobChunk | None:
         """Return None if the cache fails or has failed recently. Raise the errors of `store`."""
         loop = asyncio.get_running_loop()
-        if not self.is_enabled or loop.time() < self._retry_time:
+        if not self.is_available:
             return None
         if loop.time() >= self._keys_expiry_time:
             self._keys, self._keys_expiry_time = {}, loop.time() + _KEY_REUSE_SECONDS

@@ -480,12 +480,11 @@ class ServerConnection(FramedConnection):
     ) -> None:
         frame: Frame | None = None
         current_call_times.set(times)
-        if request.is_bulk:
-            current_progress_reporter.set(
-                lambda: self.send_frame(FrameKind.PROGRESS, CONNECTION_CALL_ID, [call_id])
-            )
-            if call is not None:
-                current_request_suspender.set(lambda: self.credits.suspend_request(call))
+        current_progress_reporter.set(
+            lambda: self.send_frame(FrameKind.PROGRESS, CONNECTION_CALL_ID, [call_id])
+        )
+        if request.is_bulk and call is not None:
+            current_request_suspender.set(lambda: self.credits.suspend_request(call))
         forwarded_byte_counts = self._server.forwarded_byte_counts
         is_bounded = peer is self.peer or call is not None  # By `_check_capacity`, or by its queue.
         forwarded_byte_count = 0 if is_bounded else byte_count + _HANDLER_OVERHEAD_BYTES

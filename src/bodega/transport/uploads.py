@@ -20,10 +20,11 @@ from bodega.protocol.limits import CALL_TIMEOUT_SECONDS, MAX_BLOB_CHUNK_BYTES, M
 from bodega.protocol.topology import BLOB_REPLICA_COUNT
 from bodega.protocol.upload_messages import MAX_SUSPECT_COUNT, UploadChunk, UploadProgress
 from bodega.runtime.tasks import cancel_futures
-from bodega.transport.blobs import compute_digest, rank_by_distance
+from bodega.transport.blobs import compute_digest
 from bodega.transport.chunk_window import MAX_TRANSFER_CHUNKS, ChunkWindow
 from bodega.transport.retry import compute_backoff
 from bodega.transport.router import Router
+from bodega.transport.store_choice import rank_by_distance
 from bodega.transport.transfer_meter import get_replica_purpose
 
 logger = logging.getLogger(__name__)

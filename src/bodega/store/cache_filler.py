@@ -1,0 +1,40 @@
+"""Fetches the chunks of a model that this store serves to members but does not hold."""
+
+import contextlib
+
+from bodega.protocol.blobs import BlobLocation
+from bodega.protocol.errors import BodegaError
+from bodega.protocol.store_messages import BlobChunk, ReadChunk
+from bodega.transport.bulk.payloads import MIN_PAYLOAD_BYTES
+from bodega.transport.router import Router
+from bodega.transport.store_choice import ReadSources, find_zone_cache
+from bodega.transport.transfer_meter import TransferPurpose
+
+_MIN_HEDGE_DELAY_SECONDS = 2.0  # Below a member's, which would otherwise leave this store for a relay.
+
+
+class CacheFiller:
+    def __init__(self, router: Router, store: str, node: str) -> None:
+        self._router = router
+        self._store = store
+        self._sources = ReadSources(router, node, store, _MIN_HEDGE_DELAY_SECONDS)
+
+    async def fetch_chunk(
+        self, location: BlobLocation, offset: int, may_use_zone_cache: bool
+    ) -> BlobChunk | None:
+        """Ask each store that should have the blob once. Return None if none delivers.
+
+        The member then reads from those stores itself, and decides whether the blob is lost.
+        """
+        requests = dict.fromkeys(self._sources.list_replicas(location), ReadChunk(*location.key, offset))
+        if may_use_zone_cache and (cache := find_zone_cache(self._router, self._store, location)):
+            requests.pop(cache, None)
+            requests = {cache: ReadChunk(*location.key, offset, holders=location.receipt_stores), **requests}
+        for store, request in requests.items():
+            with contextlib.suppress(BodegaError):
+                source, chunk = await self._sources.call_with_hedge(store, request, location)
+                self._router.transfer_meter.record_bytes(TransferPurpose.CACHE_FILL, source, len(chunk.data))
+                if len(chunk.data) < MIN_PAYLOAD_BYTES:  # The view would retain all frames of its read.
+                    chunk.data = bytes(chunk.data)
+                return chunk
+        return None

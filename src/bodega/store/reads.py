@@ -1,0 +1,183 @@
+"""Answers the reads of members, servers and operators. A model's chunks come from memory if possible.
+
+A member reads every slice from the store on its gateway's node. That store fetches a chunk that it does not
+hold once, within its zone, and then serves it from its cache (journal/send-each-byte-once.md).
+"""
+
+import asyncio
+import collections
+import hmac
+from collections.abc import Callable
+
+import psutil
+
+from bodega.protocol.blobs import DIFFERENCE_KINDS, BlobKind, BlobLocation, ParsedBlobName, parse_blob_name
+from bodega.protocol.cache_messages import CacheKeys, GetCacheKeys, ReadCacheObject
+from bodega.protocol.errors import AccessDeniedError, InputError, NotFoundError, RequestRefusedError
+from bodega.protocol.identity import Peer, Role
+from bodega.protocol.ledger_messages import ModelVersion
+from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
+from bodega.protocol.store_messages import BlobChunk, BlobRange, ReadBlobs, ReadChunk, ReadRange
+from bodega.protocol.topology import ProcessRole
+from bodega.protocol.versions import CLUSTER_VERSION_6
+from bodega.store.blob_format import StoredBlob
+from bodega.store.blob_storage import BlobStorage
+from bodega.store.cache_filler import CacheFiller
+from bodega.store.chunk_cache import ChunkCache
+from bodega.store.collector import Collector
+from bodega.store.settings import StoreSettings
+from bodega.transport.cache_objects import derive_cache_keys, encrypt_chunk
+from bodega.transport.call_times import current_progress_reporter
+from bodega.transport.server import Handlers
+from bodega.transport.service import ServiceContext
+
+_BUSY_RETRY_SECONDS = 0.1
+_MODEL_READER_ROLES = (Role.MEMBER, Role.READ_ONLY_OPERATOR)
+_MAX_READS_PER_MEMBER = 64
+_DEFAULT_MEMORY_FRACTION = 1 / 8  # Of a machine's RAM, for the caches of all of its stores.
+_FILL_PROGRESS_INTERVAL_SECONDS = 1.0
+
+
+class ReadServer:
+    def __init__(
+        self,
+        context: ServiceContext,
+        storage: BlobStorage,
+        collector: Collector,
+        settings: StoreSettings,
+        check_loaded: Callable[[], None],
+    ) -> None:
+        store_count = context.config.topology.count_host_processes(context.process_name, ProcessRole.STORE)
+        default_bytes = int(_DEFAULT_MEMORY_FRACTION * psutil.virtual_memory().total / store_count)
+        self.cache = ChunkCache(settings.chunk_cache_bytes or default_bytes)
+        self._context = context
+        self._name = context.process_name
+        self._storage = storage
+        self._collector = collector
+        self._check_loaded = check_loaded
+        self._filler = CacheFiller(context.router, context.process_name, context.config.name)
+        self._member_read_counts: collections.Counter[int] = collections.Counter()
+
+    def get_handlers(self) -> Handlers:
+        return {
+            ReadChunk: self._read_chunk,
+            ReadRange: self._read_range,
+            GetCacheKeys: self._get_cache_keys,
+            ReadCacheObject: self._read_cache_object,
+            ReadBlobs: self._read_blobs,
+        }
+
+    async def run(self) -> None:
+        """After each pass of the collector, evict the superseded versions that nobody reads."""
+        model: ModelVersion | None = None
+        current_names: set[str] = set()
+        while True:
+            await self._collector.wait_for_pass(self._collector.pass_count + 1)
+            if self._collector.model is not model:
+                keys = model.blob_keys if (model := self._collector.model) else ()
+                current_names = {name.rpartition(".")[0] for name, _ in keys}
+            self.cache.evict_idle_downloads(current_names)
+
+    def _admit_read(self, peer: Peer, request: ReadChunk | ReadRange | GetCacheKeys) -> ParsedBlobName:
+        self._check_loaded()
+        name = parse_blob_name(request.blob_name, request.digest)
+        if name.kind in (BlobKind.UPDATE, BlobKind.STATE) and peer.role in _MODEL_READER_ROLES:
+            raise AccessDeniedError(f"a {peer.role} may download only models, not {request.blob_name}")
+        if peer.member_number and self._member_read_counts[peer.member_number] >= _MAX_READS_PER_MEMBER:
+            raise RequestRefusedError(
+                f"member {peer.name!r} has {_MAX_READS_PER_MEMBER} reads in progress",
+                retry_after_seconds=_BUSY_RETRY_SECONDS,
+            )
+        return name
+
+    def _get_blob(self, request: ReadChunk | ReadRange | GetCacheKeys, offset: int) -> StoredBlob:
+        if (blob := self._storage.index.blobs.get((request.blob_name, request.digest))) is None:
+            raise NotFoundError(f"{self._name} does not hold {request.blob_name}")
+        _check_offset(offset, blob.info.byte_count)
+        return blob
+
+    def _record_download(self, peer: Peer, name: ParsedBlobName, byte_count: int) -> None:
+        """Make all stores keep the version of a blob with `byte_count` bytes."""
+        is_large_model = byte_count > MAX_BLOB_CHUNK_BYTES or name.kind in DIFFERENCE_KINDS
+        if peer.role != Role.NODE and name.session_id is None and is_large_model:
+            self._collector.download_names.add(name.download_name)
+
+    async def _read_chunk(self, peer: Peer, request: ReadChunk) -> BlobChunk:
+        name = self._admit_read(peer, request)
+        start = request.offset % MAX_BLOB_CHUNK_BYTES
+        key = (request.blob_name, request.digest), request.offset - start
+        uses_cache = peer.role != Role.OPERATOR and name.session_id is None  # An audit checks the disk.
+        if not (uses_cache and (chunk := self.cache.find_chunk(name, key))):
+            self._member_read_counts[peer.member_number] += 1
+            try:
+                chunk = await self._load_chunk(peer, request, name, uses_cache)
+            finally:
+                self._member_read_counts[peer.member_number] -= 1
+        _check_offset(request.offset, chunk.byte_count)
+        self._record_download(peer, name, chunk.byte_count)
+        return BlobChunk(chunk.byte_count, memoryview(chunk.data)[start : start + request.max_byte_count])
+
+    async def _load_chunk(
+        self, peer: Peer, request: ReadChunk, name: ParsedBlobName, uses_cache: bool
+    ) -> BlobChunk:
+        key, offset = (
+            (request.blob_name, request.digest),
+            request.offset - request.offset % MAX_BLOB_CHUNK_BYTES,
+        )
+        may_fill = uses_cache and self._context.cluster_version >= CLUSTER_VERSION_6
+        if may_fill and request.holders is not None and key not in self._storage.index.blobs:
+            location = BlobLocation(*key, request.holders)
+            fill = self.cache.start_load(
+                name,
+                (key, offset),
+                lambda: self._filler.fetch_chunk(location, offset, peer.role != Role.NODE),
+            )
+            # The fill's own calls time out, so a slow link between servers does not make the member retry.
+            while not (await asyncio.wait([fill], timeout=_FILL_PROGRESS_INTERVAL_SECONDS))[0]:
+                current_progress_reporter.get()()
+            if (chunk := fill.result()) is None:
+                raise NotFoundError(f"{self._name} does not hold {request.blob_name}, and cannot fetch it")
+            return chunk
+        blob = self._get_blob(request, request.offset)
+        self._record_download(peer, name, blob.info.byte_count)  # The read may be slow.
+
+        async def read_from_disk() -> BlobChunk | None:
+            data = await self._storage.read_chunk(blob, offset, is_download=uses_cache)
+            return None if data is None else BlobChunk(blob.info.byte_count, data)
+
+        if uses_cache:
+            chunk = await asyncio.shield(self.cache.start_load(name, (key, offset), read_from_disk))
+        else:
+            chunk = await read_from_disk()
+        if chunk is None:
+            raise NotFoundError(f"{self._name} has lost its copy of {request.blob_name}")
+        return chunk
+
+    async def _read_range(self, peer: Peer, request: ReadRange) -> BlobRange:
+        self._admit_read(peer, request)
+        blob = self._get_blob(request, request.offset)
+        if (data := await self._storage.read_range(blob, request.offset, request.max_byte_count)) is None:
+            raise NotFoundError(f"{self._name} has lost its copy of {request.blob_name}")
+        return BlobRange(blob.info.byte_count, data, blob.info.norms)
+
+    async def _get_cache_keys(self, peer: Peer, request: GetCacheKeys) -> CacheKeys:
+        name = self._admit_read(peer, request)
+        self._record_download(peer, name, self._get_blob(request, 0).info.byte_count)
+        return derive_cache_keys(self._context.config.receipt_key, request.blob_name)
+
+    async def _read_cache_object(self, peer: Peer, request: ReadCacheObject) -> bytes:
+        keys = derive_cache_keys(self._context.config.receipt_key, request.blob_name)
+        if not hmac.compare_digest(keys.token, request.token):
+            raise AccessDeniedError(f"the token is not that of {request.blob_name}")
+        read = ReadChunk(request.blob_name, request.digest, request.chunk_index * MAX_BLOB_CHUNK_BYTES)
+        return encrypt_chunk(keys, request.chunk_index, await self._read_chunk(peer, read))
+
+    async def _read_blobs(self, _peer: Peer, request: ReadBlobs) -> list[bytes | None]:
+        self._check_loaded()
+        contents = await self._storage.read_small_blobs(request.keys)
+        return [contents.get(key) for key in request.keys]
+
+
+def _check_offset(offset: int, byte_count: int) -> None:
+    if offset >= byte_count:
+        raise InputError(f"{offset=} is outside a blob of {byte_count} bytes")
