@@ -14,7 +14,7 @@ from bodega.aggregation.folding import UpdateAccumulator
 from bodega.client.models.model_copy import Model
 from bodega.client.training.update_encoding import encode_change
 from bodega.client.training.weight_change import SubmitArguments, create_weight_change
-from bodega.protocol.encodings import replace_upload_encoding
+from bodega.protocol.encodings import replace_upload_option
 from bodega.protocol.ledger_messages import ModelVersion
 from bodega.protocol.manifest import Aggregation, Encoding, RunManifest
 from bodega.protocol.quantization import QuantizedRange
@@ -84,7 +84,7 @@ def main():
     manifest = RunManifest("", 1, None, Aggregation.MEAN, initial_cluster_version=LATEST_CLUSTER_VERSION)
     for repetition in range(4):
         for encoding in arguments.encodings:
-            costs, byte_count = measure_costs(weights, model, replace_upload_encoding(manifest, encoding))
+            costs, byte_count = measure_costs(weights, model, replace_upload_option(manifest, encoding))
             if repetition:  # The first loads the kernels.
                 print(encoding, costs, f"{byte_count / len(base) / base['0'].size:.3f} bytes per parameter")
 

@@ -1,10 +1,10 @@
 // The example's model: one I64 or F32 tensor of character counts, in a safetensors file.
 
 import { randomBytes } from "node:crypto";
-import { encodeBlocks } from "./rotation.js";
+import { encodeBlocks, sampleBlocks } from "./rotation.js";
 
 /**
- * Return the update for `texts`: element `codePoint % length` counts each character.
+ * Return a function from a sampling to the update for `texts`: element `codePoint % length` counts each character.
  * `bitCount` is that of the run's rotated uploads, or 0 without them.
  */
 export function computeUpdate(modelData, texts, bitCount) {
@@ -19,17 +19,22 @@ export function computeUpdate(modelData, texts, bitCount) {
   for (const text of texts) {
     for (const character of text) counts[character.codePointAt(0) % counts.length]++;
   }
-  const metadata = { salt: randomBytes(16).toString("hex") };
-  let data = new Uint8Array(counts.buffer);
-  if (bitCount && tensor.dtype === "F32" && counts.length >= (tensor.shape.length > 1 ? 256 : 4096)) {
-    const seed = randomBytes(16);
-    const blocks = encodeBlocks(name, counts, bitCount, seed);
-    data = Buffer.concat(blocks);
-    metadata.rotation_seed = seed.toString("hex");
-    tensors[name] = { dtype: `R${bitCount}`, shape: [blocks.length], data_offsets: [0, data.length] };
-  }
-  const header = Buffer.from(JSON.stringify({ __metadata__: metadata, ...tensors }));
-  const headerLength = Buffer.alloc(8);
-  headerLength.writeBigUInt64LE(BigInt(header.length));
-  return Buffer.concat([headerLength, header, data]);
+  const isRotated = bitCount && tensor.dtype === "F32" && counts.length >= (tensor.shape.length > 1 ? 256 : 4096);
+  const seed = randomBytes(16);
+  const blocks = isRotated && encodeBlocks(name, counts, bitCount, seed);
+  return (sampling) => {
+    const metadata = { salt: randomBytes(16).toString("hex") };
+    Object.assign(metadata, { sample_divisor: `${sampling[0]}`, sample_offset: `${sampling[1]}` });
+    let data = new Uint8Array(counts.buffer);
+    if (isRotated) {
+      const sample = sampleBlocks(name, blocks, sampling);
+      data = Buffer.concat(sample);
+      metadata.rotation_seed = seed.toString("hex");
+      tensors[name] = { dtype: `R${bitCount}`, shape: [sample.length], data_offsets: [0, data.length] };
+    }
+    const header = Buffer.from(JSON.stringify({ __metadata__: metadata, ...tensors }));
+    const headerLength = Buffer.alloc(8);
+    headerLength.writeBigUInt64LE(BigInt(header.length));
+    return Buffer.concat([headerLength, header, data]);
+  };
 }

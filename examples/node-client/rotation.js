@@ -5,6 +5,7 @@ import { createHash } from "node:crypto";
 const BLOCK_SIZE = 256;
 const PLANE_BYTES = 32;
 const SIGN_PERIOD = 1021;
+const SHIFT_PERIOD = 1021;
 const QUANTIZER_STEPS = { 1: 1.596, 2: 0.9957, 3: 0.586, 4: 0.3352 };
 
 function computeCrc32(text) {
@@ -91,6 +92,19 @@ export function encodeBlocks(name, delta, bitCount, seed) {
     }
     const scale = norm ** 2 / product;
     block.writeFloatLE(scale < 2 ** -126 ? 0 : isMasked ? -scale : scale);
+    return block;
+  });
+}
+
+/** Return one of each `divisor` consecutive `blocks` of tensor `name`, with its scale multiplied by `divisor`. */
+export function sampleBlocks(name, blocks, [divisor, offset]) {
+  const shifts = createHash("shake128", { outputLength: SHIFT_PERIOD }).update("sampled-uploads").digest();
+  const firstBlockNumber = computeCrc32(name);
+  return Array.from({ length: Math.ceil(blocks.length / divisor) }, (_, group) => {
+    const index = group * divisor + ((offset + shifts[(firstBlockNumber + group) % SHIFT_PERIOD]) % divisor);
+    const block = Buffer.alloc(blocks[0].length);
+    blocks[index]?.copy(block);
+    block.writeFloatLE(block.readFloatLE(0) * divisor);
     return block;
   });
 }

@@ -6,7 +6,8 @@ import { CallError } from "./connection.js";
 
 const RELEASE = "node-example";
 /** The member features of docs/protocol.md that this client implements. */
-const FEATURES = ["rotated-uploads", "difference-downloads"];
+const FEATURES = ["rotated-uploads", "sampled-uploads", "difference-downloads"];
+const UNSAMPLED = [1, 0];
 const TagState = { won: 1, contested: 2 };
 const RENEWALS_PER_LEASE = 5;
 const MAX_CLOCK_RATIO = 1.005;
@@ -23,8 +24,8 @@ export class Session {
   #ledgerOffsetMs = Infinity;
   #isMean;
   #taskCount = 0;
-  /** Whether a lease has listed the feature. */
-  requiresRotatedUploads = false;
+  /** Those that any lease has listed. */
+  requiredFeatures = new Set();
 
   static async open(router, manifest) {
     const testTag = Buffer.from(manifest.tags.test_tag, "base64");
@@ -100,25 +101,35 @@ export class Session {
     return request.update_id;
   }
 
-  /** Submit `data` as the update of all won records of `claim`, and wait until their tags are done. */
-  async submitUpdate(updateId, { shard, offsets, receipt }, baseVersion, data) {
+  /** Submit the update of all won records of `claim`, and wait until their tags are done. */
+  async submitUpdate(updateId, { shard, offsets, receipt }, baseVersion, encodeUpdate) {
     const ranges = Uint32Array.from([...offsets.toSorted()].flatMap((offset) => [offset, offset + 1]));
-    const verdict = await this.#router.retryCall(
-      async (attempt) => {
-        if (attempt > 0) await this.#router.refreshTopology();
-        return this.#router.callGateway({
-          type: "AcceptUpdate",
-          session_id: this.#id,
-          update_id: updateId,
-          base_version: baseVersion,
-          digest: computeDigest(data),
-          blob_receipts: await uploadBlob(this.#router, `update.${this.#id}.${updateId}`, data),
-          claims: [{ shard, receipt, ranges: new Uint8Array(ranges.buffer) }],
-          features: FEATURES,
-        });
-      },
-      ["conflict"],
-    );
+    const requestVerdict = (data, sampleFields) =>
+      this.#router.retryCall(
+        async (attempt) => {
+          if (attempt > 0) await this.#router.refreshTopology();
+          return this.#router.callGateway({
+            type: "AcceptUpdate",
+            session_id: this.#id,
+            update_id: updateId,
+            base_version: baseVersion,
+            digest: computeDigest(data),
+            blob_receipts: await uploadBlob(this.#router, `update.${this.#id}.${updateId}`, data),
+            claims: [{ shard, receipt, ranges: new Uint8Array(ranges.buffer) }],
+            features: FEATURES,
+            ...sampleFields,
+          });
+        },
+        ["conflict"],
+      );
+    const sampling = this.requiredFeatures.has("sampled-uploads")
+      ? (await this.#router.callGateway({ type: "AssignSampling", record_count: offsets.length })).map(Number)
+      : UNSAMPLED;
+    const sample = encodeUpdate(sampling);
+    const verdict = await requestVerdict(sample, { sample_divisor: sampling[0] }).catch((error) => {
+      if (error.code !== "sample_refused") throw error;
+      return requestVerdict(encodeUpdate(UNSAMPLED), { sample_digest: computeDigest(sample) });
+    });
     if (!verdict.accepted) throw new CallError({ code: verdict.rejection, message: `update ${updateId} was rejected` });
     const request = { type: "WaitUntilSaved", ledger_position: verdict.ledger_position, wait_seconds: WAIT_SECONDS };
     while ((await this.#callShard(shard, request)).ledger_position < verdict.ledger_position);
@@ -141,7 +152,7 @@ export class Session {
   }
 
   #confirmLease(response, sentAt) {
-    this.requiresRotatedUploads ||= (response.required_features ?? []).includes("rotated-uploads");
+    for (const name of response.required_features ?? []) this.requiredFeatures.add(name);
     this.#ledgerOffsetMs = Math.min(this.#ledgerOffsetMs, Number(response.ledger_time_ms) - MAX_CLOCK_RATIO * sentAt);
     this.#leaseDeadline = Math.max(this.#leaseDeadline, sentAt + response.lease_seconds * 1000);
   }

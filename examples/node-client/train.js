@@ -60,7 +60,7 @@ async function trainInSession(router, manifest, session, pendingByShard, counts)
     await session.checkLease();
     const texts = claim.won.map(({ text }) => text);
     const encoding = manifest.rotated_upload_encoding ?? "rotated2";
-    const bitCount = session.requiresRotatedUploads ? Number(encoding.at(-1)) : 0;
+    const bitCount = session.requiredFeatures.has("rotated-uploads") ? Number(encoding.at(-1)) : 0;
     await session.submitUpdate(updateId, claim, model.version, computeUpdate(model.data, texts, bitCount));
     counts.trained_record_count += texts.length;
     removeRecords(claim.shard, claim.won);

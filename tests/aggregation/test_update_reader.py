@@ -10,9 +10,11 @@ import pytest
 from bodega.aggregation import update_reader
 from bodega.aggregation.folding import UpdateAccumulator
 from bodega.codec.deltas import decode_delta, encode_delta
+from bodega.codec.sampling import list_sampled_indexes, sample_update
 from bodega.protocol import slices
 from bodega.protocol.blobs import BlobLocation
 from bodega.protocol.manifest import Aggregation, Encoding
+from bodega.protocol.sampled_blocks import UNSAMPLED, Sampling
 from bodega.protocol.store_messages import BlobChunk
 from bodega.protocol.tensors import describe_tensors, view_update
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
@@ -47,15 +49,23 @@ class MemoryBlobReader:
             yield BlobChunk(len(self.blobs[location]), self.blobs[location][start:stop])
 
 
-def create_update(blob_reader, number, encoding):
+def create_update(blob_reader, number, encoding, divisor=1):
     """Return the accepted update and its decoded deltas. Without `encoding` it is lost."""
     random, seed, tensors = np.random.default_rng(number), bytes([number]), {}
     for name, values in MODEL.items() if encoding else ():
         delta = random.normal(size=values.shape).astype(values.dtype)
         tensors[name] = encode_delta(name, delta, SCHEMA[name], encoding, seed)
     location = BlobLocation(f"update.1.{number}", seed)
-    blob_reader.blobs[location] = bytes(view_update(tensors, seed * number, (), seed))
+    update = view_update(tensors, seed * number, (), seed)
     deltas = {name: decode_delta(name, data, MODEL[name].size, seed) for name, data in tensors.items()}
+    if (sampling := Sampling(divisor, number % divisor)) != UNSAMPLED:
+        update = sample_update(update, sampling, seed)
+        for name in ("a", "c", "d"):
+            is_sampled = np.isin(
+                np.arange(MODEL[name].size) // 256, list_sampled_indexes(name, len(tensors[name]), sampling)
+            )
+            deltas[name] *= divisor * is_sampled
+    blob_reader.blobs[location] = bytes(update)
     return types.SimpleNamespace(location=location, is_lost=encoding is None), deltas
 
 
@@ -65,8 +75,12 @@ def test_batches_of_mixed_encodings_fold_like_their_decoded_deltas(monkeypatch, 
     layout, tensor_reader = slices.ModelLayout(SCHEMA), TensorReader(mock.Mock(), "node")
     tensor_reader.blob_reader = blob_reader = MemoryBlobReader()
     encodings = [*[Encoding.ROTATED2] * 5, None, Encoding.ROTATED4, Encoding.EXACT, Encoding.INT4] * 2
-    updates, deltas = zip(*(create_update(blob_reader, *item) for item in enumerate(encodings)), strict=True)
-    weights = create_rounds([0.25] * 4, 5)[: len(updates)]
+    formats = [(encoding, 1) for encoding in encodings]
+    formats += [(Encoding.ROTATED2, divisor) for divisor in (4, 4, 4, 32, 1, 32, 32, 2, 4)]
+    updates, deltas = zip(
+        *(create_update(blob_reader, number, *part) for number, part in enumerate(formats)), strict=True
+    )
+    weights = create_rounds([0.25] * 4, 7)[: len(updates)]
     reader = update_reader.UpdateReader(tensor_reader, layout, Aggregation.MEAN)
 
     async def fold_slice(index):

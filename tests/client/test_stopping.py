@@ -185,16 +185,16 @@ async def test_stop_ends_the_wait_for_a_lease_in_an_outage(harness):
 async def test_a_stopped_command_finishes_a_slow_submission_beside_unanswered_registrations(
     harness, monkeypatch
 ):
-    request_verdict = session.request_verdict
+    submit_update = session.submit_update
 
     async def upload_slowly(*arguments):
         await asyncio.sleep(40)
-        return await request_verdict(*arguments)
+        return await submit_update(*arguments)
 
     async def submit_task():
         await task.submit(delta)
 
-    monkeypatch.setattr(session, "request_verdict", upload_slowly)
+    monkeypatch.setattr(session, "submit_update", upload_slowly)
     corpus = MemoryCorpus(create_texts(100_000), window_size=1000, window_seconds=1.0)
     async with harness.create_client(corpus) as client:
         task = await anext(client.iter_tasks(10))

@@ -7,7 +7,7 @@ from safetensors.numpy import save_file
 
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
-from bodega.protocol.encodings import get_upload_encoding
+from bodega.protocol.encodings import get_upload_option
 from tests.cluster.commands import run_command
 
 
@@ -44,17 +44,17 @@ def test_the_next_run_has_the_same_manifest(create_manifests, model_path, option
 @pytest.mark.parametrize(
     ("first_options", "second_options", "expected"),
     [
-        ("--lease-seconds 60", "--model {}", ("mean", "rotated2", 60)),
+        ("--lease-seconds 60", "--model {}", ("mean", "sampled", 60)),
         ("--model {} --lease-seconds 60", "--lease-seconds 30", ("sum", "exact", 30)),
         ("--model {} --upload-encoding int8", "--model {} --aggregation sum", ("sum", "exact", 30)),
-        ("--model {} --aggregation sum", "--model {} --aggregation mean", ("mean", "rotated2", 30)),
+        ("--model {} --aggregation sum", "--model {} --aggregation mean", ("mean", "sampled", 30)),
     ],
 )
 def test_a_new_choice_replaces_what_depends_on_it(
     create_manifests, model_path, first_options, second_options, expected
 ):
     _, manifest = create_manifests(first_options.format(model_path), second_options.format(model_path))
-    assert (manifest.aggregation, get_upload_encoding(manifest), manifest.lease_seconds) == expected
+    assert (manifest.aggregation, get_upload_option(manifest), manifest.lease_seconds) == expected
 
 
 def test_settings_carry_over_to_other_machines(create_cluster, tmp_path):
@@ -70,7 +70,7 @@ def test_settings_carry_over_to_other_machines(create_cluster, tmp_path):
 
 def test_the_next_run_keeps_the_encodings_of_enabled_features(create_cluster, model_path, tmp_path):
     first = create_cluster(model_path=model_path, upload_encoding="int4", download_encoding="bf16")
-    for name in (features := ("rotated-uploads", "difference-downloads")):
+    for name in (features := ("rotated-uploads", "sampled-uploads", "difference-downloads")):
         first.save_enabled_feature(name)
     run_command("init", tmp_path / "next", "--previous-run", first.path, "--model", model_path)
     assert ClusterDirectory(tmp_path / "next").read_config().plan.manifest.required_features == features

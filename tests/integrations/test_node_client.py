@@ -14,9 +14,13 @@ import pytest
 import safetensors.numpy
 
 import bodega
+from bodega.bench.model_members import open_passive_sessions
+from bodega.client.opening import load_credentials
 from bodega.cluster.model import fetch_model
+from bodega.codec.sampling import list_sampled_indexes
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.manifest import Aggregation, Normalization
+from bodega.protocol.sampled_blocks import Sampling
 from bodega.tagging.normalization import UNICODE_VERSION, WHITE_SPACE, normalize_texts
 from bodega.transport.certificates import create_authority, issue_identity
 from tests.client.real_processes import fetch_summary
@@ -28,6 +32,7 @@ require_node_client()
 CLIENT_PATH = REPOSITORY_PATH / "examples" / "node-client"
 COUNTER_COUNT = 2**18  # 2 MiB, so that models and updates take several chunks.
 FIRST_CODE_POINT = 0x4E00
+FIRST_UPDATE_FACTOR = (1 + 127 / 128 / 0.3) / 128  # The share among 128 tasks, with its look-ahead.
 
 
 @pytest.fixture
@@ -102,6 +107,28 @@ def test_node_client_uploads_rotated_blocks(tmp_path, start_new_cluster):
     error = np.linalg.norm(counts[:-1] - expected_counts) / np.linalg.norm(expected_counts)
     assert error == pytest.approx(0.367, abs=0.04)  # That of 2 bits.
     assert counts[:-1] @ expected_counts == pytest.approx(expected_counts.sum(), rel=1e-4)
+
+
+def test_node_client_uploads_the_assigned_sample(tmp_path, start_new_cluster):
+    model_path, texts = tmp_path / "initial.safetensors", ["".join(map(chr, range(FIRST_CODE_POINT, 0x9000)))]
+    safetensors.numpy.save_file({"counts": np.ones(COUNTER_COUNT + 1, np.float32)}, model_path)
+    cluster = start_new_cluster(model_path=model_path, node_count=1, download_encoding="exact")
+
+    async def train_beside_other_tasks():
+        cluster.add_member("idle", credentials_path := tmp_path / "idle.toml")
+        sessions = await open_passive_sessions([load_credentials(credentials_path)] * 127, 1)
+        with start_node_client(cluster, "node", format_lines(texts)) as process:
+            await asyncio.to_thread(wait_for_counts, process)
+        await asyncio.gather(*(session.close() for session in sessions))
+        return (await fetch_model(cluster))["counts"][:-1] - 1
+
+    change, counts = asyncio.run(train_beside_other_tasks()), count_characters(texts)
+    is_sampled = np.isin(
+        np.arange(COUNTER_COUNT) // 256, list_sampled_indexes("counts", 1025, Sampling(4, 1))
+    )
+    assert not change[~is_sampled].any()
+    assert np.corrcoef(change, counts * is_sampled)[0, 1] > 0.9
+    assert change @ counts / (counts @ is_sampled) == pytest.approx(4 * FIRST_UPDATE_FACTOR, rel=0.01)
 
 
 def test_node_client_tags_in_a_run_that_follows_another(create_cluster, start_new_cluster, tmp_path):

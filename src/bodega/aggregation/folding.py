@@ -23,11 +23,12 @@ from numpy.typing import NDArray
 
 from bodega.aggregation import outer_step, step_kernels
 from bodega.aggregation.block_kernel import add_quantized_range
-from bodega.codec.rotation import add_rotated_updates, decode_blocks, round_values
+from bodega.codec.rotation import add_rotated_updates, round_values
+from bodega.codec.sampling import add_rotated_range
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.quantization import Deltas, QuantizedRange
-from bodega.protocol.rotated_blocks import compute_tensor_start, is_rotated
+from bodega.protocol.rotated_blocks import is_rotated
 from bodega.protocol.tensors import Tensors
 from bodega.protocol.weights import UpdateWeight
 
@@ -69,6 +70,7 @@ class RotatedSlice(NamedTuple):
     buffer: NDArray[np.uint8]
     byte_offset: int
     seed: bytes
+    sample_offset: int
 
 
 class SliceUpdate(NamedTuple):
@@ -179,10 +181,12 @@ class UpdateAccumulator:
         if not self._queued_updates:
             return
         updates, factors = zip(*self._queued_updates, strict=True)
-        (layout, *_), (buffer, *_), byte_offsets, seeds = zip(*updates, strict=True)
+        (layout, *_), (buffer, *_), byte_offsets, seeds, sample_offsets = zip(*updates, strict=True)
         if self._rotated_total is None:
             self._rotated_total = np.zeros(layout.element_count, np.float32)
-        add_rotated_updates(self._rotated_total, layout.block_ranges, buffer, byte_offsets, seeds, factors)
+        add_rotated_updates(
+            self._rotated_total, layout.block_ranges, buffer, byte_offsets, seeds, factors, sample_offsets
+        )
         self._rotated_ranges |= layout.total_ranges
         self._queued_updates = []
 
@@ -344,12 +348,11 @@ def _interpolate(start: Array, end: Array, fraction: float) -> Array:
 def _add_blocks(total: Array, name: str, values: QuantizedRange, factor: float) -> None:
     if not is_rotated(values.blocks.dtype):
         add_quantized_range(total, values, factor)
-        return
-    blocks, seed, start = values.blocks, values.rotation_seed, compute_tensor_start(name) + values.start
-    if total.dtype == np.float32:
-        decode_blocks(blocks, seed, total, base=total, start=start, factor=factor)
+    elif total.dtype == np.float32:
+        add_rotated_range(total, name, values, factor)
     else:
-        total += decode_blocks(blocks, seed, np.empty(total.size, np.float32), start=start, factor=factor)
+        add_rotated_range(product := np.zeros(total.size, np.float32), name, values, factor)
+        total += product
 
 
 def _add_product(total: Array, values: Array, factor: float | None) -> None:

@@ -60,7 +60,7 @@ class UpdateReader:
         self._layout = layout
         is_sliced = len(layout.slices) > 1
         self._small_batch_size = 1 if is_sliced else compute_batch_size(estimate_update_bytes(layout.schema))
-        self._plans: dict[int, _SlicePlan] = {}  # The last one of each slice index.
+        self._plans: dict[tuple[int, int], _SlicePlan] = {}  # The last one by slice index and sample divisor.
         self._header_locks = weakref.WeakValueDictionary[BlobKey, asyncio.Lock]()
 
     async def iter_batches(
@@ -151,15 +151,15 @@ class UpdateReader:
         return batch
 
     def _get_plan(self, header: Header, index: int) -> _SlicePlan:
-        plan = self._plans.get(index)
+        divisor = header.sampling.divisor
+        plan = self._plans.get((index, divisor))
         if plan is None or not (plan.entries is header.entries or plan.entries == header.entries):
-            plan = self._plans[index] = _create_plan(header.entries, self._layout, index, self._is_mean)
+            plan = self._plans[index, divisor] = _create_plan(header, self._layout, index, self._is_mean)
         return plan
 
 
-def _create_plan(
-    entries: dict[str, HeaderEntry], layout: ModelLayout, index: int, is_mean: bool
-) -> _SlicePlan:
+def _create_plan(header: Header, layout: ModelLayout, index: int, is_mean: bool) -> _SlicePlan:
+    entries, divisor = header.entries, header.sampling.divisor
     spans: list[tuple[int, int]] = []
     block_ranges, total_ranges, other_arrays = [], {}, []
     total_starts, element_count, byte_count = {}, 0, 0
@@ -169,12 +169,14 @@ def _create_plan(
     for part in sorted(layout.slices[index], key=lambda part: entries[part.name].data_offsets):
         name, start, stop = part
         entry, dtype = entries[name], get_dtype(entries[name].dtype)
-        block_size = get_block_size(entry.dtype) if entry.dtype in BLOCK_DTYPES else 1
+        block_size = get_block_size(entry.dtype, divisor) if entry.dtype in BLOCK_DTYPES else 1
         item_count = -(-stop // block_size) - start // block_size
         if is_rotated(dtype) and is_mean and layout.schema[name].dtype != "F64":  # Other totals are F64.
-            bit_count, sequence_start = dtype.itemsize // PLANE_BYTES, compute_tensor_start(name) + start
+            bit_count, tensor_start = dtype.itemsize // PLANE_BYTES, compute_tensor_start(name)
             block_ranges.append(
-                BlockRange(byte_count, bit_count, total_starts[name], stop - start, sequence_start)
+                BlockRange(
+                    byte_count, bit_count, total_starts[name], stop - start, start, tensor_start, divisor
+                )
             )
             total_ranges[name] = slice(total_starts[name], total_starts[name] + stop - start)
         else:
@@ -191,11 +193,10 @@ def _create_plan(
 
 def _view_update(header: Header, plan: _SlicePlan, buffer: NDArray[np.uint8], offset: int) -> SliceUpdate:
     tensors: dict[str, NDArray[Any] | QuantizedRange] = {}
+    seed, sampling = header.rotation_seed, header.sampling
     for (name, start, stop), dtype, item_count, byte_offset in plan.other_arrays:
         array: NDArray[Any] = np.ndarray(item_count, dtype, buffer, offset + byte_offset)
         array = array if array.flags.aligned else array.copy()
-        tensors[name] = (
-            QuantizedRange(array, start, stop - start, header.rotation_seed) if dtype.names else array
-        )
-    rotated = plan.rotated_layout and RotatedSlice(plan.rotated_layout, buffer, offset, header.rotation_seed)
+        tensors[name] = QuantizedRange(array, start, stop - start, seed, sampling) if dtype.names else array
+    rotated = plan.rotated_layout and RotatedSlice(plan.rotated_layout, buffer, offset, seed, sampling.offset)
     return SliceUpdate(tensors, header.buffer_names, rotated)

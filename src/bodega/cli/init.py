@@ -15,7 +15,7 @@ from bodega.cluster.backup.successors import find_succession
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, check_empty, initialize_cluster
 from bodega.cluster.planning.machines import MachinesFile
-from bodega.protocol.encodings import DIFFERENCES, get_download_option, get_upload_encoding
+from bodega.protocol.encodings import DIFFERENCES, UPLOAD_OPTIONS, get_download_option, get_upload_option
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import (
     DEFAULT_LEASE_SECONDS,
@@ -123,9 +123,9 @@ from bodega.runtime.config_file import read_config_file
 )
 @click.option(
     "--upload-encoding",
-    type=click.Choice([encoding.value for encoding in Encoding]),
+    type=click.Choice(UPLOAD_OPTIONS),
     help="Of the large tensors of members' updates.  "
-    "[default: rotated2 for mean with a model over 1 MiB, else exact]",
+    "[default: sampled for mean with a model over 1 MiB, else exact]",
 )
 @click.option(
     "--download-encoding",
@@ -176,7 +176,7 @@ def init_cluster(
     print_progress(
         f"Created {cluster.path}: {len(plan.topology.processes)} processes, {plan.manifest.shard_count} "
         f"shards, {plan.manifest.tags.scheme} tags, {plan.manifest.tags.normalization} normalization, "
-        f"{plan.manifest.aggregation} aggregation, {get_upload_encoding(plan.manifest)} uploads, "
+        f"{plan.manifest.aggregation} aggregation, {get_upload_option(plan.manifest)} uploads, "
         f"{get_download_option(plan.manifest)} downloads."
     )
     if pinned := find_pinned_recipe(plan.manifest.model_metadata):

@@ -12,14 +12,15 @@ import numpy.typing as npt
 from bodega.client.connection.history import HistoryVerifier
 from bodega.client.connection.lease import EVENT_LOOP_RENEWAL_FRACTION, LeaseState, renew_lease
 from bodega.client.connection.renewal_process import RenewalProcess
-from bodega.client.connection.submission import request_verdict
+from bodega.client.connection.sampled_submission import submit_update
 from bodega.protocol.backlog_reports import BacklogReport
 from bodega.protocol.buffers import BlobData
 from bodega.protocol.errors import BodegaError, SessionExpiredError
-from bodega.protocol.features import SUPPORTED_FEATURES
+from bodega.protocol.features import SAMPLED_UPLOADS, SUPPORTED_FEATURES
 from bodega.protocol.identity import TlsIdentity
 from bodega.protocol.ledger_messages import (
     AcceptUpdate,
+    AssignSampling,
     CloseSession,
     Lease,
     OpenSession,
@@ -28,14 +29,15 @@ from bodega.protocol.ledger_messages import (
     Verdict,
 )
 from bodega.protocol.manifest import RunManifest
+from bodega.protocol.sampled_blocks import UNSAMPLED
 from bodega.protocol.shard_messages import ClaimReceipt, ClaimTags
 from bodega.protocol.steering import Directive
 from bodega.protocol.tags import TagArray
 from bodega.protocol.versions import RELEASE
-from bodega.transport.blobs import compute_digest
 from bodega.transport.router import Router
 
 CLOSE_TIMEOUT_SECONDS = 3.0
+_MAX_SAMPLED_SHARE = 0.05  # After a larger share, asking for a sample would only cost a round trip.
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -71,6 +73,7 @@ class Session:
         self._router = router
         self._history = history or HistoryVerifier(router)
         self._test_tag = test_tag
+        self._last_share = 0.0
         self._is_waiting = is_waiting
         self._on_change = on_change
         self._describe_backlog = describe_backlog
@@ -212,13 +215,19 @@ class Session:
             ShardClaims(shard, encode_offset_ranges(offsets[shard]), self._receipts[shard])
             for shard in sorted(offsets)
         ]
-        digest = await compute_digest(update)
+        sampling = UNSAMPLED
+        if (
+            SAMPLED_UPLOADS in self.required_features
+            and self._last_share <= _MAX_SAMPLED_SHARE
+            and not rebased_version
+        ):
+            sampling = await self._router.call_leader(AssignSampling(sum(map(len, offsets.values())), work))
         request = AcceptUpdate(
             self.session_id,
             update_id,
             base_version,
             claims,
-            digest,
+            b"",
             [],
             self._history.get_marks(),
             work,
@@ -228,7 +237,8 @@ class Session:
             trimmed_norm=trimmed_norm,
         )
         request.rebased_version = rebased_version
-        verdict = await request_verdict(self._router, request, update, slack_seconds)
+        verdict = await submit_update(self._router, request, update, sampling, slack_seconds)
+        self._last_share = verdict.share
         self._history.observe_mark(verdict.mark)
         self._observe_directive(verdict.directive)
         if verdict.rejection == Rejection.SESSION_EXPIRED:

@@ -55,9 +55,9 @@ from bodega.protocol.digests import hash_blob
 from bodega.protocol.encodings import (
     choose_encodings,
     get_download_option,
-    get_upload_encoding,
+    get_upload_option,
     replace_download_option,
-    replace_upload_encoding,
+    replace_upload_option,
 )
 from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.identity import Peer, Role
@@ -68,7 +68,6 @@ from bodega.protocol.manifest import (
     EXACT_IDENTITY_VERSION,
     IDENTITY_VERSION,
     Aggregation,
-    Encoding,
     Normalization,
     RunManifest,
     TagManifest,
@@ -117,7 +116,7 @@ class ClusterOptions:
     model_path: Path | None = None  # Default: the fake trainer's model.
     aggregation: Aggregation | None = None  # Default: mean with `model_path`, else sum.
     work_unit: WorkUnit | None = None  # Default: tokens for mean.
-    upload_encoding: Encoding | None = None  # Default: rotated2 for a `mean` model over 1 MiB, else exact.
+    upload_encoding: str | None = None  # Default: sampled for a `mean` model over 1 MiB, else exact.
     download_encoding: str | None = None  # Default: differences in that case.
     settings: dict[str, dict[str, Any]] = dataclasses.field(default_factory=dict)
     machines: list[Machine] | None = None  # Replaces the three counts of nodes and processes.
@@ -177,7 +176,7 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
     if model_norms.total:
         fraction = model_norms.trimmed / model_norms.total
         manifest = msgspec.structs.replace(manifest, trimmed_norm_fraction=fraction)
-    manifest = replace_upload_encoding(manifest, upload_encoding)
+    manifest = replace_upload_option(manifest, upload_encoding)
     manifest = replace_download_option(manifest, download_encoding)
     plan = ClusterPlan(
         manifest,
@@ -388,7 +387,7 @@ def _inherit_options(options: ClusterOptions, previous: ClusterPlan) -> ClusterO
     if (options.aggregation or values.get("aggregation")) == manifest.aggregation == Aggregation.MEAN:
         values |= {
             "work_unit": manifest.work_unit,
-            "upload_encoding": get_upload_encoding(manifest, previous.enabled_features),
+            "upload_encoding": get_upload_option(manifest, previous.enabled_features),
             "download_encoding": get_download_option(manifest, previous.enabled_features),
         }
     values = {name: value for name, value in values.items() if getattr(options, name) is None}

@@ -21,9 +21,10 @@ from bodega.protocol.rotated_blocks import (
 )
 from bodega.runtime.kernel_compiler import define_intrinsic, emit_prefetch
 
+PREFETCH_BLOCKS = 4
+
 _LANE_COUNT = 16
 _VECTOR_COUNT = ROTATED_BLOCK_ELEMENTS // _LANE_COUNT
-_PREFETCH_BLOCKS = 4
 _STRIDES = (1, 2, 4, 8)  # Of the butterflies, between lanes and between vectors.
 _FLOAT, _INT32, _INT64 = ir.FloatType(), ir.IntType(32), ir.IntType(64)
 _FLOATS, _INTEGERS = ir.VectorType(_FLOAT, _LANE_COUNT), ir.VectorType(_INT32, _LANE_COUNT)
@@ -298,19 +299,19 @@ def cast_pointer(typing_context: Any, pointer: Any, scalar_type: Any) -> Any:
 
 
 @define_intrinsic
-def prefetch_ahead(typing_context: Any, values: Any) -> Any:
-    """Start loading the block that is _PREFETCH_BLOCKS after the pointer `values`. This never faults.
+def prefetch_block(typing_context: Any, values: Any, offset: Any) -> Any:
+    """Start loading the block that is `offset` values after the pointer `values`. This never faults.
 
     A block takes more instructions than the processor looks ahead, so each would otherwise wait for memory.
     """
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-        pointer = builder.gep(arguments[0], [_INT32(_PREFETCH_BLOCKS * ROTATED_BLOCK_ELEMENTS)])
+        pointer = builder.gep(arguments[0], [arguments[1]])
         line_count = _VECTOR_COUNT * values.dtype.bitwidth // 32
         for address in _list_pointers(builder, pointer, _FLOATS)[:line_count]:
             emit_prefetch(builder, address)
 
-    return types.void(values), generate
+    return types.void(values, types.int64), generate
 
 
 @define_intrinsic

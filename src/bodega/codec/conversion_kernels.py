@@ -8,11 +8,13 @@ from typing import Any
 
 import numpy as np
 
-from bodega.codec.block_intrinsics import cast_pointer, get_pointer, prefetch_ahead
+from bodega.codec.block_intrinsics import PREFETCH_BLOCKS, cast_pointer, get_pointer, prefetch_block
+from bodega.protocol.rotated_blocks import ROTATED_BLOCK_ELEMENTS
 from bodega.runtime.kernel_compiler import compile_inner_kernel
 
 F32_CODE, _BF16_CODE = 0, 1  # Indexes in `rotation.VALUE_DTYPE_NAMES`.
 
+_PREFETCH_ELEMENTS = PREFETCH_BLOCKS * ROTATED_BLOCK_ELEMENTS
 _F16_EXPONENT_OFFSET = (127 - 15) << 23  # The difference of the exponent biases, as bits of an F32.
 _U32 = np.uint32  # Numba promotes each result to 64 bits, which would halve the vector width.
 
@@ -46,10 +48,10 @@ def load_values(data: Any, type_code: int, start: int, count: int, buffer: Any) 
     """Return a pointer to `count` F32 values of `data` from index `start`. 16-bit ones go to `buffer`."""
     if type_code == F32_CODE:
         values = cast_pointer(get_pointer(data, 4 * start), np.float32)
-        prefetch_ahead(values)
+        prefetch_block(values, _PREFETCH_ELEMENTS)
         return values
     source, target = cast_pointer(get_pointer(data, 2 * start), np.uint16), cast_pointer(buffer, _U32)
-    prefetch_ahead(source)
+    prefetch_block(source, _PREFETCH_ELEMENTS)
     if type_code == _BF16_CODE:
         for index in range(count):
             target[index] = _U32(source[index] << 16)

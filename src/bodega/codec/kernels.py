@@ -9,12 +9,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from bodega.codec.block_intrinsics import (
+    PREFETCH_BLOCKS,
     allocate_block,
     cast_pointer,
     decode_block,
     encode_block,
     get_pointer,
-    prefetch_ahead,
+    prefetch_block,
 )
 from bodega.codec.conversion_kernels import F32_CODE, load_values, narrow_values
 from bodega.protocol.rotated_blocks import (
@@ -23,11 +24,13 @@ from bodega.protocol.rotated_blocks import (
     SCALE_BYTES,
     SIGN_PERIOD_BLOCKS,
 )
+from bodega.protocol.sampled_blocks import SHIFT_PERIOD_GROUPS
 from bodega.runtime.kernel_compiler import compile_inner_kernel, compile_kernel
 
 Bytes: TypeAlias = NDArray[np.uint8]
 
-_TILE_ELEMENTS = 64 * ROTATED_BLOCK_ELEMENTS  # Their totals stay in the L2 cache while updates are added.
+# The totals of a tile stay in the L2 cache while updates are added.
+_MAX_TILE_GROUPS, _MAX_TILE_BLOCKS = 64, 256
 
 # A magnitude is *small* below 2^-6 times its block's maximum, and otherwise *medium* below 2^-3 times it.
 _SMALL_EXPONENT_GAP, _MEDIUM_EXPONENT_GAP = 6, 3
@@ -175,6 +178,15 @@ def narrow_range(values: NDArray[np.float32], output: Bytes, output_type: int) -
     narrow_values(get_pointer(values, 0), len(values), output, output_type, 0)
 
 
+@compile_inner_kernel
+def _get_block_start(
+    group_index: int, divisor: int, sample_offset: int, shifts: Any, tensor_start: int
+) -> Any:
+    """Return the index, in its tensor, of the first value of a group's sampled block."""
+    shift = shifts[(tensor_start // ROTATED_BLOCK_ELEMENTS + group_index) % SHIFT_PERIOD_GROUPS]
+    return (group_index * divisor + ((sample_offset + shift) & (divisor - 1))) * ROTATED_BLOCK_ELEMENTS
+
+
 @compile_kernel
 def add_updates(
     total: NDArray[np.float32],
@@ -183,33 +195,41 @@ def add_updates(
     update_offsets: NDArray[np.int64],
     sign_bits: Bytes,
     factors: NDArray[np.float64],
+    sample_offsets: NDArray[np.int64],
+    shift_bytes: Bytes,
 ) -> None:
     """`sign_bits` has a row per update. See `rotation.BlockRange` for the rows of `ranges`."""
-    zeros, partial_block = allocate_block(), allocate_block()
-    for byte_offset, bit_count, total_start, element_count, start in ranges:
-        first_offset, block_size = -(start % ROTATED_BLOCK_ELEMENTS), SCALE_BYTES + bit_count * PLANE_BYTES
-        for tile_start in range(first_offset, element_count, _TILE_ELEMENTS):
-            tile_stop = min(tile_start + _TILE_ELEMENTS, element_count)
-            tile_byte_offset = (
-                byte_offset + (tile_start - first_offset) // ROTATED_BLOCK_ELEMENTS * block_size
-            )
+    zeros, partial_block, shifts = allocate_block(), allocate_block(), get_pointer(shift_bytes, 0)
+    for byte_offset, bit_count, total_start, element_count, start, tensor_start, divisor in ranges:
+        group_size, block_size = divisor * ROTATED_BLOCK_ELEMENTS, SCALE_BYTES + bit_count * PLANE_BYTES
+        first_group, stop_group = start // group_size, -(-(start + element_count) // group_size)
+        tile_group_count = min(_MAX_TILE_GROUPS, _MAX_TILE_BLOCKS // divisor)
+        for tile_start in range(first_group, stop_group, tile_group_count):
             for row in range(len(factors)):
-                block_offset, sign_offset = update_offsets[row] + tile_byte_offset, row * sign_bits.shape[1]
-                for offset in range(tile_start, tile_stop, ROTATED_BLOCK_ELEMENTS):
+                sign_offset, sample_offset = row * sign_bits.shape[1], sample_offsets[row]
+                for group in range(tile_start, min(tile_start + tile_group_count, stop_group)):
+                    if row < divisor:  # Later updates mostly find their blocks in the cache.
+                        next_start = _get_block_start(
+                            group + PREFETCH_BLOCKS, divisor, sample_offset, shifts, tensor_start
+                        )
+                        prefetch_block(get_pointer(total, total_start), next_start - start)
+                    block_start = _get_block_start(group, divisor, sample_offset, shifts, tensor_start)
+                    offset = block_start - start
                     is_partial = offset < 0 or offset + ROTATED_BLOCK_ELEMENTS > element_count
                     target = get_pointer(total, total_start + offset)
-                    if row == 0:
-                        prefetch_ahead(target)
                     decode_block(
-                        get_pointer(data, block_offset),
+                        get_pointer(
+                            data, update_offsets[row] + byte_offset + (group - first_group) * block_size
+                        ),
                         zeros if is_partial else target,
                         partial_block if is_partial else target,
                         bit_count,
                         get_pointer(sign_bits, sign_offset),
-                        get_pointer(sign_bits, sign_offset + _get_outer_sign_offset(start + offset)),
+                        get_pointer(
+                            sign_bits, sign_offset + _get_outer_sign_offset(tensor_start + block_start)
+                        ),
                         factors[row],
                     )
-                    block_offset += block_size
                     if is_partial:
                         for index in range(
                             max(offset, 0), min(offset + ROTATED_BLOCK_ELEMENTS, element_count)

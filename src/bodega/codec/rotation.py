@@ -25,6 +25,7 @@ from bodega.protocol.rotated_blocks import (
     derive_sign_bits,
     get_bit_count,
 )
+from bodega.protocol.sampled_blocks import SHIFTS, count_groups
 
 VALUE_DTYPE_NAMES = ("float32", "bfloat16", "float16")  # The kernels get an index in this as a type code.
 
@@ -35,11 +36,13 @@ _STEPS_BY_BIT_COUNT = np.array([0, *QUANTIZER_STEPS.values()], np.float32)
 class BlockRange(NamedTuple):
     """Consecutive blocks of an update, and the values of a total to which they are added."""
 
-    byte_offset: int  # In the update, of the block that contains value `start`.
+    byte_offset: int  # In the update, of the block whose group contains value `start`.
     bit_count: int
     total_start: int
     element_count: int
-    start: int
+    start: int  # In the tensor.
+    tensor_start: int  # See `compute_tensor_start`.
+    divisor: int = 1  # Of the update's Sampling.
 
 
 def encode_blocks(
@@ -164,16 +167,19 @@ def add_rotated_updates(
     update_offsets: Sequence[int],
     seeds: Sequence[bytes],
     factors: Sequence[float],
+    sample_offsets: Sequence[int],
 ) -> None:
     """Add each update in `data`, times its factor, to `total`. Each row of `ranges` is a BlockRange.
 
-    The result equals that of `decode_blocks` for each update in turn, but `total` is read from memory once.
+    The result equals that of `decode_blocks` for each block of each update in turn, but `total` is read from
+    memory at most once. The values of the blocks that no update has sampled are not accessed.
     """
-    byte_offsets, bit_counts, total_starts, element_counts, starts = ranges.T
-    block_counts = count_rotated_blocks(starts % ROTATED_BLOCK_ELEMENTS + element_counts)
+    byte_offsets, bit_counts, total_starts, element_counts, starts, _, divisors = ranges.T
+    group_sizes = divisors * ROTATED_BLOCK_ELEMENTS
+    block_counts = count_groups(starts % group_sizes + element_counts, group_sizes)
     byte_count = data.size - max(update_offsets)
     if (
-        not len(update_offsets) == len(seeds) == len(factors)
+        not len(update_offsets) == len(seeds) == len(factors) == len(sample_offsets)
         or (ranges < 0).any()
         or (byte_offsets + block_counts * (SCALE_BYTES + bit_counts * PLANE_BYTES) > byte_count).any()
         or (total_starts + element_counts > total.size).any()
@@ -187,6 +193,8 @@ def add_rotated_updates(
         np.array(update_offsets),
         sign_bits,
         np.array(factors, float),
+        np.array(sample_offsets),
+        np.frombuffer(SHIFTS, np.uint8),
     )
 
 

@@ -36,7 +36,7 @@ def estimate_trimmed_norm(tensors: Collection[NDArray[Any]]) -> float:
 def compute_trimmed_update_norm(update: BlobData, weights: Tensors) -> float:
     """Return the L2 norm of the float deltas of the `weights` that no trimmed norm omits."""
     data, square_sum = bytes(update), 0.0
-    deltas, (_, _, buffer_names, seed) = view_tensors(data), parse_header(data, len(data))
+    deltas, (_, _, buffer_names, seed, _) = view_tensors(data), parse_header(data, len(data))
     for name, spec in describe_tensors(weights).items():
         if spec.dtype in FLOAT_DTYPE_NAMES and name not in buffer_names:
             is_kept = np.abs(weights[name].reshape(-1)) <= _MIN_CUTOFF

@@ -274,6 +274,9 @@ class LedgerLeader:
     async def get_rebase_version(self, peer: Peer, request: messages.GetRebaseVersion) -> Any:
         return self._submissions.find_rebase_version(peer.member_number, request)
 
+    async def assign_sampling(self, peer: Peer, request: messages.AssignSampling) -> Any:
+        return self._submissions.assign_sampling(request)
+
     async def accept_update(self, peer: Peer, request: messages.AcceptUpdate) -> Any:
         return await self._accept_update(peer.member_number, request)
 

@@ -5,10 +5,11 @@ from collections.abc import Iterable
 from bodega.ledger.commands import FeatureCommand, encode_command
 from bodega.ledger.live_state import LiveState
 from bodega.protocol import features
+from bodega.protocol.encodings import get_upload_encoding
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import Aggregation, Encoding, RunManifest
 from bodega.protocol.model_metadata import has_declared_buffers
-from bodega.protocol.versions import RELEASE
+from bodega.protocol.versions import CLUSTER_VERSION_6, RELEASE, check_cluster_version
 from bodega.raft.interface import Leadership
 
 
@@ -35,6 +36,12 @@ class RequiredFeatures:
             raise InputError(f"release {RELEASE} has no feature {name!r}; it has: {supported_names}")
         if name == features.ROTATED_UPLOADS and self._manifest.aggregation == Aggregation.SUM:
             raise InputError(f"a run with sum aggregation is exact, so it cannot use {name}")
+        if name == features.SAMPLED_UPLOADS:
+            check_cluster_version(self._live.cluster_version, CLUSTER_VERSION_6, f"the feature {name}")
+            if get_upload_encoding(self._manifest, self._proposed_features) != Encoding.ROTATED2:
+                raise InputError(
+                    f"cannot enable {name}: it needs {features.ROTATED_UPLOADS} with {Encoding.ROTATED2}"
+                )
         if name == features.DIFFERENCE_DOWNLOADS:
             _check_difference_downloads(self._manifest)
         if name not in self._initial_features:

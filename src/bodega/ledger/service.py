@@ -59,6 +59,7 @@ _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awa
     messages.GetSessionOwner: LedgerLeader.get_session_owner,
     messages.ReportTask: LedgerLeader.report_task,
     messages.GetRebaseVersion: LedgerLeader.get_rebase_version,
+    messages.AssignSampling: LedgerLeader.assign_sampling,
     messages.AcceptUpdate: LedgerLeader.accept_update,
     messages.AcceptMemberUpdate: LedgerLeader.accept_member_update,
     messages.DiscardUpdate: LedgerLeader.discard_update,

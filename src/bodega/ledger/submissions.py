@@ -17,13 +17,15 @@ from bodega.ledger.retained_models import MAX_RETAINED_BYTES
 from bodega.ledger.state import LedgerState
 from bodega.ledger.steering import compute_learning_rate
 from bodega.ledger.update_decider import UpdateDecider
-from bodega.ledger.validation import build_accept_command, verify_receipts
+from bodega.ledger.validation import build_accept_command, limit_work, verify_receipts
 from bodega.protocol.backlog_reports import SessionBacklog
 from bodega.protocol.blobs import format_update_blob_name
 from bodega.protocol.curves import read_loss
 from bodega.protocol.errors import ConflictError, InputError
+from bodega.protocol.features import SAMPLED_UPLOADS
 from bodega.protocol.ledger_messages import (
     AcceptUpdate,
+    AssignSampling,
     GetRebaseVersion,
     ModelVersion,
     PublishModelVersion,
@@ -31,6 +33,7 @@ from bodega.protocol.ledger_messages import (
 )
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.outliers import ModelNorms
+from bodega.protocol.sampled_blocks import UNSAMPLED, Sampling
 from bodega.protocol.store_messages import BlobKey
 from bodega.protocol.topology import Topology
 from bodega.raft.interface import Leadership
@@ -63,24 +66,38 @@ class Submissions:
     def find_rebase_version(self, member_number: int, request: GetRebaseVersion) -> ModelVersion | None:
         return self._decider.find_rebase_version(member_number, request) if self._logs_decisions() else None
 
+    def assign_sampling(self, request: AssignSampling) -> Sampling:
+        if SAMPLED_UPLOADS not in self._features.list_committed():
+            return UNSAMPLED
+        work = limit_work(self._config, request.work, request.record_count)
+        return self._decider.sampling_rule.assign_sampling(
+            self._state.live.weighting, request.record_count, work
+        )
+
     async def accept_update(self, member_number: int, request: AcceptUpdate) -> object:
+        if request.sample_divisor > 1 and SAMPLED_UPLOADS not in self._features.list_committed():
+            return InputError(f"sample_divisor={request.sample_divisor} needs a run with {SAMPLED_UPLOADS}")
         command = build_accept_command(self._config, member_number, request)
         command.loss = read_loss(request.metrics)
         command.learning_rate = compute_learning_rate(self._state.live)
         verdict = await self._fetch_verdict(command, request)
-        if isinstance(verdict, Verdict) and verdict.accepted and self._has_reused_id(command):
+        if (
+            isinstance(verdict, Verdict)
+            and verdict.accepted
+            and self._has_reused_id(command, request.sample_digest)
+        ):
             return InputError(
                 f"session {request.session_id} has used update_id={request.update_id!r} for an update with "
                 "another digest or other claims; each update needs its own update_id"
             )
         return verdict
 
-    def _has_reused_id(self, command: commands.AcceptCommand) -> bool:
+    def _has_reused_id(self, command: commands.AcceptCommand, sample_digest: bytes | None) -> bool:
         """Tell whether the accepted update with this id has other bytes or records than `command`."""
         entry = self._state.updates.find_update(command.session_id, command.update_id)
-        if entry and (entry.update.digest, entry.update.record_count) != (
-            command.digest,
-            command.record_count,
+        if entry and (
+            entry.update.digest not in (command.digest, sample_digest)
+            or entry.update.record_count != command.record_count
         ):
             return True
         session = self._state.live.sessions.get(command.session_id)
@@ -110,7 +127,12 @@ class Submissions:
             return self._leadership.propose_command(commands.encode_command(command))
         log_index = self._leadership.next_index
         command = self._decider.decide_update(
-            command, log_index, request.rebased_version, request.learning_rate, request.trimmed_norm
+            command,
+            log_index,
+            request.rebased_version,
+            request.learning_rate,
+            request.trimmed_norm,
+            request.sample_divisor,
         )
         try:
             return self._leadership.propose_command(commands.encode_command(command))

@@ -1,6 +1,7 @@
 """The checks of what clients and aggregators relay. They need the receipt key, not the log."""
 
 import hmac
+import math
 
 from bodega.ledger.commands import AcceptCommand
 from bodega.ledger.ranges import count_offsets
@@ -31,7 +32,10 @@ def build_accept_command(config: NodeConfig, member_number: int, request: Accept
         shard_ranges[claims.shard] = claims.ranges
     if not 1 <= record_count <= MAX_UPDATE_RECORDS:
         raise InputError(f"update has {record_count} records, expected 1 to {MAX_UPDATE_RECORDS}")
-    max_work = record_count * _MAX_WORK_PER_RECORD if config.manifest.work_unit == WorkUnit.TOKENS else 0
+    # Sampling has multiplied the norm by about this root; see UpdateValidator.
+    norm = max((receipt.norm for receipt in request.blob_receipts), default=0.0) / math.sqrt(
+        request.sample_divisor
+    )
     return AcceptCommand(
         session_id=request.session_id,
         member_number=member_number,
@@ -40,11 +44,17 @@ def build_accept_command(config: NodeConfig, member_number: int, request: Accept
         record_count=record_count,
         digest=request.digest,
         shard_ranges=shard_ranges,
-        norm=max((receipt.norm for receipt in request.blob_receipts), default=0.0),
+        norm=norm,
         buffer_norm=max((receipt.buffer_norm for receipt in request.blob_receipts), default=0.0),
         receipt_stores=tuple(dict.fromkeys(receipt.store for receipt in request.blob_receipts)),
-        work=min(request.work, max_work),
+        work=limit_work(config, request.work, record_count),
         integer_norm=max((receipt.integer_norm for receipt in request.blob_receipts), default=0.0),
+    )
+
+
+def limit_work(config: NodeConfig, work: int, record_count: int) -> int:
+    return (
+        min(work, record_count * _MAX_WORK_PER_RECORD) if config.manifest.work_unit == WorkUnit.TOKENS else 0
     )
 
 

@@ -15,15 +15,19 @@ from numpy.typing import NDArray
 
 from bodega.protocol.buffers import BufferList
 from bodega.protocol.errors import InputError
-from bodega.protocol.features import DIFFERENCE_DOWNLOADS, ROTATED_UPLOADS
+from bodega.protocol.features import DIFFERENCE_DOWNLOADS, ROTATED_UPLOADS, SAMPLED_UPLOADS
 from bodega.protocol.manifest import Aggregation, Encoding, RunManifest, TensorSpec
 from bodega.protocol.model_metadata import list_buffer_names
 from bodega.protocol.quantization import count_blocks
 from bodega.protocol.rotated_blocks import ROTATED_BLOCK_ELEMENTS
 from bodega.protocol.tensors import count_tensor_bytes, get_dtype, view_bytes
+from bodega.protocol.versions import CLUSTER_VERSION_6
 
 MIN_ENCODED_ELEMENTS = 4096  # Biases and normalization layers are sensitive, and have few of the bytes.
 ROTATED_BIT_COUNTS = {Encoding.ROTATED1: 1, Encoding.ROTATED2: 2, Encoding.ROTATED3: 3, Encoding.ROTATED4: 4}
+# A value of --upload-encoding. The manifest stores it as rotated2 and a feature.
+SAMPLED = "sampled"
+UPLOAD_OPTIONS = (*map(str, Encoding), SAMPLED)
 # A value of --download-encoding. The manifest stores it as bf16 and a feature.
 DIFFERENCES = "differences"
 
@@ -38,31 +42,37 @@ _DECODED_PIECE_ELEMENTS = 2**17
 
 def choose_encodings(
     schema: Mapping[str, TensorSpec], aggregation: Aggregation, upload: str | None, download: str | None
-) -> tuple[Encoding, str]:
+) -> tuple[str, str]:
     """Fill in the defaults of a new run (journal/update-encodings.md), and check the operator's choice."""
     is_lossy = aggregation == Aggregation.MEAN and count_tensor_bytes(schema) > _MAX_EXACT_MODEL_BYTES
-    upload = upload or (Encoding.ROTATED2 if is_lossy else Encoding.EXACT)
+    upload = upload or (SAMPLED if is_lossy else Encoding.EXACT)
     download = download or (DIFFERENCES if is_lossy else Encoding.EXACT)
-    if upload not in tuple(Encoding):
-        raise InputError(f"--upload-encoding is {upload!r}, expected one of {', '.join(Encoding)}")
+    if upload not in UPLOAD_OPTIONS:
+        raise InputError(f"--upload-encoding is {upload!r}, expected one of {', '.join(UPLOAD_OPTIONS)}")
     if download not in (Encoding.EXACT, Encoding.BF16, DIFFERENCES):
         raise InputError(f"--download-encoding is {download}, expected exact, bf16 or {DIFFERENCES}")
     if aggregation == Aggregation.SUM and {upload, download} != {Encoding.EXACT}:
         raise InputError(
             "--aggregation sum is exact, so --upload-encoding and --download-encoding must be exact"
         )
-    return Encoding(upload), download
+    return upload, download
 
 
-def replace_upload_encoding(manifest: RunManifest, encoding: Encoding) -> RunManifest:
-    """Return the manifest of a new run with `encoding`."""
+def replace_upload_option(manifest: RunManifest, option: str) -> RunManifest:
+    """Return the manifest of a new run with --upload-encoding. Cluster version 5 has no sampling."""
+    encoding = Encoding.ROTATED2 if option == SAMPLED else Encoding(option)
+    is_sampled = option == SAMPLED and manifest.initial_cluster_version >= CLUSTER_VERSION_6
     if encoding not in ROTATED_BIT_COUNTS:
         return msgspec.structs.replace(manifest, upload_encoding=encoding)
     return msgspec.structs.replace(
         manifest,
         upload_encoding=Encoding.INT4,
         rotated_upload_encoding=encoding,
-        required_features=(*manifest.required_features, ROTATED_UPLOADS),
+        required_features=(
+            *manifest.required_features,
+            ROTATED_UPLOADS,
+            *([SAMPLED_UPLOADS] if is_sampled else []),
+        ),
     )
 
 
@@ -71,6 +81,11 @@ def get_upload_encoding(manifest: RunManifest, enabled_features: Collection[str]
     has_feature = ROTATED_UPLOADS in (*manifest.required_features, *enabled_features)
     is_mean = manifest.aggregation == Aggregation.MEAN
     return manifest.rotated_upload_encoding if has_feature and is_mean else manifest.upload_encoding
+
+
+def get_upload_option(manifest: RunManifest, enabled_features: Collection[str] = ()) -> str:
+    has_feature = SAMPLED_UPLOADS in (*manifest.required_features, *enabled_features)
+    return SAMPLED if has_feature else get_upload_encoding(manifest, enabled_features)
 
 
 def replace_download_option(manifest: RunManifest, option: str) -> RunManifest:

@@ -72,6 +72,12 @@ class ConflictError(BodegaError):
     code = "conflict"
 
 
+class SampleRefusedError(BodegaError):
+    """The ledger gives no verdict on a sampled update, and asks for all of its blocks."""
+
+    code = "sample_refused"
+
+
 class HistoryLostError(BodegaError):
     """The cluster no longer has state that it confirmed to the caller, as after the restore of a copy."""
 

@@ -11,10 +11,16 @@ import msgspec
 from bodega.protocol.errors import InputError
 
 ROTATED_UPLOADS = "rotated-uploads"
+SAMPLED_UPLOADS = "sampled-uploads"
 DIFFERENCE_DOWNLOADS = "difference-downloads"
 LEARNING_RATE_SCHEDULE = "learning-rate-schedule"
 # The features that this release's servers and its Python client implement. docs/protocol.md defines each.
-SUPPORTED_FEATURES: tuple[str, ...] = (ROTATED_UPLOADS, DIFFERENCE_DOWNLOADS, LEARNING_RATE_SCHEDULE)
+SUPPORTED_FEATURES: tuple[str, ...] = (
+    ROTATED_UPLOADS,
+    SAMPLED_UPLOADS,
+    DIFFERENCE_DOWNLOADS,
+    LEARNING_RATE_SCHEDULE,
+)
 
 ReleaseName: TypeAlias = Annotated[str, msgspec.Meta(max_length=64)]
 FeatureName: TypeAlias = Annotated[str, msgspec.Meta(max_length=64)]

@@ -23,6 +23,7 @@ from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.protocol.features import FeatureName, FeatureNames, ReleaseName
 from bodega.protocol.history import START_MARK, HistoryMark
 from bodega.protocol.identity import Role
+from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.protocol.outliers import Limit, LimitKind, ModelNorms, NormLimits, Outlier
 from bodega.protocol.request import (
     EVERYONE,
@@ -36,6 +37,7 @@ from bodega.protocol.request import (
     UpdateId,
     WaitSeconds,
 )
+from bodega.protocol.sampled_blocks import SAMPLE_DIVISORS, Sampling
 from bodega.protocol.shard_messages import ClaimReceipt
 from bodega.protocol.steering import Directive
 from bodega.protocol.store_messages import BlobKey
@@ -180,6 +182,7 @@ class AcceptUpdate(LedgerRequest[Verdict]):
     Fails with InputError if the accepted update with this id has another digest or other claims.
     Fails with ConflictError if `blob_receipts` are valid but not from a quorum (`Topology.is_blob_quorum`),
     or if their stores have lost the blob since or cannot confirm it: upload again and retry.
+    Fails with SampleRefusedError only if `sample_divisor` is above 1: retry with the unsampled update.
     """
 
     roles = MEMBERS
@@ -198,6 +201,9 @@ class AcceptUpdate(LedgerRequest[Verdict]):
     learning_rate: float = 0.0  # Of the task's Directive, or 0 if it had none. It scales the outlier limit.
     # Of the float deltas of the weights with a magnitude of up to 2, or 0 if unknown.
     trimmed_norm: float = 0.0
+    sample_divisor: Annotated[int, msgspec.Meta(ge=1, le=max(SAMPLE_DIVISORS))] = 1  # Of the update's header.
+    # Of the sample that this update replaces. A delayed request may still have that sample accepted.
+    sample_digest: Digest | None = None
 
     def __post_init__(self) -> None:
         if isinstance(self.metrics, msgspec.Raw):
@@ -383,6 +389,14 @@ class GetRebaseVersion(LedgerRequest[ModelVersion | None]):
     roles = MEMBERS
     base_version: Count
     record_count: Annotated[int, msgspec.Meta(ge=1, lt=2**53)]
+    work: Count = 0
+
+
+class AssignSampling(LedgerRequest[Sampling]):
+    """Return the sample to upload of an update of this size. It is UNSAMPLED without SAMPLED_UPLOADS."""
+
+    roles = MEMBERS
+    record_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_UPDATE_RECORDS)]
     work: Count = 0
 
 

@@ -19,6 +19,7 @@ from bodega.protocol.rotated_blocks import (
     compute_rotated_norm,
     is_rotated,
 )
+from bodega.protocol.sampled_blocks import UNSAMPLED, Sampling
 
 BLOCK_ELEMENTS = 128
 BLOCK_DTYPES: Mapping[str, np.dtype[Any]] = {
@@ -36,23 +37,25 @@ _MAX_MAGNITUDE = np.float32(float.fromhex("0x1.fffff8p127"))  # Keeps the larges
 
 
 class QuantizedRange(NamedTuple):
-    """`size` values of a flattened tensor from index `start` on. The first block contains that index."""
+    """`size` values of a flattened tensor from index `start` on. The first block stands for that index."""
 
     blocks: NDArray[Any]
     start: int
     size: int
     rotation_seed: bytes = b""
+    sampling: Sampling = UNSAMPLED
 
 
 Deltas: TypeAlias = Mapping[str, NDArray[Any] | QuantizedRange]  # Flat, by tensor name.
 
 
-def get_block_size(dtype_name: str) -> int:
-    return ROTATED_BLOCK_ELEMENTS if is_rotated(BLOCK_DTYPES[dtype_name]) else BLOCK_ELEMENTS
+def get_block_size(dtype_name: str, sample_divisor: int = 1) -> int:
+    """Return the number of values that one block stands for. Only rotated blocks are sampled."""
+    return sample_divisor * ROTATED_BLOCK_ELEMENTS if is_rotated(BLOCK_DTYPES[dtype_name]) else BLOCK_ELEMENTS
 
 
-def count_blocks(element_count: int, dtype_name: str) -> int:
-    return -(-element_count // get_block_size(dtype_name))
+def count_blocks(element_count: int, dtype_name: str, sample_divisor: int = 1) -> int:
+    return -(-element_count // get_block_size(dtype_name, sample_divisor))
 
 
 def quantize_values(values: NDArray[Any], dtype_name: str, random: np.random.Generator) -> NDArray[Any]:

@@ -23,6 +23,7 @@ from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.quantization import BLOCK_DTYPES, compute_block_norm, count_blocks
 from bodega.protocol.rotated_blocks import MAX_SCALE, is_rotated
+from bodega.protocol.sampled_blocks import SAMPLE_DIVISORS, UNSAMPLED, Sampling
 
 Tensors: TypeAlias = dict[str, NDArray[Any]]
 TensorBuffer: TypeAlias = bytes | bytearray | memoryview | mmap.mmap
@@ -53,6 +54,7 @@ _MAX_JOINED_PART_BYTES = 2**16
 _MIN_F32_SQUARE_SUM = 1e-25
 
 _Size: TypeAlias = Annotated[int, msgspec.Meta(ge=0, lt=2**40)]
+_SmallNumber: TypeAlias = Annotated[str, msgspec.Meta(pattern="^[0-9]{1,4}$")]
 
 
 class HeaderEntry(msgspec.Struct, gc=False):
@@ -66,11 +68,13 @@ class Header(NamedTuple):
     entries: dict[str, HeaderEntry]  # They cover those bytes in order, without gap or overlap.
     buffer_names: frozenset[str]  # The tensors of an update that hold values instead of deltas.
     rotation_seed: bytes = b""  # Of an update's rotated blocks.
+    sampling: Sampling = UNSAMPLED
 
 
 class UpdateRules(NamedTuple):
     checks_constants: bool  # An integer tensor that is known to be constant needs a delta of 0.
     allows_rotation: bool
+    allows_sampling: bool = True
 
 
 ACCEPTED_UPDATE_RULES = UpdateRules(checks_constants=False, allows_rotation=True)
@@ -79,6 +83,8 @@ ACCEPTED_UPDATE_RULES = UpdateRules(checks_constants=False, allows_rotation=True
 class _Metadata(msgspec.Struct):
     buffers: str = ""  # A JSON list of tensor names; safetensors allows only strings here.
     rotation_seed: Annotated[str, msgspec.Meta(pattern="^([0-9a-f]{2}){1,32}$")] = ""
+    sample_divisor: _SmallNumber = "1"
+    sample_offset: _SmallNumber = "0"
 
 
 _decode_metadata = msgspec.json.Decoder(_Metadata | None).decode
@@ -171,11 +177,14 @@ def view_update(
     salt: bytes,
     buffer_names: Collection[str] = (),
     rotation_seed: bytes = b"",
+    sampling: Sampling = UNSAMPLED,
 ) -> BufferList:
     """The secret `salt` keeps the update's digest from being an unkeyed hash of its records."""
     metadata = {"salt": salt.hex()}
     if rotation_seed:
         metadata["rotation_seed"] = rotation_seed.hex()
+    if sampling != UNSAMPLED:
+        metadata |= {"sample_divisor": str(sampling.divisor), "sample_offset": str(sampling.offset)}
     if buffer_names:
         metadata["buffers"] = msgspec.json.encode(sorted(buffer_names)).decode()
     return view_file(delta, metadata)
@@ -251,9 +260,9 @@ def parse_header(
     try:
         raw_entries = _decode_header(prefix[_LENGTH_BYTES:data_start])
         raw_metadata = raw_entries.pop(_METADATA_KEY, b"null")
-        metadata = _decode_metadata(raw_metadata) if is_update else None
+        metadata = (_decode_metadata(raw_metadata) if is_update else None) or _Metadata()
         buffer_names: frozenset[str] = frozenset()
-        if metadata and metadata.buffers:
+        if metadata.buffers:
             buffer_names = msgspec.json.decode(metadata.buffers, type=frozenset[str])
         entries = {name: _decode_header_entry(raw_entry) for name, raw_entry in raw_entries.items()}
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
@@ -275,13 +284,29 @@ def parse_header(
         offset = expected_offsets[1]
     if data_start + offset != byte_count:
         raise InputError(f"not safetensors data: found {byte_count} bytes, expected {data_start + offset}")
-    return Header(
-        data_start, entries, buffer_names, bytes.fromhex(metadata.rotation_seed if metadata else "")
+    sample_divisor, sample_offset = sampling = Sampling(
+        int(metadata.sample_divisor), int(metadata.sample_offset)
     )
+    if sample_divisor not in SAMPLE_DIVISORS or sample_offset >= sample_divisor:
+        raise InputError(
+            f"the update has {sample_divisor=} and {sample_offset=}, expected one of {SAMPLE_DIVISORS} and a "
+            "smaller offset"
+        )
+    return Header(data_start, entries, buffer_names, bytes.fromhex(metadata.rotation_seed), sampling)
+
+
+def read_update_header(update: BlobData) -> Header:
+    data = wrap_buffer(update)
+    data_start = read_header_length(data.read_range(0, _LENGTH_BYTES), len(data))
+    return parse_header(data.read_range(0, data_start), len(data))
 
 
 class UpdateValidator:
-    """Takes an update of `byte_count` bytes in pieces, and keeps only its header in memory."""
+    """Takes an update of `byte_count` bytes in pieces, and keeps only its header in memory.
+
+    Sampling multiplies the expected square of the rotated blocks' norm by the divisor. `norm` applies that
+    factor to the other deltas too, so dividing it by the divisor's root estimates the unsampled norm.
+    """
 
     def __init__(
         self, schema: Mapping[str, TensorSpec], byte_count: int, rules: UpdateRules = ACCEPTED_UPDATE_RULES
@@ -289,6 +314,7 @@ class UpdateValidator:
         # L2 norms of the values so far: of the floats' deltas, the buffers and the integers' deltas.
         self.norm = self.buffer_norm = self.integer_norm = 0.0
         self._buffer_names: frozenset[str] = frozenset()
+        self._sample_divisor = 1
         self._schema = schema
         self._byte_count = byte_count
         self._rules = rules
@@ -366,7 +392,12 @@ class UpdateValidator:
         """Return whether `data` contains all of it."""
         if len(data) < min(8, self._byte_count) or len(data) < read_header_length(data, self._byte_count):
             return False
-        self._data_start, entries, self._buffer_names, rotation_seed = parse_header(data, self._byte_count)
+        self._data_start, entries, self._buffer_names, rotation_seed, sampling = parse_header(
+            data, self._byte_count
+        )
+        if sampling != UNSAMPLED and not self._rules.allows_sampling:
+            raise InputError("the update is sampled, which needs a mean run and cluster version 6")
+        self._sample_divisor = sampling.divisor
         if any(is_rotated(get_dtype(name)) for name in {entry.dtype for entry in entries.values()}):
             if not self._rules.allows_rotation:
                 raise InputError("the update has rotated blocks, which need a mean run")
@@ -376,7 +407,7 @@ class UpdateValidator:
             raise InputError(
                 f"the update marks {min(unknown_names)[:200]!r} as a buffer, but has no such tensor"
             )
-        _check_entries(self._schema, entries, self._buffer_names)
+        _check_entries(self._schema, entries, self._buffer_names, sampling.divisor)
         self._unread_names = list(map(sys.intern, reversed(entries)))
         self._unread_dtypes = [sys.intern(entry.dtype) for entry in reversed(entries.values())]
         self._unread_stop_offsets.extend(entry.data_offsets[1] for entry in reversed(entries.values()))
@@ -407,7 +438,8 @@ class UpdateValidator:
         if name in self._buffer_names:
             self.buffer_norm = math.hypot(self.buffer_norm, norm)
         else:
-            self.norm = math.hypot(self.norm, norm)
+            factor = 1.0 if is_rotated(values.dtype) else math.sqrt(self._sample_divisor)
+            self.norm = math.hypot(self.norm, factor * norm)
 
 
 def _compute_norm(values: NDArray[Any]) -> float:
@@ -445,7 +477,10 @@ def validate_update(schema: Mapping[str, TensorSpec], data: BlobData) -> tuple[f
 
 
 def _check_entries(
-    schema: Mapping[str, TensorSpec], entries: Mapping[str, HeaderEntry], buffer_names: frozenset[str]
+    schema: Mapping[str, TensorSpec],
+    entries: Mapping[str, HeaderEntry],
+    buffer_names: frozenset[str],
+    sample_divisor: int,
 ) -> None:
     if entries.keys() != schema.keys():
         raise InputError(
@@ -464,7 +499,7 @@ def _check_entries(
                 raise InputError(
                     f"tensor {name!r} has dtype {entry.dtype}, which only the delta of a float may have"
                 )
-            spec = TensorSpec(entry.dtype, [count_blocks(math.prod(spec.shape), entry.dtype)])
+            spec = TensorSpec(entry.dtype, [count_blocks(math.prod(spec.shape), entry.dtype, sample_divisor)])
         if entry.shape != spec.shape:
             raise InputError(
                 f"tensor {name!r} of the update has shape {tuple(entry.shape)}, "

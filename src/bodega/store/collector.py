@@ -36,7 +36,7 @@ logger = logging.getLogger(__name__)
 
 _MAX_COLLECTED_UPDATES_PER_PASS = 16 * LIST_PAGE_UPDATES
 _LATE_UPLOAD_TIMEOUT_SECONDS = 10.0
-_MAX_LATE_KEY_COUNT = 65_536
+_MAX_LATE_NAME_COUNT = 65_536
 _PASSES_PER_OWNER_CHECK = 10  # Of the sessions that have no blob here.
 _MIN_INTERVAL_SECONDS = 0.01
 _CONTACT_TIMEOUT_SECONDS = FAILOVER_SECONDS  # During a failover, a refusal would send uploads to dead stores.
@@ -81,8 +81,9 @@ class Collector:
         self._retained_keys: set[BlobKey] = set()
         self._listed_update_number = 0
         self._listed_session_id = 0
-        # Recently aggregated updates. A retried upload or replication may still bring a copy.
-        self._late_keys: collections.OrderedDict[BlobKey, None] = collections.OrderedDict()
+        # Recently aggregated updates. A retried upload or replication may still bring a copy, and a
+        # refused sample has the same name with another digest.
+        self._late_names: collections.OrderedDict[str, None] = collections.OrderedDict()
 
     @property
     def incarnation(self) -> bytes:
@@ -219,7 +220,7 @@ class Collector:
                 self._reported_incarnation
                 and update.update_number == self.collected_update_number + 1 <= aggregated_number
             ):
-                self._late_keys[key] = None
+                self._late_names[key[0]] = None
                 self.collected_update_number += 1
         self.pending_updates = {
             key: update
@@ -239,12 +240,12 @@ class Collector:
         for update in await list_updates(
             self._router, self.collected_update_number, update_count, mark=self._mark
         ):
-            self._late_keys[update.blob_key] = None
+            self._late_names[update.blob_key[0]] = None
             self.collected_update_number = update.update_number
-        for key in [key for key in self._index.blobs if key in self._late_keys]:
+        for key in [key for key in self._index.blobs if key[0] in self._late_names]:
             self.delete_blob(key)
-        while len(self._late_keys) > _MAX_LATE_KEY_COUNT:
-            self._late_keys.popitem(last=False)
+        while len(self._late_names) > _MAX_LATE_NAME_COUNT:
+            self._late_names.popitem(last=False)
 
     async def _discard_abandoned_uploads(self, expired_session_ids: frozenset[int]) -> None:
         now = asyncio.get_running_loop().time()
@@ -254,7 +255,7 @@ class Collector:
             key = upload.info.key
             return (
                 idle_seconds > self._settings.partial_timeout_seconds
-                or (idle_seconds > _LATE_UPLOAD_TIMEOUT_SECONDS and key in self._late_keys)
+                or (idle_seconds > _LATE_UPLOAD_TIMEOUT_SECONDS and key[0] in self._late_names)
                 or (upload.info.session_id in expired_session_ids and key not in self.pending_updates)
             )
 

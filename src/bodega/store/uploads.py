@@ -22,6 +22,7 @@ from bodega.protocol.manifest import Aggregation
 from bodega.protocol.receipts import sign_blob
 from bodega.protocol.tensors import UpdateRules
 from bodega.protocol.upload_messages import ReplicateChunks, UploadChunk, UploadProgress
+from bodega.protocol.versions import CLUSTER_VERSION_6
 from bodega.store.admission import Admission
 from bodega.store.blob_format import BlobInfo
 from bodega.store.blob_storage import BlobStorage
@@ -152,7 +153,8 @@ class UploadReceiver:
             return get_next_offset()
         min_free_bytes = self._admission.get_min_free_bytes(info, is_replica)
         is_mean = self._context.config.manifest.aggregation == Aggregation.MEAN
-        rules = None if is_validated else UpdateRules(checks_constants=is_mean, allows_rotation=is_mean)
+        allows_sampling = is_mean and self._context.cluster_version >= CLUSTER_VERSION_6
+        rules = None if is_validated else UpdateRules(is_mean, is_mean, allows_sampling)
         write = storage.write_chunk(info, chunk.offset, chunk.data, min_free_bytes, rules)
         return self._wait_for_write(write)
 

@@ -33,7 +33,7 @@ def rebase_update(update: BlobData, base: Model, newest: Model, manifest: RunMan
     are therefore quantized a second time, with 4 bits, which adds a tenth of the squared error of 2 bits.
     """
     data, salt, seed = bytes(update), secrets.token_bytes(), secrets.token_bytes()
-    tensors, (_, _, buffer_names, old_seed) = view_tensors(data), parse_header(data, len(data))
+    tensors, (_, _, buffer_names, old_seed, _) = view_tensors(data), parse_header(data, len(data))
     encoding = Encoding.ROTATED4 if old_seed else manifest.upload_encoding
     base_tensors, newest_tensors = base.tensors, newest.tensors
     rounded_names = find_rounded_names(base.schema, manifest)
