@@ -9,7 +9,7 @@ import itertools
 import json
 from pathlib import Path
 
-import encodings_quality
+import language_models
 import problems
 import torch
 from simulate import OutlierCheck, compute_norms
@@ -34,8 +34,8 @@ PROBE_FACTOR = (
 
 
 def create_problem(name, data_directory, row_count):
-    if name in encodings_quality.LANGUAGE_PROBLEMS:
-        return encodings_quality.create_language_problem(name, data_directory, row_count)
+    if name.partition("-")[0] in language_models.MODEL_NAMES:
+        return language_models.create_problem(name, data_directory, row_count)
     problem = problems.create_problem(name.removesuffix("-near-zero"), data_directory, row_count)
     if name.endswith("-near-zero"):
         problem.initial_weights = {name: 1e-4 * values for name, values in problem.initial_weights.items()}

@@ -1,7 +1,7 @@
 """Training problems whose weights are flat NumPy arrays. Needs the `pytorch` extra.
 
 `text` and `recurrent` read Debian's packages dict-gcide, python3.11-doc and fortunes, unpacked with
-`dpkg -x` into one data directory.
+`dpkg -x` into one data directory. The scenario `foreign` also needs fortunes-ru.
 """
 
 import gzip
@@ -55,7 +55,8 @@ class Problem:
         self.held_out_rows, self.rows = rows[:HELD_OUT_COUNT], rows[HELD_OUT_COUNT:]
         self.create_optimizer = create_optimizer
         self.buffer_names = [name for name, value in module.named_buffers() if value.is_floating_point()]
-        self._arrays = {name: value.numpy().reshape(-1) for name, value in module.state_dict().items()}
+        self.read_foreign_rows = None  # Returns rows of a language that only one member has.
+        self._tensors = {name: value.view(-1) for name, value in module.state_dict().items()}
         self.initial_weights = self._copy_weights()
 
     def train_weights(self, weights, rows, batch_size=BATCH_SIZE):
@@ -73,17 +74,17 @@ class Problem:
             optimizer.step()
         return self._copy_weights()
 
-    def compute_loss(self, weights):
+    def compute_loss(self, weights, rows=None):
         self._load_weights(weights)
         with torch.no_grad():
-            return self.module.eval()(self.held_out_rows).item()
+            return self.module.eval()(self.held_out_rows if rows is None else rows).item()
 
     def _load_weights(self, weights):
         for name, values in weights.items():
-            self._arrays[name][:] = values
+            self._tensors[name].copy_(torch.from_numpy(values))
 
     def _copy_weights(self):
-        return {name: values.copy() for name, values in self._arrays.items()}
+        return {name: values.to("cpu", copy=True).numpy() for name, values in self._tensors.items()}
 
 
 def split_text(data, length, max_count):
@@ -91,6 +92,12 @@ def split_text(data, length, max_count):
     codes = np.frombuffer(b" ".join(data.split()), np.uint8) & 127
     rows = codes[: len(codes) // length * length].reshape(-1, length)
     return torch.from_numpy(np.random.default_rng(0).permutation(rows)[:max_count]).long()
+
+
+def read_foreign_text(data_directory):
+    """Return Russian quotations in UTF-8."""
+    paths = (data_directory / "usr/share/games/fortunes/ru").iterdir()
+    return b" ".join(path.read_bytes() for path in sorted(paths) if path.suffix not in (".dat", ".u8"))
 
 
 def create_adam(learning_rate):
@@ -102,6 +109,7 @@ def create_text_problem(data_directory, row_count):
     share = data_directory / "usr/share"
     rows = split_text(gzip.decompress((share / "dictd/gcide.dict.dz").read_bytes()), 32, row_count)
     problem = Problem(Transformer(), rows, create_adam(5e-3))
+    problem.read_foreign_rows = lambda: split_text(read_foreign_text(data_directory), 32, row_count)
     cache_path = data_directory / "pretrained.npz"
     if not cache_path.exists():
         paths = sorted((share / "doc/python3.11/html/_sources").rglob("*.txt"))
@@ -114,7 +122,9 @@ def create_text_problem(data_directory, row_count):
 def create_recurrent_problem(data_directory, row_count):
     """An LSTM learns quotations from scratch, with SGD. The rule's constants were not tuned on it."""
     paths = sorted(
-        path for path in (data_directory / "usr/share/games/fortunes").iterdir() if not path.suffix
+        path
+        for path in (data_directory / "usr/share/games/fortunes").iterdir()
+        if path.is_file() and not path.suffix
     )
     rows = split_text(b" ".join(map(Path.read_bytes, paths)), 16, row_count)
     return Problem(RecurrentNetwork(), rows, lambda parameters: torch.optim.SGD(parameters, 1.0, 0.9))

@@ -29,6 +29,7 @@ SCENARIOS = {
     "staggered": "members start within one task's duration",
     "together": "members start at once, and their speeds differ by 1%",
     "spread": "speeds differ tenfold, and 10% of the tasks are lost with their member, whom another replaces",
+    "foreign": "as spread, but member 1 stays, has the median speed, and trains Russian text",
     "skewed": "half of the members are three times slower, and their quarter of the text is in upper case",
     "mixed": "speeds differ tenfold, and tasks have a quarter to four times the records",
     "long": "member 1 has half of the text, in upper case and in records of LONG_RECORD_ROWS rows",
@@ -109,8 +110,8 @@ def compute_norms(tensors, buffer_names):
     """Return the norms of the floats that are no buffers, of the buffers and of the integers."""
     squares = [0.0, 0.0, 0.0]
     for name, values in tensors.items():
-        index = 2 if values.dtype.kind != "f" else int(name in buffer_names)
-        squares[index] += np.square(values, dtype=float).sum()
+        index = 2 if values.dtype.kind in "biu" else int(name in buffer_names)
+        squares[index] += np.einsum("i,i->", values, values, dtype=float)
     return list(map(math.sqrt, squares))
 
 
@@ -154,6 +155,9 @@ class AsynchronousRun:
         self.versions = [(-math.inf, 0, 0, problem.initial_weights)]  # Time, updates, records and weights.
         self.issued_count = 0
         self.member_row_counts = collections.Counter()
+        if arguments.scenario == "foreign":
+            split_rows = problem.read_foreign_rows().tensor_split([len(problem.held_out_rows)])
+            self.foreign_held_out_rows, self.foreign_rows = split_rows
         self.must_wait = {}  # By member: whether it waits for its own update, as the client does.
 
     def iter_versions(self):
@@ -163,7 +167,7 @@ class AsynchronousRun:
             time, member, task = heapq.heappop(self.events)
             if task is None:
                 self.start_task(time, member)
-            elif self.arguments.scenario == "spread" and self.random.random() < 0.1:
+            elif self.is_task_lost(member):
                 self.weighting.end_task(member)
                 self.issued_count -= task[0]
                 self.add_member(time)
@@ -171,10 +175,19 @@ class AsynchronousRun:
                 yield weights
                 heapq.heappush(self.events, (time, member, None))
 
+    def is_task_lost(self, member):
+        has_churn = self.arguments.scenario in ("spread", "foreign") and not self.is_foreign(member)
+        return has_churn and self.random.random() < 0.1
+
+    def is_foreign(self, member):
+        return (self.arguments.scenario, member) == ("foreign", 1)
+
     def add_member(self, time):
         member = len(self.durations) + 1
-        is_spread = self.arguments.scenario in ("spread", "mixed")
+        is_spread = self.arguments.scenario in ("spread", "mixed", "foreign")
         self.durations[member] = 10 ** self.random.random() if is_spread else 1.0
+        if self.is_foreign(member):
+            self.durations[member] = 10**0.5
         if self.arguments.scenario == "skewed" and member % 2:
             self.durations[member] = 3.0
         if self.count_rows_per_record(member) > 1:
@@ -218,15 +231,25 @@ class AsynchronousRun:
         _, update_count, _, weights = self.versions[-1 if self.must_wait.get(member) else 0]
         return update_count, weights
 
-    def upload_delta(self, delta):
-        """Return `delta` as the aggregator decodes it."""
-        return delta
+    def upload_delta(self, delta, update):
+        """Return `delta` as the aggregator gets it, and its norms as the ledger gets them."""
+        return delta, compute_norms(delta, self.problem.buffer_names)
+
+    def fold_update(self, delta, weight):
+        """Return the weights of the newest version."""
+        accumulator = UpdateAccumulator(self.versions[-1][-1], self.state)
+        accumulator.add_update(delta, weight, self.problem.buffer_names)
+        weights, self.state = accumulator.compute_version()
+        return weights
 
     def finish_task(self, time, member, row_count, base_update_number, base_weights):
         _, update_count, accepted_count, weights = self.versions[-1]
         rows = self.rows[accepted_count : accepted_count + row_count]
         if (self.arguments.scenario == "skewed" and member % 2) or self.count_rows_per_record(member) > 1:
             rows = convert_to_upper_case(rows)
+        if self.is_foreign(member):
+            rows = self.foreign_rows[self.member_row_counts[member] :][:row_count]
+            self.member_row_counts[member] += row_count
         update = self.problem.train_weights(base_weights, rows)
         record_count = math.ceil(row_count / self.count_rows_per_record(member))
         work = row_count * TOKENS_PER_ROW if self.arguments.work_unit == "tokens" else 0
@@ -239,10 +262,9 @@ class AsynchronousRun:
             is_float = values.dtype.kind == "f"
             if name not in self.problem.buffer_names:
                 values -= (weights if accepted.rebased_version and is_float else base_weights)[name]
-            if is_float:
-                values *= self.arguments.outlier if member == 1 else 1
-        update = self.upload_delta(update)
-        accepted.norm, *other_norms = compute_norms(update, self.problem.buffer_names)
+            if is_float and member == 1:
+                values *= self.arguments.outlier
+        update, (accepted.norm, *other_norms) = self.upload_delta(update, accepted)
         norms = UpdateNorms(record_count, work, self.rule.estimate_own_norm(accepted, base), *other_norms)
         if self.outliers.submit_norms(member, norms):
             self.weighting.end_session(member)
@@ -252,9 +274,7 @@ class AsynchronousRun:
         accepted.weight = weight = self.rule.add_update(accepted, base)[1]
         self.updates.append(accepted)
         self.must_wait[member] = weight.nominal_share > 0.1
-        accumulator = UpdateAccumulator(weights, self.state)
-        accumulator.add_update(update, weight, self.problem.buffer_names)
-        weights, self.state = accumulator.compute_version()
+        weights = self.fold_update(update, weight)
         self.versions.append((time, update_count + 1, accepted_count + row_count, weights))
         return weights
 
