@@ -16,6 +16,7 @@ from bodega.bench.crowd_corpus import CorpusSpec
 from bodega.bench.model_claim_probe import measure_claim_p99_ms
 from bodega.bench.model_deltas import StandInModel
 from bodega.bench.model_members import MemberSlot, ModelConfig, ModelLog, ModelWorker
+from bodega.bench.model_replay import count_wrong_slices
 from bodega.bench.options import BenchOptions
 from bodega.bench.population import get_session_count
 from bodega.bench.testbed import Testbed, read_peak_mebibytes, start_testbed
@@ -57,11 +58,19 @@ async def run_model(options: BenchOptions) -> dict[str, object]:
             figures, logs = await _measure_members(testbed, options, directory)
             logger.info("checking the records and the model")
             violations = await find_violations(testbed, [log.records for log in logs])
-            updates = await list_updates(testbed.router, 0, 2**31)
-            versions = await list_versions(testbed.router)
-            if wrong_count := model.count_wrong_blocks(await fetch_model(testbed.cluster), updates, versions):
-                violations["wrong_model_block"] = wrong_count
+            violations |= await _check_model(testbed, model, logs)
     return {"violation_count": sum(violations.values()), "violations": violations, **figures}
+
+
+async def _check_model(testbed: Testbed, model: StandInModel, logs: list[ModelLog]) -> dict[str, int]:
+    updates, versions = await list_updates(testbed.router, 0, 2**31), await list_versions(testbed.router)
+    weights = await fetch_model(testbed.cluster)
+    encodings = {digest: encoding for log in logs for digest, encoding in log.encodings.items()}
+    max_divisor = max(encodings[update.digest].sampling.divisor for update in updates)
+    counts = {"wrong_model_block": model.count_wrong_blocks(weights, updates, versions, max_divisor)}
+    if max_divisor > 1:
+        counts["wrong_model_slice"] = count_wrong_slices(model, weights, updates, encodings, len(versions))
+    return {kind: count for kind, count in counts.items() if count}
 
 
 def scale_third_copy_delay(task_seconds: float) -> float:

@@ -49,16 +49,23 @@ class StandInModel:
         return self._split_values(window) | {EXACT_TENSOR_NAME: self._get_exact_delta(update_id)}
 
     def count_wrong_blocks(
-        self, weights: Tensors, updates: Sequence[AcceptedUpdate], versions: Sequence[ModelVersion] = ()
+        self,
+        weights: Tensors,
+        updates: Sequence[AcceptedUpdate],
+        versions: Sequence[ModelVersion] = (),
+        max_divisor: int = 1,
     ) -> int:
-        """Compare `weights` with a replay of `updates`. The exact tensor counts as one block."""
+        """Compare `weights` with a replay of `updates`. The exact tensor counts as one block.
+
+        With a `max_divisor` of their samples above 1, finding a single update needs model_replay.py too.
+        """
         wrong_count = int(not self.is_exact_tensor_correct(weights[EXACT_TENSOR_NAME], updates, versions))
         unit_vectors = (np.eye(1, _OFFSET_COUNT, _compute_offset(update.update_id))[0] for update in updates)
         coefficients = replay_mean((_OFFSET_COUNT,), updates, unit_vectors, versions)
         change = np.concatenate([weights[name] for name in self._ranges]) - self._compute_initial_values()
         start = 0
         for block in np.array_split(change, math.ceil(len(change) / _CHECKED_BLOCK_ELEMENTS)):
-            wrong_count += not _has_coefficients(block, self._sequence[start:], coefficients)
+            wrong_count += not _has_coefficients(block, self._sequence[start:], coefficients, max_divisor)
             start += len(block)
         return wrong_count
 
@@ -87,7 +94,10 @@ def _compute_offset(update_id: str) -> int:
 
 
 def _has_coefficients(
-    block: npt.NDArray[np.float32], sequence: npt.NDArray[np.float32], coefficients: npt.NDArray[np.float64]
+    block: npt.NDArray[np.float32],
+    sequence: npt.NDArray[np.float32],
+    coefficients: npt.NDArray[np.float64],
+    max_divisor: int,
 ) -> bool:
     """Whether `block` differs from the expected sum of windows only by noise that resembles none of them."""
     size = 1 << (len(block) + _OFFSET_COUNT).bit_length()
@@ -102,4 +112,5 @@ def _has_coefficients(
     errors = correlate_with_sequence(residual)[:_OFFSET_COUNT] / window_energy
     deviation = np.linalg.norm(residual) * _DELTA_SCALE / window_energy
     tolerances = _TOLERATED_DEVIATIONS * deviation + _TOLERATED_BIAS * np.abs(coefficients)
-    return bool(np.linalg.norm(residual) <= np.linalg.norm(expected) and (np.abs(errors) <= tolerances).all())
+    max_residual_norm = math.sqrt(2 * max_divisor - 1) * np.linalg.norm(expected)
+    return bool(np.linalg.norm(residual) <= max_residual_norm and (np.abs(errors) <= tolerances).all())

@@ -19,15 +19,18 @@ from bodega.bench.crowd_corpus import CorpusSpec, TaggedCorpus
 from bodega.bench.lagging_anchors import discard_downloads
 from bodega.bench.member_link import MemberLink
 from bodega.bench.model_deltas import StandInModel
+from bodega.bench.model_replay import SentEncoding
 from bodega.bench.options import BenchOptions
 from bodega.bench.population import open_sessions
 from bodega.client.async_client import AsyncClient
 from bodega.client.session import Session
 from bodega.client.task import AsyncTask
 from bodega.client.training.task_state import SubmitResult
+from bodega.protocol.buffers import BlobData
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.ledger_messages import ReportTask
+from bodega.protocol.tensors import read_update_header
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import bind_to_run, create_runtime
 
@@ -63,6 +66,7 @@ class ModelLog(msgspec.Struct):
     records: CrowdLog
     cycles: list[Cycle] = []  # Those that ended during the measurement.
     cpu_seconds: float = 0.0
+    encodings: dict[bytes, SentEncoding] = {}  # Of every upload, by digest.
 
 
 class _Trainer:
@@ -73,6 +77,7 @@ class _Trainer:
         speed_exponent = random.Random(f"{options.seed} {number}").uniform(-0.5, 0.5)
         self._task_seconds = options.model.task_seconds * MAX_SPEED_RATIO**speed_exponent
         runtime = create_runtime(bind_to_run(credentials))
+        runtime.observe_update = self._record_encoding
         self.link = MemberLink(runtime.network, options.model.link_megabits)
         self.client = AsyncClient.from_parts(
             credentials,
@@ -118,6 +123,10 @@ class _Trainer:
                 start_time + self._task_seconds * len(record_ids) / record_count - time.monotonic()
             )
         self._worker.log.records.record_ids[task.update_id] = np.array(record_ids, np.uint64).tobytes()
+
+    def _record_encoding(self, digest: bytes, update: BlobData) -> None:
+        header = read_update_header(update)
+        self._worker.log.encodings[digest] = SentEncoding(header.rotation_seed, header.sampling)
 
     async def _record_verdict(self, submission: Awaitable[SubmitResult]) -> None:
         if not (result := await submission).accepted:

@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 from typing import Any, TypeAlias
 
+from bodega.protocol.buffers import BlobData
 from bodega.protocol.request import Request
 from bodega.runtime.disk import Disk
 from bodega.runtime.network import Network
@@ -22,3 +23,6 @@ class Runtime:
     observe_call: CallObserver | None = None
     get_unix_time: Callable[[], float] = time.time  # For reports and to align batches; never for safety.
     model_cache_url: str = ""  # Of an HTTP cache from which a member downloads model versions.
+    observe_update: Callable[[bytes, BlobData], None] | None = (
+        None  # Gets the digest and bytes of each upload.
+    )

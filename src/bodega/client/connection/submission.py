@@ -20,6 +20,8 @@ async def request_verdict(
     router: Router, request: AcceptUpdate, update: BlobData, slack_seconds: float = 0.0
 ) -> Verdict:
     """Retry until there is a verdict. `request` has the digest of `update`, and no receipts yet."""
+    if observe_update := router.runtime.observe_update:
+        observe_update(request.digest, update)
     blob_name = format_update_blob_name(request.session_id, request.update_id)
     is_attached = sum(len(claims.ranges) for claims in request.claims) <= _MAX_ATTACHED_RANGE_BYTES
     upload = Upload(

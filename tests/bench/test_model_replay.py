@@ -1,0 +1,80 @@
+import pytest
+
+from bodega.aggregation.folding import UpdateAccumulator
+from bodega.bench import model_replay
+from bodega.bench.model_deltas import EXACT_TENSOR_NAME, StandInModel
+from bodega.codec.deltas import rotate_delta
+from bodega.codec.sampling import sample_blocks
+from bodega.protocol import slices
+from bodega.protocol.ledger_messages import AcceptedUpdate
+from bodega.protocol.quantization import QuantizedRange
+from bodega.protocol.sampled_blocks import Sampling
+from bodega.protocol.tensors import describe_tensors
+from bodega.protocol.weights import UpdateWeight
+
+SHARE, UPDATE_COUNT, VERSION_UPDATE_COUNT = 1 / 4000, 96, 8
+SLICE_VALUE_COUNT = 2**16
+MODEL = StandInModel(200_000, 2, seed=0)
+UPDATES = [
+    AcceptedUpdate(
+        number,
+        1,
+        f"update-{number}",
+        1,
+        0,
+        1,
+        bytes([number]),
+        weight=UpdateWeight(SHARE, SHARE, 0, number * SHARE, number),
+    )
+    for number in range(1, UPDATE_COUNT + 1)
+]
+ENCODINGS = {
+    update.digest: model_replay.SentEncoding(
+        update.digest, Sampling(32, index % 32) if index else Sampling(1, 0)
+    )
+    for index, update in enumerate(UPDATES)
+}
+
+
+def fold_updates(updates):
+    weights, state = MODEL.create_initial_weights(), {}
+    for start in range(0, len(updates), VERSION_UPDATE_COUNT):
+        accumulator = UpdateAccumulator(weights, state)
+        for update in updates[start : start + VERSION_UPDATE_COUNT]:
+            delta, (seed, sampling) = MODEL.get_delta(update.update_id), ENCODINGS[update.digest]
+            for name in delta.keys() - {EXACT_TENSOR_NAME}:
+                blocks = sample_blocks(name, rotate_delta(name, delta[name], 2, seed), sampling)
+                delta[name] = QuantizedRange(blocks, 0, delta[name].size, seed, sampling)
+            accumulator.add_update(delta, update.weight)
+        weights, state = accumulator.compute_version()
+    return weights
+
+
+@pytest.fixture(autouse=True)
+def smallest_windows(monkeypatch):
+    monkeypatch.setattr(slices, "MIN_SLICE_BYTES", 4 * SLICE_VALUE_COUNT)
+    monkeypatch.setattr(model_replay, "_MAX_REPLAYED_VALUE_COUNT", 0)
+
+
+def count_wrong_slices(weights):
+    return model_replay.count_wrong_slices(
+        MODEL, weights, UPDATES, ENCODINGS, UPDATE_COUNT // VERSION_UPDATE_COUNT
+    )
+
+
+def test_the_correct_model_passes_both_checks():
+    weights = fold_updates(UPDATES)
+    assert count_wrong_slices(weights) == MODEL.count_wrong_blocks(weights, UPDATES, max_divisor=32) == 0
+
+
+@pytest.mark.parametrize("slice_index", [0, 1, 2])
+@pytest.mark.parametrize(
+    "folded_updates",
+    [UPDATES[:50] + UPDATES[51:], UPDATES[1:], [*UPDATES, UPDATES[70]]],
+    ids=["omitted sample", "omitted whole update", "repeated sample"],
+)
+def test_one_wrong_update_in_one_slice_is_found(folded_updates, slice_index):
+    weights, wrong_weights = fold_updates(UPDATES), fold_updates(folded_updates)
+    for name, start, stop in slices.ModelLayout(describe_tensors(weights)).slices[slice_index]:
+        weights[name][start:stop] = wrong_weights[name][start:stop]
+    assert count_wrong_slices(weights) == 1
