@@ -22,6 +22,9 @@ The reader collects the valid frames of a segment by number, from either copy, s
 | 6,000 | 15,728 | 15,443 | 6,056 | 8,084 |
 | 100,000 | 103,399 | 101,343 | 99,328 | 101,343 |
 
+The time per append is unchanged. On an otherwise idle 32-core machine, five alternating runs of 25,000 appends of those sizes took 4.98 to 5.51 s before (median 5.38) and 5.00 to 5.75 s after (median 5.36).
+For 100 bytes, an append took 161 to 190 µs before and 180 to 195 after.
+
 **The simulator** now destroys half of the torn sectors of a partial power loss, within the range that was being written. With the packed layout, six tests in `tests/durability/test_raft_files.py` then fail.
 
 **What remains.** A store's segments are appended through the page cache, which also rewrites a partial page. An accepted blob has a copy on another node, unless the cluster has one store. The simulator does not damage bytes outside a write's own range.

@@ -1,9 +1,11 @@
 """`bodega doctor` finds each fault, and names its remedy."""
 
+import errno
 import json
 import socket
 import time
 import types
+from unittest import mock
 
 import pytest
 
@@ -37,8 +39,19 @@ def test_a_working_member_passes(credentials):
         "link speed",
         "exclusions",
         "model",
+        "state",
     ]
     assert {check["status"] for check in results.values()} == {"ok"}
+
+
+def test_an_unwritable_or_small_state_directory_fails(credentials, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr("tempfile.TemporaryFile", mock.Mock(side_effect=OSError(errno.EROFS, "Read-only")))
+        assert "cannot write" in run_doctor(credentials)["state"]["detail"]
+    monkeypatch.setattr("shutil.disk_usage", lambda _: types.SimpleNamespace(free=16 * 2**20))
+    assert run_doctor(credentials, 0)["state"]["status"] == "ok"
+    monkeypatch.setattr("bodega.cli.doctor.MAX_COPIED_BYTES", 0)
+    assert "--state-directory" in run_doctor(credentials)["state"]["remedy"]
 
 
 def test_a_wrong_clock_and_a_slow_link_fail(credentials, monkeypatch):

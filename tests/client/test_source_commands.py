@@ -63,3 +63,34 @@ def test_lookup_takes_records_as_their_files_have_them(create_member, tmp_path):
 def test_a_new_run_has_the_current_identity_version(create_member):
     credentials, _ = create_member("versioned", [])
     assert load_credentials(credentials).manifest.tags.identity_version == IDENTITY_VERSION
+
+
+@pytest.mark.parametrize("change", ["append", "add file", "copy"])
+def test_run_is_incomplete_if_records_were_added_meanwhile(create_member, tmp_path, change):
+    credentials, _ = create_member("growing", [])
+    (directory := tmp_path / "corpus").mkdir()
+    (path := directory / "first.txt").write_text(text := f"{tmp_path} first\n")
+    with bodega.Client(credentials, directory) as client:
+        for task in client.iter_tasks():
+            list(task.iter_batches())
+            if change == "add file":
+                (directory / "second.txt").write_text("second\n")
+            else:
+                path.write_text(text + ("second\n" if change == "append" else ""))
+            assert task.submit(weights=task.load_model(), allow_unchanged=True).accepted
+            assert client.get_statistics().is_complete == (change == "copy")
+    assert client.get_statistics().is_complete == (change == "copy")
+    assert json.loads(run_command("train", "--credentials", credentials, directory, "--json").stdout)[
+        "is_complete"
+    ]
+
+
+def test_run_is_incomplete_if_a_list_grows_before_the_client_closes(create_member):
+    rows = ["the first text of a growing list"]
+    with bodega.Client(create_member("growing list", [])[0], bodega.Texts(rows)) as client:
+        for task in client.iter_tasks():
+            list(task.iter_batches())
+            task.submit(weights=task.load_model(), allow_unchanged=True)
+        assert client.get_statistics().is_complete
+        rows.append("late")
+    assert not client.get_statistics().is_complete

@@ -5,10 +5,20 @@ import http.server
 import os
 import re
 import threading
+import time
 import urllib.parse
 
 FORBIDDEN = b"Every request for a file with this content gets status 403."
 _DATE = "<LastModified>2020-01-01T00:00:00Z</LastModified>"
+
+
+class _Files(dict):
+    """The objects by key, and the server's faults."""
+
+    def __init__(self):
+        self.conflict_counts = {}  # By key, the number of writes that get status 409.
+        self.is_conditional = True
+        self.byte_seconds = 0.0  # The delay after each byte of a download.
 
 
 class _Handler(http.server.BaseHTTPRequestHandler):
@@ -19,7 +29,11 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         status, reply = 200, b""
         if "Credential=dummy/" not in self.headers["Authorization"] or files.get(key) == FORBIDDEN:
             status = 403
-        elif self.command == "PUT" and self.headers["If-None-Match"] and key in files:
+        elif self.command == "PUT" and files.conflict_counts.get(key):
+            status, files.conflict_counts[key] = 409, files.conflict_counts[key] - 1
+        elif (
+            self.command == "PUT" and self.headers["If-None-Match"] and key in files and files.is_conditional
+        ):
             status = 412
         elif self.command == "PUT":
             files[key] = body
@@ -40,9 +54,14 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         self.send_header("Content-Length", str(len(reply)))
         self.send_header("ETag", '"0"')
         self.end_headers()
-        self.wfile.write(reply)
+        if self.command == "GET" and key in files and files.byte_seconds:
+            for byte in reply:
+                self.wfile.write(bytes([byte]))
+                time.sleep(files.byte_seconds)
+        elif self.command != "HEAD":
+            self.wfile.write(reply)
 
-    do_GET = do_PUT = do_POST = handle_method  # noqa: N815
+    do_GET = do_HEAD = do_PUT = do_POST = handle_method  # noqa: N815
 
     def log_message(self, *arguments):
         pass
@@ -52,7 +71,7 @@ class _Handler(http.server.BaseHTTPRequestHandler):
 def serve_bucket(monkeypatch):
     """Yield the files of s3://bucket. Its static credentials exclude any metadata look-up."""
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), _Handler) as server:
-        server.files, endpoint = {}, f"http://127.0.0.1:{server.server_port}"
+        server.files, endpoint = _Files(), f"http://127.0.0.1:{server.server_port}"
         for name in list(os.environ):
             if name.startswith("AWS_") or name.lower().endswith("_proxy"):
                 monkeypatch.delenv(name)

@@ -1,6 +1,8 @@
 """`bodega doctor`: checks a member's machine before it trains."""
 
 import asyncio
+import contextlib
+import shutil
 import sys
 from collections.abc import AsyncIterator, Awaitable
 from pathlib import Path
@@ -14,8 +16,9 @@ from bodega.cli.options import json_option
 from bodega.cli.recipes import base_model_option, require_huggingface_extra
 from bodega.client.connection.checks import CheckFailedError, CheckSkippedError, ConnectionChecks
 from bodega.client.connection.saved_topology import add_saved_addresses
+from bodega.client.models.model_copy import MAX_COPIED_BYTES
 from bodega.client.opening import load_credentials
-from bodega.client.state_directory import get_default_state_directory
+from bodega.client.state_directory import get_default_state_directory, open_unlinked_file
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError
 from bodega.protocol.model_metadata import RECIPE_KEY
@@ -24,6 +27,7 @@ from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import bind_to_run, create_runtime
 
 _NETWORK_CHECK_TIMEOUT_SECONDS = 90.0
+_MIN_FREE_BYTES = 16 * 2**20  # Besides the model. The tag cache grows with the corpus, which is unknown here.
 _CREDENTIALS_REMEDY = "Check this machine's date, and then ask the operator for new credentials."
 _OPERATOR_REMEDY = "Try again later, and ask the operator what `bodega status` reports."
 
@@ -43,16 +47,17 @@ class _CheckResult(msgspec.Struct):
 def check_member(
     credentials: Path, base_model_path: Path | None, state_directory: Path | None, as_json: bool
 ) -> None:
-    """Check the credentials, proxy, connection, clock, key quota, link speed, exclusions and model.
+    """Check the credentials, proxy, connection, clock, key quota, link speed, exclusions, model and disk.
 
     Each failure comes with its remedy, and makes the exit code 1. Nothing is tagged or claimed.
     """
     member = load_credentials(credentials)
-    member = add_saved_addresses(member, state_directory or get_default_state_directory(member))
+    state_root = state_directory or get_default_state_directory(member)
+    member = add_saved_addresses(member, state_root)
 
     async def collect_results() -> list[_CheckResult]:
         results = []
-        async for result in _iter_results(member, base_model_path):
+        async for result in _iter_results(member, base_model_path, state_root):
             results.append(result)
             if not as_json:
                 remedy = f"\n{'':21}Remedy: {result.remedy}" if result.remedy else ""
@@ -67,7 +72,7 @@ def check_member(
 
 
 async def _iter_results(
-    credentials: Credentials, base_model_path: Path | None
+    credentials: Credentials, base_model_path: Path | None, state_directory: Path
 ) -> AsyncIterator[_CheckResult]:
     try:
         runtime = create_runtime(bind_to_run(credentials))
@@ -89,6 +94,7 @@ async def _iter_results(
         }.items():
             yield await _run_check(name, asyncio.wait_for(check(), _NETWORK_CHECK_TIMEOUT_SECONDS))
         yield await _run_check("model", _check_model_version(checks))
+        yield await _run_check("state", _check_state_directory(state_directory, checks))
     finally:
         await router.close()
     if base_model_path or RECIPE_KEY in credentials.manifest.model_metadata:
@@ -112,6 +118,28 @@ async def _check_model_version(checks: ConnectionChecks) -> str:
     if (model := await checks.fetch_model_version()) is None:
         raise CheckFailedError("no version is published", "Ask the operator to start an aggregator.")
     return f"version {model.version} has {sum(part.byte_count for part in model.slices):,} bytes"
+
+
+async def _check_state_directory(directory: Path, checks: ConnectionChecks) -> str:
+    required_bytes = _MIN_FREE_BYTES
+    with contextlib.suppress(CheckSkippedError, BodegaError, OSError):  # The check of the model reports it.
+        model = await checks.fetch_model_version()
+        model_bytes = sum(part.byte_count for part in model.slices) if model else 0
+        required_bytes += model_bytes if model_bytes > MAX_COPIED_BYTES else 0
+    remedy = (
+        "Give this command and `bodega train` a --state-directory on a writable volume with enough space."
+    )
+    try:
+        with open_unlinked_file(directory) as file:
+            file.write(bytes(4096))
+        free_bytes = shutil.disk_usage(directory).free
+    except OSError as error:
+        raise CheckFailedError(f"cannot write to {directory}: {error.strerror}", remedy) from error
+    if free_bytes < required_bytes:
+        raise CheckFailedError(
+            f"{directory} has {free_bytes:,} free bytes, and needs {required_bytes:,}", remedy
+        )
+    return f"{directory} is writable, and has {free_bytes:,} free bytes"
 
 
 async def _check_recipe(credentials: Credentials, base_model_path: Path | None) -> str:

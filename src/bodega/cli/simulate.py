@@ -12,7 +12,7 @@ from bodega.cli.signals import run_until_signalled
 from bodega.cluster.initialize import ClusterOptions
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import TagScheme
-from bodega.runtime.paths import is_directory, path_exists
+from bodega.runtime.paths import is_directory, list_directory, path_exists
 from bodega.simulation.generator import WorkloadOptions, generate_workload
 from bodega.simulation.history.calls import read_history
 from bodega.simulation.history.checker import check_history
@@ -62,7 +62,7 @@ def run_simulation(
 @click.option("--seed", type=int, default=_DEFAULTS.seed)
 def write_workload(directory: Path, **options: Any) -> None:
     """Generate an uneven workload with churn and faults for `bodega simulate`."""
-    if path_exists(directory) and (not is_directory(directory) or any(directory.iterdir())):
+    if path_exists(directory) and (not is_directory(directory) or list_directory(directory)):
         raise InputError(f"{directory} exists and is not an empty directory; nothing was changed")
     generate_workload(directory, WorkloadOptions(**options))
 

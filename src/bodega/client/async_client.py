@@ -362,6 +362,8 @@ class AsyncClient:
             return statistics
         return msgspec.structs.replace(
             statistics,
+            # This blocks once, when no record is left to claim or to train.
+            is_complete=statistics.is_complete and not corpus.has_unread_data(),
             fraction_read=corpus.fraction_read,
             cached_record_count=corpus.cached_record_count,
             invalid_record_count=corpus.invalid_record_count,

@@ -17,9 +17,9 @@ class StepStatistics(NamedTuple):
 class Statistics(msgspec.Struct, frozen=True, kw_only=True):
     """Counts include duplicates. At the end, record_count is trained, skipped, declined and excluded."""
 
-    is_complete: bool = (
-        False  # Every record is declined, excluded or in an accepted update, this client's or another's.
-    )
+    # Every record is declined, excluded or in an accepted update, this client's or another's, and none has
+    # been added to the source since it was opened.
+    is_complete: bool = False
     is_tagging: bool = True
     record_count: int = 0  # Tagged so far.
     fraction_read: float = 0.0  # Of the source.

@@ -85,7 +85,7 @@ from bodega.protocol.versions import LATEST_CLUSTER_VERSION
 from bodega.raft.storage import bootstrap_replica
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.runtime.disk import Disk
-from bodega.runtime.paths import is_directory, path_exists
+from bodega.runtime.paths import is_directory, list_directory, path_exists
 from bodega.tagging.keys import create_tag_manifest
 from bodega.transport.certificates import (
     CertificateAuthority,
@@ -319,7 +319,8 @@ def write_node_directory(
     """Create a node's directory without data. Its replicas will join their groups as learners."""
     directory = cluster.get_node_directory(machine.name)
     cluster.nodes_path.mkdir(mode=0o700, exist_ok=True)
-    directory.mkdir(mode=0o700)
+    directory.mkdir(mode=0o700, exist_ok=True)  # A replaced node's mount point remains.
+    directory.chmod(0o700)
     # A directory from a backup lacks the file. An aggregator needs it only to publish version 0.
     if ProcessRole.AGGREGATOR in machine.roles and path_exists(cluster.path / INITIAL_MODEL_FILE_NAME):
         model_data = map_file(cluster.path / INITIAL_MODEL_FILE_NAME)
@@ -344,7 +345,7 @@ def write_gateway_config(cluster: ClusterDirectory, config: ClusterConfig, machi
 
 
 def check_empty(path: Path) -> None:
-    if path_exists(path) and (not is_directory(path) or any(path.iterdir())):
+    if path_exists(path) and (not is_directory(path) or list_directory(path)):
         raise InputError(f"{path} exists and is not an empty directory; nothing was changed")
     existing_path = next(filter(path_exists, (path, *path.parents)))
     if not (is_directory(existing_path) and os.access(existing_path, os.W_OK | os.X_OK)):
@@ -471,7 +472,7 @@ def write_cluster(
             Disk().sync_directory(cluster.path.parent)
     except BaseException:
         shutil.rmtree(nodes_directory)
-        for path in cluster.path.iterdir():
+        for path in list_directory(cluster.path):
             path.unlink()
         if not did_exist:
             cluster.path.rmdir()

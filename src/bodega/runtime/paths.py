@@ -26,6 +26,11 @@ def path_exists(path: Path) -> bool:
     return _read_mode(path) is not None
 
 
+def list_directory(directory: Path) -> list[Path]:
+    """Return its entries, except the `lost+found` that the root of even a new volume has."""
+    return sorted(path for path in directory.iterdir() if path.name != "lost+found")
+
+
 def is_directory(path: Path) -> bool:
     return stat.S_ISDIR(_read_mode(path) or 0)
 

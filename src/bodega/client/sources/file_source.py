@@ -184,6 +184,17 @@ class FileSource:
         self._change_detector.check_records(entries, may_block)
 
     def describe_unread_data(self) -> list[str]:
+        current_files, messages = self._find_current_files()
+        return messages + describe_unread_files(self._files, current_files)
+
+    def has_unread_data(self) -> bool:
+        read_files = {file.path: file for file in self._files}
+        return any(
+            _may_have_new_records(file, read_files.get(file.path)) for file in self._find_current_files()[0]
+        )
+
+    def _find_current_files(self) -> tuple[list[SourceFile], list[str]]:
+        """Return the files that the patterns match now, and a message for each pattern that fails."""
         finder = FileFinder(self._options, self._state_root, self._normalization == Normalization.PASSAGES)
         current_files: list[SourceFile] = []
         messages = []
@@ -192,7 +203,7 @@ class FileSource:
                 current_files += finder.find_files(pattern)
             except InputError as error:
                 messages.append(f"the source changed during the run: {error}")
-        return messages + describe_unread_files(self._files, current_files)
+        return current_files, messages
 
     def _validate_block(
         self, block: PayloadBlock, file_index: int, start_line: int, progress: ScanProgress
@@ -309,3 +320,12 @@ class FileSource:
 def _check_size(byte_count: int) -> None:
     if byte_count > MAX_RECORD_BYTES:
         raise InvalidRecordError(OVERSIZED_REASON)
+
+
+def _may_have_new_records(file: SourceFile, read_file: SourceFile | None) -> bool:
+    """A file that was only touched or copied keeps its length and its last bytes."""
+    if read_file is None or file.byte_count != read_file.byte_count:
+        return file.byte_count > 0
+    return file.signature != read_file.signature and (
+        read_file.tail_digest is None or add_tail_digest(file).tail_digest != read_file.tail_digest
+    )

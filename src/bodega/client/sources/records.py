@@ -126,4 +126,7 @@ class RecordSource(Protocol):
     def describe_unread_data(self) -> list[str]:
         """Return a message for each kind of data that has appeared since the source was opened."""
 
+    def has_unread_data(self) -> bool:
+        """Return whether records have been added since the source was opened. A mere copy has none."""
+
     def close(self) -> None: ...

@@ -208,6 +208,9 @@ class SequenceSource:
             return []
         return [f"{added_count} records were added to {self.get_name(0)} too late to be read"]
 
+    def has_unread_data(self) -> bool:
+        return self._count_records() > self._record_count
+
     def close(self) -> None:
         """The caller owns the sequence."""
 

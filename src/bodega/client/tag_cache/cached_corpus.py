@@ -91,6 +91,7 @@ class CachedCorpus:
         self.tagged_record_count = 0  # Including `cached_record_count`.
         self.cached_record_count = 0  # Records whose keys were already in the cache.
         self.invalid_record_count = 0
+        self._has_unread_data: bool | None = None  # None until it is checked.
         self.fraction_read = 0.0  # Of the input, up to the last tagged record.
         self.quota_error: QuotaExceededError | None = None  # From then on, only cached keys are used.
         self._refused_counts: dict[bytes, int] = {}  # The records of each chunk that got no keys, by digest.
@@ -293,8 +294,16 @@ class CachedCorpus:
 
     def warn_of_unread_data(self) -> None:
         """Name the files that have appeared or changed since the source was opened. Blocks."""
-        for message in self._source.describe_unread_data():
+        messages = self._source.describe_unread_data()
+        self._has_unread_data = bool(messages) and self._source.has_unread_data()
+        for message in messages:
             logger.warning("%s", message)
+
+    def has_unread_data(self) -> bool:
+        """The first call lists the source's files, and blocks. `warn_of_unread_data` updates the result."""
+        if self._has_unread_data is None:
+            self._has_unread_data = self._source.has_unread_data()
+        return self._has_unread_data
 
     def close(self) -> None:
         with self._read_lock:

@@ -6,6 +6,7 @@ import errno
 import functools
 import io
 import os
+import re
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -18,9 +19,18 @@ from bodega.runtime.disk import Disk
 from bodega.runtime.paths import is_directory
 from bodega.runtime.temporary_files import open_output_file
 
-_URL_PREFIXES = ("s3://", "gs://", "az://")
+_VARIABLE_PREFIXES = {"s3://": "AWS", "gs://": "GOOGLE", "az://": "AZURE"}
+_URL_PREFIXES = tuple(_VARIABLE_PREFIXES)
 _PART_BYTES = 16 * 2**20  # A smaller file is read or written in one piece.
 _RETRY_TIMEOUT = datetime.timedelta(seconds=45)  # A silent bucket gets two of obstore's timeouts of 30 s.
+_CLIENT_OPTION_NAMES = (
+    *("allow_http", "allow_invalid_certificates", "connect_timeout", "http1_only", "http2_only", "timeout"),
+    *("proxy_ca_certificate", "proxy_excludes", "proxy_url", "read_timeout", "user_agent"),
+)
+_CONFLICT_RETRY_SECONDS = (0.1, 0.5, 2.0, 8.0)
+_PROBE_NAME = "conditional-write-probe"
+# A URL parser drops or resolves these, so two locations would share one prefix.
+_find_url_syntax = re.compile(r"[#?\x00-\x1f]|/\.\.?(?=/|$)| $").search
 _VOLUME_TIMEOUT_SECONDS = 60.0
 _SYNC_INTERVAL_BYTES = 4 * 2**20  # A volume must write at least this much within that timeout.
 
@@ -30,6 +40,17 @@ ResultT = TypeVar("ResultT")
 
 def is_volume_full(error: OSError) -> bool:
     return error.errno in (errno.ENOSPC, errno.EDQUOT)
+
+
+def _create_download_options(url: str) -> Any:
+    """Limit the time without progress, instead of the whole request. That would not suit an upload.
+
+    Any `client_options` replace those of the environment, so this repeats them.
+    """
+    prefix = _VARIABLE_PREFIXES[url[: len("s3://")]]
+    variables = {name: f"{prefix}_{name.upper()}" for name in _CLIENT_OPTION_NAMES}
+    options = {name: os.environ[variable] for name, variable in variables.items() if variable in os.environ}
+    return {"read_timeout": options.get("timeout", "30s"), **options, "timeout": "7d"}
 
 
 def _fail_on_hung_volume(
@@ -78,9 +99,15 @@ class BackupStorage:
         location = os.fspath(location)
         if "://" in location and not location.startswith(_URL_PREFIXES):
             raise InputError(f"{location} must be a directory, or start with one of {_URL_PREFIXES}")
+        if "://" in location and (syntax := _find_url_syntax(location)):
+            raise InputError(
+                f"{location!r} has {syntax[0]!r}, which is not part of a URL's prefix, so another location "
+                "would share it; remove it. Releases up to 0.6.0 ignored `#` or `?` and the text after it"
+            )
         self._directory = None if "://" in location else Path(location)
         self.location = location.rstrip("/")
-        self._store: Any = None
+        self._stores: dict[bool, Any] = {}  # By whether it serves downloads.
+        self._has_conditional_writes = False  # Set once the bucket has shown that.
         self._progress_time = 0.0
         self.may_create_directories = True
         self.link_paths: list[str] = []
@@ -137,7 +164,7 @@ class BackupStorage:
         return next(chunks, None)
 
     def _iter_chunks(self, name: str, min_chunk_bytes: int) -> Iterator[bytes]:
-        with self._open_store() as store:
+        with self._open_store(is_download=True) as store:
             result = store.get(name)
             is_small = result.meta["size"] <= _PART_BYTES  # Streaming a local file is several times slower.
             yield from map(bytes, [result.bytes()] if is_small else result.stream(min_chunk_bytes))
@@ -149,9 +176,8 @@ class BackupStorage:
     def write_file(self, name: str, content: IO[bytes], *, may_replace: bool = True) -> None:
         """Write atomically and durably. Without `may_replace`, an existing file raises FileExistsError."""
         if self._directory is None:
-            with self._open_store() as store:
-                mode = "overwrite" if may_replace else "create"
-                store.put(name, content, mode=mode, chunk_size=_PART_BYTES, max_concurrency=4)
+            self._check_conditional_writes()
+            (self._put_object if may_replace else self._create_object)(name, content)
             return
         # obstore's LocalStore never calls fsync.
         with (
@@ -164,6 +190,40 @@ class BackupStorage:
                     Disk().sync_file(descriptor)
                     self._progress_time = time.monotonic()
                 file.write(data)
+
+    def _put_object(self, name: str, content: IO[bytes], mode: str = "overwrite") -> None:
+        with self._open_store() as store:
+            store.put(name, content, mode=mode, chunk_size=_PART_BYTES, max_concurrency=4)
+
+    def _create_object(self, name: str, content: IO[bytes]) -> None:
+        """obstore also reports S3's status 409 as an existing object. It means that no write has won yet."""
+        data = content.read()
+        for delay_seconds in (0.0, *_CONFLICT_RETRY_SECONDS):
+            time.sleep(delay_seconds)
+            try:
+                return self._put_object(name, io.BytesIO(data), "create")
+            except FileExistsError:
+                with contextlib.suppress(FileNotFoundError), self._open_store() as store:
+                    store.head(name)
+                    raise
+        raise ConnectionError(
+            f"{self.location}: each attempt to create {name} conflicted with another request"
+        )
+
+    def _check_conditional_writes(self) -> None:
+        """A server that ignores `If-None-Match` would let concurrent backups replace each other's points."""
+        if self._has_conditional_writes:
+            return
+        try:
+            for _ in range(2):
+                self._create_object(_PROBE_NAME, io.BytesIO(b"Creating this object again must fail.\n"))
+        except FileExistsError:
+            self._has_conditional_writes = True
+        else:
+            raise InputError(
+                f"the server of {self.location} ignores conditional writes (If-None-Match), so one backup "
+                "could overwrite another; upgrade the server, or write to a directory"
+            )
 
     @_fail_on_hung_volume
     def write_marker(self, name: str, content: bytes, *, may_replace: bool = True) -> None:
@@ -197,23 +257,27 @@ class BackupStorage:
             Disk().sync_directory(self._directory / directory)
 
     @contextlib.contextmanager
-    def _open_store(self) -> Iterator[Any]:
+    def _open_store(self, is_download: bool = False) -> Iterator[Any]:
         import obstore  # Only the commands that use a backup load the library.
 
         if self._directory is not None and not is_directory(self._directory):
             message = f"{self.location} is not a backup: there is no such directory"
             raise InputError(message) from FileNotFoundError(self.location)
         try:
-            if self._store is None and self._directory is not None:
-                self._store = obstore.store.LocalStore(self._directory)
-            elif self._store is None:
-                self._store = obstore.store.from_url(
-                    self.location, retry_config={"retry_timeout": _RETRY_TIMEOUT}
+            if is_download not in self._stores and self._directory is not None:
+                self._stores[is_download] = obstore.store.LocalStore(self._directory)
+            elif is_download not in self._stores:
+                self._stores[is_download] = obstore.store.from_url(
+                    self.location,
+                    client_options=_create_download_options(self.location) if is_download else None,
+                    retry_config={"retry_timeout": _RETRY_TIMEOUT},
                 )
-            yield self._store
+            yield self._stores[is_download]
         except obstore.exceptions.AlreadyExistsError as error:
             raise FileExistsError(self.location) from error
         except obstore.exceptions.BaseError as error:
-            is_outage = self._directory is None and isinstance(error, obstore.exceptions.GenericError)
+            errors = obstore.exceptions  # Refused credentials, like an outage, say nothing about the objects.
+            outage_types = errors.GenericError, errors.PermissionDeniedError, errors.UnauthenticatedError
+            is_outage = self._directory is None and isinstance(error, outage_types)
             error_type = ConnectionError if is_outage else OSError
             raise error_type(f"{self.location}: {str(error).splitlines()[0]}") from error

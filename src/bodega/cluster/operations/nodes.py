@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import functools
 import tempfile
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
@@ -23,7 +24,7 @@ from bodega.cluster.operations.recovery import reconcile_topology
 from bodega.cluster.planning import machines as machine_model
 from bodega.cluster.planning.machines import Machine
 from bodega.cluster.planning.ports import reserve_port_range
-from bodega.node import topology_changes
+from bodega.node import layout, topology_changes
 from bodega.node.blob_copies import count_blob_copies, count_version_copies
 from bodega.node.status_poll import StatusPoll
 from bodega.node.supervisor import list_started_processes, terminate_node_processes
@@ -39,7 +40,7 @@ from bodega.protocol.errors import (
 from bodega.protocol.ledger_messages import SetTopology, WatchControlState
 from bodega.protocol.manifest import TagScheme
 from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole, Topology
-from bodega.runtime.paths import path_exists
+from bodega.runtime.paths import list_directory, path_exists
 from bodega.transport.router import Router
 
 _LEDGER_TIMEOUT_SECONDS = 15.0
@@ -271,9 +272,25 @@ def _archive_node_directory(cluster: ClusterDirectory, node: str) -> Path | None
     directory = cluster.get_node_directory(node)
     if not path_exists(directory):
         return None
-    archive = cluster.path / "archive"
-    archive.mkdir(mode=0o700, exist_ok=True)
-    return directory.rename(tempfile.mkdtemp(prefix=f"{node}.", dir=archive))
+    target = _create_archive(cluster.path, node)
+    try:
+        return directory.rename(target)
+    except OSError as error:
+        target.rmdir()
+        if error.errno not in (errno.EBUSY, errno.EXDEV):
+            raise
+    # The directory is a mount point, or on another volume, so its archive stays inside it.
+    target = _create_archive(directory, node)
+    # The configuration goes last, so that an interrupted call leaves a node that the command still finds.
+    for path in sorted(list_directory(directory), key=layout.get_config_path(directory).__eq__):
+        if path != target.parent:
+            path.rename(target / path.name)
+    return target
+
+
+def _create_archive(parent: Path, node: str) -> Path:
+    (archives := parent / "archive").mkdir(mode=0o700, exist_ok=True)
+    return Path(tempfile.mkdtemp(prefix=f"{node}.", dir=archives))
 
 
 async def _fetch_topology(
