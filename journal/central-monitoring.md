@@ -30,3 +30,10 @@ until its timeout, and `up` would say nothing about the processes. The exporter 
 
 `tests/cluster/test_alerts.py` evaluates all rules in each scenario, so it also shows that no other alert fires. `tests/cluster/test_exporter.py` checks
 with a real Prometheus that every metric in the rules exists.
+
+## A role that reads only metrics
+
+The exporter first used a read-only operator's file, which can export every model version, on a machine that is rarely guarded like a model's. The role `metrics-operator` has five requests:
+the scrape, the topology, a ping, its own renewal, and the run's description for `operator refresh`. It is left out of `EVERYONE`, so a new request is closed to it unless someone lists it.
+Taking models away from the read-only role instead would have broken its documented `model export`. An existing file cannot be narrowed, since its certificate states the role, so the exporter asks for its replacement.
+`tests/security/test_roles.py` sends every request from every role through the server's own check, and compares the four most limited roles with lists that are written apart from the declarations.

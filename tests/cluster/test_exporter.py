@@ -48,7 +48,7 @@ def test_prometheus_scrapes_every_process_and_follows_the_topology(start_new_clu
     config = subprocess.check_output([*BODEGA, "monitoring", "config", f"--port={port}"], text=True)
     (tmp_path / "prometheus.yml").write_text(config.replace("15s", "1s"))
     credentials_path = tmp_path / "prometheus.toml"
-    arguments = [cluster.path, "prometheus", "--read-only", "--output", credentials_path]
+    arguments = [cluster.path, "prometheus", "--metrics-only", "--output", credentials_path]
     subprocess.run([*BODEGA, "operator", "add", *arguments], check=True)
     with (
         run_program(*BODEGA, "monitoring", "serve", credentials_path, f"--port={port}"),

@@ -21,7 +21,7 @@ from bodega.protocol.access_messages import CertifyNewKey, IssueCertificate, Ren
 from bodega.protocol.bulk_messages import IssueBulkTicket
 from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError, OutcomeUnknownError
 from bodega.protocol.identity import Peer, Role
-from bodega.protocol.process_messages import GetTopology
+from bodega.protocol.process_messages import GetProcessStatus, GetTopology
 from bodega.protocol.revocations import is_key_revoked
 from bodega.protocol.store_messages import ReadChunk
 from bodega.transport.certificates import (
@@ -148,6 +148,30 @@ def test_an_administrative_file_runs_the_online_commands_until_it_is_revoked(clu
         ("admin", "RevokeMember", "member='temporary'"),
         ("second", "RevokeOperator", "name='admin'"),
     } <= set(changes)
+
+
+def test_a_metrics_file_reads_metrics_and_no_model(cluster, add_holder, tmp_path):
+    for source_path in (cluster.path, add_holder("operator", cluster.path, "administrator")):
+        path = add_holder("operator", source_path, "scraper", "--metrics-only")
+        run_command("operator", "refresh", path)
+        tls = OperatorFile(path).read_config().operator_tls
+        assert call_process(cluster, tls, REGISTRY, GetProcessStatus()).metrics
+        assert call_process(cluster, tls, REGISTRY, RenewCertificate(tls.certificate))
+        for arguments in (
+            ["model", "export", path, "--output", tmp_path / "model.safetensors"],
+            ["member", "list", path],
+            ["operator", "log", path],
+        ):
+            assert "role metrics-operator may not send" in read_refusal(*arguments)
+        assert "metrics-only    scraper" in run_command("operator", "list", cluster.path).stdout
+        run_command("operator", "revoke", cluster.path, "scraper")
+        wait_until_refused_everywhere(cluster, tls, "revoked")
+
+
+def test_a_metrics_file_needs_cluster_version_6(start_new_cluster, tmp_path):
+    cluster = start_new_cluster(node_count=1, shard_count=1, tag_scheme="shared-key", cluster_version=5)
+    arguments = [cluster.path, "scraper", "--metrics-only", "--output", tmp_path / "scraper.toml"]
+    assert "finalize" in read_refusal("operator", "add", *arguments)
 
 
 def test_a_read_only_file_reads_the_run_and_changes_nothing(cluster, add_holder, tmp_path):

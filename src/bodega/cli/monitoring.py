@@ -6,8 +6,11 @@ import contextlib
 import click
 
 from bodega.cli.operator_options import cluster_argument
+from bodega.cli.options import print_progress
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.exporter import DEFAULT_EXPORTER_PORT, format_scrape_config, serve_exporter
+from bodega.protocol.identity import Role
+from bodega.transport.certificates import read_peer
 
 _port_option = click.option(
     "--port",
@@ -28,6 +31,11 @@ def manage_monitoring() -> None:
 @_port_option
 def serve_metrics(cluster: ClusterDirectory, port: int) -> None:
     """Export the metrics of all processes to a Prometheus on this machine, until Ctrl-C."""
+    if read_peer(cluster.read_config().operator_tls).role != Role.METRICS_OPERATOR:
+        print_progress(
+            f"Warning: {cluster.path} can also export every model version. Revoke it if it is only for "
+            "monitoring, and use a file from `bodega operator add --metrics-only`."
+        )
     with contextlib.suppress(KeyboardInterrupt):
         asyncio.run(serve_exporter(cluster, port, click.echo))
 

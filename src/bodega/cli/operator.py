@@ -16,7 +16,7 @@ from bodega.cluster.access.operator_file import OperatorFile
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.history_check import check_ledger_history
 from bodega.cluster.planning.machines import MachinesFile
-from bodega.protocol.access_messages import OPERATOR_NAME_PATTERN, Change
+from bodega.protocol.access_messages import OPERATOR_NAME_PATTERN, Change, select_operator_role
 from bodega.runtime.config_file import read_config_file
 
 
@@ -44,12 +44,19 @@ def manage_operators() -> None:
 @cluster_argument
 @_name_argument
 @click.option("--read-only", "is_read_only", is_flag=True, help="It can see the run and export models.")
+@click.option(
+    "--metrics-only", "is_metrics_only", is_flag=True, help="It can only run `bodega monitoring serve`."
+)
 @output_option
-def add_operator(cluster: ClusterDirectory, name: str, is_read_only: bool, output_path: Path) -> None:
+def add_operator(
+    cluster: ClusterDirectory, name: str, is_read_only: bool, is_metrics_only: bool, output_path: Path
+) -> None:
     """Write the credentials file of a new operator."""
     asyncio.run(check_ledger_history(cluster))
-    asyncio.run(operators.add_operator(cluster, name, is_read_only, output_path))
-    print_progress(f"Wrote {output_path}. It holds a private key. Try `bodega status {output_path}`.")
+    role = select_operator_role(is_read_only, is_metrics_only)
+    asyncio.run(operators.add_operator(cluster, name, role, output_path))
+    command = "monitoring serve" if is_metrics_only else "status"
+    print_progress(f"Wrote {output_path}. It holds a private key. Try `bodega {command} {output_path}`.")
 
 
 @manage_operators.command("revoke")
@@ -82,8 +89,14 @@ def list_operators(cluster: ClusterDirectory, as_json: bool) -> None:
         return
     click.echo(f"{'ACCESS':<16}NAME")
     for report in reports:
-        access = "revoked" if report.revoked else "read-only" if report.is_read_only else "administrative"
-        click.echo(f"{access:<16}{report.name}")
+        access = (
+            "metrics-only"
+            if report.is_metrics_only
+            else "read-only"
+            if report.is_read_only
+            else "administrative"
+        )
+        click.echo(f"{'revoked' if report.revoked else access:<16}{report.name}")
 
 
 @manage_operators.command("log")

@@ -21,6 +21,7 @@ from bodega.protocol.errors import AccessDeniedError, BodegaError, ConflictError
 from bodega.protocol.identity import DIRECTORY_OPERATOR_NAME, SERVER_ROLES, KeyBinding, LedgerKeys, Peer, Role
 from bodega.protocol.limits import MAX_MEMBER_NAME_LENGTH
 from bodega.protocol.request import GroupRequest
+from bodega.protocol.versions import CLUSTER_VERSION_6, check_cluster_version
 from bodega.raft.interface import Leadership
 from bodega.transport import key_bindings, ledger_keys
 from bodega.transport.member_issuer import certify_member
@@ -50,10 +51,12 @@ class AccessControl:
 
     async def add_operator(self, peer: Peer, request: messages.AddOperator) -> str:
         _check_named_operator(request.name)
+        if request.is_metrics_only:
+            check_cluster_version(self._live.cluster_version, CLUSTER_VERSION_6, "a metrics operator")
+        role = messages.select_operator_role(request.is_read_only, request.is_metrics_only)
         async with self._version_lock:
-            record = OperatorRecord(
-                request.name, request.is_read_only, request.key_version, request.public_key
-            )
+            subject = Peer(role, request.name, key_version=request.key_version)
+            record = OperatorRecord.from_peer(subject, request.public_key)
             if record.peer != revocations.find_current_key(record.peer, self._revocation_ids):
                 raise InputError(
                     f"{request.key_version=} of {request.name!r} is not current; repeat the command"
@@ -90,6 +93,8 @@ class AccessControl:
         return self._live.access_records
 
     async def merge_records(self, peer: Peer, request: messages.MergeAccessRecords) -> None:
+        if any(record.peer.role == Role.METRICS_OPERATOR for record in request.records.operators):
+            check_cluster_version(self._live.cluster_version, CLUSTER_VERSION_6, "a metrics operator")
         await self._commit_command(commands.AccessRecordsCommand(request.records))
 
     async def list_changes(self, peer: Peer, request: messages.ListChanges) -> list[messages.Change]:
@@ -102,7 +107,7 @@ class AccessControl:
     ) -> messages.ClusterDescription:
         listed = self._live.access_records.find_operator(peer.name)
         if peer.name != DIRECTORY_OPERATOR_NAME and (not listed or listed.key_version < peer.key_version):
-            record = OperatorRecord(peer.name, peer.role == Role.READ_ONLY_OPERATOR, peer.key_version)
+            record = OperatorRecord.from_peer(peer)
             with attribute_change(peer, "RecordUnlistedOperator", f"key_version={peer.key_version}"):
                 await self._revoke_earlier_keys(peer)
                 await self._commit_command(commands.AccessRecordsCommand(AccessRecords((record,))))

@@ -1,6 +1,6 @@
 """Named operators, tokens, the change log and the ledger's certificates."""
 
-from typing import Annotated, Any, TypeAlias
+from typing import Annotated, Any, Self, TypeAlias
 
 import msgspec
 
@@ -18,6 +18,12 @@ _RECORDS_PER_BATCH = 4096
 RevocationIds: TypeAlias = Annotated[list[Count], msgspec.Meta(max_length=MAX_REVOCATION_IDS_PER_MESSAGE)]
 
 
+def select_operator_role(is_read_only: bool, is_metrics_only: bool) -> Role:
+    if is_metrics_only:
+        return Role.METRICS_OPERATOR
+    return Role.READ_ONLY_OPERATOR if is_read_only else Role.OPERATOR
+
+
 class OperatorRecord(msgspec.Struct, frozen=True):
     """It only lists the operator. Access depends on the certificate and the revocation ids."""
 
@@ -25,10 +31,16 @@ class OperatorRecord(msgspec.Struct, frozen=True):
     is_read_only: bool
     key_version: Count  # Rises when the name is used again after a revocation.
     public_key: bytes = b""  # Identifies a repeated AddOperator.
+    is_metrics_only: bool | msgspec.UnsetType = msgspec.UNSET  # Set only from cluster version 6.
+
+    @classmethod
+    def from_peer(cls, peer: Peer, public_key: bytes = b"") -> Self:
+        is_metrics_only = peer.role == Role.METRICS_OPERATOR or msgspec.UNSET
+        return cls(peer.name, peer.role != Role.OPERATOR, peer.key_version, public_key, is_metrics_only)
 
     @property
     def peer(self) -> Peer:
-        role = Role.READ_ONLY_OPERATOR if self.is_read_only else Role.OPERATOR
+        role = select_operator_role(self.is_read_only, self.is_metrics_only is True)
         return Peer(role, self.name, key_version=self.key_version)
 
 
@@ -114,6 +126,7 @@ class AddOperator(OrderedChange[str]):
     public_key: PublicKey
     certificate: CertificateChain  # The caller's, whose key has signed `binding`.
     binding: KeyBinding | None
+    is_metrics_only: bool = False  # Needs cluster version 6.
 
 
 class RevokeOperator(OrderedChange[None]):

@@ -16,9 +16,10 @@ class Role(enum.StrEnum):
     KEY_SERVICE = "key-service"
     OPERATOR = "operator"
     READ_ONLY_OPERATOR = "read-only-operator"  # See operator_access.py.
+    METRICS_OPERATOR = "metrics-operator"  # Likewise. It needs cluster version 6.
 
 
-OPERATOR_ROLES = (Role.OPERATOR, Role.READ_ONLY_OPERATOR)
+OPERATOR_ROLES = (Role.OPERATOR, Role.READ_ONLY_OPERATOR, Role.METRICS_OPERATOR)
 DIRECTORY_OPERATOR_NAME = "operator"  # Of the identity in cluster.toml.
 SERVER_ROLES = (Role.NODE, Role.GATEWAY, Role.KEY_SERVICE)
 # The DNS names in the certificates of all gateways and of all key services, so that a load balancer may

@@ -1,4 +1,4 @@
-"""The requests that a read-only operator may send. The servers refuse every type that is not listed here."""
+"""The requests that read-only and metrics operators may send, besides those that name their role."""
 
 from typing import Any
 
@@ -36,10 +36,14 @@ READ_REQUEST_NAMES = frozenset(
 )
 # Without `changes`, these only return the current values.
 SETTING_REQUEST_NAMES = frozenset({"ChangeRunSettings", "SetNormLimits"})
+# A scrape, and what keeps the exporter's addresses, certificate and run current.
+METRICS_REQUEST_NAMES = frozenset({"DescribeRun", "GetProcessStatus", "GetTopology", "RenewCertificate"})
 
 
 def is_permitted_read(peer: Peer, request: Request[Any]) -> bool:
     name = type(request).__name__
+    if peer.role == Role.METRICS_OPERATOR:
+        return name in METRICS_REQUEST_NAMES
     return peer.role == Role.READ_ONLY_OPERATOR and (
         name in READ_REQUEST_NAMES
         or (name in SETTING_REQUEST_NAMES and not getattr(request, "changes", True))

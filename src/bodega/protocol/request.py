@@ -19,7 +19,8 @@ MEMBERS = frozenset({Role.MEMBER})
 NODES = frozenset({Role.NODE})
 GATEWAYS = frozenset({Role.GATEWAY})
 OPERATORS = frozenset({Role.OPERATOR})
-EVERYONE = frozenset(Role) - {Role.APPLICANT}
+# The two excluded roles get each of their few requests explicitly.
+EVERYONE = frozenset(Role) - {Role.APPLICANT, Role.METRICS_OPERATOR}
 
 
 class Request(msgspec.Struct, Generic[ResponseT], tag=True):

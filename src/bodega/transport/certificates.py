@@ -171,6 +171,10 @@ def read_subject(certificate: x509.Certificate) -> Peer:
     return Peer(Role(role), name, int(number), int(versions[0]) if versions else 0)
 
 
+def read_peer(identity: TlsIdentity) -> Peer:
+    return read_subject(x509.load_pem_x509_certificate(identity.certificate.encode()))
+
+
 def read_public_key(certificate: str) -> ec.EllipticCurvePublicKey:
     return cast(ec.EllipticCurvePublicKey, x509.load_pem_x509_certificate(certificate.encode()).public_key())
 

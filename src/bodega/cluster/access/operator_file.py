@@ -20,7 +20,7 @@ from bodega.cluster.planning.machines import Machine
 from bodega.cluster.planning.plan import ClusterPlan
 from bodega.protocol.access_messages import IssueCertificate
 from bodega.protocol.errors import AccessDeniedError, InputError, RetryableError
-from bodega.protocol.identity import Peer, TlsIdentity
+from bodega.protocol.identity import Peer, Role, TlsIdentity
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.protocol.topology import ProcessInfo
 from bodega.runtime.config_file import read_config_file, write_config_file
@@ -102,7 +102,11 @@ class OperatorFile(ClusterDirectory):
             if time.monotonic() - self._sync_time > _SYNC_INTERVAL_SECONDS:
                 try:
                     async with asyncio.timeout(_SYNC_TIMEOUT_SECONDS):
-                        await pull_roster(self, router)
+                        if (
+                            certificates.read_peer(self.read_config().operator_tls).role
+                            != Role.METRICS_OPERATOR
+                        ):
+                            await pull_roster(self, router)
                         await self._renew_certificate(router)
                 except AccessDeniedError as error:
                     raise AccessDeniedError(

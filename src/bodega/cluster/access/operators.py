@@ -19,6 +19,7 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import check_empty
 from bodega.cluster.planning.machines import Machine
 from bodega.cluster.planning.plan import OPERATOR, ClusterPlan
+from bodega.cluster.upgrades.releases import require_cluster_version
 from bodega.protocol import access_messages as messages
 from bodega.protocol.errors import InputError
 from bodega.protocol.identity import Peer, Role
@@ -26,7 +27,7 @@ from bodega.protocol.manifest import TagScheme
 from bodega.protocol.revocations import find_current_key, is_key_revoked, list_past_key_ids
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.protocol.topology import Topology
-from bodega.protocol.versions import CLUSTER_VERSION_5
+from bodega.protocol.versions import CLUSTER_VERSION_5, CLUSTER_VERSION_6
 from bodega.runtime.config_file import create_config_file, read_config_file, write_config_file
 from bodega.transport import certificates, key_bindings, ledger_keys
 from bodega.transport.ordered_changes import send_change
@@ -38,6 +39,7 @@ class OperatorReport(msgspec.Struct):
     name: str
     is_read_only: bool
     revoked: bool
+    is_metrics_only: bool
 
 
 async def prepare_access_change(cluster: ClusterDirectory) -> None:
@@ -57,18 +59,22 @@ def check_output_path(path: Path) -> None:
         ) from error
 
 
-async def add_operator(cluster: ClusterDirectory, name: str, is_read_only: bool, output_path: Path) -> None:
+async def add_operator(cluster: ClusterDirectory, name: str, role: Role, output_path: Path) -> None:
     check_output_path(output_path)
     await prepare_access_change(cluster)
     config, key = cluster.read_config(), certificates.generate_key()
     own_tls, public_key = config.operator_tls, certificates.encode_public_key(key)
-    role = Role.READ_ONLY_OPERATOR if is_read_only else Role.OPERATOR
+    is_read_only, is_metrics_only = role != Role.OPERATOR, role == Role.METRICS_OPERATOR
     subject = find_current_key(Peer(role, name), cluster.read_roster().revoked_name_ids)
     binding = None if cluster.is_directory else key_bindings.sign_binding(own_tls, key, subject)
     request = messages.AddOperator(
-        name, is_read_only, subject.key_version, public_key, own_tls.certificate, binding
+        name, is_read_only, subject.key_version, public_key, own_tls.certificate, binding, is_metrics_only
     )
     async with cluster.connect_as_operator() as router:
+        if is_metrics_only:  # An earlier leader would ignore the field.
+            await require_cluster_version(
+                router, CLUSTER_VERSION_6, "a metrics operator", COMMAND_TIMEOUT_SECONDS
+            )
         certificate = await router.call_leader(request, COMMAND_TIMEOUT_SECONDS)
         if cluster.is_directory:
             tls = certificates.issue_identity(config.authority, subject, key=key)
@@ -94,7 +100,12 @@ async def list_operators(cluster: ClusterDirectory) -> list[OperatorReport]:
     await prepare_access_change(cluster)
     roster = cluster.read_roster()
     return [
-        OperatorReport(record.name, record.is_read_only, is_key_revoked(record.peer, roster.revoked_name_ids))
+        OperatorReport(
+            record.name,
+            record.is_read_only,
+            is_key_revoked(record.peer, roster.revoked_name_ids),
+            record.is_metrics_only is True,
+        )
         for record in roster.access.operators
     ]
 
@@ -124,13 +135,15 @@ async def refresh_operator(path: Path, address: str | None) -> str:
         tls = replace(
             tls, node_name_suffix=certificates.find_node_name_suffix(tls.ca_certificate, run.manifest.run_id)
         )
-    router = Router(create_runtime(replace(tls, run_id=run.manifest.run_id), Role.OPERATOR), run.topology)
-    try:
-        description = await router.call_leader(messages.DescribeCluster(), COMMAND_TIMEOUT_SECONDS)
-    finally:
-        await router.close()
-    plan = _update_plan(replace(file.plan, manifest=run.manifest, topology=run.topology), description)
-    machines = _select_machines(file, run.manifest.run_id, run.topology, description)
+    plan, machines = replace(file.plan, manifest=run.manifest, topology=run.topology), file.machines
+    if certificates.read_peer(tls).role != Role.METRICS_OPERATOR:
+        router = Router(create_runtime(replace(tls, run_id=run.manifest.run_id), Role.OPERATOR), run.topology)
+        try:
+            description = await router.call_leader(messages.DescribeCluster(), COMMAND_TIMEOUT_SECONDS)
+        finally:
+            await router.close()
+        plan = _update_plan(plan, description)
+        machines = _select_machines(file, run.manifest.run_id, run.topology, description)
     write_config_file(path, replace(file, tls=tls, plan=plan, machines=machines))
     async with OperatorFile(path).connect_as_operator():  # It renews the certificate if that is due.
         return run.manifest.run_id
