@@ -67,6 +67,8 @@ class MinimumSize:
         self._release_count = 0  # Since the trainer began to wait.
         self._claim_timer: asyncio.TimerHandle | None = None
         self._is_claim_due = False
+        self._released_record_count = 0  # At the latest release.
+        self._timeout_index = 0  # Of that release.
 
     def start_waiting(self, max_records: int) -> None:
         self.required_count = min(self._min_count, max_records)
@@ -115,9 +117,9 @@ class MinimumSize:
         while not self.is_release_due:
             await changed.wait_until(may_deadlock)
             held_count = measure_queue(hot_queue)
-            timeout_seconds = _RELEASE_TIMEOUTS_SECONDS[
-                min(self._release_count, len(_RELEASE_TIMEOUTS_SECONDS) - 1)
-            ]
+            is_unchanged = self._release_count and held_count == self._released_record_count
+            index = min(self._timeout_index + 1, len(_RELEASE_TIMEOUTS_SECONDS) - 1) if is_unchanged else 0
+            timeout_seconds = _RELEASE_TIMEOUTS_SECONDS[index]
             await changed.wait_until(has_changed, timeout_seconds * (1 + self._rank_queue(hot_queue)))
             await changed.wait_until(lambda: has_changed() or may_deadlock())
             self.is_release_due = not has_changed()
@@ -129,6 +131,7 @@ class MinimumSize:
                 self._watcher.record_count,
             )
         self._release_count += 1
+        self._released_record_count, self._timeout_index = held_count, index
         changed.notify_waiters()
 
     def _rank_queue(self, hot_queue: Sized) -> float:
