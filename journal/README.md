@@ -63,6 +63,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Five limbs in doubles, for CPUs without IFMA](oprf-doubles.md)
 - [The OPRF with IFMA: a ladder, and why 3.3 is out of reach](oprf-roofline.md)
 - [A quota that the key's operator can enforce](key-quota.md)
+- [The key operator approves who may tag](key-approvals.md)
 - [4,000 members at one key service](key-service-overload.md)
 - [The order of registrations, and a gateway's word](registration-order.md)
 

@@ -176,7 +176,7 @@ def test_a_separate_operator_holds_the_key(create_cluster, tmp_path):
     )
     assert "must not hold" in run_command("key", "install", key_path, server, expected_exit_code=2).stderr
     for node in ("key-1", "key-2"):
-        run_command("key", "install", key_path, cluster.get_node_directory(node))
+        run_command("key", "install", key_path, cluster.get_node_directory(node), "--same-operator")
     run_command("up", cluster.path, "--detach")
     train_texts(cluster, "library", TEXTS)
     check_model(cluster, TEXTS)

@@ -37,6 +37,8 @@ def test_statements_verify_offline_and_follow_a_restore(tmp_path, start_cluster)
     run_command(*attest, path, "--mapping", mapping_path)  # Later commands replace both files.
     assert "permit" in run_json_command(*attest, path, "--version", 0, expected_exit_code=1)["error"]
     permit = run_command("attestation", "permit", first_path, "--version", 0).stdout.strip()
+    last_change = run_json_command("operator", "log", first_path)[-1]
+    assert (last_change["action"], last_change["details"]) == ("PermitAttestation", "version=0")
     initial_summary = run_json_command(*attest, path, "--version", 0, "--permit", permit)
     assert initial_summary["absent_tag_count"] == 30
     summary = run_json_command(*attest, path, "--mapping", mapping_path)

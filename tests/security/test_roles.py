@@ -41,7 +41,8 @@ def create_requests():
     for request_type in list_subclasses(Request):
         if request_type.__module__.startswith("bodega.") and "__orig_bases__" in vars(request_type):
             fields = msgspec.structs.fields(request_type)
-            values = {field.name: 1 for field in fields if field.required or field.name == "changes"}
+            values = {field.name: b"" for field in fields if field.required}
+            values |= {field.name: {"name": 1} for field in fields if field.name == "changes"}
             requests[request_type.__name__] = request_type(**values)
     return requests
 

@@ -1,4 +1,4 @@
-"""`bodega enroll`, `bodega refresh` and `bodega replace-key`."""
+"""`bodega enroll`, `bodega refresh`, `bodega replace-key` and `bodega fingerprint`."""
 
 import asyncio
 import re
@@ -9,8 +9,12 @@ import click
 
 from bodega.cli.options import PATH, output_option, print_progress
 from bodega.client import enrollment
+from bodega.client.opening import load_credentials
 from bodega.protocol.enrollment_token import TOKEN_PREFIX, EnrollmentToken, decode_token
 from bodega.protocol.errors import InputError
+from bodega.tagging.approvals import compute_fingerprint
+from bodega.transport import certificates
+from bodega.transport.key_bindings import is_key_from_member
 
 _MIN_TOKEN_LENGTH = 256  # Above the length of a member's name, which might start like a token.
 _MAX_LISTED_NAMES = 3
@@ -92,3 +96,19 @@ def replace_key(path: Path, state_directory: Path | None) -> None:
     """
     asyncio.run(enrollment.replace_key(path, state_directory))
     print_progress(f"{path} has a new key, and the old one is revoked. Restart your clients with this file.")
+
+
+@click.command()
+@click.option("--credentials", "path", required=True, type=PATH, metavar="FILE", help="The member's file.")
+def print_fingerprint(path: Path) -> None:
+    """Print your key's fingerprint. Send it directly to the key service's operator, who approves it."""
+    tls = load_credentials(path).tls
+    if not is_key_from_member(tls.certificate):
+        raise InputError(
+            f"the registry's operator has generated the key in {path}, and could use its approval; run "
+            f"`bodega replace-key --credentials {path}` first"
+        )
+    key = certificates.load_private_key(tls.private_key, f"private_key in {path}")
+    click.echo(
+        compute_fingerprint(certificates.read_peer(tls).member_number, certificates.encode_public_key(key))
+    )

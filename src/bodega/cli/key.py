@@ -3,14 +3,23 @@
 from pathlib import Path
 
 import click
+import msgspec
 
+from bodega.cli.key_approvals import (
+    approve_members,
+    contact_option,
+    list_approvals,
+    node_argument,
+    withdraw_approvals,
+)
 from bodega.cli.operator_options import directory_argument
 from bodega.cli.options import PATH, json_option, output_option, print_json, print_progress
-from bodega.cluster.access import key_usage, tag_keys
+from bodega.cluster.access import key_approvals, key_usage, tag_keys
 from bodega.cluster.access.members import escape_name
 from bodega.cluster.backup.authority import create_authority_file
 from bodega.cluster.directory import ClusterDirectory
 from bodega.node.layout import get_config_path
+from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import NotFoundError
 from bodega.protocol.manifest import TagScheme
 from bodega.runtime.config_file import create_config_file, read_config_file
@@ -20,12 +29,15 @@ from bodega.tagging.key_service import KeyServiceSettings
 _ROW_FORMAT = "{:>12}  {:>15}  {}"
 
 _key_argument = click.argument("key_path", metavar="KEY_FILE", type=PATH)
-_node_argument = click.argument("node_directory", metavar="NODE_DIR", type=PATH)
 
 
 @click.group("key")
 def manage_keys() -> None:
     """Back up the tag key, hold it as a separate operator, or see who has used it."""
+
+
+for _command in (approve_members, withdraw_approvals, list_approvals):
+    manage_keys.add_command(_command)
 
 
 @manage_keys.command("export")
@@ -84,15 +96,35 @@ def create_manifest(key_path: Path, output_path: Path) -> None:
 
 @manage_keys.command("install")
 @_key_argument
-@_node_argument
-def install_key(key_path: Path, node_directory: Path) -> None:
-    """Add the key to a key service node's directory, after checking it against the run manifest."""
-    tag_keys.install_tag_key(read_config_file(key_path, tag_keys.TagKeyFile), node_directory)
+@node_argument
+@contact_option
+@click.option("--same-operator", is_flag=True, help="You also operate the registry, so require no approvals.")
+def install_key(key_path: Path, node_directory: Path, contact: str | None, same_operator: bool) -> None:
+    """Add the key to a key service node's directory, after checking it against the run manifest.
+
+    The node then evaluates only for approved members, unless the key was exported from one that did not.
+    """
+    key = read_config_file(key_path, tag_keys.TagKeyFile)
+    previous_config = read_config_file(get_config_path(node_directory), NodeConfig)
+    tag_keys.install_tag_key(key, node_directory, not (same_operator or key.has_one_operator))
     print_progress(f"Installed the key in {node_directory}.")
+    if not key_approvals.requires_approval(key_usage.read_key_node_config(node_directory)):
+        return
+    if contact is not None:
+        key_approvals.update_approvals(
+            node_directory, key.tag_key, lambda approvals: msgspec.structs.replace(approvals, contact=contact)
+        )
+    previous = previous_config.get_settings("key_service", KeyServiceSettings)
+    for name, value in key_usage.read_limits(node_directory).items():
+        if getattr(previous, name) != value:
+            print_progress(
+                f"Reset {name} from {getattr(previous, name)} to {value}; edit node.toml to raise it."
+            )
+    print_progress("Only approved members can tag. See `bodega key approve --help`.")
 
 
 @manage_keys.command("usage")
-@_node_argument
+@node_argument
 @json_option
 def print_usage(node_directory: Path, as_json: bool) -> None:
     """Print each member's evaluations on a key service node, the most first.
@@ -126,9 +158,9 @@ def print_usage(node_directory: Path, as_json: bool) -> None:
 
 @manage_keys.command("import-usage")
 @click.argument("old_node_directory", metavar="OLD_NODE_DIR", type=PATH)
-@_node_argument
+@node_argument
 def import_usage(old_node_directory: Path, node_directory: Path) -> None:
-    """Carry a key service node's quota counts and limits over to its replacement or to the next run."""
+    """Carry a key node's quota counts, limits and approvals over to its replacement or to the next run."""
     previous_limits = key_usage.read_limits(node_directory)
     key_usage.import_usage([old_node_directory], [node_directory])
     for name, value in key_usage.read_limits(node_directory).items():

@@ -1,4 +1,4 @@
-"""Decides which model versions members may attest, and signs the shards' results. Nothing is replicated."""
+"""Decides which model versions members may attest, and signs the shards' results. Permits are logged."""
 
 import asyncio
 import hmac
@@ -7,11 +7,14 @@ import msgspec
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 
+from bodega.ledger.commands import AccessRecordsCommand, encode_command
 from bodega.ledger.history import History
 from bodega.ledger.live_state import LiveState
 from bodega.protocol import attestations as messages
+from bodega.protocol.access_messages import AccessRecords
 from bodega.protocol.errors import (
     AccessDeniedError,
+    BodegaError,
     ConflictError,
     HistoryLostError,
     InputError,
@@ -64,6 +67,12 @@ class AttestationHandler:
             return self._sign_statement(peer, model, request.receipts)
         permit = compute_mac(self._config.receipt_key, ("attestation permit", model)).hex()
         if isinstance(request, messages.PermitAttestation):
+            # An empty merge changes nothing, and carries the change log's entry for this request.
+            result = await self._leadership.propose_command(
+                encode_command(AccessRecordsCommand(AccessRecords()))
+            )
+            if isinstance(result, BodegaError):
+                raise result
             return permit
         if request.permit and not hmac.compare_digest(request.permit.encode(), permit.encode()):
             raise AccessDeniedError(f"the permit is not that of model {version=} of this run")

@@ -83,6 +83,7 @@ async def serve_until_terminated(
     config = read_process_config(node_directory, process_name)
     identity = read_identity(node_directory, process_name, config)
     network = TlsNetwork(identity, Role.NODE)
+    network.reports_member_keys = bool(config.tag_key)
     server = ServerProcess(
         node_directory, config, process_name, create_network_runtime(network), audit_directory
     )

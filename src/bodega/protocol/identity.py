@@ -34,6 +34,13 @@ class Peer(msgspec.Struct, frozen=True, omit_defaults=True):
     key_version: int = 0  # Rises with each replacement of the holder's key; see revocations.py.
 
 
+class KeyedPeer(Peer, frozen=True):
+    """A member as a key service sees it."""
+
+    # The key of the connection, followed by each key that has signed the previous one as its replacement.
+    public_keys: tuple[bytes, ...] = ()
+
+
 def get_registrant_value(member_number: int) -> int:
     """Return the member's value in the registrants index. It only tells shared records from unique ones."""
     return (member_number - 1) % MAX_MEMBER_COUNT + 1

@@ -48,7 +48,7 @@ class KeyClient:
         if not self._outage_lock.locked():
             return None
         errors = [*(exclusion.error for exclusion in self._exclusions.values()), *self._failures.values()]
-        return "waiting for the key service: " + "; ".join(map(str, errors[:3]))
+        return "waiting for the key service: " + "; ".join(dict.fromkeys(map(str, errors[:3])))
 
     async def evaluate_elements(self, request: EvaluateElements, is_urgent: bool) -> tuple[str, bytes]:
         """Return the name of the process that answered, and its unchecked answer. Wait out an outage."""

@@ -20,6 +20,7 @@ from bodega.protocol.manifest import TagScheme
 from bodega.runtime.paths import path_exists
 from bodega.runtime.tasks import unwrap_exception_group
 from bodega.tagging import libsodium
+from bodega.tagging.approvals import ApprovalCheck
 from bodega.tagging.keys import check_tag_key
 from bodega.tagging.oprf import load_suite
 from bodega.tagging.quota import (
@@ -55,6 +56,9 @@ class KeyServiceSettings(msgspec.Struct, frozen=True):
     ledger_may_raise_quota: bool = False
     # Of all members, per key node. It bounds what the registry's operator gains by admitting more members.
     max_total_evaluations: _Positive | None = None
+    # Evaluate only for the members in approvals.toml. `bodega key install` sets it for a separate operator;
+    # with one operator it would protect nothing (journal/key-approvals.md).
+    requires_approval: bool = False
     # "libsodium" evaluates with an audited library instead of Bodega's kernel. It is off because it takes
     # 2 to 17 times the CPU; turn it on if policy requires it. See journal/oprf-kernel.md.
     library: Literal["bodega", "libsodium"] = "bodega"
@@ -83,6 +87,9 @@ class KeyService:
         if path_exists(quota_path):  # From an import, or from a release without the marker.
             self._write_usage_marker()
         self._settings = context.config.get_settings("key_service", KeyServiceSettings)
+        self._approvals = None
+        if self._settings.requires_approval:
+            self._approvals = ApprovalCheck(context.node_directory, context.config.tag_key)
         suite = load_suite(tag_manifest.scheme)
         self._evaluators: dict[bool, Callable[[bytes, bytes], bytes]] = (  # By `has_coordinates`.
             {False: libsodium.load_evaluator(tag_manifest.scheme)}
@@ -124,6 +131,8 @@ class KeyService:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._release_reservations())
                 tasks.create_task(self._follow_member_limit())
+                if self._approvals:
+                    tasks.create_task(self._approvals.run())
                 raise await self._faults.get()
 
     def _compute_member_limit(self) -> tuple[int, bool]:
@@ -149,9 +158,13 @@ class KeyService:
             await self._quota.release_reservations(keep_active=False)
 
     async def _get_remaining_quota(self, member: Peer, request: GetRemainingQuota) -> int:
+        if self._approvals:
+            await self._approvals.check_member(member)
         return self._quota.get_remaining_count(member)
 
     async def _handle_evaluation(self, member: Peer, request: EvaluateElements) -> bytes:
+        if self._approvals:
+            await self._approvals.check_member(member)
         element_count, excess_bytes = divmod(len(request.elements), ELEMENT_BYTES)
         if excess_bytes:
             self._counters["invalid_requests_total"] += 1

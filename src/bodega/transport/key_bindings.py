@@ -14,6 +14,7 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from msgspec.structs import replace
 
 from bodega.protocol.errors import AccessDeniedError, InputError
@@ -84,6 +85,32 @@ def verify_proof(ca_certificate: str, leaf: x509.Certificate) -> Peer:
 def verify_handshake_proof(ca_certificate: str, leaf_der: bytes) -> Peer:
     """TLS checks the signature and the validity period of `leaf_der` in every handshake."""
     return verify_proof(ca_certificate, x509.load_der_x509_certificate(leaf_der))
+
+
+def list_member_keys(leaf_der: bytes) -> tuple[bytes, ...]:
+    """Return `KeyedPeer.public_keys`. The caller has verified the proof of a delegated certificate."""
+    if not certificates.is_delegated(leaf := x509.load_der_x509_certificate(leaf_der)):
+        return _read_key(leaf)
+    proof = _decode_proof(leaf)
+    keys = _read_key(x509.load_pem_x509_certificate(proof.first_certificate.encode()))
+    for binding in proof.bindings:
+        keys = (binding.public_key, *(keys if binding.subject is None else ()))
+    return keys
+
+
+def is_key_from_member(certificate: str) -> bool:
+    """Whether `enroll` or `replace-key` has generated the key, so that no operator has seen it."""
+    proof = read_proof(certificate)
+    if proof.bindings:
+        return proof.bindings[-1].subject is None
+    # Only an enrolled key's certificate is followed by an issuer's.
+    return len(x509.load_pem_x509_certificates(proof.first_certificate.encode())) > 1
+
+
+def _read_key(certificate: x509.Certificate) -> tuple[bytes, ...]:
+    if not isinstance(key := certificate.public_key(), ec.EllipticCurvePublicKey):
+        return ()
+    return (key.public_bytes(Encoding.X962, PublicFormat.CompressedPoint),)
 
 
 def check_certificate(ca_certificate: str, certificate: str, peer: Peer, allow_expired: bool = False) -> None:

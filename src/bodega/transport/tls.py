@@ -12,14 +12,22 @@ import sys
 import tempfile
 from asyncio.trsock import TransportSocket
 from collections.abc import Callable
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import msgspec
 
 from bodega.protocol.bulk_messages import BULK_MAGIC, TICKET_PROCESS_ID_BYTES, BulkTarget, BulkTicket
 from bodega.protocol.config import Credentials, NodeConfig
 from bodega.protocol.errors import AccessDeniedError, InputError, TagKeyMismatchError
-from bodega.protocol.identity import SERVER_ROLES, SHARED_SERVER_NAMES, LedgerKeys, Peer, Role, TlsIdentity
+from bodega.protocol.identity import (
+    SERVER_ROLES,
+    SHARED_SERVER_NAMES,
+    KeyedPeer,
+    LedgerKeys,
+    Peer,
+    Role,
+    TlsIdentity,
+)
 from bodega.protocol.limits import HANDSHAKE_TIMEOUT_SECONDS, IDLE_TIMEOUT_SECONDS
 from bodega.protocol.topology import ProcessInfo, ProcessRole
 from bodega.protocol.versions import list_alpn_protocols
@@ -90,6 +98,7 @@ class TlsNetwork:
     def __init__(self, identity: TlsIdentity, role: Role) -> None:
         """`role` is that of `identity`. Only members use the proxy that HTTPS_PROXY names."""
         self._role = role
+        self.reports_member_keys = False  # Then `get_peer` returns a KeyedPeer for a member.
         self.resolver = Resolver()
         self._dialed_addresses: set[str] = set()
         self._tickets = TicketTable(secrets.token_bytes, secrets.token_bytes(TICKET_PROCESS_ID_BYTES))
@@ -233,6 +242,15 @@ class TlsNetwork:
         if isinstance(peer := transport.get_extra_info("bulk_peer"), Peer):
             return peer
         ssl_object = transport.get_extra_info("ssl_object")
+        peer = self._read_peer(ssl_object)
+        if not (self.reports_member_keys and peer.role == Role.MEMBER):
+            return peer
+        from bodega.transport.key_bindings import list_member_keys
+
+        public_keys = list_member_keys(ssl_object.getpeercert(binary_form=True))
+        return KeyedPeer(peer.role, peer.name, peer.member_number, peer.key_version, public_keys)
+
+    def _read_peer(self, ssl_object: Any) -> Peer:
         # The first of each attribute counts: a member's issuer is constrained only in how subjects begin.
         subject = dict(name[0] for name in reversed(ssl_object.getpeercert()["subject"]))
         # Name constraints ignore case and white space, so a comparison with "delegated" would miss variants.

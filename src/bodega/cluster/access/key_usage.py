@@ -1,12 +1,15 @@
 """The key service's quota counts outside its processes: their report, and their handover to the next run."""
 
 import contextlib
-import os
 from collections.abc import Collection
 from pathlib import Path
 
-import msgspec
-
+from bodega.cluster.access.key_approvals import (
+    import_approvals,
+    inherit_owner,
+    replace_key_settings,
+    requires_approval,
+)
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.planning.plan import ClusterPlan
 from bodega.node import layout
@@ -59,14 +62,18 @@ def import_usage(
         path for path in source_directories if read_key_node_config(path).manifest.run_id not in run_ids
     ]
     for directory in [*ended_directories, *target_directories]:
-        for name in list_key_processes(read_key_node_config(directory)):
-            if LocalProcess(directory, name).read_pid() is not None:
-                raise InputError(f"{name} is running in {directory}; stop it, so that its counts are final")
+        check_node_stopped(directory)
     for directory in source_directories:
         if path_exists(directory / IMPORT_MARKER_FILE_NAME):
             raise InputError(f"{directory} has not imported the counts of the run before it")
     _import_counts(read_node_usage(source_directories), target_directories)
     _finish_import(source_directories, target_directories, limit_names)
+
+
+def check_node_stopped(node_directory: Path) -> None:
+    for name in list_key_processes(read_key_node_config(node_directory)):
+        if LocalProcess(node_directory, name).read_pid() is not None:
+            raise InputError(f"{name} is running in {node_directory}; stop it, so that its counts are final")
 
 
 def _import_counts(usage: dict[int, MemberUsage], target_directories: list[Path]) -> None:
@@ -79,16 +86,20 @@ def _import_counts(usage: dict[int, MemberUsage], target_directories: list[Path]
                 shares[number] = MemberUsage(name, share)
         for directory in (path.parent.parent, path.parent):
             directory.mkdir(mode=0o700, exist_ok=True)
-            _inherit_owner(directory)
+            inherit_owner(directory)
             disk.sync_directory(directory.parent)
         write_usage(disk, path, shares)
-        _inherit_owner(path)
+        inherit_owner(path)
 
 
 def _finish_import(
     source_directories: list[Path], target_directories: list[Path], limit_names: Collection[str]
 ) -> None:
-    """Copy the limits, and let the targets start."""
+    """Copy the approvals and the limits, and let the targets start."""
+    sources = {path: read_key_node_config(path) for path in source_directories}
+    import_approvals(sources, target_directories, read_node_usage(source_directories).keys())
+    if any(map(requires_approval, sources.values())):  # The registry's operator may then change no limit.
+        limit_names = _LIMIT_SETTINGS
     source_limits = {read_key_node_config(path).name: read_limits(path) for path in source_directories}
     for directory in target_directories:
         config = read_key_node_config(directory)
@@ -99,10 +110,7 @@ def _finish_import(
             if value not in (None, own_limits.get(name)):
                 limits[name] = value
         if limits:
-            settings = config.settings | {"key_service": config.settings.get("key_service", {}) | limits}
-            write_config_file(
-                layout.get_config_path(directory), msgspec.structs.replace(config, settings=settings)
-            )
+            write_config_file(layout.get_config_path(directory), replace_key_settings(config, **limits))
         (directory / IMPORT_MARKER_FILE_NAME).unlink(missing_ok=True)
 
 
@@ -163,12 +171,6 @@ def read_key_node_config(node_directory: Path) -> NodeConfig:
     if not list_key_processes(config):
         raise InputError(f"node {config.name} in {node_directory} is not a key service node")
     return config
-
-
-def _inherit_owner(path: Path) -> None:
-    """Give what root has created to the owner of its directory, who runs the service."""
-    if os.geteuid() == 0 and (parent := path.parent.stat()).st_uid != 0:
-        os.chown(path, parent.st_uid, parent.st_gid, follow_symlinks=False)
 
 
 def _list_key_node_directories(cluster: ClusterDirectory, topology: Topology) -> list[Path]:

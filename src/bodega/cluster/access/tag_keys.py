@@ -6,6 +6,7 @@ from pathlib import Path
 
 import msgspec
 
+from bodega.cluster.access import key_approvals, key_usage
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.planning.plan import describe_node_peer
 from bodega.node import layout
@@ -16,6 +17,7 @@ from bodega.protocol.manifest import Normalization, TagManifest, TagScheme
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.runtime.paths import path_exists
+from bodega.tagging.key_service import KeyServiceSettings
 from bodega.tagging.keys import (
     RUN_SALT_BYTES,
     check_tag_key,
@@ -34,6 +36,7 @@ class TagKeyFile(msgspec.Struct, frozen=True):
     format_version: int
     scheme: TagScheme
     tag_key: bytes
+    has_one_operator: bool = False  # Exported from nodes that require no approvals.
 
     def __repr__(self) -> str:
         return f"TagKeyFile(scheme={self.scheme!r})"
@@ -82,12 +85,13 @@ def read_tag_manifest(path: Path, normalization: Normalization) -> TagManifest:
 def find_tag_key(cluster: ClusterDirectory) -> TagKeyFile:
     """Return the key from the cluster's own files, unless a separate operator holds it."""
     plan = cluster.read_config().plan
-    keys = [plan.shared_tag_key]
+    keys, has_approvals = [plan.shared_tag_key], False
     for process in plan.topology.processes.values():
         config_path = layout.get_config_path(cluster.get_node_directory(process.node))
         if process.role == ProcessRole.KEY_SERVICE and path_exists(config_path):
             try:
-                keys.append(read_config_file(config_path, NodeConfig).tag_key)
+                keys.append((config := read_config_file(config_path, NodeConfig)).tag_key)
+                has_approvals |= key_approvals.requires_approval(config)
             except InputError as error:
                 logger.warning("%s", error)  # Another node may have the key.
     if not any(keys):
@@ -95,7 +99,7 @@ def find_tag_key(cluster: ClusterDirectory) -> TagKeyFile:
     for key in filter(None, keys):
         with contextlib.suppress(TagKeyMismatchError):
             check_tag_key(plan.manifest.tags, key)
-            return TagKeyFile(CONFIG_FORMAT_VERSION, plan.manifest.tags.scheme, key)
+            return TagKeyFile(CONFIG_FORMAT_VERSION, plan.manifest.tags.scheme, key, not has_approvals)
     raise NotFoundError(f"every tag key in {cluster.path} is damaged: none matches the run manifest")
 
 
@@ -104,14 +108,31 @@ def read_node_tag_key(node_directory: Path) -> TagKeyFile:
     if not config.tag_key:
         raise NotFoundError(f"node {config.name} does not hold the tag key")
     check_tag_key(config.manifest.tags, config.tag_key)
-    return TagKeyFile(CONFIG_FORMAT_VERSION, config.manifest.tags.scheme, config.tag_key)
+    has_approvals = key_approvals.requires_approval(config)
+    return TagKeyFile(CONFIG_FORMAT_VERSION, config.manifest.tags.scheme, config.tag_key, not has_approvals)
 
 
-def install_tag_key(key: TagKeyFile, node_directory: Path) -> None:
-    """Add the key to a key service node that was created without it."""
+def install_tag_key(key: TagKeyFile, node_directory: Path, has_own_operator: bool) -> None:
+    """Add the key to a key service node. With `has_own_operator`, the node also requires approvals."""
     config_path = layout.get_config_path(node_directory)
     config = read_config_file(config_path, NodeConfig)
     if describe_node_peer(config.topology, config.name).role != Role.KEY_SERVICE:
         raise InputError(f"{config.name} is not a key service node, so it must not hold the tag key")
     check_tag_key(config.manifest.tags, key.tag_key)
+    # Until the node has the key, its files are the registry operator's statements.
+    is_new_node = config.tag_key != key.tag_key
+    if has_own_operator and (is_new_node or not key_approvals.requires_approval(config)):
+        key_usage.check_node_stopped(node_directory)
+        present_numbers = () if is_new_node else key_usage.read_node_usage([node_directory]).keys()
+        key_approvals.start_approvals(node_directory, key.tag_key, present_numbers)
+        config = _tighten_limits(config) if is_new_node else config
+        config = key_approvals.replace_key_settings(config, requires_approval=True)
     write_config_file(config_path, msgspec.structs.replace(config, tag_key=key.tag_key))
+
+
+def _tighten_limits(config: NodeConfig) -> NodeConfig:
+    settings, defaults = config.get_settings("key_service", KeyServiceSettings), KeyServiceSettings()
+    names = ("max_evaluations_per_member", "ledger_may_raise_quota")
+    return key_approvals.replace_key_settings(
+        config, **{name: min(getattr(settings, name), getattr(defaults, name)) for name in names}
+    )
