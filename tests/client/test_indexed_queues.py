@@ -69,8 +69,6 @@ def test_queues_match_sets_while_they_are_used_during_searches(tmp_path, monkeyp
     with open_queues(tmp_path, max_memory_bytes) as (_, queues):
         asyncio.run(run_searches(queues))
         for queue_id, indexes in expected.items():
-            words = [word for tags, is_queued in queues.iter_tags(queue_id) for word in tags[is_queued, 0]]
-            assert sorted(words) == sorted(entries["tag"][list(indexes), 0])
             remove_expected(queue_id, queues.pop_entries(queue_id, len(entries)))
             assert not indexes
 

@@ -2,18 +2,15 @@
 
 import asyncio
 import contextlib
-import itertools
 
 import pytest
 
-from bodega.client.pipeline import contested_records, key_index, overflow_lookups
+from bodega.client.pipeline import contested_records, key_index
 from bodega.client.pipeline.backlog import Backlog
 from bodega.client.session import Session
-from bodega.protocol.shard_messages import ClaimTags, LookUpTags, ReadOverflowFilter, TagState
-from bodega.protocol.tags import compute_shards
-from bodega.shard import freed_tags
+from bodega.protocol.shard_messages import ClaimTags, FreedTagPage, TagState
+from bodega.shard import holder_notices
 from bodega.simulation.deterministic.processes import compute_simulated_tags
-from bodega.transport.member_router import MemberRouter
 from tests.client.simulated import LEASE_SECONDS, MemoryCorpus, create_texts, simulate
 
 SHARED_TEXTS = create_texts(300, "shared")
@@ -80,20 +77,10 @@ async def restart_after_expiries(harness, state_directory):
         yield restarted
 
 
-@pytest.mark.parametrize("max_unfiltered_count", [0, 10_000])
 @simulate(shard_count=2, settings={"shard": {"max_retained_freed_tags": 5}})
-async def test_loading_client_takes_over_overflowed_records(
-    harness, tmp_path, monkeypatch, max_unfiltered_count
-):
-    monkeypatch.setattr(overflow_lookups, "_MAX_UNFILTERED_RECORD_COUNT", max_unfiltered_count)
+async def test_loading_client_takes_over_more_records_than_the_shard_retains_for_long(harness, tmp_path):
     async with restart_after_expiries(harness, tmp_path) as client:
         assert client.get_statistics().taken_over_record_count == len(SHARED_TEXTS)
-        await asyncio.sleep(150)  # The repeated lookups end.
-        harness.requests.clear()
-        await asyncio.sleep(30)
-        assert not any(
-            isinstance(request, LookUpTags | ReadOverflowFilter) for _, request in harness.requests
-        )
 
 
 @pytest.mark.parametrize("max_resident_count", [10_000, 100])
@@ -132,7 +119,7 @@ async def test_one_slow_search_covers_many_pages_of_freed_tags(harness, monkeypa
         await free_matching_entries(*arguments)
 
     monkeypatch.setattr(Backlog, "free_matching_entries", search_slowly)
-    monkeypatch.setattr(freed_tags, "_PAGE_TAG_COUNT", 10)
+    monkeypatch.setattr(holder_notices, "_SEGMENT_TAG_COUNT", 10)
     async with harness.create_client(SHARED_TEXTS) as holder:
         await harness.train_task(await anext(holder.iter_tasks(300)))
         async with harness.create_client(create_texts(3000, "own") + SHARED_TEXTS) as survivor:
@@ -142,48 +129,19 @@ async def test_one_slow_search_covers_many_pages_of_freed_tags(harness, monkeypa
             await harness.wait_until(lambda: survivor.get_statistics().taken_over_record_count == 300, 30)
 
 
-async def count_takeovers_beside_slow_shard(harness, monkeypatch, slow_request_type, freed_count):
-    """Overflow shard 0, then free `freed_count` tags of shard 1. Return how many are claimed 30 s later."""
-    call_leader, has_slow_call = MemberRouter.call_leader, asyncio.Event()
+@simulate(shard_count=1)
+async def test_gap_from_a_shard_of_the_previous_release_frees_all_its_records(harness, monkeypatch):
+    async def report_gap(notices, request):
+        return FreedTagPage(b"", len(SHARED_TEXTS), has_gap=True)
 
-    async def call_slowly(router, request, *arguments, **options):
-        if isinstance(request, slow_request_type) and request.shard == 0:
-            has_slow_call.set()
-            await asyncio.sleep(4)
-        return await call_leader(router, request, *arguments, **options)
-
-    if slow_request_type is ReadOverflowFilter:
-        monkeypatch.setattr(overflow_lookups, "_MAX_UNFILTERED_RECORD_COUNT", 0)
-    monkeypatch.setattr(overflow_lookups, "MAX_CLAIM_TAGS", 50)
-    monkeypatch.setattr(MemberRouter, "call_leader", call_slowly)
-    shards = compute_shards(compute_simulated_tags(SHARED_TEXTS), 2)
-    slow_texts = list(itertools.compress(SHARED_TEXTS, shards == 0))
-    freed_texts = list(itertools.compress(SHARED_TEXTS, shards == 1))[:freed_count]
-    async with contextlib.AsyncExitStack() as clients:
-        holders = []
-        for texts in (slow_texts[:50], slow_texts[50:], freed_texts[::2], freed_texts[1::2]):
-            holders.append(await clients.enter_async_context(harness.create_client(texts)))
-            await harness.train_task(await anext(holders[-1].iter_tasks(len(texts))))
-        survivor = harness.create_client(create_texts(3000, "own") + SHARED_TEXTS)
-        await anext((await clients.enter_async_context(survivor)).iter_tasks(100))
-        await asyncio.gather(*(holder.close() for holder in holders[:2]))
-        await has_slow_call.wait()
-        await asyncio.gather(*(holder.close() for holder in holders[2:]))
-        await asyncio.sleep(30)
-        return list(await harness.look_up_texts(survivor, freed_texts)).count(TagState.CONTESTED)
-
-
-@pytest.mark.parametrize("slow_request_type", [ReadOverflowFilter, LookUpTags])
-@simulate(shard_count=2, settings={"shard": {"max_retained_freed_tags": 5}})
-async def test_slow_overflow_lookup_delays_no_takeover_of_listed_tags(
-    harness, monkeypatch, slow_request_type
-):
-    assert await count_takeovers_beside_slow_shard(harness, monkeypatch, slow_request_type, 5) == 5
-
-
-@simulate(shard_count=2, settings={"shard": {"max_retained_freed_tags": 5}})
-async def test_slow_overflow_lookup_delays_no_other_overflowed_shard(harness, monkeypatch):
-    assert await count_takeovers_beside_slow_shard(harness, monkeypatch, ReadOverflowFilter, 50) == 50
+    monkeypatch.setattr(holder_notices.HolderNotices, "list_freed_tags", report_gap)
+    async with harness.create_client(SHARED_TEXTS) as holder:
+        await harness.train_task(await anext(holder.iter_tasks(300)))
+        async with harness.create_client(create_texts(3000, "own") + SHARED_TEXTS) as survivor:
+            await anext(survivor.iter_tasks(100))
+            await harness.wait_until(lambda: survivor.get_statistics().shared_record_count == 300, 30)
+            await holder.close()
+            await harness.wait_until(lambda: survivor.get_statistics().taken_over_record_count == 300, 30)
 
 
 @simulate(shard_count=1)

@@ -167,9 +167,9 @@ def test_incremental_poll_needs_its_predecessor_and_may_be_repeated():
     run_with_gateway(run_scenario)
 
 
-def test_unshared_freed_tags_wake_only_their_own_member():
+def test_freed_tags_wake_only_their_holders():
     async def run_scenario(gateway):
-        gateway.page = FreedTagPage(b"", 1, unshared_fingerprints={2: b"abcd"})
+        gateway.page = FreedTagPage(b"", 1, holder_fingerprints={2: b"abcd"})
         other, own = [await gateway.start_poll([], freed_positions=bytes(8), member_number=n) for n in (1, 2)]
         gateway.notices.record_events(0, None, ShardEvents(0, 1, 0, [], []))
         await asyncio.sleep(20)
@@ -248,5 +248,21 @@ def test_pending_hints_of_one_member_are_bounded():
         assert 0 < sum(byte_counts) <= 16 * 2**20
         assert not any(count % SHARING_HINT_DTYPE.itemsize for count in byte_counts)
         assert len((await other_poll).sharing_hints) == hints.nbytes // 2
+
+    run_with_gateway(run_scenario)
+
+
+def test_idle_watcher_demands_its_claims_and_only_the_sessions_member_is_told():
+    async def run_scenario(gateway):
+        polls = [await gateway.start_poll([7], wake_on_done=True), await gateway.start_poll([8], 2)]
+        holder, other = [await gateway.start_poll([], member_number=n, surplus_session_id=5) for n in (2, 3)]
+        await asyncio.sleep(1)
+        assert gateway.notices.create_cursors([0])[0].demanded_claim_ids == [7]
+        assert set(gateway.notices.list_surplus_sessions()) == {5}
+        gateway.notices.record_demand({5: 2})
+        assert (await asyncio.wait_for(holder, 1)).has_demand
+        assert not any(reply.has_demand for reply in await asyncio.gather(other, *polls))
+        await asyncio.sleep(30)
+        assert not gateway.notices.list_surplus_sessions()
 
     run_with_gateway(run_scenario)

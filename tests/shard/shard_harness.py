@@ -22,6 +22,7 @@ from bodega.protocol.ledger_messages import (
 )
 from bodega.protocol.shard_messages import ClaimTags, LookUpTags, RegisterTags, WaitUntilSaved
 from bodega.protocol.topology import Topology
+from bodega.protocol.versions import LATEST_CLUSTER_VERSION
 from bodega.runtime.disk import Disk
 from bodega.runtime.environment import Runtime
 from bodega.runtime.waiting import ChangeSignal
@@ -123,7 +124,7 @@ class ScriptedLeadership:
 
 
 class ShardHarness:
-    def __init__(self, directory, **settings):
+    def __init__(self, directory, cluster_version=LATEST_CLUSTER_VERSION, **settings):
         self.directory = directory
         self.ledger = ScriptedLedger()
         self.disk = AdjustableDisk()
@@ -135,7 +136,7 @@ class ShardHarness:
             "readiness_timeout_seconds": 30.0,
             **settings,
         }
-        manifest = types.SimpleNamespace(shard_count=SHARD_COUNT)
+        manifest = types.SimpleNamespace(shard_count=SHARD_COUNT, initial_cluster_version=cluster_version)
         config = NodeConfig(
             1, "node", manifest, None, None, receipt_key=RECEIPT_KEY, settings={"shard": settings}
         )

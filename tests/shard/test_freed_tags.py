@@ -7,14 +7,16 @@ import numpy as np
 import pytest
 
 from bodega.protocol.errors import CorruptionError, FormatVersionError
-from bodega.protocol.limits import FILTER_PAGE_COUNT, MAX_FREED_FINGERPRINTS
-from bodega.protocol.overflow_filter import FILTER_BYTES, compute_filter_bits, match_filter
-from bodega.protocol.shard_messages import ClaimTags, ListFreedTags, LookUpTags, ReadOverflowFilter
+from bodega.protocol.identity import get_registrant_value
+from bodega.protocol.limits import MAX_FREED_FINGERPRINTS
+from bodega.protocol.shard_messages import ClaimTags, ListFreedTags
 from bodega.protocol.tags import compute_fingerprints, decode_tags
+from bodega.protocol.versions import CLUSTER_VERSION_5, CLUSTER_VERSION_6
 from bodega.runtime.checked_file import write_checked_file
-from bodega.shard import freed_set
+from bodega.shard import expiry_log, freed_set
+from bodega.shard.state import AddHolder, decode_command
 from bodega.shard.storage import EXPIRIES_FILE_NAME, EXPIRIES_FORMAT_VERSION
-from tests.shard.shard_harness import create_tags, run_scenario
+from tests.shard.shard_harness import create_tags, run_scenario, wait_until
 
 MEMBER, OTHER_MEMBER = 1, 2
 
@@ -23,14 +25,20 @@ def encode_fingerprints(numbers):
     return compute_fingerprints(decode_tags(create_tags(numbers))).tobytes()
 
 
-async def list_freed_tags(harness, position=0):
-    fingerprints, has_more = b"", True
-    while has_more:
-        freed = await harness.send_request(ListFreedTags(0, position), OTHER_MEMBER)
-        assert len(freed.fingerprints) <= 4 * MAX_FREED_FINGERPRINTS
-        fingerprints, position = fingerprints + freed.fingerprints, freed.position
-        has_more = position < harness.leader.collect_events(None).freed_position
+async def list_freed_tags(harness, position=0, member_number=OTHER_MEMBER):
+    """Return the fingerprints that the member's gateway would pass to it, and the next position."""
+    fingerprints, value = b"", get_registrant_value(member_number)
+    while position < harness.leader.collect_events(None).freed_position:
+        page = await harness.send_request(ListFreedTags(0, position, np.array([value], "<u2").tobytes()))
+        assert set(page.holder_fingerprints) <= {value}
+        data = page.fingerprints + page.holder_fingerprints.get(value, b"")
+        assert len(data) <= 4 * MAX_FREED_FINGERPRINTS
+        fingerprints, position = fingerprints + data, page.position
     return fingerprints, position
+
+
+async def list_notified_members(harness, member_numbers):
+    return [number for number in member_numbers if (await list_freed_tags(harness, 0, number))[0]]
 
 
 async def free_shared_tags(harness, numbers):
@@ -41,7 +49,7 @@ async def free_shared_tags(harness, numbers):
     await harness.expire_session(session_id)
 
 
-def test_only_unclaimed_tags_of_another_member_are_listed(tmp_path):
+def test_only_unclaimed_tags_that_the_member_has_registered_are_listed(tmp_path):
     async def scenario(harness):
         await harness.register_tags(100_000, range(6))
         await harness.register_tags(OTHER_MEMBER, range(2, 8))
@@ -52,13 +60,88 @@ def test_only_unclaimed_tags_of_another_member_are_listed(tmp_path):
         await harness.expire_session(holder)
         await harness.claim_tags(successor, [4])
         assert await list_freed_tags(harness) == (encode_fingerprints([2, 5, 6, 7]), 9)
+        assert await list_freed_tags(harness, 0, 100_000) == (encode_fingerprints([0, 1, 2, 5]), 9)
+        assert await list_freed_tags(harness, 0, 3) == (b"", 9)
         await harness.claim_tags(successor, [6])
         assert await list_freed_tags(harness) == (encode_fingerprints([2, 5, 7]), 9)
         assert await list_freed_tags(harness, 9) == (b"", 9)
         await harness.expire_session(successor)
         assert await list_freed_tags(harness, 9) == (encode_fingerprints([4, 6]), 11)
 
-    run_scenario(tmp_path, scenario, freed_tag_recheck_seconds=0.0)
+    run_scenario(tmp_path, scenario)
+
+
+@pytest.mark.parametrize("flushes", [False, True])
+@pytest.mark.parametrize(("holder_count", "is_broadcast"), [(5, False), (256, False), (1100, True)])
+def test_only_a_tag_with_very_many_holders_goes_to_all(tmp_path, holder_count, is_broadcast, flushes):
+    async def scenario(harness):
+        session_id = await harness.open_session()
+        await harness.claim_tags(session_id, [7])
+        for member_number in range(1, holder_count + 1):  # All of them register after the grant.
+            await harness.register_tags(member_number, [7])
+            if flushes and member_number in (1, 3, holder_count):
+                await harness.replicas[1].save_checkpoint()
+        await harness.expire_session(session_id)
+        await harness.change_leader()
+        holders = [1, 2, 3, 4, holder_count]
+        assert await list_notified_members(harness, [*holders, 9999]) == holders + [9999] * is_broadcast
+
+    run_scenario(tmp_path, scenario)
+
+
+@pytest.mark.parametrize("flushes", [False, True])
+def test_tags_that_were_shared_before_the_upgrade_go_to_all(tmp_path, flushes):
+    async def scenario(harness):
+        for member_number, numbers in [(1, [7, 8]), (2, [7]), (3, [7])]:
+            await harness.register_tags(member_number, numbers)
+            if flushes:
+                await harness.leader.save_checkpoint()
+        assert not any(isinstance(decode_command(command), AddHolder) for command in harness.log)
+        harness.context.config.manifest.initial_cluster_version = CLUSTER_VERSION_6
+        await harness.register_tags(4, [7, 8])
+        await harness.claim_tags(session_id := await harness.open_session(), [7, 8])
+        await harness.expire_session(session_id)
+        for member_number, numbers in [(1, [7, 8]), (3, [7]), (4, [7, 8]), (5, [7])]:
+            assert (await list_freed_tags(harness, 0, member_number))[0] == encode_fingerprints(numbers)
+        digests = [await replica.compute_state_digest() for replica in harness.replicas]
+        assert digests[0] == digests[1]
+
+    run_scenario(tmp_path, scenario, cluster_version=CLUSTER_VERSION_5)
+
+
+def test_gateway_of_the_previous_release_gets_the_tags_of_every_member(tmp_path):
+    async def scenario(harness):
+        await harness.register_tags(MEMBER, [1, 2])
+        await free_shared_tags(harness, [2, 3])
+        page = msgspec.to_builtins(await harness.send_request(ListFreedTags(0, 0)), builtin_types=[bytes])
+        assert page["unshared_fingerprints"] == {1: encode_fingerprints([2]), 2: encode_fingerprints([2, 3])}
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_tag_that_is_freed_twice_is_listed_after_either_position(tmp_path):
+    async def scenario(harness):
+        await free_shared_tags(harness, [1, 2])
+        await free_shared_tags(harness, [1])
+        assert await list_freed_tags(harness) == (encode_fingerprints([2, 1]), 3)
+        assert await list_freed_tags(harness, 2) == (encode_fingerprints([1]), 3)
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_grant_that_never_commits_hides_no_freed_tag(tmp_path):
+    async def scenario(harness):
+        await free_shared_tags(harness, [1])
+        session_id = await harness.open_session()
+        harness.leadership.is_paused = True
+        claim = asyncio.create_task(harness.claim_tags(session_id, [1]))
+        await wait_until(lambda: harness.leadership.pending)
+        assert (await harness.send_request(ListFreedTags(0, 0))).position == 0
+        await harness.change_leader()
+        await asyncio.gather(claim, return_exceptions=True)
+        assert await list_freed_tags(harness) == (encode_fingerprints([1]), 1)
+
+    run_scenario(tmp_path, scenario)
 
 
 def test_concurrent_readers_each_get_every_page(tmp_path):
@@ -103,7 +186,9 @@ def test_replay_after_a_crash_before_the_checkpoint_repeats_nothing(tmp_path):
 
 
 @pytest.mark.parametrize("settings", [{"max_retained_freed_tags": 3}, {"freed_tag_retention_seconds": 0.0}])
-def test_old_expiries_are_dropped(tmp_path, settings):
+def test_old_expiries_are_dropped(tmp_path, settings, monkeypatch):
+    monkeypatch.setattr(expiry_log, "_MIN_RETENTION_SECONDS", 0.0)
+
     async def scenario(harness):
         await free_shared_tags(harness, range(5))
         assert await list_freed_tags(harness) == (encode_fingerprints(range(5)), 5)
@@ -139,45 +224,22 @@ def test_new_leader_answers_a_late_position_with_its_first_reply(tmp_path):
         await harness.change_leader()
         await free_shared_tags(harness, range(50_000, 50_005))
         page = await harness.send_request(ListFreedTags(0, 50_000), OTHER_MEMBER)
-        assert (page.fingerprints, page.position) == (encode_fingerprints(range(50_000, 50_005)), 50_005)
+        assert page.holder_fingerprints == {OTHER_MEMBER: encode_fingerprints(range(50_000, 50_005))}
+        assert page.position == 50_005
         assert await list_freed_tags(harness) == (encode_fingerprints(range(50_005)), 50_005)
 
     run_scenario(tmp_path, scenario)
 
 
-def test_lookup_finds_the_tags_that_overflowed_the_list_also_after_a_restart(tmp_path):
+def test_recent_tags_beyond_the_limit_are_listed_and_confirmed_also_after_a_restart(tmp_path):
     async def scenario(harness):
         for start in (0, 4, 8):
             await free_shared_tags(harness, range(start, start + 4))
-        await harness.claim_tags(await harness.open_session(), [1])
         await harness.replicas[1].save_checkpoint()
         await harness.replicas[1].close()
         harness.replicas[1] = await harness.open_replica("second")
         await harness.change_leader()
-        pages = [await harness.send_request(ListFreedTags(0, position), OTHER_MEMBER) for position in (7, 8)]
-        assert [page.has_gap for page in pages] == [True, False]
-        result = await harness.send_request(LookUpTags(0, create_tags([0, 1, 7, 99])), OTHER_MEMBER)
-        assert list(result.freed_flags) == [1, 0, 1, 0]
-        pages = [
-            await harness.send_request(ReadOverflowFilter(0, index), OTHER_MEMBER)
-            for index in range(FILTER_PAGE_COUNT)
-        ]
-        is_match = match_filter(
-            b"".join(page.data for page in pages), decode_tags(create_tags([0, 1, 7, 99]))
-        )
-        assert list(is_match) == [True, True, True, False]
-
-    run_scenario(tmp_path, scenario, max_retained_freed_tags=3)
-
-
-def test_saturated_filter_makes_no_other_tag_count_as_freed(tmp_path):
-    async def scenario(harness):
-        for start in (0, 4, 8):
-            await free_shared_tags(harness, range(start, start + 4))
-        overflows = harness.leader._storage.expiry_log.overflows
-        overflows[0] = msgspec.structs.replace(overflows[0], overflow_filter=b"\xff" * FILTER_BYTES)
-        result = await harness.send_request(LookUpTags(0, create_tags([0, 99])), OTHER_MEMBER)
-        assert list(result.freed_flags) == [1, 0]
+        assert await list_freed_tags(harness) == (encode_fingerprints(range(12)), 12)
         claim = ClaimTags(0, await harness.open_session(), create_tags([0, 99, 11]), report_takeovers=True)
         result = await harness.send_request(claim, MEMBER)
         assert np.frombuffer(result.takeover_offsets, "<u4").tolist() == [0, 2]
@@ -185,18 +247,24 @@ def test_saturated_filter_makes_no_other_tag_count_as_freed(tmp_path):
     run_scenario(tmp_path, scenario, max_retained_freed_tags=3)
 
 
-def test_freed_set_is_incomplete_until_its_evicted_tags_are_old(monkeypatch):
+def test_expiries_file_with_an_overflow_filter_opens(tmp_path):
+    async def scenario(harness):
+        (tmp_path / "third").mkdir()
+        expiries = [[4, 0, b"", 1.0, bytes(64)], [6, 1, create_tags([1, 2]), 1.0, b""]]
+        write_checked_file(harness.disk, tmp_path / "third" / EXPIRIES_FILE_NAME, expiries, 1)
+        harness.replicas.append(replica := await harness.open_replica("third"))
+        assert replica._storage.expiry_log.read_tags(0, 9)[0].tobytes() == create_tags([1, 2])
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_freed_set_drops_its_oldest_tags(monkeypatch):
     monkeypatch.setattr(freed_set, "_MAX_TAG_COUNT", 8)
     monkeypatch.setattr(freed_set, "_MAX_MERGED_TAG_COUNT", 4)
     tags, tag_set = decode_tags(create_tags(range(12))), freed_set.FreedTagSet()
     for second in range(6):
         tag_set.add_tags(tags[2 * second : 2 * second + 2], second)
     tag_set.remove_old_tags(1)
-    assert (tag_set.is_complete, tag_set.match_tags(tags).tolist()) == (False, [False] * 4 + [True] * 8)
+    assert tag_set.match_tags(tags).tolist() == [False] * 4 + [True] * 8
     tag_set.remove_old_tags(4)
-    assert (tag_set.is_complete, tag_set.match_tags(tags).tolist()) == (True, [False] * 8 + [True] * 4)
-
-
-def test_filter_bits_are_those_of_the_protocol():
-    tags = np.array([[5 << 52 | 63 << 46 | 1 << 40 | 2**63 | 2**19 | 6, 3]], np.uint64)
-    assert [part.tolist() for part in compute_filter_bits(tags)] == [[5], [2**5 | 2**63 | 2**1]]
+    assert tag_set.match_tags(tags).tolist() == [False] * 8 + [True] * 4

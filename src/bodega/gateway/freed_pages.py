@@ -1,6 +1,7 @@
-"""Reads the shards' lists of freed tags once for all of a gateway's members."""
+"""Reads the freed tags of a gateway's members. The members that read at the same time share each request."""
 
 import asyncio
+import collections
 
 import numpy as np
 import numpy.typing as npt
@@ -12,68 +13,138 @@ from bodega.protocol.shard_messages import FreedTagPage, FreedTags, ListFreedTag
 from bodega.protocol.topology import format_shard_group
 from bodega.transport.router import Router
 
-# A page with shared tags is read again soon, because they leave it once they are taken over. A page without
-# any stays so, and is kept until every member has had its turn.
-_SHARED_PAGE_CACHE_SECONDS = 0.25
-_UNSHARED_PAGE_CACHE_SECONDS = 20.0
-_PAGE_TIMEOUT_SECONDS = 1.0
+_ROUND_DELAY_SECONDS = 0.05  # A round waits this long for further readers.
+_PAGE_TIMEOUT_SECONDS = 2.0
 _MAX_REPLY_FINGERPRINT_BYTES = 2**18  # 2 s on a link of 1 Mbit/s, during which no claim is answered.
-_MAX_PAGES_PER_READ = 32
-_MAX_CACHED_BYTES = 64 * 2**20  # Further pages serve only the polls that are waiting for them.
-_PAGE_OVERHEAD_BYTES = 4096
+_MAX_RUNNING_REQUEST_COUNT = 128  # Of all rounds. It bounds the calls on one connection.
+
+_Positions = npt.NDArray[np.uint64]  # By shard.
+
+
+class FreedTagCursor:
+    """How far one watcher has read. In a *turn* it reads the tags that were freed before the turn began."""
+
+    def __init__(self, member_number: int, shard_count: int) -> None:
+        self.registrant_value = get_registrant_value(member_number)
+        # They are ahead of the member's own positions where the pages had nothing for it.
+        self.positions: _Positions = np.zeros(shard_count, np.uint64)
+        self.turn_positions: _Positions | None = None  # Where the turn ends.
+        # Of the next read. It falls when pages exceed a reply, since those are read again.
+        self.max_shard_count = shard_count
+
+    @property
+    def has_turn(self) -> bool:
+        return self.turn_positions is not None
+
+    def acknowledge_positions(self, data: bytes) -> None:
+        np.maximum(self.positions, np.frombuffer(data, "<u8"), out=self.positions)
+        if self.turn_positions is not None and (self.positions >= self.turn_positions).all():
+            self.end_turn()
+
+    def end_turn(self) -> None:
+        self.turn_positions = None
+
+
+class _Round:
+    """One request for each distinct shard and position of its readers, whose indexes are in `cursors`."""
+
+    def __init__(self) -> None:
+        self.cursors: list[FreedTagCursor] = []
+        self.is_requested: list[npt.NDArray[np.bool_]] = []  # By reader, then by shard.
+        self.pages: dict[int, list[tuple[int, FreedTagPage]]] = collections.defaultdict(list)  # By reader.
+        self.is_finished = asyncio.Event()
 
 
 class FreedPages:
     def __init__(self, router: Router, leaders: LeaderTable, shard_count: int) -> None:
         self._router = router
         self._leaders = leaders
-        self.stop_positions = np.zeros(shard_count, np.uint64)
-        self._pages: dict[tuple[int, int], asyncio.Future[FreedTagPage | None]] = {}
-        self._cached_byte_count = 0
+        self.stop_positions: _Positions = np.zeros(shard_count, np.uint64)
+        self._next_round: _Round | None = None
+        self._request_slots = asyncio.Semaphore(_MAX_RUNNING_REQUEST_COUNT)
 
-    def list_unread_shards(self, positions: npt.NDArray[np.uint64]) -> list[int]:
-        shards: list[int] = (positions < self.stop_positions).nonzero()[0].tolist()
-        return shards
+    def needs_turn(self, cursor: FreedTagCursor) -> bool:
+        return not cursor.has_turn and bool((cursor.positions < self.stop_positions).any())
 
-    async def read_pages(self, member_number: int, positions: npt.NDArray[np.uint64]) -> dict[int, FreedTags]:
-        """Return the member's next page from some of the unread shards that have a leader."""
-        shards = self.list_unread_shards(positions)
-        shards = [shard for shard in shards if self._leaders.get_leader(format_shard_group(shard))]
-        self._router.runtime.random.shuffle(shards)  # Members of one stage then race less.
-        fetches = {s: self._fetch_page(s, int(positions[s])) for s in shards[:_MAX_PAGES_PER_READ]}
-        if running_fetches := [fetch for fetch in fetches.values() if not fetch.done()]:
-            await asyncio.wait(running_fetches)
-        pages, byte_count, registrant_value = {}, 0, get_registrant_value(member_number)
-        for shard, fetch in fetches.items():
-            page = fetch.result()
-            if page and page.position > positions[shard] and byte_count < _MAX_REPLY_FINGERPRINT_BYTES:
-                fingerprints = page.fingerprints + page.unshared_fingerprints.get(registrant_value, b"")
-                pages[shard] = FreedTags(fingerprints, page.position, page.has_gap)
+    def start_turn(self, cursor: FreedTagCursor) -> None:
+        if (cursor.positions < self.stop_positions).any():
+            cursor.turn_positions = self.stop_positions.copy()
+
+    async def read_pages(self, cursor: FreedTagCursor) -> dict[int, FreedTags]:
+        """Return the member's next pages that list something, and advance `cursor` past the others.
+
+        The turn ends when it is complete, or when a read makes no progress.
+        """
+        random, old_positions = self._router.runtime.random, cursor.positions.copy()
+        is_requested = cursor.positions < self.stop_positions
+        if is_partial := np.count_nonzero(is_requested) > cursor.max_shard_count:
+            shards = random.sample(is_requested.nonzero()[0].tolist(), cursor.max_shard_count)
+            is_requested[:] = False
+            is_requested[shards] = True
+        pages = await self._join_round(cursor, is_requested)
+        random.shuffle(pages)  # Members of one stage then race less.
+        freed_tags, byte_count = {}, 0
+        for shard, page in pages:
+            if byte_count < _MAX_REPLY_FINGERPRINT_BYTES:
+                fingerprints = page.fingerprints + page.holder_fingerprints.get(cursor.registrant_value, b"")
+                freed_tags[shard] = FreedTags(fingerprints, page.position, page.has_gap)
                 byte_count += len(fingerprints)
-        return pages
+        if byte_count >= _MAX_REPLY_FINGERPRINT_BYTES:
+            cursor.max_shard_count = len(freed_tags)
+        else:
+            cursor.max_shard_count = min(2 * cursor.max_shard_count, len(is_requested))
+        if not (freed_tags or is_partial) and (cursor.positions == old_positions).all():
+            cursor.end_turn()
+        cursor.acknowledge_positions(old_positions.tobytes())
+        return freed_tags
 
-    def _fetch_page(self, shard: int, position: int) -> asyncio.Future[FreedTagPage | None]:
-        key = (shard, position)
-        if key not in self._pages:
-            self._pages[key] = asyncio.get_running_loop().create_future()
-            self._router.start_background_task(self._load_page(shard, position))
-        return self._pages[key]
+    async def _join_round(
+        self, cursor: FreedTagCursor, is_requested: npt.NDArray[np.bool_]
+    ) -> list[tuple[int, FreedTagPage]]:
+        if (next_round := self._next_round) is None:
+            next_round = self._next_round = _Round()
+            self._router.start_background_task(self._run_round(next_round))
+        reader = len(next_round.cursors)
+        next_round.cursors.append(cursor)
+        next_round.is_requested.append(is_requested)
+        await next_round.is_finished.wait()
+        return next_round.pages.pop(reader, [])
 
-    async def _load_page(self, shard: int, position: int) -> None:
-        leader = self._leaders.get_leader(format_shard_group(shard)) or ""
+    async def _run_round(self, readers: _Round) -> None:
+        await asyncio.sleep(_ROUND_DELAY_SECONDS)
+        self._next_round = None
+        values = np.array([cursor.registrant_value for cursor in readers.cursors], "<u2")
+        positions = np.array([cursor.positions for cursor in readers.cursors])
+        is_requested = np.array(readers.is_requested)
+
+        async def read_page(shard: int, position: int, indexes: npt.NDArray[np.intp]) -> None:
+            page = await self._fetch_page(ListFreedTags(shard, position, values[indexes].tobytes()))
+            if page is None or page.position <= position:
+                return
+            positions[indexes, shard] = page.position
+            for index, value in zip(indexes.tolist(), values[indexes].tolist(), strict=True):
+                if value in page.holder_fingerprints or page.fingerprints or page.has_gap:
+                    readers.pages[index].append((shard, page))
+                    positions[index, shard] = position  # The reply may be lost, so the member advances it.
+
         try:
-            page = await self._router.call_process(
-                leader, ListFreedTags(shard, position), _PAGE_TIMEOUT_SECONDS
-            )
-        except BodegaError:
-            page = None  # The member's position stays, so it gets another turn.
-        self._pages[shard, position].set_result(page)
-        is_unshared = page is not None and page.position > position and not page.fingerprints
-        byte_count = _PAGE_OVERHEAD_BYTES
-        if page is not None:
-            byte_count += len(page.fingerprints) + sum(map(len, page.unshared_fingerprints.values()))
-        if self._cached_byte_count + byte_count <= _MAX_CACHED_BYTES:
-            self._cached_byte_count += byte_count
-            await asyncio.sleep(_UNSHARED_PAGE_CACHE_SECONDS if is_unshared else _SHARED_PAGE_CACHE_SECONDS)
-            self._cached_byte_count -= byte_count
-        del self._pages[shard, position]
+            async with asyncio.TaskGroup() as tasks:
+                for shard in np.flatnonzero(is_requested.any(axis=0)).tolist():
+                    indexes = is_requested[:, shard].nonzero()[0]
+                    starts = positions[indexes, shard]
+                    for position in dict.fromkeys(starts.tolist()):
+                        tasks.create_task(read_page(shard, position, indexes[starts == position]))
+            for cursor, row in zip(readers.cursors, positions, strict=True):
+                np.maximum(cursor.positions, row, out=cursor.positions)
+        finally:
+            readers.is_finished.set()
+
+    async def _fetch_page(self, request: ListFreedTags) -> FreedTagPage | None:
+        """Return None after a failure. The members' positions then stay, so they get another turn."""
+        async with self._request_slots:
+            if (leader := self._leaders.get_leader(format_shard_group(request.shard))) is None:
+                return None
+            try:
+                return await self._router.call_process(leader, request, _PAGE_TIMEOUT_SECONDS)
+            except BodegaError:
+                return None

@@ -12,9 +12,8 @@ import math
 from collections.abc import Iterable
 
 import numpy as np
-import numpy.typing as npt
 
-from bodega.gateway.freed_pages import FreedPages
+from bodega.gateway.freed_pages import FreedPages, FreedTagCursor
 from bodega.gateway.leaders import LeaderTable
 from bodega.gateway.wakeups import StagedWakeups
 from bodega.gateway.watched_claims import WatchedClaims
@@ -40,26 +39,31 @@ _MAX_UNREPORTED_DONE_CLAIMS = 256  # A busy member hears of done claims in batch
 _MAX_CHECKS_PER_POLL = 16_384  # Claim ids in one request to a registry process: about 2 ms of its time.
 _INCOMPLETE_WAIT_SECONDS = 2.0
 _HINT_INTERVAL_SECONDS = 0.05
-_MAX_HINT_BYTES = 2**17  # That wait for one watcher. Further ones are dropped.
+_MAX_HINT_BYTES = 2**17  # Of one watcher's pending hints. Further hints are dropped.
 _MAX_HINT_BYTES_PER_MEMBER = 2**24
+# At this interval, each idle watcher demands its claims on a sample of its shards.
+_DEMAND_INTERVAL_SECONDS, _DEMAND_SHARD_COUNT = 1.0, 4
+_DEMAND_NOTICE_INTERVAL_SECONDS = 2.0  # Between two notices of demand to one watcher.
 
 
 @dataclasses.dataclass(eq=False, slots=True)
 class _Watcher:
     member_number: int
-    freed_positions: npt.NDArray[np.uint64]  # Ahead of the member's where it has nothing to read.
+    freed_cursor: FreedTagCursor
     poll_number: int | None = None  # Of the poll whose claims are watched.
     claim_counts: dict[int, int] = dataclasses.field(default_factory=dict)  # By shard, if it has any.
     ended_ids: dict[int, set[int]] = dataclasses.field(default_factory=dict)  # By shard; still watched.
     reported_ids: dict[int, set[int]] = dataclasses.field(default_factory=dict)  # Those of the last reply.
     reads_freed_tags: bool = False
     wake_on_done: bool = False
-    has_expired_claim: bool = False  # Set when its stage has come, as are the next two.
-    may_read_freed_tags: bool = False
+    has_expired_claim: bool = False  # Set when its stage has come, as is the next.
     has_due_hints: bool = False
     sharing_hints: bytes = b""
+    surplus_session_id: int = 0
+    has_demand: bool = False
+    next_demand_time: float = 0.0
+    poll_end_time: float = 0.0
     poll_count: int = 0
-    deadline: float = 0.0
     changed: ChangeSignal = dataclasses.field(default_factory=ChangeSignal)
 
     def has_notices(self) -> bool:
@@ -67,6 +71,7 @@ class _Watcher:
         return (
             self.has_expired_claim
             or self.has_due_hints
+            or self.has_demand
             or done_count >= (1 if self.wake_on_done else _MAX_UNREPORTED_DONE_CLAIMS)
         )
 
@@ -81,12 +86,12 @@ class Notices:
         self._total_claim_count = 0
         self._claims = [WatchedClaims[_Watcher]() for _ in range(shard_count)]
         self._freed_pages = FreedPages(router, leaders, shard_count)
-        # A member that waits for a claim is woken within a second or so. One that has merely registered
-        # records must search its queues, and is woken early enough for P4 with half of the time to spare.
+        # A member that waits for a claim is woken within a second or so. Those that have merely registered
+        # records are woken in fewer and larger stages, since each stage asks every shard.
         self._expiry_wakeups = StagedWakeups(_report_expiry, 0.01, 4, 5.0)
-        self._freed_tag_wakeups = StagedWakeups(_report_freed_tags, 0.5, 1, 15.0)
-        # For a watcher that may have waited that long already: at another gateway, or for a failed read.
-        self._overdue_wakeups = StagedWakeups(_report_freed_tags, 0.5, 1, 4.0)
+        self._freed_tag_wakeups = StagedWakeups(self._start_freed_tag_turn, 0.5, 32, 3.0)
+        self._idle_watchers: dict[_Watcher, None] = {}  # A superset of those whose poll has `wake_on_done`.
+        self._surplus_watchers: dict[tuple[int, int], _Watcher] = {}  # By session id and member number.
         # Any reply carries the pending hints. Wake-ups for hints alone are spread over several polls,
         # so in a crowd they cause fewer replies than the polls' timeouts.
         self._hint_wakeups = StagedWakeups(_report_hints, _HINT_INTERVAL_SECONDS, 1, 25.0)
@@ -107,7 +112,7 @@ class Notices:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._expiry_wakeups.run())
             tasks.create_task(self._freed_tag_wakeups.run())
-            tasks.create_task(self._overdue_wakeups.run())
+            tasks.create_task(self._collect_demand())
             tasks.create_task(self._hint_wakeups.run())
             tasks.create_task(self._distribute_hints())
             while True:
@@ -119,6 +124,17 @@ class Notices:
         return {
             shard: self._claims[shard].create_cursor(_MAX_CHECKS_PER_POLL // len(shards)) for shard in shards
         }
+
+    def list_surplus_sessions(self) -> tuple[int, ...]:
+        return tuple(session_id for session_id, _ in self._surplus_watchers)
+
+    def record_demand(self, demanded_sessions: dict[int, int]) -> None:
+        """`demanded_sessions` has the member number of each session id."""
+        now = self._loop.time()
+        for key in demanded_sessions.items():
+            if (watcher := self._surplus_watchers.get(key)) and watcher.next_demand_time <= now:
+                watcher.has_demand, watcher.next_demand_time = True, now + _DEMAND_NOTICE_INTERVAL_SECONDS
+                watcher.changed.notify_waiters()
 
     def record_events(self, shard: int, cursor: ShardCursor | None, events: ShardEvents) -> None:
         self._claims[shard].advance_cursor(cursor, events)
@@ -148,7 +164,7 @@ class Notices:
             return RecordNotices(self._router.topology.version, needs_all_claims=True)
         unwatched_ids = self._update_claims(watcher, request)
         poll_count = self._start_poll(watcher, request)
-        self._queue_unread_watcher(watcher, self._freed_tag_wakeups if is_known else self._overdue_wakeups)
+        self._queue_unread_watcher(watcher)
         wait_seconds = min(request.wait_seconds, _UNWATCHED_WAIT_SECONDS if unwatched_ids else math.inf)
         if self._is_incomplete():
             wait_seconds = min(wait_seconds, _INCOMPLETE_WAIT_SECONDS)
@@ -159,7 +175,11 @@ class Notices:
             notices.ended_claim_ids |= {shard: sorted(ids) for shard, ids in watcher.reported_ids.items()}
             notices.is_incomplete = self._is_incomplete()
             notices.sharing_hints, watcher.sharing_hints = watcher.sharing_hints, b""
-            watcher.has_expired_claim = watcher.has_due_hints = False
+            for shard in watcher.claim_counts if watcher.wake_on_done else ():
+                if positions := self._claims[shard].get_reduced_positions(watcher):
+                    notices.reduced_claims[shard] = positions
+            notices.has_demand = watcher.has_demand
+            watcher.has_expired_claim = watcher.has_due_hints = watcher.has_demand = False
         return notices
 
     def _start_poll(self, watcher: _Watcher, request: WatchRecords) -> int:
@@ -170,48 +190,65 @@ class Notices:
                 watcher.has_expired_claim = True
         watcher.reported_ids = {}
         watcher.wake_on_done, watcher.reads_freed_tags = request.wake_on_done, bool(request.freed_positions)
+        watcher.poll_end_time = self._loop.time() + request.wait_seconds
         if request.wake_on_done and watcher.claim_counts:
-            self._idle_poll_end_time = max(self._idle_poll_end_time, self._loop.time() + request.wait_seconds)
+            self._idle_poll_end_time = max(self._idle_poll_end_time, watcher.poll_end_time)
+            self._idle_watchers[watcher] = None
+        self._set_surplus_session(watcher, request.surplus_session_id)
         if watcher.reads_freed_tags:
-            positions = np.frombuffer(request.freed_positions, "<u8")
-            np.maximum(watcher.freed_positions, positions, out=watcher.freed_positions)
-        watcher.deadline = self._loop.time() + request.wait_seconds + _WATCHER_RETENTION_SECONDS
+            watcher.freed_cursor.acknowledge_positions(request.freed_positions)
         watcher.poll_count += 1
         watcher.changed.notify_waiters()
         return watcher.poll_count
 
-    def _queue_unread_watcher(self, watcher: _Watcher, wakeups: StagedWakeups[_Watcher]) -> None:
-        if not (watcher.reads_freed_tags and self._freed_pages.list_unread_shards(watcher.freed_positions)):
-            watcher.may_read_freed_tags = False
-        elif not watcher.may_read_freed_tags:
-            wakeups.add_item(watcher)
+    def _set_surplus_session(self, watcher: _Watcher, session_id: int) -> None:
+        if session_id != watcher.surplus_session_id:
+            self._surplus_watchers.pop((watcher.surplus_session_id, watcher.member_number), None)
+            watcher.surplus_session_id, watcher.has_demand = session_id, False
+        if session_id:
+            self._surplus_watchers[session_id, watcher.member_number] = watcher
+
+    async def _collect_demand(self) -> None:
+        while True:
+            await asyncio.sleep(_DEMAND_INTERVAL_SECONDS)
+            now, random = self._loop.time(), self._router.runtime.random
+            watchers = [w for w in self._idle_watchers if w.wake_on_done and now < w.poll_end_time]
+            self._idle_watchers = dict.fromkeys(watchers)
+            random.shuffle(watchers)  # A shard's next cursor may not have room for all.
+            for watcher in watchers:
+                shards = list(watcher.claim_counts)
+                for shard in random.sample(shards, min(len(shards), _DEMAND_SHARD_COUNT)):
+                    self._claims[shard].record_demand(watcher)
+
+    def _queue_unread_watcher(self, watcher: _Watcher) -> None:
+        if not watcher.reads_freed_tags:
+            watcher.freed_cursor.end_turn()
+        elif self._freed_pages.needs_turn(watcher.freed_cursor):
+            self._freed_tag_wakeups.add_item(watcher)
+
+    def _start_freed_tag_turn(self, watcher: _Watcher) -> None:
+        if watcher.reads_freed_tags:
+            self._freed_pages.start_turn(watcher.freed_cursor)
+            watcher.changed.notify_waiters()
 
     async def _wait_for_notices(
         self, watcher: _Watcher, poll_count: int, deadline: float
     ) -> dict[int, FreedTags]:
-        """Return the freed tags for the reply. Pages that list nothing for the member end no poll.
-
-        The watcher keeps its turn for as long as it makes progress and has more to read.
-        """
+        """Return the freed tags for the reply. Pages that list nothing for the member end no poll."""
+        cursor = watcher.freed_cursor
 
         def is_over() -> bool:
             return watcher.poll_count != poll_count or watcher.has_notices()
 
-        freed_tags: dict[int, FreedTags] = {}
         while True:
             await watcher.changed.wait_until(
-                lambda: watcher.may_read_freed_tags or is_over(), deadline - self._loop.time()
+                lambda: cursor.has_turn or is_over(), deadline - self._loop.time()
             )
-            if watcher.poll_count != poll_count or not watcher.may_read_freed_tags:
-                return freed_tags
-            pages = await self._freed_pages.read_pages(watcher.member_number, watcher.freed_positions)
-            for shard, page in pages.items():
-                if page.fingerprints or page.has_gap:
-                    freed_tags[shard] = page
-                else:
-                    watcher.freed_positions[shard] = page.position
-            watcher.may_read_freed_tags = bool(pages)
-            self._queue_unread_watcher(watcher, self._overdue_wakeups)
+            if watcher.poll_count != poll_count or not cursor.has_turn:
+                return {}
+            freed_tags = await self._freed_pages.read_pages(cursor)
+            if not cursor.has_turn:
+                self._queue_unread_watcher(watcher)
             if freed_tags or self._is_incomplete() or is_over() or self._loop.time() >= deadline:
                 return freed_tags
 
@@ -255,7 +292,7 @@ class Notices:
         if watcher_id not in watchers:
             if len(watchers) >= _MAX_WATCHERS_PER_MEMBER:
                 raise RequestRefusedError(f"the member has {len(watchers)} watchers", retry_after_seconds=1.0)
-            watchers[watcher_id] = _Watcher(member_number, np.zeros(len(self._claims), np.uint64))
+            watchers[watcher_id] = _Watcher(member_number, FreedTagCursor(member_number, len(self._claims)))
         return watchers[watcher_id]
 
     def _update_claims(self, watcher: _Watcher, request: WatchRecords) -> dict[int, list[int]]:
@@ -317,9 +354,10 @@ class Notices:
         )
 
     def _remove_idle_watchers(self) -> None:
-        now = self._loop.time()
+        min_end_time = self._loop.time() - _WATCHER_RETENTION_SECONDS
         for member_number, watchers in list(self._watchers.items()):
-            for watcher_id in [key for key, watcher in watchers.items() if watcher.deadline < now]:
+            for watcher_id in [key for key, w in watchers.items() if w.poll_end_time < min_end_time]:
+                self._set_surplus_session(watchers[watcher_id], 0)
                 self._remove_all_claims(watchers.pop(watcher_id))
             if not watchers:
                 del self._watchers[member_number]
@@ -339,9 +377,4 @@ def _report_expiry(watcher: _Watcher) -> None:
 
 def _report_hints(watcher: _Watcher) -> None:
     watcher.has_due_hints = bool(watcher.sharing_hints)
-    watcher.changed.notify_waiters()
-
-
-def _report_freed_tags(watcher: _Watcher) -> None:
-    watcher.may_read_freed_tags = watcher.reads_freed_tags
     watcher.changed.notify_waiters()

@@ -121,12 +121,15 @@ class GatewayService:
         shards = [parse_shard_group(group) for group in terms if group != LEDGER_GROUP]
         cursors = self._notices.create_cursors(shards)
         try:
-            request = WatchGroups(terms, cursors, self._compute_wait_seconds())
+            request = WatchGroups(
+                terms, cursors, self._compute_wait_seconds(), self._notices.list_surplus_sessions()
+            )
             events = await self._router.call_process(name, request, PROBE_TIMEOUT_SECONDS)
         except BodegaError:
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
             return
         self._leaders.record_events(name, events)
+        self._notices.record_demand(events.demanded_sessions)
         for shard, shard_events in events.shards.items():
             self._notices.record_events(shard, cursors.get(shard), shard_events)
 

@@ -10,20 +10,22 @@ from bodega.runtime.waiting import ChangeSignal
 
 ItemT = TypeVar("ItemT")
 
+_GROWTH_FACTOR = 8
+
 
 class StagedWakeups(Generic[ItemT]):
-    """Stages grow from `min_stage_size`, so that every item is woken within `max_spread_seconds`."""
+    """Stages grow from one item to `min_full_size`, or until the queue takes `max_spread_seconds`."""
 
     def __init__(
         self,
         wake_item: Callable[[ItemT], None],
         interval_seconds: float,
-        min_stage_size: int,
+        min_full_size: int,
         max_spread_seconds: float,
     ) -> None:
         self._wake_item = wake_item
         self._interval_seconds = interval_seconds
-        self._min_stage_size = min_stage_size
+        self._min_full_size = min_full_size
         self._max_stage_count = max_spread_seconds / interval_seconds
         self._queue: collections.OrderedDict[ItemT, None] = collections.OrderedDict()
         self._signal = ChangeSignal()
@@ -42,9 +44,10 @@ class StagedWakeups(Generic[ItemT]):
     async def run(self) -> None:
         while True:
             await self._signal.wait_until(lambda: self._queue)
-            stage_size = self._min_stage_size
+            stage_size, full_size = 1, self._min_full_size
             while self._queue:
-                stage_size = max(stage_size, math.ceil(len(self._queue) / self._max_stage_count))
                 for _ in range(min(stage_size, len(self._queue))):
                     self._wake_item(self._queue.popitem(last=False)[0])
                 await asyncio.sleep(self._interval_seconds)
+                full_size = max(full_size, math.ceil(len(self._queue) / self._max_stage_count))
+                stage_size = min(_GROWTH_FACTOR * stage_size, full_size)

@@ -12,6 +12,7 @@ from typing import Generic, Protocol, TypeVar
 from bodega.protocol.gateway_messages import ShardCursor, ShardEvents
 
 _MIN_CHECKS_PER_MEMBER = 16
+_MAX_DEMANDED_CLAIMS = 1024  # A cursor takes no further watcher's claims once it has this many.
 
 
 class _Watcher(Protocol):
@@ -27,6 +28,8 @@ class WatchedClaims(Generic[WatcherT]):
         self._claim_ids: dict[WatcherT, set[int]] = {}
         self._unchecked_ids: dict[int, set[int]] = {}  # By member number, in round-robin order.
         self._pending_ids: list[int] = []  # The batch that is sent until the shard has answered it.
+        self._reduced_positions: dict[int, int] = {}  # See ShardEvents. Only of watched claims.
+        self._demanded_ids: set[int] = set()  # For the next cursor.
         self._ledger_position = 0
         self._hint_position = 0
 
@@ -47,6 +50,7 @@ class WatchedClaims(Generic[WatcherT]):
             del watchers[watcher]
             if not watchers:
                 del self._watchers[claim_id]
+                self._reduced_positions.pop(claim_id, None)
             if claim_id in unchecked_ids and all(w.member_number != watcher.member_number for w in watchers):
                 unchecked_ids.remove(claim_id)
         self._claim_ids[watcher].difference_update(claim_ids)
@@ -56,15 +60,26 @@ class WatchedClaims(Generic[WatcherT]):
     def get_watchers(self, claim_id: int) -> Iterable[WatcherT]:
         return self._watchers.get(claim_id, ())
 
+    def get_reduced_positions(self, watcher: WatcherT) -> dict[int, int]:
+        positions = self._reduced_positions
+        return {claim_id: positions[claim_id] for claim_id in positions.keys() & self.get_claim_ids(watcher)}
+
+    def record_demand(self, watcher: WatcherT) -> None:
+        if len(self._demanded_ids) < _MAX_DEMANDED_CLAIMS:
+            self._demanded_ids.update(self.get_claim_ids(watcher))
+
     def create_cursor(self, max_check_count: int) -> ShardCursor:
         if self._unchecked_ids and not self._pending_ids:
             self._pending_ids = self._take_unchecked_ids(max_check_count)
-        return ShardCursor(self._ledger_position, self._hint_position, self._pending_ids)
+        demanded_ids, self._demanded_ids = list(self._demanded_ids), set()
+        return ShardCursor(self._ledger_position, self._hint_position, self._pending_ids, demanded_ids)
 
     def advance_cursor(self, cursor: ShardCursor | None, events: ShardEvents) -> None:
         """`events` answer `cursor`, which is None if the process was not known to lead the shard."""
         if cursor is not None and cursor.claim_ids is self._pending_ids:
             self._pending_ids = []
+        for claim_id in events.reduced_positions.keys() & self._watchers.keys():
+            self._reduced_positions[claim_id] = events.reduced_positions[claim_id]
         if events.start_position > self._ledger_position:
             for watcher, claim_ids in self._claim_ids.items():
                 self._unchecked_ids.setdefault(watcher.member_number, set()).update(claim_ids)

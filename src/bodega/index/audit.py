@@ -5,8 +5,9 @@ from collections.abc import Iterator
 import numpy as np
 
 from bodega.index.kernel import MIX_MULTIPLIER, WordArray
-from bodega.index.manifest import SHARED_VALUE, IndexKind
+from bodega.index.manifest import IndexKind
 from bodega.index.memtable import Chunk, PartitionedChunks
+from bodega.index.registrant_values import LATER_FLAG, MAX_LATER_COUNT, SHARED_VALUE
 from bodega.index.run_file import RunDirectory, RunReader
 from bodega.index.run_format import PREFIX_COUNT
 from bodega.index.scratch_buffer import ScratchBuffer
@@ -30,12 +31,25 @@ def iter_entries(
         prefixes = entries[:, 0] >> np.uint64(32)
         keys, second_words, values = entries[(first_prefix <= prefixes) & (prefixes < end_prefix)].T
         if directory.kind is IndexKind.REGISTRANTS:
-            keys, first_rows, groups = np.unique(keys, return_index=True, return_inverse=True)
-            conflicts = groups[values != values[first_rows][groups]]
-            values, second_words = values[first_rows], np.zeros_like(keys)
-            values[conflicts] = SHARED_VALUE
+            keys, values = _combine_registrants(keys, values)
+            second_words = np.zeros_like(keys)
         first_words = recover_first_words(keys, second_words, directory.seed)
         yield np.column_stack([first_words, second_words]), np.ascontiguousarray(values)
+
+
+def _combine_registrants(keys: WordArray, values: WordArray) -> tuple[WordArray, WordArray]:
+    """Return the entries that a run would hold. See registrant_values.py."""
+    distinct_keys, groups = np.unique(keys, return_inverse=True)
+    groups, values = np.divmod(np.unique(groups * 2 * LATER_FLAG + values.view(np.int64)), 2 * LATER_FLAG)
+    is_later = values >= LATER_FLAG
+    is_unknown = np.bincount(groups, is_later) > MAX_LATER_COUNT
+    is_unknown |= np.bincount(groups, ~is_later) > 1
+    is_unknown[groups[values == SHARED_VALUE]] = True
+    is_known = ~is_unknown[groups]
+    return (
+        np.concatenate([distinct_keys[groups[is_known]], distinct_keys[is_unknown]]),
+        np.concatenate([values[is_known], np.full(is_unknown.sum(), SHARED_VALUE)]).astype(np.uint64),
+    )
 
 
 def compute_keys(first_words: WordArray, second_words: WordArray, seed: int) -> WordArray:

@@ -6,16 +6,15 @@ from typing import Annotated
 import msgspec
 
 FORMAT_VERSION = 1
-SHARED_VALUE = 65535
 
 
 class IndexKind(enum.Enum):
     DONE = "done"  # Exact tags. The caller adds a tag at most once.
-    REGISTRANTS = "holders"  # 56-bit fingerprints. Different values of one tag combine to SHARED_VALUE.
+    REGISTRANTS = "holders"  # 56-bit fingerprints. See registrant_values.py.
 
     @property
     def max_value(self) -> int:
-        return SHARED_VALUE if self is IndexKind.REGISTRANTS else 2**63 - 1
+        return 2**17 - 1 if self is IndexKind.REGISTRANTS else 2**63 - 1
 
 
 class IndexSettings(msgspec.Struct, frozen=True):

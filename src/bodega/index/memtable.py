@@ -20,8 +20,9 @@ from bodega.index.kernel import (
     store_word,
     view_read_only,
 )
-from bodega.index.manifest import SHARED_VALUE, IndexKind
+from bodega.index.manifest import IndexKind
 from bodega.index.registrant_table import RegistrantTable
+from bodega.index.registrant_values import SHARED_VALUE
 from bodega.index.row_table import RowTable
 from bodega.index.run_format import compute_key, get_key_shift
 from bodega.index.scratch_buffer import ScratchBuffer
@@ -128,10 +129,10 @@ class Memtable:
         self._table, self._hashed_chunk_count = table, 0
 
 
-def combine_registrants(values: WordArray, other_values: WordArray) -> WordArray:
-    """Return the value that two sources of REGISTRANTS give together for each tag."""
-    is_conflict = (values != other_values) & (np.minimum(values, other_values) != 0)
-    return np.where(is_conflict, np.uint64(SHARED_VALUE), np.maximum(values, other_values))
+def describe_chunks(chunks: list[Chunk]) -> npt.NDArray[np.int64]:
+    """Return the address, tag count and value of each chunk, so that one kernel call can read them all."""
+    rows = [(tags.__array_interface__["data"][0], len(tags), value) for tags, value in chunks]
+    return np.array(rows, np.int64).reshape(-1, 3)
 
 
 def sort_by_partition(tags: TagArray, seed: int, output: TagArray | None = None) -> TagArray:
@@ -210,10 +211,9 @@ class PartitionedChunks:
 
     def __init__(self, kind: IndexKind, seed: int, chunks: list[Chunk], buffer: ScratchBuffer) -> None:
         # One kernel call for all chunks: each call would have to wait for the GIL afterwards.
-        rows = [(tags.__array_interface__["data"][0], len(tags), value) for tags, value in chunks]
-        self._table = table = np.array(rows, np.int64).reshape(-1, 3)
+        self._table = table = describe_chunks(chunks)
         self.entry_count = int(table[:, 1].sum())
-        max_value = SHARED_VALUE if kind is IndexKind.REGISTRANTS else int(table[:, 2].max(initial=1))
+        max_value = int(table[:, 2].max(initial=SHARED_VALUE if kind is IndexKind.REGISTRANTS else 1))
         self.value_bound = max_value
         self.value_bytes = (max_value.bit_length() + 7) // 8
         self._chunks = chunks  # Keeps the addresses valid.

@@ -1,6 +1,6 @@
-"""A hash table of fixed capacity, from tag to its one registrant or SHARED_VALUE. 0 means absent.
+"""A hash table of fixed capacity, from tag to its combined value (registrant_values.py). 0 means absent.
 
-A slot holds the low 48 bits of a tag's hash and the value, and the high bits choose the slot. So an
+A slot holds the low 47 bits of a tag's hash and the value, and the high bits choose the slot. So an
 operation touches one random cache line, and two tags are confused about as rarely as in a run of
 REGISTRANTS. Probing is linear.
 """
@@ -10,12 +10,12 @@ from typing import Any
 import numpy as np
 
 from bodega.index.kernel import WordArray, compile_inner_kernel, compile_kernel, mix_word, prefetch
-from bodega.index.manifest import SHARED_VALUE
+from bodega.index.registrant_values import combine_value
 from bodega.protocol.errors import InvariantError
 from bodega.protocol.tags import TagArray
 
-_VALUE_BITS = np.uint64(16)
-_VALUE_MASK = np.uint64(SHARED_VALUE)
+_VALUE_BITS = np.uint64(17)
+_VALUE_MASK = np.uint64(2**17 - 1)
 _HALF_BITS = np.uint64(32)
 _SLOTS_PER_ROW = 1.5
 _GROUP_SIZE = 128  # Slots that are prefetched together, one group ahead of their use.
@@ -81,9 +81,8 @@ def _add_rows(slots: WordArray, seed: np.uint64, tags: TagArray, value: np.uint6
     hashes, new_count = _compute_hashes(tags, seed), 0
     for index in range(len(hashes)):
         slot = _find_slot(slots, hashes, index)
-        content, is_new = hashes[index] << _VALUE_BITS | value, slots[slot] == 0
-        slots[slot] = content if is_new or slots[slot] == content else content | _VALUE_MASK
-        new_count += is_new
+        new_count += slots[slot] == 0
+        slots[slot] = hashes[index] << _VALUE_BITS | combine_value(slots[slot] & _VALUE_MASK, value)
     return new_count
 
 

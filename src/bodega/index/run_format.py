@@ -11,7 +11,8 @@ word identify the tag, and keys are uniform whatever the tags are. The top 32 bi
     padding   16 bytes, so that kernels can read whole words
 
 An entry is the low bytes of the key (the bucket implies the others), the second word of the tag
-(DONE only) and the value. Checksums are salted with the run and the bucket, so they also detect a
+(DONE only) and the value. REGISTRANTS has one entry per registrant of a tag.
+Checksums are salted with the run and the bucket, so they also detect a
 misplaced write. In memory, an entry is a row of three words: key, second word, value.
 
 Kernels take sizes and addresses as int64, and a record of `LAYOUT_DTYPE` that describes the run.
@@ -25,6 +26,7 @@ import numpy.typing as npt
 from bodega.index.filter_line import LINE_BYTES, add_to_line, probe_line
 from bodega.index.kernel import (
     WordArray,
+    compile_inner_kernel,
     compile_kernel,
     fold_product,
     load_word,
@@ -32,7 +34,8 @@ from bodega.index.kernel import (
     prefetch,
     store_word,
 )
-from bodega.index.manifest import SHARED_VALUE, IndexKind, RunDescriptor
+from bodega.index.manifest import IndexKind, RunDescriptor
+from bodega.index.registrant_values import LATER_FLAG, MAX_LATER_COUNT, SHARED_VALUE, combine_value
 
 HEADER_BYTES = 64
 CHECKSUM_BYTES = 4
@@ -162,6 +165,53 @@ def find_invalid_line(layout: LayoutArray, lines: WordArray, first_line: int) ->
     return -1
 
 
+@compile_inner_kernel
+def _encode_registrants(
+    run: Any, entries: WordArray, rows: Any, address: Any, scratch: Any, last_heads: Any
+) -> Any:
+    """Write the `rows` of one bucket, combined as registrant_values.py states. Return the end address.
+
+    `scratch` needs 5 items per row. `last_heads` has an item per registrant, and persists between calls.
+    """
+    slot: Any
+    index: Any
+    slot_count = 2
+    while slot_count < 2 * len(rows):
+        slot_count *= 2
+    # A hash table of the first entry of each key, and a linked list of the key's other entries.
+    next_indexes, slots = scratch[: len(rows)], scratch[len(rows) : len(rows) + slot_count]
+    for slot in range(slot_count):
+        slots[slot] = -1
+    for index in range(len(rows)):
+        key = entries[rows[index], 0]
+        slot = np.int64(key >> run.key_shift) & (slot_count - 1)
+        while slots[slot] >= 0 and entries[rows[slots[slot]], 0] != key:
+            slot = (slot + 1) & (slot_count - 1)
+        next_indexes[index], slots[slot] = slots[slot], index
+    for slot in range(slot_count):
+        index = np.int64(slots[slot])
+        if index < 0:
+            continue
+        head, start_address, first_value = rows[index] + 1, address, np.uint64(0)
+        stored_key = (entries[rows[index], 0] >> run.key_shift) & run.key_mask
+        while index >= 0:
+            value, index = entries[rows[index], 2], np.int64(next_indexes[index])
+            if value < LATER_FLAG:
+                first_value = combine_value(first_value, value)
+            elif last_heads[value - np.uint64(LATER_FLAG)] != head:
+                last_heads[value - np.uint64(LATER_FLAG)] = head
+                store_word(address, stored_key)
+                store_word(address + run.value_offset, value)
+                address += run.entry_bytes
+        if first_value == SHARED_VALUE or address - start_address > MAX_LATER_COUNT * run.entry_bytes:
+            address, first_value = start_address, np.uint64(SHARED_VALUE)
+        if first_value != 0:
+            store_word(address, stored_key)
+            store_word(address + run.value_offset, first_value)
+            address += run.entry_bytes
+    return address
+
+
 @compile_kernel
 def encode_buckets(
     layout: LayoutArray,
@@ -186,7 +236,9 @@ def encode_buckets(
     for index in range(len(entries)):
         slot = min(np.uint64(compute_bucket(entries[index, 0], run_bucket_count) - first_bucket), last_slot)
         ends[slot + np.uint64(1)] += 1
+    max_bucket_size = 0
     for bucket in range(bucket_count):
+        max_bucket_size = max(max_bucket_size, ends[bucket + 1])
         ends[bucket + 1] += ends[bucket]
     for index in range(len(entries)):
         slot = min(np.uint64(compute_bucket(entries[index, 0], run_bucket_count) - first_bucket), last_slot)
@@ -195,6 +247,8 @@ def encode_buckets(
 
     is_exact, key_shift, key_mask, key_bytes = run.is_exact, run.key_shift, run.key_mask, run.key_bytes
     value_offset, entry_bytes = run.value_offset, run.entry_bytes
+    scratch = np.empty(5 * max_bucket_size, np.int32)
+    last_heads = np.zeros(0 if is_exact else LATER_FLAG, np.uint32)
     address = np.int64(data.ctypes.data)
     position = np.int64(0)
     next_entry = np.int64(first_entry)
@@ -202,7 +256,7 @@ def encode_buckets(
         line_address = np.int64(lines.ctypes.data) + bucket * LINE_BYTES
         for word in range(8):
             lines[bucket, word] = 0
-        start_entry, start_address = next_entry, address
+        start_entry, start_address, start_position, may_repeat = next_entry, address, position, False
         end = np.int64(ends[bucket]) if bucket < bucket_count else position
         while position < end:
             prefetch(entries, np.int64(order[np.uint64(min(position + 32, np.int64(len(order) - 1)))]))
@@ -210,23 +264,18 @@ def encode_buckets(
             position += 1
             key, value = entries[row, 0], entries[row, 2]
             stored_key = (key >> key_shift) & key_mask
-            # The filter that is being built rules out most repeats without a search.
-            if not is_exact and probe_line(line_address, key):
-                earlier = start_address
-                while earlier < address and load_word(earlier) & key_mask != stored_key:
-                    earlier += entry_bytes
-                if earlier < address:
-                    word = load_word(earlier + value_offset)
-                    if word & run.value_mask != value:
-                        store_word(earlier + value_offset, word | np.uint64(SHARED_VALUE))
-                    continue
+            # The filter that is being built shows that most buckets have no repeated key.
+            may_repeat |= not is_exact and probe_line(line_address, key)
             add_to_line(line_address, key)
             # Each store overwrites the surplus bytes of the one before.
             store_word(address, stored_key)
             store_word(address + key_bytes, entries[row, 1])
             store_word(address + value_offset, value)
             address += entry_bytes
-            next_entry += 1
+        if may_repeat:
+            rows = order[start_position:end]
+            address = _encode_registrants(run, entries, rows, start_address, scratch, last_heads)
+        next_entry += (address - start_address) // max(1, entry_bytes)
         line = first_bucket + bucket
         lines[bucket, 0] = compute_line_header(line_address, line, np.uint64(start_entry), run.salt)
         checksum = compute_checksum(start_address, address - start_address, run.salt + np.uint64(line))

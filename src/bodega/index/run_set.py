@@ -4,7 +4,7 @@ A lookup is a sequence of passes over the whole batch, so that its cache misses 
 overlap: probe one filter line per tag and run, then verify and scan the buckets that may hold a tag.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, NamedTuple, Self
 
 import numpy as np
@@ -15,8 +15,8 @@ from bodega.index.cold_reader import ColdReader
 from bodega.index.direct_reader import QUEUE_DEPTH, IntegerArray
 from bodega.index.filter_line import LINE_BYTES, probe_line
 from bodega.index.kernel import WordArray, compile_kernel, load_word, prefetch_address
-from bodega.index.manifest import SHARED_VALUE
 from bodega.index.page_cache import MAX_GATHERED_EXTENT_COUNT, ExtentArray
+from bodega.index.registrant_values import SHARED_VALUE, combine_value
 from bodega.index.resources import RangeReader
 from bodega.index.run_file import ResidentFilter, Run
 from bodega.index.run_format import (
@@ -34,7 +34,7 @@ from bodega.protocol.errors import CorruptionError
 from bodega.protocol.tags import TagArray
 
 # The columns of a candidate: a bucket that may hold a tag.
-_ADDRESS, _SIZE, _RUN_INDEX, _TAG_INDEX, _BUCKET = range(5)
+ADDRESS, SIZE, RUN_INDEX, TAG_INDEX, BUCKET = range(5)
 # Prefetching a whole group and then using it keeps more misses in flight than a fixed distance does.
 _LINE_GROUP_SIZE = 256
 _BUCKET_GROUP_SIZE = 48
@@ -75,9 +75,9 @@ def list_mapped_lines(layouts: LayoutArray, keys: WordArray, extents: ExtentArra
         for index in range(len(keys)):
             bucket = compute_bucket(keys[index], run.bucket_count)
             if bucket + 1 >= run.loaded_line_count:
-                extents[count, _ADDRESS] = run.lines_address + bucket * LINE_BYTES
-                extents[count, _SIZE] = 2 * LINE_BYTES
-                extents[count, _RUN_INDEX] = run_index
+                extents[count, ADDRESS] = run.lines_address + bucket * LINE_BYTES
+                extents[count, SIZE] = 2 * LINE_BYTES
+                extents[count, RUN_INDEX] = run_index
                 count += 1
     return count
 
@@ -123,15 +123,15 @@ def find_candidates(
             # The checksum of the bucket covers `end_entry`; the bounds keep the read inside the file.
             is_valid = is_loaded or is_line_valid(address, bucket, run.salt)
             if not (is_valid and first_entry <= end_entry <= run.entry_count):
-                candidates[0, _RUN_INDEX] = run_index
-                candidates[0, _BUCKET] = bucket
+                candidates[0, RUN_INDEX] = run_index
+                candidates[0, BUCKET] = bucket
                 return -1
             offset = first_entry * run.entry_bytes + bucket * CHECKSUM_BYTES
-            candidates[count, _ADDRESS] = run.buckets_address + offset
-            candidates[count, _SIZE] = (end_entry - first_entry) * run.entry_bytes + CHECKSUM_BYTES
-            candidates[count, _TAG_INDEX] = index
-            candidates[count, _RUN_INDEX] = run_index
-            candidates[count, _BUCKET] = bucket
+            candidates[count, ADDRESS] = run.buckets_address + offset
+            candidates[count, SIZE] = (end_entry - first_entry) * run.entry_bytes + CHECKSUM_BYTES
+            candidates[count, TAG_INDEX] = index
+            candidates[count, RUN_INDEX] = run_index
+            candidates[count, BUCKET] = bucket
             count += probe_line(address, keys[index])
     return count
 
@@ -144,14 +144,14 @@ def search_buckets(
     for row in range(len(candidates)):
         if row % _BUCKET_GROUP_SIZE == 0:
             for ahead in range(row, min(row + _BUCKET_GROUP_SIZE, len(candidates))):
-                start = candidates[ahead, _ADDRESS]
-                for address in range(start & -64, start + candidates[ahead, _SIZE], 64):
+                start = candidates[ahead, ADDRESS]
+                for address in range(start & -64, start + candidates[ahead, SIZE], 64):
                     prefetch_address(address)
-        run: Any = layouts[candidates[row, _RUN_INDEX]]
-        address, size = candidates[row, _ADDRESS], candidates[row, _SIZE] - CHECKSUM_BYTES
-        if not is_bucket_valid(address, size, candidates[row, _BUCKET], run.salt):
+        run: Any = layouts[candidates[row, RUN_INDEX]]
+        address, size = candidates[row, ADDRESS], candidates[row, SIZE] - CHECKSUM_BYTES
+        if not is_bucket_valid(address, size, candidates[row, BUCKET], run.salt):
             return row
-        index = candidates[row, _TAG_INDEX]
+        index = candidates[row, TAG_INDEX]
         key_mask, entry_bytes, end = run.key_mask, run.entry_bytes, address + size
         stored_key = (keys[index] >> run.key_shift) & key_mask
         while address < end:
@@ -159,9 +159,10 @@ def search_buckets(
                 not run.is_exact or load_word(address + run.key_bytes) == tags[index, 1]
             ):
                 value = load_word(address + run.value_offset) & run.value_mask
-                is_conflict = not run.is_exact and values[index] != 0 and values[index] != value
-                values[index] = np.uint64(SHARED_VALUE) if is_conflict else value
-                break
+                values[index] = value if run.is_exact else combine_value(values[index], value)
+                # Only runs with values of over 16 bits can have further entries of a tag.
+                if run.is_exact or run.value_mask == SHARED_VALUE or value >= SHARED_VALUE:
+                    break
             address += entry_bytes
     return -1
 
@@ -175,17 +176,17 @@ def coalesce_candidates(candidates: ExtentArray, ranges: ExtentArray, range_inde
         if last + 1 == len(ranges) or byte_count >= _MAX_IN_FLIGHT_BYTES:
             return row
         address, size, run_index = (
-            candidates[row, _ADDRESS],
-            candidates[row, _SIZE],
-            candidates[row, _RUN_INDEX],
+            candidates[row, ADDRESS],
+            candidates[row, SIZE],
+            candidates[row, RUN_INDEX],
         )
-        offset = address - ranges[last, _ADDRESS] if row and ranges[last, _RUN_INDEX] == run_index else -1
-        if not 0 <= offset <= min(ranges[last, _SIZE] + _MAX_GAP_BYTES, _MAX_RANGE_BYTES):
+        offset = address - ranges[last, ADDRESS] if row and ranges[last, RUN_INDEX] == run_index else -1
+        if not 0 <= offset <= min(ranges[last, SIZE] + _MAX_GAP_BYTES, _MAX_RANGE_BYTES):
             last, offset = last + 1, 0
-            ranges[last, _ADDRESS], ranges[last, _SIZE], ranges[last, _RUN_INDEX] = address, 0, run_index
+            ranges[last, ADDRESS], ranges[last, SIZE], ranges[last, RUN_INDEX] = address, 0, run_index
             byte_count += _BLOCK_BYTES
-        added_bytes = max(0, offset + size - ranges[last, _SIZE])
-        ranges[last, _SIZE] += added_bytes
+        added_bytes = max(0, offset + size - ranges[last, SIZE])
+        ranges[last, SIZE] += added_bytes
         byte_count += added_bytes
         range_indexes[row] = last
     return len(candidates)
@@ -199,14 +200,14 @@ class RunSet:
         self.flush_number = max((run.flush_number for run in runs), default=0)
         self._seed = np.uint64(seed)
         self._filters = [filters.get(run) for run in runs]
-        self._layouts = np.empty(len(runs), LAYOUT_DTYPE)
+        self.layouts = np.empty(len(runs), LAYOUT_DTYPE)
         for index, (run, resident) in enumerate(zip(runs, self._filters, strict=True)):
-            self._layouts[index] = run.layout[0]
+            self.layouts[index] = run.layout[0]
             if resident is not None:
-                self._layouts["filter_address"][index] = resident.lines.ctypes.data
-                self._layouts["loaded_line_count"][index] = resident.loaded_line_count
-        self.is_loaded = bool((self._layouts["loaded_line_count"] > self._layouts["bucket_count"]).all())
-        self._key_shift = self._layouts["key_shift"].max(initial=0)
+                self.layouts["filter_address"][index] = resident.lines.ctypes.data
+                self.layouts["loaded_line_count"][index] = resident.loaded_line_count
+        self.is_loaded = bool((self.layouts["loaded_line_count"] > self.layouts["bucket_count"]).all())
+        self._key_shift = self.layouts["key_shift"].max(initial=0)
 
     def probe_values(
         self, tags: TagArray, values: WordArray, cold_reader: ColdReader
@@ -217,7 +218,7 @@ class RunSet:
         """
         keys = self.compute_keys(tags)
         uncached, cached_count = self._search_cached_buckets(tags, keys, _NO_ADDRESSES, values, cold_reader)
-        return uncached[:, _TAG_INDEX], cached_count
+        return uncached[:, TAG_INDEX], cached_count
 
     async def lookup_values(
         self, tags: TagArray, values: WordArray, cold_reader: ColdReader, is_bulk: bool
@@ -231,12 +232,12 @@ class RunSet:
 
         def search_uncached(reader: RangeReader) -> None:
             # A tag that occurs several times, as boilerplate does, is read once.
-            _, first_rows, rows = np.unique(uncached[:, _ADDRESS], return_index=True, return_inverse=True)
+            _, first_rows, rows = np.unique(uncached[:, ADDRESS], return_index=True, return_inverse=True)
             for start in range(0, len(first_rows), QUEUE_DEPTH):
                 addresses = self._read_extents(reader, uncached[first_rows[start : start + QUEUE_DEPTH]])
                 is_read = (rows >= start) & (rows < start + QUEUE_DEPTH)
                 group = uncached[is_read]
-                group[:, _ADDRESS] = addresses[rows[is_read] - start]
+                group[:, ADDRESS] = addresses[rows[is_read] - start]
                 self._search_candidates(tags, keys, group, values)
 
         if len(uncached):
@@ -244,25 +245,34 @@ class RunSet:
         return cached_count + len(uncached)
 
     def read_sorted_values(self, tags: TagArray, values: WordArray, reader: RangeReader) -> tuple[int, int]:
-        """Search for `tags`, which are sorted by key, with coalesced reads. The filters must be loaded.
+        """Search for `tags`, which are sorted by key, with coalesced reads.
 
         Return the number and the total size of the reads. Blocks.
         """
         keys = self.compute_keys(tags)
-        candidates = self._find_candidates(keys, _NO_ADDRESSES)
-        range_buffer, range_indexes = (
-            np.empty((QUEUE_DEPTH, 3), np.int64),
-            np.empty(len(candidates), np.int64),
-        )
         read_count = read_bytes = 0
+        for candidates, ranges in self.iter_sorted_buckets(keys, reader):
+            self._search_candidates(tags, keys, candidates, values)
+            read_count, read_bytes = read_count + len(ranges), read_bytes + int(ranges[:, SIZE].sum())
+        return read_count, read_bytes
+
+    def iter_sorted_buckets(
+        self, keys: WordArray, reader: RangeReader
+    ) -> Iterator[tuple[ExtentArray, ExtentArray]]:
+        """Yield groups of unverified candidates, valid until the next one, with the ranges read. Blocks."""
+        line_addresses, line_reader = _NO_ADDRESSES, BufferedReader()
+        if not self.is_loaded:
+            line_reader.report_progress = reader.report_progress
+            line_addresses = self._read_extents(line_reader, self._list_mapped_lines(keys))
+        candidates = self._find_candidates(keys, line_addresses)
+        range_buffer = np.empty((QUEUE_DEPTH, 3), np.int64)
+        range_indexes = np.empty(len(candidates), np.int64)
         while count := coalesce_candidates(candidates, range_buffer, range_indexes):
             group, candidates = candidates[:count], candidates[count:]
             ranges = range_buffer[: range_indexes[count - 1] + 1]
-            shifts = self._read_extents(reader, ranges) - ranges[:, _ADDRESS]
-            group[:, _ADDRESS] += shifts[range_indexes[:count]]
-            self._search_candidates(tags, keys, group, values)
-            read_count, read_bytes = read_count + len(ranges), read_bytes + int(ranges[:, _SIZE].sum())
-        return read_count, read_bytes
+            shifts = self._read_extents(reader, ranges) - ranges[:, ADDRESS]
+            group[:, ADDRESS] += shifts[range_indexes[:count]]
+            yield group, ranges
 
     def compute_keys(self, tags: TagArray) -> WordArray:
         keys = np.empty(len(tags), np.uint64)
@@ -271,8 +281,8 @@ class RunSet:
 
     def _find_candidates(self, keys: WordArray, line_addresses: IntegerArray) -> ExtentArray:
         candidates = np.empty((len(keys) * len(self.runs), 5), np.int64)
-        if (count := find_candidates(self._layouts, keys, line_addresses, candidates)) < 0:
-            raise self._describe_corruption(candidates[0])
+        if (count := find_candidates(self.layouts, keys, line_addresses, candidates)) < 0:
+            raise self.describe_corruption(candidates[0])
         return candidates[:count]
 
     def _search_cached_buckets(
@@ -290,22 +300,25 @@ class RunSet:
         for start in range(0, len(cached), MAX_GATHERED_EXTENT_COUNT):
             group = cached[start : start + MAX_GATHERED_EXTENT_COUNT]
             if not cold_reader.gather_reader.gather_extents(group):  # pread(2) reports the cause.
-                group[:, _ADDRESS] = self._read_extents(cold_reader.cached_reader, group)
+                group[:, ADDRESS] = self._read_extents(cold_reader.cached_reader, group)
             self._search_candidates(tags, keys, group, values)
         return candidates[rows], len(cached)
 
     def _search_candidates(
         self, tags: TagArray, keys: WordArray, candidates: ExtentArray, values: WordArray
     ) -> None:
-        if (row := search_buckets(self._layouts, tags, keys, candidates, values)) >= 0:
-            raise self._describe_corruption(candidates[row])
+        if (row := search_buckets(self.layouts, tags, keys, candidates, values)) >= 0:
+            raise self.describe_corruption(candidates[row])
+
+    def _list_mapped_lines(self, keys: WordArray) -> ExtentArray:
+        lines = np.empty((len(keys) * len(self.runs), 5), np.int64)
+        return lines[: list_mapped_lines(self.layouts, keys, lines)]
 
     async def _read_lines(
         self, keys: WordArray, cold_reader: ColdReader
     ) -> tuple[IntegerArray, BufferedReader]:
         """Copy the lines that are not loaded. Return their addresses, and the reader that holds them."""
-        lines = np.empty((len(keys) * len(self.runs), 5), np.int64)
-        lines = lines[: list_mapped_lines(self._layouts, keys, lines)]
+        lines = self._list_mapped_lines(keys)
         uncached_count = len(cold_reader.sampler.find_uncached(lines))
         reader = BufferedReader(is_cached=not uncached_count)  # A direct read would not cache them.
         addresses = np.empty(len(lines), np.int64)
@@ -322,10 +335,10 @@ class RunSet:
 
     def _read_extents(self, reader: RangeReader, extents: ExtentArray) -> IntegerArray:
         """Copy mapped `extents` from their files, and return the addresses of the copies. Blocks."""
-        runs = extents[:, _RUN_INDEX]
-        offsets = extents[:, _ADDRESS] - self._layouts["lines_address"][runs] + HEADER_BYTES
+        runs = extents[:, RUN_INDEX]
+        offsets = extents[:, ADDRESS] - self.layouts["lines_address"][runs] + HEADER_BYTES
         field = "buffered_descriptor" if isinstance(reader, BufferedReader) else "direct_descriptor"
-        return reader.read_ranges(self._layouts[field][runs], offsets, extents[:, _SIZE])
+        return reader.read_ranges(self.layouts[field][runs], offsets, extents[:, SIZE])
 
-    def _describe_corruption(self, candidate: ExtentArray) -> CorruptionError:
-        return self.runs[int(candidate[_RUN_INDEX])].describe_corruption(int(candidate[_BUCKET]))
+    def describe_corruption(self, candidate: ExtentArray) -> CorruptionError:
+        return self.runs[int(candidate[RUN_INDEX])].describe_corruption(int(candidate[BUCKET]))

@@ -11,14 +11,17 @@ from pathlib import Path
 from typing import Any, Self
 
 import numpy as np
+import numpy.typing as npt
 
 from bodega.index import audit
 from bodega.index.cold_reader import ColdReader
 from bodega.index.direct_reader import IntegerArray
 from bodega.index.kernel import WordArray, view_read_only
-from bodega.index.manifest import FORMAT_VERSION, SHARED_VALUE, IndexKind, IndexManifest, IndexSettings
-from bodega.index.memtable import Chunk, Memtable, PartitionedChunks, combine_registrants, sort_by_partition
+from bodega.index.manifest import FORMAT_VERSION, IndexKind, IndexManifest, IndexSettings
+from bodega.index.memtable import Chunk, Memtable, PartitionedChunks, sort_by_partition
 from bodega.index.merge_policy import plan_merges
+from bodega.index.registrant_search import RegistrantSearch
+from bodega.index.registrant_values import SHARED_VALUE, combine_lookups
 from bodega.index.resources import CacheLimits, IndexResources
 from bodega.index.run_file import Run, RunDirectory, RunReader
 from bodega.index.run_format import PREFIX_COUNT
@@ -104,7 +107,7 @@ class TagIndex:
 
     @property
     def tag_count(self) -> int:
-        """Exact for DONE. For REGISTRANTS, a repeated tag may count several times."""
+        """Exact for DONE. For REGISTRANTS, each registrant of a tag counts at least once."""
         run_entry_count = sum(run.descriptor.entry_count for run in self._store.run_set.runs)
         return run_entry_count + self._memtable.tag_count
 
@@ -135,7 +138,8 @@ class TagIndex:
     def add_proposed_tags(self, tags: TagArray, value: int) -> None:
         """Let lookups see an `add_tags` ahead of time. If it does not follow, disable the lookups."""
         self._require_lookups()
-        self._memtable.hash_proposed_chunk(self._validate_chunk(tags, value), value)
+        if len(tags):
+            self._memtable.hash_proposed_chunk(self._validate_chunk(tags, value), value)
 
     async def enable_lookups(self, includes_memtable: bool = True) -> None:
         """Hash the memtable and load the small filters. `run_maintenance` loads the large ones.
@@ -233,6 +237,23 @@ class TagIndex:
                 if not self._store.run_set.is_loaded:
                     return await self._search_runs(tags, is_bulk, lookup)
         return await self._search_runs(tags, is_bulk, lookup)
+
+    async def find_registrants(
+        self, tags: TagArray, is_selected: npt.NDArray[np.bool_], max_later_count: int
+    ) -> WordArray:
+        """Return `RegistrantSearch.collect_pairs` for at least the additions before this call."""
+        self._require_lookups()
+        store = self._store
+        while store.is_loading_cheaper(len(tags)):
+            await store.load_filters()
+        chunks, run_function = self.list_unflushed_chunks(), store.workers.run_function
+        search = await run_function(
+            RegistrantSearch, store.run_set, chunks, tags, is_selected, self._directory.seed, max_later_count
+        )
+        while not search.is_complete:
+            await self._cold_reader.run_with_reader(search.read_step, 0, is_bulk=False)
+        store.counters.update(search_read_count=search.read_count, searched_bytes=search.read_bytes)
+        return await run_function(search.collect_pairs)
 
     def flush_memtable(self) -> Coroutine[Any, Any, IndexManifest]:
         """Freeze the memtable now. The result names durable runs with exactly the tags added so far.
@@ -334,7 +355,7 @@ class TagIndex:
         counter_names = (
             *("lookup_count", "bucket_read_count", "disk_read_count", "flushed_bytes", "merged_bytes"),
             *("merge_count", "postponed_merge_count", "scrub_pass_count", "prefetched_bytes"),
-            *("sweep_count", "swept_bytes"),
+            *("sweep_count", "swept_bytes", "search_read_count", "searched_bytes"),
         )
         return {
             "tag_count": self.tag_count,
@@ -380,7 +401,8 @@ class TagIndex:
             return values
         recent = self.lookup_recent(tags)
         if self._directory.kind is IndexKind.REGISTRANTS:
-            return combine_registrants(values, recent)
+            combine_lookups(values, recent)
+            return values
         return np.maximum(values, recent, out=values)
 
     async def _search_run_set(

@@ -2,11 +2,12 @@
 
 import numpy as np
 
-from bodega.index import page_cache, run_format, run_set
+from bodega.index import page_cache, registrant_search, run_format, run_set
 from bodega.index.buffered_reader import BufferedReader
 from bodega.index.kernel import view_read_only
 from bodega.index.manifest import IndexKind
 from bodega.index.memtable import Memtable, PartitionedChunks
+from bodega.index.registrant_values import combine_lookups
 from bodega.index.scratch_buffer import ScratchBuffer
 
 
@@ -32,6 +33,8 @@ def compile_kernels() -> None:
     run_set.find_candidates(layout, words, np.zeros(0, np.int64), extents)
     run_set.search_buckets(layout, tags, words, extents, words)
     run_set.coalesce_candidates(extents, extents, np.zeros(0, np.int64))
+    combine_lookups(words, words)
+    registrant_search.compile_kernels()
     no_rows = page_cache.ResidencySampler().find_uncached(extents)
     page_cache.GatherReader().gather_extents(extents)
     BufferedReader().read_ranges(no_rows, no_rows, no_rows)

@@ -30,12 +30,18 @@ async def watch_groups(
                     )
         return events.terms != request.known_terms or any(s.expired_claim_ids for s in events.shards.values())
 
+    for shard, cursor in request.cursors.items():
+        if service := cast(ShardService | None, host.get_state_machine(format_shard_group(shard))):
+            service.record_demand(cursor.demanded_claim_ids)
     await context.groups_changed.wait_until(collect_events, request.wait_seconds)
+    surplus_session_ids = set(request.surplus_session_ids)
     for shard, shard_events in events.shards.items():
         group = format_shard_group(shard)
-        cursor = request.cursors.get(shard)
-        is_same_term = request.known_terms.get(group) == events.terms[group]
-        shard_events.sharing_hints, shard_events.hint_position = cast(
-            ShardService, host.get_state_machine(group)
-        ).read_sharing_hints(cursor.hint_position if cursor and is_same_term else 0)
+        service = cast(ShardService, host.get_state_machine(group))
+        is_same_term = shard in request.cursors and request.known_terms.get(group) == events.terms[group]
+        shard_events.sharing_hints, shard_events.hint_position = service.read_sharing_hints(
+            request.cursors[shard].hint_position if is_same_term else 0
+        )
+        if surplus_session_ids:
+            events.demanded_sessions |= service.find_demanded_sessions(surplus_session_ids)
     return events

@@ -28,7 +28,8 @@ _RETIRED_SETTINGS = {
     "snapshot_sync_bytes snapshot_retry_count snapshot_export_timeout_seconds",
     "shard": "max_remembered_releases max_stale_feed_seconds max_wake_spread_seconds min_stale_feed_seconds "
     "feed_interval_seconds feed_wait_seconds max_feed_polls_per_second position_commit_seconds "
-    "min_wake_count wake_interval_seconds batch_claim_count batch_tag_count saturation_batch_count",
+    "min_wake_count wake_interval_seconds batch_claim_count batch_tag_count saturation_batch_count "
+    "freed_tag_recheck_seconds",
     "store": "max_late_key_count max_reads_per_member max_superseded_model_bytes min_model_retention_seconds "
     "max_buffered_bytes partial_sync_bytes repair_concurrency repair_stall_seconds",
 }

@@ -22,6 +22,7 @@ class RecordNotices(msgspec.Struct):
     # With `wake_on_done`, by shard and id: for each watched claim of which a part may be done, a ledger
     # position at or after the last such acceptance. An answer with a lower position is outdated.
     reduced_claims: dict[int, dict[int, int]] = {}
+    has_demand: bool = False  # An idle client waits for a claim of `surplus_session_id`.
 
 
 class WatchRecords(Request[RecordNotices]):
@@ -43,12 +44,14 @@ class WatchRecords(Request[RecordNotices]):
     # Unless this is None, the poll is incremental: it watches what poll `poll_number - 1` did, without
     # these and with `claims`.
     removed_claims: ClaimIds | None = None
+    surplus_session_id: Count = 0  # A session of the member that would give claims back on demand, or 0.
 
 
 class ShardCursor(msgspec.Struct, array_like=True):
     ledger_position: Count  # Of the last ShardEvents, as is the next.
     hint_position: Count
     claim_ids: list[int]  # Report these too if they have ended, whenever that was.
+    demanded_claim_ids: list[int] = []  # Idle clients wait for these.
 
 
 class ShardEvents(msgspec.Struct, array_like=True):
@@ -59,11 +62,15 @@ class ShardEvents(msgspec.Struct, array_like=True):
     done_claim_ids: list[int]
     sharing_hints: bytes = b""  # SHARING_HINT_DTYPE, for all members.
     hint_position: int = 0  # For the next poll.
+    # The claims of the same range that were accepted in part, with a ledger position at or after that.
+    reduced_positions: dict[int, int] = {}
 
 
 class GroupEvents(msgspec.Struct):
     terms: dict[str, int]  # Of each group that the process leads.
     shards: dict[int, ShardEvents]
+    # By id, the member numbers of those `surplus_session_ids` whose claims were demanded a moment ago.
+    demanded_sessions: dict[int, int] = {}
 
 
 class WatchGroups(Request[GroupEvents]):
@@ -73,3 +80,4 @@ class WatchGroups(Request[GroupEvents]):
     known_terms: dict[str, int]
     cursors: dict[Count, ShardCursor]  # By shard, in `known_terms`.
     wait_seconds: WaitSeconds
+    surplus_session_ids: tuple[int, ...] = ()

@@ -42,7 +42,7 @@ class KeyedPeer(Peer, frozen=True):
 
 
 def get_registrant_value(member_number: int) -> int:
-    """Return the member's value in the registrants index. It only tells shared records from unique ones."""
+    """Return the member's value in the registrants index."""
     return (member_number - 1) % MAX_MEMBER_COUNT + 1
 
 

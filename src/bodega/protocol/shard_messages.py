@@ -6,7 +6,6 @@ from typing import Annotated
 import msgspec
 
 from bodega.protocol.history import START_MARK, HistoryMark
-from bodega.protocol.limits import FILTER_PAGE_COUNT
 from bodega.protocol.request import GATEWAYS, MEMBERS, OPERATORS, Count, GroupRequest, ResponseT, WaitSeconds
 from bodega.protocol.topology import format_shard_group
 
@@ -69,8 +68,6 @@ class ClaimTags(ShardRequest[ClaimResult]):
 
 class LookupResult(msgspec.Struct):
     states: bytes  # One TagState byte per tag.
-    # Empty, or one byte per tag: 1 if it is unclaimed and may have overflowed the list of freed tags.
-    freed_flags: bytes = b""
 
 
 class LookUpTags(ShardRequest[LookupResult]):
@@ -100,36 +97,39 @@ class RegisterTags(ShardRequest[RegisterResult]):
 class FreedTags(msgspec.Struct):
     fingerprints: bytes  # The first 4 bytes of each tag.
     position: int  # For the next request.
-    has_gap: bool = False  # Unread tags have overflowed the list. LookUpTags finds them.
+    has_gap: bool = False  # Only from a shard of 0.6.0: any unread tag may have been freed.
 
 
 class FreedTagPage(FreedTags):
-    # By registrant value: the tags that only their last holder's member has registered. They are not in
-    # `fingerprints`, because only that member's other processes can take them over.
-    unshared_fingerprints: dict[int, bytes] = {}
+    """`fingerprints` has the tags whose registrants are unknown, which go to every member."""
+
+    # The other tags, by the value of each registrant.
+    holder_fingerprints: dict[int, bytes] = msgspec.field(default={}, name="unshared_fingerprints")
 
 
 class ListFreedTags(ShardRequest[FreedTagPage]):
     """List the tags that recent expiries freed after `position`, as a hint to claim them.
 
     Left out are those that have been claimed again, and those that no member has registered.
-    Positions start at 0 and survive a change of leader.
+    Positions start at 0 and survive a change of leader. The position does not advance while the shard is
+    still reading the registrants of the next tags.
     """
 
     roles = GATEWAYS
     position: Count
+    registrants: bytes | None = None  # One uint16 per value that the page must cover. None means all.
 
 
 class FilterPage(msgspec.Struct):
-    data: bytes  # Empty if the shard has no filter.
+    data: bytes
 
 
 class ReadOverflowFilter(ShardRequest[FilterPage]):
-    """Read a page of the filter behind `LookupResult.freed_flags`, to look up only the tags that match."""
+    """A member of 0.6.0 sends this after a `has_gap`, perhaps to the next leader, which has no filter."""
 
     roles = MEMBERS
     is_bulk = True
-    page_index: Annotated[int, msgspec.Meta(ge=0, lt=FILTER_PAGE_COUNT)]
+    page_index: Count
 
 
 class SavedPosition(msgspec.Struct):

@@ -1,4 +1,4 @@
-"""Tells whether a recent expiry freed a tag, which a fingerprint or a Bloom filter can only suggest.
+"""Tells whether a recent expiry freed a tag, which a fingerprint can only suggest.
 
 It is kept only in memory, and never decides who wins a tag (journal/k206-takeover-count.md).
 """
@@ -23,12 +23,6 @@ class _Run(NamedTuple):
 class FreedTagSet:
     def __init__(self) -> None:
         self._runs: collections.deque[_Run] = collections.deque()  # Oldest first.
-        self._loss_clock_seconds: float | None = None  # Of the latest expiry whose tags are missing.
-
-    @property
-    def is_complete(self) -> bool:
-        """Whether it has every tag that was freed within the retention time."""
-        return self._loss_clock_seconds is None
 
     def add_tags(self, tags: TagArray, clock_seconds: float) -> None:
         """Runs of similar size are merged, so that many small expiries make few runs."""
@@ -37,16 +31,11 @@ class FreedTagSet:
             keys = np.sort(np.concatenate([runs.pop().keys, keys]), kind="stable")
         runs.append(_Run(keys, clock_seconds))
         while sum(len(run.keys) for run in runs) > _MAX_TAG_COUNT:
-            self.record_loss(runs.popleft().clock_seconds)
-
-    def record_loss(self, clock_seconds: float) -> None:
-        self._loss_clock_seconds = clock_seconds
+            runs.popleft()
 
     def remove_old_tags(self, min_clock_seconds: float) -> None:
         while self._runs and self._runs[0].clock_seconds < min_clock_seconds:
             self._runs.popleft()
-        if self._loss_clock_seconds is not None and self._loss_clock_seconds < min_clock_seconds:
-            self._loss_clock_seconds = None
 
     def match_tags(self, tags: TagArray) -> npt.NDArray[np.bool_]:
         keys, is_match = np.ascontiguousarray(tags[:, 0]), np.zeros(len(tags), np.bool_)

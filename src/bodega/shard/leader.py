@@ -16,6 +16,7 @@ import numpy.typing as npt
 
 from bodega.index.direct_reader import IntegerArray
 from bodega.index.kernel import WordArray
+from bodega.index.registrant_values import LATER_FLAG, SEVERAL_VALUE
 from bodega.protocol import limits
 from bodega.protocol.errors import (
     AccessDeniedError,
@@ -44,20 +45,22 @@ from bodega.protocol.shard_messages import (
     WaitUntilSaved,
 )
 from bodega.protocol.tags import TAG_BYTES, TagArray, decode_tags
+from bodega.protocol.versions import CLUSTER_VERSION_6
 from bodega.raft.interface import Leadership
 from bodega.runtime.waiting import ChangeSignal
 from bodega.shard.batching import ClaimBatcher, DoneLookup, PendingClaim, fail_claim
 from bodega.shard.claim_kernels import DONE_VALUE, find_foreign_tag
 from bodega.shard.claim_outcomes import ClaimOutcomes
 from bodega.shard.claim_table import ClaimTable, SessionTail
+from bodega.shard.demand import SessionDemand
 from bodega.shard.done_cache import DoneCache
 from bodega.shard.feed import ShardFeed
 from bodega.shard.feed_subscription import FeedSubscription
-from bodega.shard.freed_tags import FreedTagFeed
+from bodega.shard.holder_notices import HolderNotices
 from bodega.shard.registration import RegistrationBatcher, classify_tags, finish_lookup
 from bodega.shard.settings import ShardSettings
 from bodega.shard.sharing_hints import SharingHints
-from bodega.shard.state import AddRegistrant, EventEffects, GrantTags, encode_command
+from bodega.shard.state import AddHolder, AddRegistrant, EventEffects, GrantTags, encode_command
 from bodega.shard.storage import ShardStorage
 from bodega.transport.call_times import check_call_expiry, get_call_times
 from bodega.transport.service import ServiceContext
@@ -94,9 +97,10 @@ class ShardLeader:
         self.claim_table = ClaimTable(seed, self._state, storage.done, settings, counters)
         self.done_cache = DoneCache(storage.done, seed, settings.checkpoint_log_bytes // _DONE_CACHE_DIVISOR)
         self.outcomes = ClaimOutcomes(self._state)
-        self.freed_tags = FreedTagFeed(
-            storage.expiry_log, storage.registrants, self.claim_table, leadership, settings
+        self.holder_notices = HolderNotices(
+            storage.expiry_log, storage.registrants, self.claim_table, leadership
         )
+        self.demand = SessionDemand(self._state)
         self.sharing_hints = SharingHints(shard)
         self._registrations = RegistrationBatcher(storage.done, storage.registrants)
         self._batcher = ClaimBatcher(settings)
@@ -133,6 +137,7 @@ class ShardLeader:
             self._has_ended = True
             self._batcher.close()
             self._registrations.start_batch()
+            self.holder_notices.close()
             self.claim_table.close()
             self.done_cache.close()
             self._progress_signal.notify_waiters()
@@ -159,6 +164,7 @@ class ShardLeader:
     def apply_effects(self, effects: EventEffects) -> None:
         self.claim_table.apply_effects(effects)
         self.outcomes.apply_effects(effects)
+        self.holder_notices.remove_old_batches()
         self.feed.expiring_session_ids.difference_update(effects.expired_sessions)
         self._progress_signal.notify_waiters()
 
@@ -199,7 +205,7 @@ class ShardLeader:
         states = state_array.tobytes()
         await self._leadership.confirm_leadership()
         self._counters["done_answers_total"] += states.count(TagState.DONE)
-        return LookupResult(states, self._storage.expiry_log.encode_freed_flags(tags, states))
+        return LookupResult(states)
 
     async def register_tags(self, peer: Peer, request: RegisterTags) -> RegisterResult:
         tags = self.decode_own_tags(request.tags, limits.MAX_REGISTER_TAGS)
@@ -227,16 +233,11 @@ class ShardLeader:
         sharing, new_tags, previous = classify_tags(states, undone_tags, registrants, registrant_value)
         if len(new_tags):
             self.check_disk_space()
-            shared_rows = (previous != 0).nonzero()[0]
-            is_first_seen = previous == 0  # A client sorts its tags, so its duplicates are adjacent.
-            is_first_seen[1:] &= (new_tags[1:, 0] != new_tags[:-1, 0]) | (new_tags[1:, 1] != new_tags[:-1, 1])
-            command = AddRegistrant(peer.member_number, cast(bytes, new_tags.data), int(is_first_seen.sum()))
-            commit = self._leadership.propose_command(encode_command(command))
-            # Otherwise two registrations that race would both be answered UNIQUE.
-            self._storage.registrants.add_proposed_tags(new_tags, registrant_value)
+            commit = self._propose_registration(peer.member_number, new_tags, previous)
             start_time = (loop := asyncio.get_running_loop()).time()
             await commit
             self._context.credits.record_commit(len(request.tags), loop.time() - start_time)
+            shared_rows = ((previous != 0) & (previous != SEVERAL_VALUE)).nonzero()[0]
             self.sharing_hints.add_hints(new_tags.take(shared_rows, axis=0), previous.take(shared_rows))
         else:
             await self._leadership.confirm_leadership()
@@ -245,6 +246,31 @@ class ShardLeader:
         if excluded_indexes is not None and request.report_exclusions:
             sharing = _mark_excluded_tags(sharing, excluded_indexes)
         return RegisterResult(sharing, self.history_mark, ledger_position)
+
+    def _propose_registration(
+        self, member_number: int, tags: TagArray, previous_registrants: WordArray
+    ) -> asyncio.Future[Any]:
+        is_first = previous_registrants == 0
+        first_tags, later_tags = tags, tags[:0]
+        if not is_first.all():
+            first_tags, later_tags = tags.compress(is_first, axis=0), tags.compress(~is_first, axis=0)
+        # A client sorts its tags, so its duplicates are adjacent.
+        is_repeat = (first_tags[1:, 0] == first_tags[:-1, 0]) & (first_tags[1:, 1] == first_tags[:-1, 1])
+        first_seen_count = len(first_tags) - int(np.count_nonzero(is_repeat))
+        value = get_registrant_value(member_number)
+        command: AddHolder | AddRegistrant
+        if self._context.cluster_version >= CLUSTER_VERSION_6:
+            command = AddHolder(
+                member_number, cast(bytes, first_tags.data), cast(bytes, later_tags.data), first_seen_count
+            )
+            chunks = [(first_tags, value), (later_tags, LATER_FLAG | value)]
+        else:
+            command = AddRegistrant(member_number, cast(bytes, tags.data), first_seen_count)
+            chunks = [(tags, value)]
+        commit = self._leadership.propose_command(encode_command(command))
+        for chunk in chunks:  # Otherwise two registrations that race would both be answered UNIQUE.
+            self._storage.registrants.add_proposed_tags(*chunk)
+        return commit
 
     async def wait_until_saved(self, request: WaitUntilSaved) -> SavedPosition:
         await self._wait_for_position(request.ledger_position, request.wait_seconds)

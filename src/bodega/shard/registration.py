@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from bodega.index.kernel import WordArray, compile_kernel, view_read_only
-from bodega.index.manifest import SHARED_VALUE
+from bodega.index.registrant_values import SHARED_VALUE
 from bodega.index.run_set import PartialLookup
 from bodega.index.tag_index import TagIndex
 from bodega.protocol.limits import MAX_REGISTER_TAGS
@@ -102,7 +102,7 @@ async def finish_lookup(
 
 class Registration(NamedTuple):
     sharing: bytes
-    new_tags: TagArray  # Those whose value in the registrants index changes.
+    new_tags: TagArray  # Those that get an entry in the registrants index.
     previous_registrants: WordArray  # Of `new_tags`. 0 for a tag that no member had registered.
 
 

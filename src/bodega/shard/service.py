@@ -151,8 +151,19 @@ class ShardService:
         position, freed_position = self.ledger_position, self._storage.expiry_log.stop_position
         if cursor is None or self._leader is None:
             return ShardEvents(position, freed_position, position, [], [])
-        ended_claims = self._leader.outcomes.read_ended_claims(cursor.ledger_position, cursor.claim_ids)
-        return ShardEvents(position, freed_position, *ended_claims)
+        outcomes = self._leader.outcomes
+        ended = outcomes.read_ended_claims(cursor.ledger_position, cursor.claim_ids)
+        return ShardEvents(
+            *(position, freed_position, ended.start_position, ended.expired_ids, ended.done_ids),
+            reduced_positions=outcomes.find_reduced_positions(ended.reduced_ids),
+        )
+
+    def record_demand(self, claim_ids: list[int]) -> None:
+        if self._leader is not None and claim_ids:
+            self._leader.demand.record_claims(claim_ids)
+
+    def find_demanded_sessions(self, session_ids: set[int]) -> dict[int, int]:
+        return self._leader.demand.find_sessions(session_ids) if self._leader else {}
 
     def read_sharing_hints(self, position: int) -> tuple[bytes, int]:
         """Also return the next position."""
@@ -267,9 +278,9 @@ class ShardService:
             case LookUpTags():
                 return await leader.lookup_tags(request)
             case ListFreedTags():
-                return await leader.freed_tags.list_freed_tags(request.position)
+                return await leader.holder_notices.list_freed_tags(request)
             case ReadOverflowFilter():
-                return FilterPage(self._storage.expiry_log.read_filter_page(request.page_index))
+                return FilterPage(b"")
             case WaitUntilSaved():
                 return await leader.wait_until_saved(request)
             case CountDoneTags():

@@ -23,7 +23,7 @@ class ShardSettings(msgspec.Struct, frozen=True):
     # Concurrent claims form one batch per interval, or sooner once it is full. Slow rounds double it at most.
     batch_interval_seconds: float = 0.008
 
-    # Freed tags are listed for this long, but only this many and the rest of the oldest one's session.
+    # Freed tags are listed for this long. Those beyond the newest `max_retained_freed_tags` stay only for as
+    # long as a live member needs to read them; see expiry_log.py.
     freed_tag_retention_seconds: float = 120.0
-    max_retained_freed_tags: int = 2_000_000
-    freed_tag_recheck_seconds: float = 0.25  # A tag stays listed for this long after it is claimed again.
+    max_retained_freed_tags: int = 2**24

@@ -15,6 +15,7 @@ from typing import Protocol
 import msgspec
 import numpy as np
 
+from bodega.index.registrant_values import LATER_FLAG
 from bodega.protocol.errors import BodegaError, InvariantError
 from bodega.protocol.history import START_MARK, HistoryMark
 from bodega.protocol.identity import get_registrant_value
@@ -44,6 +45,15 @@ class AddRegistrant(msgspec.Struct, array_like=True, tag=2):
     first_seen_count: int = 0  # Of `tags`, those that no member had registered.
 
 
+class AddHolder(msgspec.Struct, array_like=True, tag=3):
+    """Replaces AddRegistrant from cluster version 6. It also records a member that is not a tag's first."""
+
+    member_number: int
+    first_tags: bytes  # No member had registered them.
+    later_tags: bytes
+    first_seen_count: int  # The distinct ones of `first_tags`.
+
+
 class AddExclusions(msgspec.Struct, array_like=True, tag=110):
     """It needs the member's policy from the ledger."""
 
@@ -60,7 +70,7 @@ class MarkReportedTags(msgspec.Struct, array_like=True, tag=111):
     registered_tags: bytes  # Distinct.
 
 
-Command = GrantTags | ApplyEvents | AddRegistrant | AddExclusions | MarkReportedTags
+Command = GrantTags | ApplyEvents | AddRegistrant | AddHolder | AddExclusions | MarkReportedTags
 
 encode_command = msgspec.msgpack.Encoder().encode
 decode_command = msgspec.msgpack.Decoder(Command).decode
@@ -150,6 +160,11 @@ class ShardState:
             self._grant_tags(index, command)
         elif isinstance(command, AddRegistrant):
             self._registrants.add_tags(decode_tags(command.tags), get_registrant_value(command.member_number))
+            self.progress.registered_tag_count += command.first_seen_count
+        elif isinstance(command, AddHolder):
+            value = get_registrant_value(command.member_number)
+            self._registrants.add_tags(decode_tags(command.first_tags), value)
+            self._registrants.add_tags(decode_tags(command.later_tags), LATER_FLAG | value)
             self.progress.registered_tag_count += command.first_seen_count
         elif isinstance(command, AddExclusions):
             effects = self.exclusions.exclude_tags(

@@ -29,7 +29,7 @@ from bodega.runtime.disk import Disk, link_or_copy_file
 from bodega.runtime.paths import match_paths, path_exists
 from bodega.runtime.tasks import run_blocking
 from bodega.shard.exclusions import SavedExclusions, ShardExclusions
-from bodega.shard.freed_tags import Expiry, ExpiryLog
+from bodega.shard.expiry_log import Expiry, ExpiryLog
 from bodega.shard.settings import ShardSettings
 from bodega.shard.state import Progress, Session, ShardState
 
@@ -193,7 +193,7 @@ class ShardStorage:
     async def _save_expiries(self) -> None:
         log = self.expiry_log
         if (positions := (log.start_position, log.stop_position)) != self._saved_expiry_positions:
-            expiries = log.overflows + log.expiries
+            expiries = log.expiries.copy()
             header = _CONTAINER_HEADER.pack(_ARRAY_TYPE, len(expiries))
             items = itertools.chain([header], map(msgspec.msgpack.encode, expiries))
             await self._write_file(EXPIRIES_FILE_NAME, items, EXPIRIES_FORMAT_VERSION)

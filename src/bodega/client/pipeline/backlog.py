@@ -183,10 +183,10 @@ class Backlog:
                 self.append_entries(Stage.SHARED, shard, entries)
                 self.set_states(entries, RecordState.SHARED)
 
-    def iter_unasked_tags(self, shard: int) -> Iterator[tuple[TagArray, npt.NDArray[np.bool_]]]:
-        """See `IndexedQueues.iter_tags`. SHARED comes last, to include the entries demoted meanwhile."""
+    def free_unasked_entries(self, shard: int) -> None:
         for stage in UNASKED_STAGES:
-            yield from self._unasked_queues.iter_tags((stage, shard))
+            while len(entries := self.pop_entries(stage, shard, _REQUEUE_RECORD_COUNT)):
+                self.append_entries(Stage.FREED, shard, entries)
 
     def close(self) -> None:
         self._unasked_queues.close()

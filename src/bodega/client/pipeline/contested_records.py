@@ -12,7 +12,7 @@ from bodega.client.pipeline.backlog import Backlog, Stage
 from bodega.client.pipeline.record_queue import Entries, decode_entries
 
 # A shard that `force-recovery` has rolled back never reports the end of the claims that it has lost.
-_MAX_ANSWER_AGE_SECONDS = 7.0
+_MAX_ANSWER_AGE_SECONDS = 600.0
 _MAX_OUTDATED_CLAIMS_PER_POLL = 128  # A takeover then queues behind few records.
 
 

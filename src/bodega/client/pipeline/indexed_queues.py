@@ -29,7 +29,7 @@ from bodega.client.pipeline.record_queue import (
     append_shuffled,
     decode_entries,
 )
-from bodega.protocol.tags import FINGERPRINT_DTYPE, TagArray, compute_fingerprints
+from bodega.protocol.tags import FINGERPRINT_DTYPE, compute_fingerprints
 
 QueueId: TypeAlias = tuple[int, int]  # A stage and a shard.
 Fingerprints: TypeAlias = npt.NDArray[np.uint32]
@@ -42,7 +42,6 @@ _MASK_BYTES = BLOCK_ENTRY_COUNT // 8
 _MIN_SAMPLED_ENTRY_COUNT = 4 * BLOCK_ENTRY_COUNT
 _STEP_CANDIDATE_COUNT = 16_384
 # Beside a Python trainer, each NumPy call of a scan waits for the GIL, so a step has 4 million entries.
-_STEP_BLOCK_COUNT = 2**15
 
 
 class _Block(msgspec.Struct, gc=False):
@@ -138,18 +137,6 @@ class IndexedQueues:
                 yield queue_id, decode_entries(data)
             await asyncio.sleep(0)
 
-    def iter_tags(self, queue_id: QueueId) -> Iterator[tuple[TagArray, npt.NDArray[np.bool_]]]:
-        """Yield the tags of the queue's blocks in steps, and whether each is still queued."""
-        blocks = sorted(self._queues[queue_id].iter_blocks(), key=_get_file_position)
-        for start in range(0, len(blocks), _STEP_BLOCK_COUNT):
-            step_blocks = blocks[start : start + _STEP_BLOCK_COUNT]
-            spilled_blocks = [block for block in step_blocks if isinstance(block.data, int)]
-            if resident_blocks := [block for block in step_blocks if not isinstance(block.data, int)]:
-                yield self._read_entries(resident_blocks)["tag"], _unpack_masks(resident_blocks)
-            if spilled_blocks := [block for block in spilled_blocks if block.mask]:
-                positions = list(map(_get_file_position, spilled_blocks))
-                yield self._store.read_spilled_tags(positions), _unpack_masks(spilled_blocks)
-
     def close(self) -> None:
         self._index.close()
 
@@ -176,10 +163,6 @@ class IndexedQueues:
         if not mask and block is not self._queues[block.queue_id].partial_block:
             self._store.free_block(block.data)
             block.data = 0
-
-
-def _get_file_position(block: _Block) -> int:
-    return block.data if isinstance(block.data, int) else -1
 
 
 def _unpack_masks(blocks: list[_Block]) -> npt.NDArray[np.bool_]:

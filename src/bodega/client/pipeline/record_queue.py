@@ -5,7 +5,6 @@ code costs at least the switch interval of 5 ms.
 """
 
 import collections
-import itertools
 import mmap
 import random
 from pathlib import Path
@@ -15,7 +14,6 @@ import numpy as np
 import numpy.typing as npt
 
 from bodega.client.pipeline.spill_file import SpillFile
-from bodega.protocol.tags import TAG_BYTES, TagArray
 
 # One record in a queue. `offset` is meaningful only while a session holds the tag.
 ENTRY_DTYPE = np.dtype([("tag", "<u8", 2), ("record_index", "<u4"), ("offset", "<u4")])
@@ -78,18 +76,6 @@ class BlockStore:
         if isinstance(block, bytearray):
             return block[start : start + ENTRY_BYTES]
         return self._map_block(block)[block + start : block + start + ENTRY_BYTES]
-
-    def read_spilled_tags(self, positions: list[int]) -> TagArray:
-        """Return the tags of the blocks at the ascending `positions`, which must not be empty."""
-        mapping = self._map_block(max(positions))
-        shape = (len(mapping) // BLOCK_BYTES, BLOCK_ENTRY_COUNT)
-        all_tags = np.ndarray(shape, f"V{TAG_BYTES}", mapping, strides=(BLOCK_BYTES, ENTRY_BYTES))
-        parts = []
-        for _, window in itertools.groupby(positions, lambda position: position // _MAX_MAPPED_BYTES):
-            parts.append(all_tags[[position // BLOCK_BYTES for position in window]])
-            mapping.madvise(mmap.MADV_DONTNEED)
-        tags: TagArray = np.concatenate(parts).view("<u8").reshape(-1, 2)
-        return tags
 
     def free_block(self, block: StoredBlock) -> None:
         if isinstance(block, bytearray):

@@ -5,6 +5,7 @@ the backlog, and are searched for the tags that expiries have freed or other mem
 """
 
 import asyncio
+import math
 
 import numpy as np
 import numpy.typing as npt
@@ -12,7 +13,6 @@ import numpy.typing as npt
 from bodega.client.pipeline.backlog import Backlog, Stage
 from bodega.client.pipeline.contested_records import ContestedRecords
 from bodega.client.pipeline.freed_search import FreedSearch
-from bodega.client.pipeline.overflow_lookups import OverflowLookups
 from bodega.client.pipeline.record_queue import Entries
 from bodega.protocol.gateway_messages import ClaimIds, RecordNotices, WatchRecords
 from bodega.protocol.limits import MAX_WATCHED_CLAIMS
@@ -32,6 +32,9 @@ class ClaimWatcher:
     """Runs whichever session is open."""
 
     def __init__(self, router: MemberRouter, backlog: Backlog, uses_sharing_hints: bool) -> None:
+        self.demanded_session_id = 0  # The last session for whose claims an idle client waited.
+        self.demand_time = -math.inf  # Of the event loop, when that was reported.
+        self._surplus_session_id = 0
         self._router = router
         self._backlog = backlog
         self._watcher_id = router.runtime.random.getrandbits(52)
@@ -43,10 +46,9 @@ class ClaimWatcher:
         self._uses_sharing_hints = uses_sharing_hints
         self._shared_fingerprints = [bytearray() for _ in range(backlog.shard_count)]
         self._freed_search = FreedSearch(backlog)
-        self._overflow_lookups = OverflowLookups(router, backlog, self._freed_search.queue_search)
         self._polls: list[asyncio.Task[None]] = []
         self._is_client_idle = False
-        self._is_poll_stale = False  # The newest poll lacks some claims, or wake_on_done.
+        self._is_poll_stale = False  # The newest poll lacks some claims, wake_on_done or the surplus session.
         self._incomplete_count = 0  # Of consecutive replies. Each is followed by a poll of another gateway.
 
     @property
@@ -66,16 +68,22 @@ class ClaimWatcher:
             self._mark_poll_stale()
         self._is_client_idle = is_idle
 
+    def watch_demand(self, session_id: int) -> None:
+        """Report demand for the claims of `session_id` from now on; with 0, of no session."""
+        if session_id != self._surplus_session_id:
+            self._surplus_session_id = session_id
+            if session_id:
+                self._mark_poll_stale()
+
     async def run(self) -> None:
         changed = self._backlog.changed
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._overflow_lookups.run())
             tasks.create_task(self._freed_search.run())
             while True:
                 await changed.wait_until(
                     lambda: (
                         len(self._polls) < _MAX_POLL_COUNT
-                        and (self.record_count or self._has_unasked_records())
+                        and (self.record_count or self._surplus_session_id or self._has_unasked_records())
                     )
                 )
                 request = self._build_request()
@@ -117,6 +125,7 @@ class ClaimWatcher:
             _WAIT_SECONDS,
             self._poll_number,
             _encode_difference(previous_ids, self._watched_ids) if previous_ids else None,
+            self._surplus_session_id,
         )
 
     async def _poll_gateway(self, request: WatchRecords, watched_ids: dict[int, set[int]]) -> None:
@@ -128,6 +137,10 @@ class ClaimWatcher:
             return
         self._incomplete_count = self._incomplete_count + 1 if notices.is_incomplete else 0
         self._router.note_topology_version(notices.topology_version)
+        if notices.has_demand:
+            self.demanded_session_id = request.surplus_session_id
+            self.demand_time = asyncio.get_running_loop().time()
+            self._backlog.changed.notify_waiters()
         for shard, claim_ids in notices.ended_claim_ids.items():
             self._contested.requeue_claims(shard, claim_ids)
         if request.wake_on_done:
@@ -140,7 +153,7 @@ class ClaimWatcher:
     def _record_freed_tags(self, shard: int, freed: FreedTags) -> None:
         self._freed_positions[shard] = freed.position
         if freed.has_gap:
-            self._overflow_lookups.record_gap(shard)
+            self._backlog.free_unasked_entries(shard)
         self._freed_search.add_listed_fingerprints(shard, freed.fingerprints)
 
     async def _search_backlog(self, notices: RecordNotices) -> None:
