@@ -60,9 +60,9 @@ class Harness:
         self.wait_until = cluster.wait_until
         self.get_time = cluster.loop.time
 
-    def create_client(self, corpus, record_filter=None, state_directory=None, **settings):
+    def create_client(self, corpus, record_filter=None, state_directory=None, member=None, **settings):
         cluster = self.cluster
-        peer = cluster.create_member()
+        peer = member or cluster.create_member()
 
         def observe_call(request):
             self.requests.append((peer.name, request))

@@ -38,7 +38,9 @@ async def test_restarted_client_takes_over_records_that_it_loads_late(
         await harness.train_task(await anext(holder.iter_tasks(300)))
         async with harness.create_client(texts, state_directory=state_directory) as first:
             await harness.wait_until(lambda: first.get_statistics().registered_record_count == len(texts), 60)
-    async with harness.create_client(DelayedCorpus(texts), state_directory=state_directory) as restarted:
+    async with harness.create_client(
+        DelayedCorpus(texts), state_directory=state_directory, member=first.member
+    ) as restarted:
         await anext(restarted.iter_tasks(100))
         await asyncio.sleep(25)
         assert restarted.get_statistics().taken_over_record_count == len(SHARED_TEXTS)
@@ -71,7 +73,9 @@ async def restart_after_expiries(harness, state_directory):
             await harness.wait_until(lambda: first.get_statistics().registered_record_count == len(texts), 60)
     async with harness.create_client(create_texts(50, "other")) as other:
         await harness.train_task(await anext(other.iter_tasks(50)))
-    async with harness.create_client(UnfinishedCorpus(texts), state_directory=state_directory) as restarted:
+    async with harness.create_client(
+        UnfinishedCorpus(texts), state_directory=state_directory, member=first.member
+    ) as restarted:
         await anext(restarted.iter_tasks(100))
         await asyncio.sleep(30)
         yield restarted

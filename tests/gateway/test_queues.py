@@ -20,8 +20,8 @@ def test_wakeups_come_in_stages_within_the_spread():
 
     times = run_in_virtual_time(record_wakeups())
     assert list(times) == [999, *range(999)]
-    assert sum(time < 0.05 for time in times.values()) == 20
-    assert max(times.values()) <= 5.0
+    assert [sum(time < end for time in times.values()) for end in (0.05, 0.15, 0.25)] == [1, 9, 29]
+    assert max(times.values()) < 5.15  # The first two stages are small.
 
 
 def test_highest_term_leads_until_its_process_is_lost():

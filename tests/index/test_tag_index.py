@@ -303,7 +303,7 @@ def test_digest_depends_on_content_alone(tmp_path, kind):
     ("kind", "tags", "value", "message"),
     [
         (DONE, TAGS[:1], 0, "value=0"),
-        (REGISTRANTS, TAGS[:1], 65536, "value=65536"),
+        (REGISTRANTS, TAGS[:1], 2**17, "value=131072"),
         (DONE, TAGS[0], 1, "shape"),
         (DONE, np.zeros((1, 2), np.uint32), 1, "uint32"),
     ],

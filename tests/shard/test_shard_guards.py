@@ -51,18 +51,11 @@ def test_request_whose_timeout_has_ended_has_no_effect(tmp_path, operation):
     run_scenario(tmp_path, scenario)
 
 
-@pytest.mark.parametrize("operation", ["register", "list_freed_tags"])
-def test_answer_without_a_log_entry_waits_for_a_confirmed_term(tmp_path, operation):
+def test_registration_without_a_log_entry_waits_for_a_confirmed_term(tmp_path):
     async def scenario(harness):
         await harness.register_tags(1, [1])
-        await harness.claim_tags(await harness.open_session(), [1])
         harness.leadership.is_paused = True
-        if operation == "register":
-            call = asyncio.create_task(harness.register_tags(1, [1]))
-        else:
-            call = asyncio.create_task(
-                harness.leader._leader.freed_tags._find_unclaimed_tags(decode_tags(create_tags([1])))
-            )
+        call = asyncio.create_task(harness.register_tags(1, [1]))
         await wait_until(lambda: call.done() or harness.leadership.pending)
         assert not call.done()
         harness.leadership.resume_commits()

@@ -26,7 +26,7 @@ from bodega.protocol.receipts import sign_claims
 from bodega.protocol.shard_messages import ClaimTags, Sharing, TagState
 from bodega.runtime.checked_file import write_checked_file
 from bodega.shard import claim_table
-from bodega.shard.state import ApplyEvents, encode_command
+from bodega.shard.state import AddHolder, ApplyEvents, decode_command, encode_command
 from bodega.shard.storage import CHECKPOINT_FILE_NAME, FORMAT_VERSION
 from tests.shard.shard_harness import RECEIPT_KEY, create_tags, run_ready_tasks, run_scenario, wait_until
 
@@ -224,9 +224,11 @@ def test_registration_writes_only_changes(tmp_path):
         await harness.replicas[1].save_checkpoint()
         await harness.change_leader()
         log_length = len(harness.log)
-        assert await harness.register_tags(1, [1, 2, 3]) == [Sharing.UNIQUE, Sharing.SHARED, Sharing.DONE]
-        assert await harness.register_tags(3, [2, 3]) == [Sharing.SHARED, Sharing.DONE]
+        assert await harness.register_tags(1, [1, 3]) == [Sharing.UNIQUE, Sharing.DONE]
         assert len(harness.log) == log_length
+        assert await harness.register_tags(1, [2]) == [Sharing.SHARED]
+        assert await harness.register_tags(3, [2, 3]) == [Sharing.SHARED, Sharing.DONE]
+        assert decode_command(harness.log[-1]) == AddHolder(3, b"", create_tags([2]), 0)
         assert (
             await harness.replicas[0].compute_state_digest()
             == await harness.replicas[1].compute_state_digest()

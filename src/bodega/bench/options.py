@@ -31,6 +31,16 @@ class ModelOptions(msgspec.Struct, frozen=True):
         return self.tensor_count or max(1, self.parameter_count // 10**6)
 
 
+class OutageOptions(msgspec.Struct, frozen=True):
+    """Of the outage scenario."""
+
+    survivor_count: int | None = None  # Default: half of the sessions.
+    waiting_record_count: int = 300  # Of a victim's records, those that survivors have too.
+    live_holder_count: int = 1  # Of each of those.
+    dead_holder_count: int = 2  # Of each shared record.
+    kills_server: bool = False
+
+
 class BenchOptions(msgspec.Struct, frozen=True):
     claim_size: int = 1000
     update_size: int = 10_000
@@ -53,6 +63,7 @@ class BenchOptions(msgspec.Struct, frozen=True):
     crowd_shape: str = "large-corpora"  # A key of CROWD_SHAPES.
     record_count: int | None = None  # Of each member of the crowd. Default: the shape's.
     model: ModelOptions = ModelOptions()
+    outage: OutageOptions = OutageOptions()
     seed: int = 0
     preload_count: int = 0  # Tags that are done before the cluster starts.
     preload_hit_fraction: float = 0.25  # Of the occurrences; they replace those of shared records.

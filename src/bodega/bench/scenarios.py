@@ -10,6 +10,7 @@ from bodega.bench.hot_tags import measure_hot_tags
 from bodega.bench.join_storm import measure_join_storm
 from bodega.bench.model import run_model
 from bodega.bench.options import BenchOptions
+from bodega.bench.outage import run_outage
 from bodega.bench.steady import run_steady
 from bodega.bench.stranded import measure_stranded
 from bodega.bench.testbed import Testbed, start_testbed
@@ -32,5 +33,6 @@ SCENARIOS: dict[str, Callable[[BenchOptions], Coroutine[Any, Any, Figures]]] = {
     "stranded": functools.partial(_run_on_testbed, measure_stranded),
     "join-storm": functools.partial(_run_on_testbed, measure_join_storm),
     "failover": run_failover,
+    "outage": run_outage,
     "model": run_model,
 }

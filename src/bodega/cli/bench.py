@@ -6,7 +6,7 @@ from typing import Any
 import click
 
 from bodega.bench.crowd import CROWD_SHAPES
-from bodega.bench.options import BenchOptions, ModelOptions, parse_cpu_list
+from bodega.bench.options import BenchOptions, ModelOptions, OutageOptions, parse_cpu_list
 from bodega.bench.scenarios import SCENARIOS
 from bodega.cli.options import enable_progress_log, json_option, print_json
 from bodega.cli.signals import run_until_signalled
@@ -169,6 +169,33 @@ def _parse_settings(
     default=_DEFAULTS.model.round_count,
     help="Model: go on after --duration until there are this many updates per session.",
 )
+@click.option(
+    "--survivors", "survivor_count", type=click.IntRange(1), help="Outage. Default: half of the sessions."
+)
+@click.option(
+    "--waiting-records",
+    "waiting_record_count",
+    type=click.IntRange(1),
+    default=_DEFAULTS.outage.waiting_record_count,
+    help="Outage: those of a victim's --records (15,000) that survivors have queued.",
+)
+@click.option(
+    "--live-holders",
+    "live_holder_count",
+    type=click.IntRange(1),
+    default=_DEFAULTS.outage.live_holder_count,
+    help="Outage: the survivors that have each waiting record.",
+)
+@click.option(
+    "--dead-holders",
+    "dead_holder_count",
+    type=click.IntRange(1),
+    default=_DEFAULTS.outage.dead_holder_count,
+    help="Outage: the victims that have each shared record.",
+)
+@click.option(
+    "--kill-server", "kills_server", is_flag=True, help="Outage: kill a server at the first expiry."
+)
 @click.option("--seed", type=click.IntRange(0), default=_DEFAULTS.seed)
 @json_option
 def run_benchmark(scenario: str, as_json: bool, **options: Any) -> None:
@@ -180,6 +207,7 @@ def run_benchmark(scenario: str, as_json: bool, **options: Any) -> None:
         options["settings"].pop("client", {}), ClientSettings, "--set client"
     )
     options["model"] = ModelOptions(**{name: options.pop(name) for name in ModelOptions.__struct_fields__})
+    options["outage"] = OutageOptions(**{name: options.pop(name) for name in OutageOptions.__struct_fields__})
     figures = run_until_signalled(SCENARIOS[scenario](BenchOptions(**options)))
     if as_json:
         print_json({"scenario": scenario, **figures})
