@@ -25,11 +25,9 @@ from bodega.client.opening import load_credentials
 from bodega.client.session import Session
 from bodega.cluster import launcher
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
-from bodega.protocol.gateway_messages import WatchRecords
 from bodega.protocol.limits import MAX_CLAIM_TAGS
 from bodega.protocol.shard_messages import LookUpTags, TagState
 from bodega.protocol.tags import compute_shards
-from bodega.shard.settings import ShardSettings
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import bind_to_run, create_runtime
 
@@ -81,27 +79,16 @@ class Benchmark:
         self.directory, self.arguments = directory, arguments
         self.holder = load_credentials(directory / "holder.toml")
         self.router = MemberRouter(create_runtime(bind_to_run(self.holder)), self.holder.topology)
-        self.are_notices_dropped = False
         self.excess_count = 0  # Records that were counted as taken over, but had not been freed.
         self.figures = {}
 
     def create_client(self):
-        benchmark = self
-
-        class LossyRouter(MemberRouter):
-            async def call_gateway(self, request, *arguments, **options):
-                while True:
-                    reply = await super().call_gateway(request, *arguments, **options)
-                    if not (isinstance(request, WatchRecords) and benchmark.are_notices_dropped):
-                        return reply
-
         credentials = load_credentials(self.directory / "survivor.toml")
         return AsyncClient.from_parts(
             credentials,
             ComputedCorpus(self.arguments.records),
             create_runtime(bind_to_run(credentials)),
             state_directory=self.directory,
-            create_router=LossyRouter,
         )
 
     def split_tags(self, tags):
@@ -126,9 +113,9 @@ class Benchmark:
         return session, np.concatenate(won_tags)
 
     async def hold_other_records(self):
-        """Return a session whose expiry fills every shard's list of freed tags."""
+        """Return a session whose expiry frees over 2 million tags on every shard."""
         session = await self.open_session()
-        tag_count = int(1.02 * self.arguments.shards * ShardSettings().max_retained_freed_tags)
+        tag_count = 2_040_000 * self.arguments.shards
         for start in range(2**40, 2**40 + tag_count, 2**17):
             for shard, tags in self.split_tags(compute_tags(np.arange(start, start + 2**17))):
                 await session.claim(shard, tags)
@@ -149,17 +136,14 @@ class Benchmark:
                 await asyncio.sleep(0.1)
         self.figures[name] = time.monotonic() - start_time
 
-    async def measure_takeover(self, client, name, run_trainer, has_overflow=False):
+    async def measure_takeover(self, client, name, run_trainer, is_mass_expiry=False):
         session, tags = await self.hold_records()
-        other_session = await self.hold_other_records() if has_overflow else None
+        other_session = await self.hold_other_records() if is_mass_expiry else None
         initial_count = client.get_statistics().taken_over_record_count
         start_time = time.monotonic()
-        self.are_notices_dropped = has_overflow  # The client must not read the tags before they overflow.
         await session.close()
         if other_session:
             await other_session.close()
-            await asyncio.sleep(1)
-            self.are_notices_dropped = False
         with run_trainer():
             await self.wait_for_takeover(name, tags, start_time, client, initial_count)
         self.excess_count += max(
@@ -191,7 +175,9 @@ class Benchmark:
             await self.measure_claim_rate(client)
             await self.measure_takeover(client, "takeover_seconds", contextlib.nullcontext)
             await self.measure_takeover(client, "takeover_beside_trainer_seconds", run_python_trainer)
-            await self.measure_takeover(client, "overflow_beside_trainer_seconds", run_python_trainer, True)
+            await self.measure_takeover(
+                client, "mass_expiry_beside_trainer_seconds", run_python_trainer, True
+            )
         self.figures["peak_resident_mib"] = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024
         self.figures["excess_takeover_count"] = self.excess_count
 
