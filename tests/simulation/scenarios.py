@@ -417,6 +417,8 @@ async def kill_while_snapshot_replaces_old_state(cluster):
     last_index = get_host(server).get_status()[SHARD_GROUP].last_index
     server.kill(loses_power=True)
     leader_core = get_host(cluster.find_leader(SHARD_GROUP))._get_replica(SHARD_GROUP).core
+    # The load alone may end before it has filled a segment of the log.
+    start_client(cluster, create_texts("filler", 600), records_per_update=50)
     await cluster.wait_until(lambda: leader_core.log.base.index > last_index)
 
     def observe_operation(path):
