@@ -31,7 +31,9 @@ def measure_costs(update, totals, divisor):
         return result
 
     offsets = [index % divisor for index in range(UPDATE_COUNT)]
-    samples = [run_step("sample", sample_update, update, Sampling(divisor, offset), b"") for offset in offsets]
+    samples = [
+        run_step("sample", sample_update, update, Sampling(divisor, offset), b"") for offset in offsets
+    ]
     for sample in samples:
         run_step("validate", validate_update, {NAME: TensorSpec("F32", [slice_size])}, sample)
     data = np.frombuffer(b"".join(map(bytes, samples)), np.uint8)
@@ -43,7 +45,9 @@ def measure_costs(update, totals, divisor):
         run_step("batch fold", add_rotated_updates, total, ranges, data, starts, seeds, factors, offsets)
     for start, seed, offset in zip(starts, seeds, offsets, strict=True):
         for total in totals:
-            run_step("eager fold", add_rotated_updates, total, ranges, data, [start], [seed], [0.01], [offset])
+            run_step(
+                "eager fold", add_rotated_updates, total, ranges, data, [start], [seed], [0.01], [offset]
+            )
     return {
         step: round(value * 1e9 / UPDATE_COUNT / (totals.size if "fold" in step else slice_size), 4)
         for step, value in seconds.items()

@@ -18,13 +18,20 @@ from bodega.codec import differences
 from bodega.codec.deltas import encode_delta
 from bodega.codec.sampling import sample_blocks
 from bodega.ledger.sampling_rule import SamplingRule
-from bodega.protocol.encodings import decode_rounded_slice, encode_rounded_slice, round_to_bf16
-from bodega.protocol.manifest import Encoding, TensorSpec
+from bodega.protocol.encodings import (
+    decode_rounded_slice,
+    encode_rounded_slice,
+    replace_upload_option,
+    round_to_bf16,
+)
+from bodega.protocol.manifest import Aggregation, Encoding, RunManifest, TensorSpec
 from bodega.protocol.quantization import QuantizedRange, compute_block_norm
 from bodega.protocol.sampled_blocks import UNSAMPLED
+from bodega.protocol.versions import LATEST_CLUSTER_VERSION
 
 VERSIONS_PER_ROUND = 16
 DEFAULT_VARIANT = "sampled/differences"
+_MANIFEST = RunManifest("", 1, None, Aggregation.MEAN, initial_cluster_version=LATEST_CLUSTER_VERSION)
 
 
 class EncodedRun(simulate.AsynchronousRun):
@@ -34,6 +41,8 @@ class EncodedRun(simulate.AsynchronousRun):
         super().__init__(problem, rows, arguments)
         upload, self.download_encoding = variant.split("/")
         upload, _, option = upload.partition("-")
+        self.manifest = replace_upload_option(_MANIFEST, upload)
+        self.version_update_count = max(1, round(arguments.members / VERSIONS_PER_ROUND))
         self.sampling_rule, self.shares_seed = None, option == "shared"
         if upload == "sampled":
             upload, self.sampling_rule = Encoding.ROTATED2, SamplingRule()
@@ -84,7 +93,7 @@ class EncodedRun(simulate.AsynchronousRun):
         return delta | ranges, (math.hypot(norm, *block_norms), *other_norms)
 
     def is_version_due(self):
-        return (len(self.updates) - 1) % max(1, round(self.arguments.members / VERSIONS_PER_ROUND)) == 0
+        return (len(self.updates) - 1) % self.version_update_count == 0
 
     def fold_update(self, delta, weight):
         weights = self.versions[-1][-1]
@@ -107,7 +116,11 @@ class EncodedRun(simulate.AsynchronousRun):
         tensors = {name: weights[name] for name in self.downloaded_names}
         if not self.download_encoding.startswith("differences"):
             return weights | {name: self.round_values(values) for name, values in tensors.items()}
-        default_bits = differences.STEP_BIT_COUNT, differences.VERSION_BIT_COUNT
+        updates = self.updates[1:][-self.version_update_count :]
+        default_bits = (
+            differences.STEP_BIT_COUNT,
+            differences.choose_version_bit_count(self.schema, self.manifest, updates),
+        )
         step_bits, version_bits = map(int, self.download_encoding.split("-")[1:] or default_bits)
         if self.anchor_round_count < self.round_count:
             self.anchor_round_count = self.round_count

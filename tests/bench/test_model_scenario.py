@@ -38,8 +38,8 @@ def test_the_substitute_step_keeps_an_anchor_with_negative_zeros():
     anchor = create_anchor(0, {"weights": np.full(4096, -0.0, np.float32)}, ["weights"])
     whole = ByteRange(BlobLocation("anchor", hash_blob(anchor)), 0, len(anchor))
     cache = LaggingAnchorCache(None, None)
-    cache._substitute_ranges = [ByteRange(BlobLocation("difference", b""), 0, 1)]
-    cache._save_slice(plan := SlicePlan(0, 0, whole, cache._substitute_ranges), anchor)
+    cache._substitute_ranges = [[ByteRange(BlobLocation("difference", b""), 0, 1)]]
+    cache._save_slice(plan := SlicePlan(0, 0, whole, cache._substitute_ranges[0]), anchor)
     assert cache._advance_slice(plan, [_create_zero_step(len(anchor))], memoryview(bytearray(len(anchor))))
 
 

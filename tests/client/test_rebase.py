@@ -9,6 +9,7 @@ from bodega.client.fake_trainer import FAKE_TENSOR_LENGTH, FAKE_TENSOR_NAME
 from bodega.client.models.model_copy import Model, fetch_model
 from bodega.client.training.rebase import rebase_update
 from bodega.client.training.update_encoding import WeightChange, encode_change
+from bodega.codec import differences
 from bodega.codec.deltas import decode_delta, encode_delta
 from bodega.ledger.submissions import Submissions
 from bodega.protocol.encodings import MIN_ENCODED_ELEMENTS
@@ -111,6 +112,20 @@ def test_noise_of_difference_downloads_does_not_change_a_frozen_weight():
     rebased = decode_delta("weight", view_tensors(data)["weight"], delta.size, seed)
     assert not rebased[::2].any()
     assert np.corrcoef(rebased[1::2], (delta - noise).ravel()[1::2])[0, 1] > 0.9
+
+
+def test_downloads_with_different_bit_counts_do_not_change_a_constant_tensor():
+    tensors = {"weight": np.random.default_rng(0).standard_normal(2**16, np.float32)}
+    anchor = differences.create_anchor(0, tensors, tensors)
+    downloads = (differences.encode_version(anchor, tensors, tensors, bit_count=count) for count in (3, 1))
+    base, newest = (
+        create_model(weight=np.frombuffer(next(differences.decode_version(anchor, download)), np.float32))
+        for download in downloads
+    )
+    base.has_anchor = True
+    assert (base.tensors["weight"] != newest.tensors["weight"]).any()
+    update = view_update({"weight": 0 * tensors["weight"]}, b"")
+    assert not view_tensors(bytes(rebase_update(update, base, newest, MANIFEST)))["weight"].any()
 
 
 @pytest.mark.parametrize(("server_has_request", "expected_values"), [(True, [1, 0]), (False, [1.5, -0.5])])

@@ -1,6 +1,7 @@
 """Sampled uploads, from `submit` through the stores and the aggregator to the exported model."""
 
 import asyncio
+import math
 import random
 
 import numpy as np
@@ -8,12 +9,13 @@ import pytest
 
 from bodega.client.connection import sampled_submission
 from bodega.client.models.model_copy import fetch_model
+from bodega.codec import differences
 from bodega.codec.deltas import decode_delta, rotate_delta
 from bodega.codec.sampling import list_sampled_indexes
 from bodega.ledger.sampling_rule import SamplingRule
 from bodega.protocol.errors import SampleRefusedError
 from bodega.protocol.features import ROTATED_UPLOADS, SAMPLED_UPLOADS
-from bodega.protocol.ledger_messages import AssignSampling, EnableFeature, ListUpdates
+from bodega.protocol.ledger_messages import AssignSampling, EnableFeature, GetModelVersion, ListUpdates
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.sampled_blocks import Sampling
 from bodega.protocol.tensors import encode_tensors, parse_header
@@ -148,3 +150,27 @@ async def test_each_update_enters_once_under_crashes_refusals_and_late_acceptanc
     (_, divisors), _ = await asyncio.gather(run_training(harness, headers, task_count=4), crash_servers())
     assert late_digests
     assert len(headers) > len(divisors) + len(late_digests)
+
+
+@pytest.fixture
+def new_sampled_run(monkeypatch):
+    create_options, encodings = (
+        cluster.ClusterOptions,
+        {"upload_encoding": "sampled", "download_encoding": "differences"},
+    )
+    monkeypatch.setattr(cluster, "ClusterOptions", lambda **options: create_options(**options | encodings))
+    monkeypatch.setattr(differences, "_MAX_COARSE_SHARE", 0.1)
+
+
+@pytest.mark.usefixtures("new_sampled_run")
+@simulate(aggregation=Aggregation.MEAN, node_count=1)
+async def test_a_collective_downloads_differences_of_one_bit(harness, headers):
+    await run_training(harness, headers, task_count=1)
+    router, block_count = harness.cluster.router, math.ceil(math.prod(SHAPES["weight"]) / 256)
+    [difference] = (await router.call_leader(GetModelVersion())).differences
+    assert 36 * block_count < difference.byte_count < 68 * block_count
+    exact, downloaded = [
+        (await fetch_model(router, None, is_exact=is_exact)).tensors for is_exact in (True, False)
+    ]
+    error, progress = downloaded["weight"] - exact["weight"], exact["weight"] - 1
+    assert 0 < np.linalg.norm(error) < np.linalg.norm(progress)

@@ -1,9 +1,12 @@
 """The arithmetic of anchors and differences."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
 from bodega.codec import differences
+from bodega.protocol.features import SAMPLED_UPLOADS
 from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.model_metadata import BUFFER_NAMES_KEY
 from bodega.protocol.tensors import get_dtype
@@ -11,8 +14,8 @@ from bodega.protocol.tensors import get_dtype
 DTYPE_NAMES = ["F32", "BF16", "F16"]
 
 
-def download_tensors(anchor, tensors, encoded_names):
-    difference = differences.encode_version(anchor, tensors, encoded_names, b"header..")
+def download_tensors(anchor, tensors, encoded_names, bit_count=3):
+    difference = differences.encode_version(anchor, tensors, encoded_names, b"header..", bit_count)
     data = b"".join(map(bytes, differences.decode_version(anchor, difference)))
     assert data[:8] == b"header.."
     decoded, offset = {}, 8
@@ -29,10 +32,11 @@ def advance_anchor(anchor, tensors, encoded_names, version):
     return step
 
 
-def test_a_version_has_the_whole_progress_since_its_anchor():
+@pytest.mark.parametrize("bit_count", [1, 3])
+def test_a_version_has_the_whole_progress_since_its_anchor(bit_count):
     progress = np.random.default_rng(0).standard_normal(4096, np.float32)
     anchor = differences.create_anchor(0, {"w": 0 * progress}, {"w"})
-    downloaded = download_tensors(anchor, {"w": progress}, {"w"})["w"]
+    downloaded = download_tensors(anchor, {"w": progress}, {"w"}, bit_count)["w"]
     assert downloaded @ progress == pytest.approx(progress @ progress, rel=1e-4)
 
 
@@ -143,3 +147,31 @@ def test_only_the_block_of_a_large_value_is_exact():
     tensors["w"][1000] = 1e9
     difference = differences.encode_version(differences.create_anchor(0, tensors, {"w"}), tensors, {"w"})
     assert len(difference) == 8 + 3 * 8 + 4095 * 100 + 1024
+
+
+@pytest.mark.parametrize("dtype_name", DTYPE_NAMES)
+@pytest.mark.parametrize("zero", [0.0, -0.0])
+def test_only_a_tensor_with_zeros_gets_a_second_bit_to_mask_them(dtype_name, zero):
+    initial, progress = np.random.default_rng(0).uniform(1, 2, (2, 2, 2**17)).astype(get_dtype(dtype_name))
+    initial[1, 5::1000] = progress[1, 5::1000] = zero
+    names = ["dense", "pruned"]
+    anchor = differences.create_anchor(0, dict(zip(names, initial, strict=True)), names)
+    tensors = dict(zip(names, initial + progress, strict=True))
+    assert not download_tensors(anchor, tensors, names, bit_count=1)["pruned"][5::1000].any()
+    assert len(differences.encode_version(anchor, tensors, names, bit_count=1)) == 8 + 2 * 8 + 512 * (36 + 68)
+
+
+@pytest.mark.parametrize(
+    ("name", "features", "shares", "expected_count"),
+    [
+        ("weight", [SAMPLED_UPLOADS], [0.001] * 9 + [0.05], 1),
+        ("weight", [SAMPLED_UPLOADS], [0.02], 3),
+        ("weight", [SAMPLED_UPLOADS], [], 3),
+        ("weight", [], [0.001], 3),
+        ("lora_A.weight", [SAMPLED_UPLOADS], [0.001], 3),
+    ],
+)
+def test_only_full_models_of_large_collectives_get_one_bit(name, features, shares, expected_count):
+    schema, manifest = {name: TensorSpec("F32", [4096])}, SimpleNamespace(required_features=features)
+    updates = [SimpleNamespace(weight=SimpleNamespace(nominal_share=share)) for share in shares]
+    assert differences.choose_version_bit_count(schema, manifest, updates) == expected_count

@@ -32,7 +32,7 @@ require_node_client()
 CLIENT_PATH = REPOSITORY_PATH / "examples" / "node-client"
 COUNTER_COUNT = 2**18  # 2 MiB, so that models and updates take several chunks.
 FIRST_CODE_POINT = 0x4E00
-FIRST_UPDATE_FACTOR = (1 + 127 / 128 / 0.3) / 128  # The share among 128 tasks, with its look-ahead.
+FIRST_UPDATE_FACTOR = (1 + 255 / 256 / 0.3) / 256  # The share among 256 tasks, with its look-ahead.
 
 
 @pytest.fixture
@@ -116,7 +116,7 @@ def test_node_client_uploads_the_assigned_sample(tmp_path, start_new_cluster):
 
     async def train_beside_other_tasks():
         cluster.add_member("idle", credentials_path := tmp_path / "idle.toml")
-        sessions = await open_passive_sessions([load_credentials(credentials_path)] * 127, 1)
+        sessions = await open_passive_sessions([load_credentials(credentials_path)] * 255, 1)
         with start_node_client(cluster, "node", format_lines(texts)) as process:
             await asyncio.to_thread(wait_for_counts, process)
         await asyncio.gather(*(session.close() for session in sessions))

@@ -17,7 +17,7 @@ from bodega.protocol.receipts import sign_blob
 from bodega.protocol.sampled_blocks import UNSAMPLED
 from tests.ledger.test_ledger import CONFIG, INCARNATION, KEY, NODE, STORES, build_update, run_ledger
 
-RECORD_COUNT, TASK_COUNT = 10, 128
+RECORD_COUNT, TASK_COUNT = 10, 256
 SAMPLE_DIGEST, FULL_DIGEST = b"s" * 32, b"f" * 32
 MAX_FIRST_NORM = 400.0  # Four times the initial model's.
 
@@ -33,15 +33,15 @@ def create_weighting(task_count, reported_count=100):
     ("task_count", "reported_count", "record_count", "expected_divisor"),
     [
         (0, 100, 100, 1),
-        (63, 100, 100, 1),
-        (64, 100, 100, 2),
-        (1023, 100, 100, 16),
-        (4000, 100, 100, 32),
-        (4000, 100, 1000, 8),
+        (127, 100, 100, 1),
+        (128, 100, 100, 2),
+        (2047, 100, 100, 16),
+        (8000, 100, 100, 32),
+        (4000, 100, 500, 8),
         (4000, 100, 10_000, 1),
-        (256, 100, 1, 8),
-        (256, 10_000, 400, 2),
-        (256, 25, 100, 2),
+        (512, 100, 1, 8),
+        (512, 10_000, 400, 2),
+        (512, 25, 100, 2),
     ],
 )
 def test_the_divisor_follows_the_running_work(task_count, reported_count, record_count, expected_divisor):
@@ -50,7 +50,7 @@ def test_the_divisor_follows_the_running_work(task_count, reported_count, record
 
 
 def test_consecutive_updates_of_one_divisor_cover_every_offset():
-    rule, weighting = SamplingRule(), create_weighting(256)
+    rule, weighting = SamplingRule(), create_weighting(512)
     samplings = [rule.assign_sampling(weighting, record_count, 0) for record_count in [100, 200, 200] * 8]
     assert sorted(samplings[::3]) == [(8, offset) for offset in range(8)]
     assert sorted(samplings[1:6:3] + samplings[2:6:3]) == [(4, offset) for offset in range(4)]

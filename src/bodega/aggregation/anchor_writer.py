@@ -28,6 +28,7 @@ class AnchorWriter:
         self._max_cache_bytes = max_cache_bytes
         self._reader = reader
         self._layout = layout
+        self._manifest = manifest
         self._encoded_names = differences.find_encoded_names(layout.schema, manifest.model_metadata)
         self._cache: dict[int, tuple[bytes, memoryview]] = {}  # The digest and the bytes, by slice index.
 
@@ -56,7 +57,12 @@ class AnchorWriter:
         uploads = {kind: asyncio.ensure_future(upload_slice(kind, data)) for kind, data in contents.items()}
         try:
             header = b"" if index else self._layout.header
-            difference = await asyncio.to_thread(differences.encode_version, anchor, tensors, names, header)
+            bit_count = differences.choose_version_bit_count(
+                self._layout.schema, self._manifest, request.updates
+            )
+            difference = await asyncio.to_thread(
+                differences.encode_version, anchor, tensors, names, header, bit_count
+            )
             difference_blob = await upload_slice(BlobKind.DIFFERENCE, difference)
             blobs = {kind: await upload for kind, upload in uploads.items()}
         finally:

@@ -14,7 +14,7 @@ from bodega.client.model_cache import ModelCache
 from bodega.client.models.anchor_cache import AnchorCache, ByteWriter, SlicePlan
 from bodega.codec.differences import apply_step, create_anchor, encode_step
 from bodega.protocol.anchors import Anchor
-from bodega.protocol.blobs import BlobKind
+from bodega.protocol.blobs import BlobKind, BlobLocation
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.ledger_messages import ModelVersion
 from bodega.protocol.store_messages import BlobChunk
@@ -24,10 +24,10 @@ from bodega.transport.blobs import ByteRange
 class LaggingAnchorCache(AnchorCache):
     async def copy_version(self, version: ModelVersion, anchor: Anchor, write_bytes: ByteWriter) -> None:
         self._substitute_ranges = [
-            ByteRange(
+            _repeat_blob(
                 difference.locate_blob(version.version, BlobKind.DIFFERENCE),
-                0,
-                min(difference.byte_count, len(_create_zero_step(part.byte_count))),
+                difference.byte_count,
+                len(_create_zero_step(part.byte_count)),
             )
             for difference, part in zip(version.differences, anchor.slices, strict=True)
         ]
@@ -40,24 +40,24 @@ class LaggingAnchorCache(AnchorCache):
         self, anchor: Anchor, buffer: memoryview, record_progress: Callable[[], None]
     ) -> list[SlicePlan]:
         return [
-            plan._replace(steps=[substitute]) if plan.steps == [] else plan
+            plan._replace(steps=substitute) if plan.steps == [] else plan
             for plan, substitute in zip(
                 super()._plan_slices(anchor, buffer, record_progress), self._substitute_ranges, strict=True
             )
         ]
 
     async def _take_steps(self, chunks: AsyncGenerator[BlobChunk, None], plan: SlicePlan) -> list[memoryview]:
-        if plan.steps != [substitute := self._substitute_ranges[plan.slice_index]]:
+        if plan.steps != (substitute := self._substitute_ranges[plan.slice_index]):
             return await super()._take_steps(chunks, plan)
         byte_count = 0
-        while byte_count < substitute.stop:
+        while byte_count < sum(part.stop for part in substitute):
             hash_blob(data := (await anext(chunks)).data)
             byte_count += len(data)
         return [_create_zero_step(plan.whole.stop)]
 
     def _advance_slice(self, plan: SlicePlan, steps: list[memoryview], data: memoryview) -> bool:
         """A copy takes the step of zeros, because it would turn each -0 of the anchor into +0."""
-        if plan.steps != [self._substitute_ranges[plan.slice_index]]:
+        if plan.steps != self._substitute_ranges[plan.slice_index]:
             return super()._advance_slice(plan, steps, data)
         if is_verified := super()._advance_slice(plan, [], data):
             apply_step(np.array(data).data, steps[0])
@@ -71,6 +71,12 @@ def discard_downloads(models: ModelCache, task_model: object) -> None:
         models.model = None
     if not isinstance(models._anchors, LaggingAnchorCache):
         models._anchors = LaggingAnchorCache(models._router, models._directory)
+
+
+def _repeat_blob(location: BlobLocation, blob_byte_count: int, byte_count: int) -> list[ByteRange]:
+    """Return ranges of `byte_count` bytes in all. A difference of one bit is smaller than a step."""
+    starts = range(0, byte_count, blob_byte_count)
+    return [ByteRange(location, 0, min(blob_byte_count, byte_count - start)) for start in starts]
 
 
 @functools.cache

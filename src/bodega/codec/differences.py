@@ -16,8 +16,9 @@ The functions block in proportion to a slice's size, and are deterministic.
 """
 
 import itertools
+import statistics
 import struct
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
@@ -25,8 +26,10 @@ from numpy.typing import NDArray
 
 from bodega.codec.rotation import decode_blocks, encode_blocks, find_wide_blocks, round_values
 from bodega.protocol.encodings import describe_upload
-from bodega.protocol.manifest import Encoding, TensorSpec
-from bodega.protocol.model_metadata import list_buffer_names
+from bodega.protocol.features import SAMPLED_UPLOADS
+from bodega.protocol.ledger_messages import AcceptedUpdate
+from bodega.protocol.manifest import Encoding, RunManifest, TensorSpec
+from bodega.protocol.model_metadata import has_lora_tensors, list_buffer_names
 from bodega.protocol.rotated_blocks import ROTATED_BLOCK_ELEMENTS, ROTATED_DTYPES, count_rotated_blocks
 from bodega.protocol.tensors import Tensors, get_dtype, view_bytes
 
@@ -35,6 +38,9 @@ Array: TypeAlias = NDArray[Any]
 STEP_BIT_COUNT = 2  # Of the difference between two anchors.
 VERSION_BIT_COUNT = 3  # Of the difference between an anchor and a version.
 
+_COARSE_VERSION_BIT_COUNT = 1
+_MAX_COARSE_SHARE = 0.01
+_MIN_MASKED_BIT_COUNT = 2
 _ANCHOR_HEADER = struct.Struct("<Q")
 _SEED_BYTES = 8
 _VERSION_SEED = b"\xff" * _SEED_BYTES
@@ -57,6 +63,21 @@ def find_encoded_names(schema: Mapping[str, TensorSpec], model_metadata: Mapping
     """Return the tensors that anchors contain. Each version's difference has the others exactly."""
     names = (name for name, spec in schema.items() if describe_upload(spec, Encoding.ROTATED2) != spec)
     return frozenset(names).difference(list_buffer_names(schema, model_metadata))
+
+
+def choose_version_bit_count(
+    schema: Mapping[str, TensorSpec], manifest: RunManifest, updates: Sequence[AcceptedUpdate]
+) -> int:
+    """Return the bits per value of the difference of the version that adds `updates`.
+
+    A large collective's links are its limit, so it gets one bit (journal/sampled-uploads.md). LoRA does not,
+    because a round changes its matrices by much of their size. Members of release 0.6.0, which lack
+    SAMPLED_UPLOADS, would take a change of the bit count for progress when they rebase an update.
+    """
+    shares = [update.weight.nominal_share for update in updates if update.weight]
+    is_large = bool(shares) and statistics.fmean(shares) <= _MAX_COARSE_SHARE
+    is_coarse = is_large and SAMPLED_UPLOADS in manifest.required_features and not has_lora_tensors(schema)
+    return _COARSE_VERSION_BIT_COUNT if is_coarse else VERSION_BIT_COUNT
 
 
 def create_anchor(slice_index: int, tensors: Tensors, encoded_names: Collection[str]) -> memoryview:
@@ -98,7 +119,7 @@ def encode_version(
 ) -> bytes:
     """Return the difference that `decode_version` turns into `header` and an approximation of `tensors`.
 
-    The seed is fixed, so a constant tensor decodes to the same values in every version. The scale is
+    The seed is fixed, so a constant tensor decodes to the same values at one `bit_count`. The scale is
     unbiased, because the one with the least error shrinks the difference, and every task would start behind.
     """
     arrays = _merge_tensors(tensors, encoded_names)
@@ -174,18 +195,37 @@ def _encode_segments(
             exact_parts.append(view_bytes(values))
             continue
         end_exact_segment()
-        # In dense training, many nonzero values equal their 16-bit anchor, so those are not masked.
+        # In dense training, many nonzero values equal their 16-bit anchor, so only zeros need a mask.
+        needs_mask_bit = bit_count < _MIN_MASKED_BIT_COUNT and _has_zeros(values)
+        segment_bit_count = _MIN_MASKED_BIT_COUNT if needs_mask_bit else bit_count
         blocks = encode_blocks(
-            values, bit_count, seed, is_unbiased=is_unbiased, base=base, start=start, masks_only_zeros=True
+            values,
+            segment_bit_count,
+            seed,
+            is_unbiased=is_unbiased,
+            base=base,
+            start=start,
+            masks_only_zeros=True,
         )
         type_index = list(map(get_dtype, _SEGMENT_DTYPE_NAMES)).index(values.dtype)
         if not is_wide and abs(blocks["scale"]).max(initial=0) <= _MAX_SAFE_SCALE:  # False for a NaN.
-            parts += (_SEGMENT_HEADER.pack(type_index, bit_count, values.size), blocks.view(np.uint8).data)
+            parts += (
+                _SEGMENT_HEADER.pack(type_index, segment_bit_count, values.size),
+                blocks.view(np.uint8).data,
+            )
             start += count_rotated_blocks(values.size) * ROTATED_BLOCK_ELEMENTS
         else:
             parts += (_SEGMENT_HEADER.pack(type_index, 0, values.size), view_bytes(values))
     end_exact_segment()
     return b"".join(parts)
+
+
+def _has_zeros(values: Array) -> bool:
+    """Compare the bits of both zeros, because NumPy would convert 16-bit floats one by one."""
+    bits = values.view(f"<i{values.itemsize}")
+    return bool(bits.size) and (
+        bits.min() == np.iinfo(bits.dtype).min or not bits.view(f"<u{bits.itemsize}").min()
+    )
 
 
 def _split_wide_ranges(

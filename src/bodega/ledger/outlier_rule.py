@@ -20,6 +20,7 @@ from bodega.ledger.outliers import (
 )
 from bodega.migrations.ledger.format_4_outliers import Format4OutlierRule
 from bodega.protocol.manifest import TensorSpec
+from bodega.protocol.model_metadata import has_lora_tensors
 from bodega.protocol.outliers import LimitKind, ModelNorms, NormLimits, Outlier
 from bodega.protocol.tensors import CONSTANT_INTEGER_SUFFIX, FLOAT_DTYPE_NAMES
 
@@ -62,10 +63,9 @@ class OutlierRule(Format4OutlierRule):
         ]
         self._has_unknown_integers = not all(name.endswith(_KNOWN_INTEGER_SUFFIXES) for name in integer_names)
         self._has_batch_counters = any(name.endswith(_BATCH_COUNTER_SUFFIX) for name in schema)
-        is_adapter = any("lora_" in name for name in schema)
         self._small_update_norm = (
             _SMALL_ADAPTER_UPDATE_RMS * self._norm_per_rms
-            if is_adapter
+            if has_lora_tensors(schema)
             else _SMALL_UPDATE_FRACTION * norms.trimmed
         )
         self._trimmed_norm = norms.trimmed

@@ -11,7 +11,7 @@ from bodega.protocol.sampled_blocks import SAMPLE_DIVISORS, Sampling
 
 
 class SamplingRule:
-    min_updates_per_block = 32  # In a round of equal shares.
+    min_updates_per_block = 64  # In a round of equal shares.
     max_share_growth = 1.5  # From the assignment of a sample to the acceptance of its update.
 
     def __init__(self) -> None:

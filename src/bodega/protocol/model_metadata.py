@@ -104,3 +104,7 @@ def encode_compressed(value: msgspec.Struct) -> str:
 
 def decode_compressed(text: str, value_type: type[StructT]) -> StructT:
     return msgspec.json.decode(zlib.decompress(base64.b64decode(text)), type=value_type)
+
+
+def has_lora_tensors(names: Iterable[str]) -> bool:
+    return any("lora_" in name for name in names)

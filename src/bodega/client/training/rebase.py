@@ -25,6 +25,8 @@ from bodega.protocol.tensors import (
     view_update,
 )
 
+_MAX_ANCHOR_ERROR = 2.0**-8  # Relative, of BF16.
+
 
 def rebase_update(update: BlobData, base: Model, newest: Model, manifest: RunManifest) -> BlobData:
     """Subtract `newest` minus `base` from the float deltas. Integers and buffers stay as they are.
@@ -50,7 +52,7 @@ def rebase_update(update: BlobData, base: Model, newest: Model, manifest: RunMan
         # The mask leaves out the infinities that the initial model of an early release may have.
         has_progress = new != old
         if name in anchored_names:
-            has_progress &= ~_find_frozen_weights(values)
+            has_progress &= ~_find_frozen_weights(values, old, new)
         values -= np.subtract(new, old, out=np.zeros_like(values), where=has_progress, dtype=values.dtype)
         values = values.astype(get_dtype(spec.dtype), copy=False)
         is_exact = encoding not in (Encoding.EXACT, Encoding.BF16) and name not in base.quantizable_schema
@@ -58,11 +60,24 @@ def rebase_update(update: BlobData, base: Model, newest: Model, manifest: RunMan
     return view_update(tensors, salt, buffer_names, seed if old_seed else b"")
 
 
-def _find_frozen_weights(delta: npt.NDArray[Any]) -> npt.NDArray[np.bool_]:
-    """Return a mask of the zeros of `delta` in the blocks that it changes.
+def _find_frozen_weights(
+    delta: npt.NDArray[Any], old: npt.NDArray[Any], new: npt.NDArray[Any]
+) -> npt.NDArray[np.bool_]:
+    """Return a mask of the zeros of `delta`, except in unchanged blocks in which the model has progressed.
 
-    A difference download spreads its error over a block, so two of them differ even in such a frozen weight.
+    A difference download spreads its error over a block, so two of them differ even in a frozen weight. In a
+    constant block they differ by less than the anchor's rounding error, if their bit counts differ.
     """
-    is_changed = delta.reshape(-1) != 0
-    has_change = np.logical_or.reduceat(is_changed, np.arange(0, delta.size, ROTATED_BLOCK_ELEMENTS))
-    return np.reshape(has_change.repeat(ROTATED_BLOCK_ELEMENTS)[: delta.size] & ~is_changed, delta.shape)
+    is_changed, starts = delta.reshape(-1) != 0, np.arange(0, delta.size, ROTATED_BLOCK_ELEMENTS)
+    if is_changed.all():
+        return np.zeros(delta.shape, np.bool_)
+    with np.errstate(all="ignore"):
+        progress_squares, weight_squares = (
+            np.add.reduceat(np.square(values.reshape(-1), dtype=np.float32), starts)
+            for values in (np.subtract(new, old, dtype=np.float32), old)
+        )
+    is_constant = progress_squares < _MAX_ANCHOR_ERROR**2 * weight_squares
+    has_frozen_zeros = np.logical_or.reduceat(is_changed, starts) | is_constant
+    return np.reshape(
+        has_frozen_zeros.repeat(ROTATED_BLOCK_ELEMENTS)[: delta.size] & ~is_changed, delta.shape
+    )
