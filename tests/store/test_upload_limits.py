@@ -57,9 +57,10 @@ def test_validators_keep_few_bytes_per_tensor():
     assert validators[0].retained_byte_count <= 40 * len(schema)
 
 
-def test_backlog_limit_counts_the_stored_size_of_updates(tmp_path):
+@pytest.mark.parametrize("estimated_byte_count", [100, 32_000], ids=["exact tensors", "samples"])
+def test_backlog_limit_counts_the_stored_size_of_updates(tmp_path, estimated_byte_count):
     async def scenario(cluster):
-        cluster.services["store-0"]._admission._update_byte_count = 100  # As with a compact encoding.
+        cluster.services["store-0"]._admission._update_byte_count = estimated_byte_count
         for update_id in ("a", "b", "c"):  # Each has over 1,024 bytes.
             await cluster.submit_update(update_id)
             await cluster.wait_for_collection()

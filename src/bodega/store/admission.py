@@ -69,11 +69,11 @@ class Admission:
         return min(max_count, -(-backlog_bytes // self._estimate_pending_update_bytes()))
 
     def _estimate_pending_update_bytes(self) -> int:
-        """Return the mean size of the pending updates here, if exact tensors make it exceed the schema's."""
+        """Return the mean size of the pending updates here. Sampling and exact tensors change it."""
         collector, blobs = self._collector, self._storage.index.blobs
         if self._pending_size_pass_count != collector.pass_count:
             sizes = [blob.info.byte_count for key in collector.pending_updates if (blob := blobs.get(key))]
-            self._pending_update_bytes = max(self._update_byte_count, sum(sizes) // max(1, len(sizes)))
+            self._pending_update_bytes = sum(sizes) // len(sizes) if sizes else self._update_byte_count
             self._pending_size_pass_count = collector.pass_count
         return self._pending_update_bytes
 
