@@ -447,6 +447,21 @@ def test_other_weights_and_pickles_are_refused(copy_path):
         load_recipe("member.toml", base_model=copy_path)
 
 
+def test_a_recipe_of_one_record_per_update_gets_the_members_minimum(tmp_path):
+    (directory := tmp_path / "small").mkdir()
+    recipe_text = msgspec.toml.encode(
+        msgspec.toml.decode(read_documented_code("toml")) | {"records_per_update": 1}
+    ).decode()
+    with start_recipe_cluster(directory, recipe_text) as small_cluster:
+        Path("member.toml").unlink()
+        small_cluster.add_member("library", "member.toml")
+        assert load_recipe("member.toml").recipe.records_per_update == 100
+        write_chats(range(12))
+        assert train_rows()["accepted_update_count"] == 1
+        write_chats(range(12, 14))
+        assert train_rows("--records-per-update", 1)["accepted_update_count"] == 2
+
+
 def test_a_name_is_never_a_local_path(snapshot_path):
     shutil.copytree(snapshot_path, NAME)
     assert load_recipe("member.toml").model.config.name_or_path == str(snapshot_path)
