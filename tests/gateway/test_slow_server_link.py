@@ -11,9 +11,10 @@ from bodega.protocol.health_messages import Ping
 from bodega.protocol.identity import Role
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.shard_messages import RegisterTags
-from bodega.protocol.store_messages import BlobChunk, ReadChunk
+from bodega.protocol.store_messages import BlobChunk, ReadChunk, ReadChunks
 from bodega.protocol.topology import ProcessRole
 from bodega.simulation.deterministic.network import Endpoint
+from bodega.store.reads import _join_parts
 from bodega.transport.blobs import BlobReader, ByteRange
 from tests.simulation.scripting import ScriptedMember, create_texts
 from tests.simulation.test_consensus_scenarios import check_scenario
@@ -54,9 +55,13 @@ def serve_zeros(cluster, read_offsets, store_index=0):
         read_offsets.append(request.offset)
         return BlobChunk(2**30, bytes(MAX_BLOB_CHUNK_BYTES))
 
+    async def read_chunks(peer, request):
+        return _join_parts([await read_chunk(peer, read) for read in request.reads])
+
     store = cluster.router.topology.active_stores[store_index]
     handlers = cluster.servers[store].server.rpc_server.handlers
     read_stored_chunk, handlers[ReadChunk] = handlers[ReadChunk], read_chunk
+    handlers[ReadChunks] = read_chunks
     return store
 
 

@@ -44,7 +44,7 @@ def test_transfer_resumes_within_seconds(monkeypatch, role, fault, request_name)
 
         def count_frame(source, destination, frame):
             if source == member.name and request_name in frame:
-                for _ in range(max(1, count_uploaded_chunks(frame))):
+                for _ in range(max(1, count_uploaded_chunks(frame), bytes(frame).count(b"\xa9ReadChunk"))):
                     request_times.append(cluster.loop.time())
                     if len(request_times) == 80:
                         cluster.loop.call_soon(inject_fault)

@@ -6,12 +6,22 @@ import collections
 import msgspec
 import pytest
 
+from bodega.protocol.blobs import format_model_blob_name
 from bodega.protocol.digests import hash_blob
-from bodega.protocol.errors import InputError
+from bodega.protocol.errors import AccessDeniedError, InputError, NotFoundError
+from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import GetModelVersion
-from bodega.protocol.store_messages import ReadChunk
+from bodega.protocol.limits import CALL_TIMEOUT_SECONDS
+from bodega.protocol.store_messages import ReadChunk, ReadChunks
 from bodega.protocol.tensors import UpdateValidator, decode_tensors, encode_update
 from bodega.protocol.upload_messages import ReplicateChunks, UploadChunk
+from bodega.runtime.disk import Disk
+from bodega.runtime.environment import Runtime
+from bodega.simulation.deterministic.network import Endpoint
+from bodega.store import reads
+from bodega.transport.blobs import BlobReader, ByteRange, download_blob
+from bodega.transport.bulk import channels
+from bodega.transport.router import Router
 from bodega.transport.tensors import download_model
 from bodega.transport.uploads import upload_blob
 from tests.simulation.scripting import ScriptedMember
@@ -25,6 +35,11 @@ from tests.simulation.test_store_scenarios import (
 
 SHAPE = msgspec.structs.replace(ZONED_SHAPE, node_count=9)
 CHUNK_BYTES = 256
+
+
+def create_server_router(cluster, node):
+    endpoint = Endpoint(cluster.network, cluster.loop, Peer(Role.NODE, node))
+    return Router(Runtime(endpoint, Disk(), cluster.random), cluster.router.topology)
 
 
 def list_zones(cluster, stores):
@@ -70,7 +85,7 @@ def test_a_replica_validates_the_whole_update_if_its_member_continues_there(monk
             return UploadChunk(name, hash_blob(data), len(data), offset, data[offset : offset + CHUNK_BYTES])
 
         *offsets, last_offset = range(0, len(data), CHUNK_BYTES)
-        sender = cluster.servers["server-2-store"].server.context.router
+        sender = create_server_router(cluster, "server-2")
         for offset in offsets:
             request = ReplicateChunks([(1, create_chunk(offset))], [(0.0, 0.0, 0.0)])
             assert (await sender.call_process("server-1-store", request))[0].next_offset > offset
@@ -184,4 +199,67 @@ def test_a_download_outlasts_the_failure_of_a_fill(monkeypatch, fault, max_secon
         await member.router.close()
         monkeypatch.undo()
 
+    check_scenario(scenario, SHAPE)
+
+
+def use_batches(monkeypatch):
+    """Return the list of the batches that stores receive."""
+    use_small_chunks(monkeypatch, CHUNK_BYTES)
+    monkeypatch.setattr(channels, "MIN_PAYLOAD_BYTES", 1)
+    check_batch_size, batches = reads._check_batch_size, []
+    monkeypatch.setattr(
+        reads, "_check_batch_size", lambda batch: batches.append(batch) or check_batch_size(batch)
+    )
+    return batches
+
+
+@pytest.mark.parametrize("cluster_version", [5, 6])
+@pytest.mark.parametrize("is_member", [True, False])
+def test_short_reads_share_requests_from_cluster_version_6(monkeypatch, cluster_version, is_member):
+    async def scenario(cluster, member):
+        location = (await publish_version(cluster, member)).weight_locations[0]
+        data = await download_blob(cluster.router, *location)
+        server_router = create_server_router(cluster, "server-1")
+        reader = BlobReader(member.router) if is_member else BlobReader(server_router, node="server-1")
+        ranges = [ByteRange(location, start, start + 8) for start in range(0, 400, 2)]
+        batches.clear()
+        chunks = [bytes(chunk.data) async for chunk in reader.iter_chunks(ranges)]
+        assert b"".join(chunks) == b"".join(data[start:stop] for _, start, stop in ranges)
+        batched_count = sum(len(batch.reads) for batch in batches)
+        assert batched_count > max(150, 4 * len(batches)) if cluster_version == 6 else not batches
+
+    batches = use_batches(monkeypatch)
+    check_scenario(scenario, msgspec.structs.replace(SHAPE, cluster_version=cluster_version))
+
+
+def test_each_read_of_a_batch_has_its_own_outcome(monkeypatch):
+    async def scenario(cluster, member):
+        location = (await publish_version(cluster, member)).weight_locations[0]
+        data = await download_blob(member.router, *location)
+        store = location.receipt_stores[0]
+        for _ in range(3):  # These open the bulk connection.
+            await member.router.call_process(store, ReadChunk(*location.key, 0))
+        requests = [
+            ReadChunk(*location.key, 1, 2),
+            ReadChunk(format_model_blob_name(7, location.digest), location.digest, 0, 2),
+            ReadChunk("update.1.a", location.digest, 0, 2),
+            ReadChunk(*location.key, len(data), 2),
+            ReadChunk(*location.key, 3, 2),
+            ReadChunk(*location.key, 300, 2),
+        ]
+        batches.clear()
+        calls = [member.router.start_call(store, request, CALL_TIMEOUT_SECONDS) for request in requests]
+        asyncio.get_running_loop().call_soon(calls[4].cancel)
+        first, *errors, _, last = await asyncio.gather(*calls, return_exceptions=True)
+        assert [batch.reads for batch in batches] == [requests]
+        assert (first.data, last.data) == (data[1:3], data[300:302])
+        assert list(map(type, errors)) == [NotFoundError, AccessDeniedError, InputError]
+
+        with pytest.raises(InputError, match="needs a bulk connection"):
+            await member.router.call_process(store, ReadChunks(requests))
+        server_router = create_server_router(cluster, "server-1")
+        with pytest.raises(InputError, match="bytes in all"):
+            await server_router.call_process(store, ReadChunks([ReadChunk(*location.key, 0, 2**20)] * 5))
+
+    batches = use_batches(monkeypatch)
     check_scenario(scenario, SHAPE)

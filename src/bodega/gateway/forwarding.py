@@ -199,6 +199,8 @@ class Forwarder:
             message = f"the gateway holds {self._held_byte_count} bytes of requests"
             raise RequestRefusedError(message, retry_after_seconds=REFUSAL_RETRY_SECONDS)
 
+        if envelope.type == "ReadChunks":  # Nothing here would pace its reply.
+            raise InputError("ReadChunks needs a bulk connection")
         if envelope.type == "IssueBulkTicket":
             body = memoryview(msgspec.msgpack.encode(IssueBulkTicket(connection.expiry_unix_time)))
         if addressee is not None:

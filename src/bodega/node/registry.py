@@ -43,7 +43,7 @@ from bodega.protocol.process_messages import (
 from bodega.protocol.relay_messages import RelayLedgerRequest
 from bodega.protocol.request import GroupRequest, Request
 from bodega.protocol.shard_messages import ClaimTags
-from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, Topology, parse_shard_group
+from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, parse_shard_group
 from bodega.raft.errors import is_damage_error
 from bodega.raft.host import ReplicaHost
 from bodega.raft.interface import StateMachine
@@ -59,7 +59,6 @@ from bodega.transport.call_times import get_call_times
 from bodega.transport.credits import CallQueue
 from bodega.transport.server import Handlers, NotificationHandlers
 from bodega.transport.service import GroupService, ServiceContext
-from bodega.transport.tls import split_address
 
 # Of the memory budget, for the registrations that wait for a sweep. Their lookups take up to 3 times as much.
 _SUSPENDED_MEMORY_FRACTION = 1 / 32
@@ -70,13 +69,6 @@ _RELAY_TIMEOUT_SECONDS = 0.5  # Short, because the caller cannot ask this proces
 _SIGNATURE_REQUEST_TYPES = (CertifyNewKey, RenewCertificate, ReportEvaluation, RevokeOldKeys, SignAttestation)
 _SIGNATURE_QUEUE_BYTES = 2**17  # About a dozen of them.
 _DEFAULT_MEMORY_FRACTION = 2 / 3  # Of a machine's or container's memory, for all of its registry processes.
-
-
-def count_machine_registries(topology: Topology, process_name: str) -> int:
-    """Count the registries on the machine of `process_name`. The nodes of a local cluster share one."""
-    names = topology.get_process_names(ProcessRole.REGISTRY)
-    hosts = {name: split_address(topology.processes[name].address)[0] for name in names}
-    return list(hosts.values()).count(hosts[process_name])
 
 
 class RegistryService:
@@ -90,7 +82,9 @@ class RegistryService:
         self.claim_latency = LatencyHistogram()
         settings = context.config.get_settings("shard", ShardSettings)
         upload_reserve_bytes = compute_upload_reserve_bytes(context.config)
-        process_count = count_machine_registries(context.config.topology, context.process_name)
+        process_count = context.config.topology.count_host_processes(
+            context.process_name, ProcessRole.REGISTRY
+        )
         default_memory_bytes = int(_DEFAULT_MEMORY_FRACTION * read_memory_limit() / process_count)
         self._memory_budget = MemoryBudget(settings.memory_bytes or default_memory_bytes)
         context.credits.max_suspended_bytes = int(_SUSPENDED_MEMORY_FRACTION * self._memory_budget.byte_count)

@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, cast
 
+import msgspec
 import psutil
 
 from bodega.node.control import ControlFollower, load_control_state
@@ -35,8 +36,9 @@ from bodega.protocol.process_messages import (
     SetDrained,
 )
 from bodega.protocol.run_parameters import CompareClusterFile, GetRunParameters, ReportStartRefusal
+from bodega.protocol.store_messages import ReadChunks
 from bodega.protocol.topology import ControlState, ProcessRole, Topology
-from bodega.protocol.versions import LATEST_CLUSTER_VERSION, RELEASE
+from bodega.protocol.versions import CLUSTER_VERSION_6, LATEST_CLUSTER_VERSION, RELEASE
 from bodega.runtime.environment import Runtime
 from bodega.runtime.paths import path_exists
 from bodega.transport.router import Router
@@ -207,7 +209,9 @@ class ServerProcess:
         self.context.control.changed.notify_waiters()
 
     async def _issue_bulk_ticket(self, peer: Peer, request: IssueBulkTicket) -> BulkTicket:
-        return self.context.runtime.network.issue_ticket(self.info.name, peer, request.expiry_unix_time)
+        ticket = self.context.runtime.network.issue_ticket(self.info.name, peer, request.expiry_unix_time)
+        allows_batches = self.context.cluster_version >= CLUSTER_VERSION_6 and peer.role in ReadChunks.roles
+        return msgspec.structs.replace(ticket, allows_batches=allows_batches)
 
     async def _set_drained(self, peer: Peer, request: SetDrained) -> None:
         if request.sequence > self._drain_sequence:

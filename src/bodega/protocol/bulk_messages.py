@@ -16,11 +16,12 @@ TICKET_PROCESS_ID_BYTES = 6  # They follow the prefix; see transport/bulk/handov
 MAX_UNIX_TIME = 2**53 - 1
 
 
-class BulkTicket(msgspec.Struct, frozen=True):
+class BulkTicket(msgspec.Struct, frozen=True, omit_defaults=True):
     """Opens one connection to the store that issued it, as the peer that asked for it."""
 
     ticket_id: Annotated[bytes, msgspec.Meta(min_length=TICKET_ID_BYTES, max_length=TICKET_ID_BYTES)]
     key: Annotated[bytes, msgspec.Meta(min_length=TICKET_KEY_BYTES, max_length=TICKET_KEY_BYTES)]
+    allows_batches: bool = False  # ReadChunks and ReadRanges, from cluster version 6 on.
 
     def __repr__(self) -> str:
         return "BulkTicket(...)"

@@ -9,11 +9,13 @@ from typing import Annotated, TypeAlias
 import msgspec
 
 from bodega.protocol.buffers import Payload
+from bodega.protocol.errors import ErrorBody
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES, MAX_BLOB_RANGE_BYTES
 from bodega.protocol.request import MEMBERS, NODES, OPERATORS, Count, Digest, Request
 
 MAX_BATCH_BLOBS = 4096
 MAX_BATCH_BYTES = 4 * 2**20
+MAX_BATCH_READS = 32
 MAX_HOLDER_COUNT = 8
 
 BlobName: TypeAlias = Annotated[str, msgspec.Meta(max_length=128)]
@@ -51,6 +53,26 @@ class ReadRange(Request[BlobRange]):
     digest: Digest
     offset: Count
     max_byte_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_BLOB_RANGE_BYTES)]
+
+
+class BlobParts(msgspec.Struct):
+    data: Payload  # Of all successful reads, in order.
+    # For each read its error, or the size of its blob, its number of bytes in `data` and any `norms`.
+    parts: list[ErrorBody | tuple[int, int, tuple[float, ...]]]
+
+
+class ReadChunks(Request[BlobParts]):
+    """Reads of at most MAX_BLOB_RANGE_BYTES in all, on a bulk connection whose ticket allows batches."""
+
+    roles = MEMBERS | NODES
+    reads: Annotated[list[ReadChunk], msgspec.Meta(max_length=MAX_BATCH_READS)]
+
+
+class ReadRanges(Request[BlobParts]):
+    """The same for a server's reads, which the store passes to one thread."""
+
+    roles = NODES
+    reads: Annotated[list[ReadRange], msgspec.Meta(max_length=MAX_BATCH_READS)]
 
 
 class ReadBlobs(Request[list[bytes | None]]):

@@ -67,7 +67,7 @@ class Topology(msgspec.Struct, frozen=True, dict=True):
     def count_host_processes(self, process_name: str, role: ProcessRole) -> int:
         """Count those of `role` on the machine of `process_name`. The nodes of a local cluster share one."""
         hosts = {name: process.address.rpartition(":")[0] for name, process in self.processes.items()}
-        return sum(hosts[name] == hosts[process_name] for name in self.get_process_names(role))
+        return max(1, sum(hosts[name] == hosts.get(process_name) for name in self.get_process_names(role)))
 
     @functools.cached_property
     def node_zones(self) -> dict[str, str]:

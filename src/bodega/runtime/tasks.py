@@ -86,6 +86,21 @@ def cancel_futures(futures: Iterable[asyncio.Future[Any]]) -> None:
             future.exception()  # Marks it as retrieved.
 
 
+def chain_futures(call: asyncio.Future[Any], result: asyncio.Future[Any]) -> None:
+    """Give `result` the outcome of `call`. Cancelling either cancels the other."""
+
+    def copy_outcome(_: object) -> None:
+        if result.done() or call.cancelled():
+            result.cancel()
+        elif (error := call.exception()) is not None:
+            result.set_exception(error)
+        else:
+            result.set_result(call.result())
+
+    call.add_done_callback(copy_outcome)
+    result.add_done_callback(lambda _: call.cancel())
+
+
 def list_leaf_errors(error: BaseException) -> list[BaseException]:
     if isinstance(error, BaseExceptionGroup):
         return [leaf for inner in error.exceptions for leaf in list_leaf_errors(inner)]

@@ -5,7 +5,7 @@ import dataclasses
 import errno
 import logging
 import os
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from pathlib import Path
 from typing import NoReturn
 
@@ -261,27 +261,33 @@ class BlobStorage:
             self._drop_corrupt_blob(blob)
         return data
 
-    async def read_range(self, blob: StoredBlob, offset: int, max_byte_count: int) -> memoryview | None:
-        """Like `read_chunk` for any range. A server reads each range once, so it bypasses the page cache."""
-        if recent_data := self._get_recent_blob(blob.info.key):
-            return memoryview(recent_data)[offset : offset + max_byte_count]
-        data = await self._read_from_disk(blob, offset, max_byte_count=max_byte_count)
-        if data is None:
-            self._drop_corrupt_blob(blob)
-        return data
+    async def read_ranges(self, ranges: Sequence[tuple[StoredBlob, int, int]]) -> list[memoryview | None]:
+        """Like `read_chunk` for each blob, offset and maximum size. One thread reads them all."""
+        recent_blobs = [self._get_recent_blob(blob.info.key) for blob, _, _ in ranges]
+
+        def read_parts() -> list[memoryview | None]:
+            return [
+                memoryview(data)[offset : offset + count]
+                if data
+                else blob_format.read_chunk(blob, offset, False, count)
+                for (blob, offset, count), data in zip(ranges, recent_blobs, strict=True)
+            ]
+
+        if all(recent_blobs):
+            return read_parts()
+        with self._disk.track_read():
+            parts = await asyncio.get_running_loop().run_in_executor(None, read_parts)
+        for (blob, _, _), data in zip(ranges, parts, strict=True):
+            if data is None:
+                self._drop_corrupt_blob(blob)
+        return parts
 
     async def _read_from_disk(
-        self,
-        blob: StoredBlob,
-        offset: int,
-        uses_page_cache: bool = False,
-        max_byte_count: int | None = None,
+        self, blob: StoredBlob, offset: int, uses_page_cache: bool = False
     ) -> memoryview | None:
         loop = asyncio.get_running_loop()
         with self._disk.track_read():
-            return await loop.run_in_executor(
-                None, blob_format.read_chunk, blob, offset, uses_page_cache, max_byte_count
-            )
+            return await loop.run_in_executor(None, blob_format.read_chunk, blob, offset, uses_page_cache)
 
     async def read_small_blobs(self, keys: Iterable[BlobKey]) -> dict[BlobKey, bytes]:
         """Return the intact single-chunk blobs among `keys`, up to MAX_BATCH_BYTES."""
@@ -363,14 +369,16 @@ class BlobStorage:
                 await self._move_blobs(list(sealed_files[path].values()), collected_update_number)
 
     async def run_scrub(self) -> None:
+        """A pass omits the files of the last interval, since most are deleted before it would reach them."""
         while True:
-            for path, blobs in list(self.index.file_blobs.items()):
+            files = list(self.index.file_blobs.items())
+            await asyncio.sleep(self._settings.scrub_interval_seconds)
+            for path, blobs in files:
                 try:
                     if blobs:
                         await self._scrub_file(path, list(blobs.values()))
                 except OSError as error:
                     logger.warning("cannot scrub %s: %s", path, error)
-            await asyncio.sleep(self._settings.scrub_interval_seconds)
 
     async def _scrub_file(self, path: Path, blobs: list[StoredBlob]) -> None:
         """Check that a restart would find `blobs`, and that their bytes are intact."""

@@ -5,7 +5,6 @@ import collections
 import contextlib
 import io
 import logging
-import weakref
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, NamedTuple, TypeVar
 
@@ -35,7 +34,6 @@ from bodega.protocol.tensors import TensorBuffer
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.executors import run_in_thread
 from bodega.runtime.tasks import cancel_futures, run_blocking
-from bodega.transport.chunk_window import ChunkWindow
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.router import Router
 from bodega.transport.store_choice import ReadSources
@@ -52,10 +50,9 @@ ResultT = TypeVar("ResultT")
 # uploads again, which confirms or restores the copies, if the ledger has not answered within this time.
 RECEIPT_TIMEOUT_SECONDS = 10.0
 _MAX_BACKOFF_SECONDS = 0.5
-_MAX_READS_PER_CHUNK = 2  # Of the window, if they are short.
-
-# The downloads of a process share one, so that each does not start with a single chunk.
-_windows: weakref.WeakKeyDictionary[Router, ChunkWindow] = weakref.WeakKeyDictionary()
+# Of the window, if they are short. A store limits the reads that one member has in progress.
+_MAX_READS_PER_CHUNK = 2
+_MAX_SERVER_READS_PER_CHUNK = 16
 
 
 async def compute_digest(data: BlobData) -> bytes:
@@ -139,7 +136,7 @@ class BlobReader:
         self._uses_http_cache = uses_http_cache
         self._router = router
         self._sources = ReadSources(router, node, excluded_store)
-        self.window = _windows.setdefault(router, ChunkWindow())
+        self.window = router.bulk_channels.read_window
 
     async def copy_blob(
         self, location: BlobLocation, write_chunk: Callable[[int, BlobChunk], object]
@@ -207,6 +204,7 @@ class BlobReader:
         """
         reads: dict[asyncio.Task[BlobChunk], int] = {}  # In order, with each one's share of the window.
         window = self.window
+        max_read_count = _MAX_SERVER_READS_PER_CHUNK if self._node else _MAX_READS_PER_CHUNK
 
         def pop_read() -> asyncio.Task[BlobChunk]:
             del reads[read := next(iter(reads))]
@@ -227,7 +225,7 @@ class BlobReader:
                         request_bytes -= start % MAX_BLOB_CHUNK_BYTES
                     part = ByteRange(location, start, min(stop, start + request_bytes))
                     read = asyncio.create_task(self._read_chunk(part, sources))
-                    reads[read] = max(part.stop - start, MAX_BLOB_CHUNK_BYTES // _MAX_READS_PER_CHUNK)
+                    reads[read] = max(part.stop - start, MAX_BLOB_CHUNK_BYTES // max_read_count)
                     window.track_call(read, byte_count=part.stop - start)
                     start = part.stop
             while reads:

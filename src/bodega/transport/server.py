@@ -494,7 +494,7 @@ class ServerConnection(FramedConnection):
                 message = f"member has over {_MAX_REQUEST_BYTES_PER_MEMBER} bytes of running requests"
                 raise RequestRefusedError(message, retry_after_seconds=1.0)
             response = await self._server.handlers[type(request)](peer, request)
-            if self.is_bulk_connection and (body := encode_around_payload(response)):
+            if body := encode_around_payload(response):
                 frame = wrap_frame(FrameKind.RESPONSE, call_id, b"", body)
             else:
                 frame = encode_frame(FrameKind.RESPONSE, call_id, response)

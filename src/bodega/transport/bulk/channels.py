@@ -10,24 +10,25 @@ import dataclasses
 import functools
 import logging
 import math
-from collections.abc import Callable
-from typing import TYPE_CHECKING, Any
+from collections.abc import Callable, Coroutine
+from typing import Any, Protocol, cast
 
 import msgspec
 
 from bodega.protocol.bulk_messages import BulkTarget, IssueBulkTicket
 from bodega.protocol.errors import BodegaError, OutcomeUnknownError, RequestRefusedError, RetryableError
-from bodega.protocol.limits import HANDSHAKE_TIMEOUT_SECONDS
+from bodega.protocol.limits import CALL_TIMEOUT_SECONDS, HANDSHAKE_TIMEOUT_SECONDS
 from bodega.protocol.request import Request
-from bodega.protocol.store_messages import BlobChunk, ReadBlobs, ReadChunk, ReadRange
-from bodega.protocol.topology import ProcessInfo
+from bodega.protocol.store_messages import BlobChunk, BlobParts, ReadBlobs, ReadChunk, ReadRange
+from bodega.protocol.topology import ProcessInfo, Topology
 from bodega.protocol.upload_messages import ReplicateChunks, UploadChunk
+from bodega.runtime.environment import Runtime
+from bodega.runtime.network import Network
+from bodega.runtime.tasks import chain_futures
 from bodega.transport.bulk.payloads import MIN_PAYLOAD_BYTES
+from bodega.transport.bulk.read_batches import ReadBatcher
 from bodega.transport.channel import Channel
-
-if TYPE_CHECKING:
-    from bodega.runtime.network import Network
-    from bodega.transport.router import Router
+from bodega.transport.chunk_window import ChunkWindow
 
 logger = logging.getLogger(__name__)
 
@@ -39,9 +40,35 @@ _MIN_BACKOFF_SECONDS, _MAX_BACKOFF_SECONDS = 2.0, 600.0
 _MIN_BACKOFF_SECONDS_AFTER_HANDSHAKE = 30.0  # Each such failure can cost the calls their timeout.
 
 
+class _Router(Protocol):
+    """What these connections use of router.py."""
+
+    runtime: Runtime
+    topology: Topology
+
+    def get_first_hop(self, store: ProcessInfo) -> ProcessInfo: ...
+
+    def start_background_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]: ...
+
+    def start_tls_call(
+        self, process_name: str, request: Request[Any], timeout_seconds: float, slack_seconds: float
+    ) -> asyncio.Future[Any]: ...
+
+    def start_attempt(
+        self,
+        channel: Channel,
+        addressee: ProcessInfo,
+        request: Request[Any],
+        prefix: bytes,
+        slack_seconds: float,
+        timeout_seconds: float,
+    ) -> asyncio.Future[Any]: ...
+
+
 class BulkChannel(Channel):
-    def __init__(self, network: "Network", store: ProcessInfo, hop: ProcessInfo, target: BulkTarget) -> None:
+    def __init__(self, network: Network, store: ProcessInfo, hop: ProcessInfo, target: BulkTarget) -> None:
         self.hop = hop  # The store itself, or the gateway that relays.
+        self.read_batcher: ReadBatcher | None = None  # If its ticket allows batches.
         self.handshake_ended = asyncio.Event()
         self.probe: asyncio.Future[Any] | None = None  # A member's last ping of the store, over TLS.
         self.probe_time = -math.inf
@@ -72,7 +99,9 @@ class _StoreState:
 
 
 class BulkChannels:
-    def __init__(self, router: "Router") -> None:
+    def __init__(self, router: _Router) -> None:
+        # The downloads of a process share it, so that each does not start with a single chunk.
+        self.read_window = ChunkWindow()
         self._router = router
         self._states: dict[str, _StoreState] = {}
         self._channels: list[BulkChannel] = []  # Includes replaced ones, until their calls have ended.
@@ -99,7 +128,10 @@ class BulkChannels:
             if is_read:
                 call.add_done_callback(self._record_reply_size)
             return call
-        if not (self._find_channel(store) or state.is_opening) and loop.time() >= state.retry_time:
+        channel = self._find_channel(store)
+        if channel and channel.read_batcher and _is_batchable(channel, request, timeout_seconds):
+            return channel.read_batcher.start_read(cast(ReadChunk | ReadRange, request))
+        if not (channel or state.is_opening) and loop.time() >= state.retry_time:
             state.channel, state.is_opening, state.waiting_calls = None, True, {}
             opening = self._router.start_background_task(self._open_channel(store, state, timeout_seconds))
             opening.add_done_callback(lambda _: self._finish_opening(state))
@@ -125,6 +157,8 @@ class BulkChannels:
             return request.byte_count >= MIN_PAYLOAD_BYTES
         if isinstance(request, ReplicateChunks):
             return sum(chunk.byte_count for _, chunk in request.chunks) >= MIN_PAYLOAD_BYTES
+        if isinstance(request, ReadRange):  # Short ones need the connection for their batches.
+            return True
         is_short = isinstance(request, ReadChunk) and request.max_byte_count < MIN_PAYLOAD_BYTES
         return self._has_large_replies and not is_short
 
@@ -173,6 +207,12 @@ class BulkChannels:
         target = BulkTarget(**msgspec.structs.asdict(hop), ticket=ticket)
         state.channel = channel = BulkChannel(router.runtime.network, store, hop, target)
         self._channels.append(channel)
+        if ticket.allows_batches:
+            channel.read_batcher = ReadBatcher(
+                self.read_window,
+                lambda request: self._send_request(store, request, CALL_TIMEOUT_SECONDS, 0.0),
+                lambda: self._find_channel(store) is channel,
+            )
         wait_timer = channel.loop.call_later(_MAX_CONNECT_WAIT_SECONDS, self._release_calls, state)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
@@ -204,7 +244,7 @@ class BulkChannels:
             if result.done():
                 continue
             if error is None:
-                _chain_futures(send_request(), result)
+                chain_futures(send_request(), result)
             else:
                 result.set_exception(error)
 
@@ -215,24 +255,23 @@ class BulkChannels:
         self._channels = self.list_channels()
 
 
-def _count_reply_bytes(reply: BlobChunk | list[bytes | None]) -> int:
-    return len(reply.data) if isinstance(reply, BlobChunk) else sum(len(blob or b"") for blob in reply)
+def _is_batchable(channel: BulkChannel, request: Request[Any], timeout_seconds: float) -> bool:
+    """A member's first large reply goes alone, since it tests whether the network passes the connection."""
+    is_read = isinstance(request, ReadRange) or (
+        isinstance(request, ReadChunk) and channel.has_carried_payload
+    )
+    return is_read and timeout_seconds == CALL_TIMEOUT_SECONDS
+
+
+def _count_reply_bytes(reply: BlobChunk | BlobParts | list[bytes | None]) -> int:
+    return (
+        len(reply.data)
+        if isinstance(reply, BlobChunk | BlobParts)
+        else sum(len(blob or b"") for blob in reply)
+    )
 
 
 def _count_payload_bytes(request: Request[Any], reply: Any) -> int:
     if isinstance(request, ReplicateChunks):
         return sum(len(chunk.data) for _, chunk in request.chunks)
     return len(request.data) if isinstance(request, UploadChunk) else _count_reply_bytes(reply)
-
-
-def _chain_futures(call: asyncio.Future[Any], result: asyncio.Future[Any]) -> None:
-    def copy_outcome(_: object) -> None:
-        if result.done() or call.cancelled():
-            result.cancel()
-        elif (error := call.exception()) is not None:
-            result.set_exception(error)
-        else:
-            result.set_result(call.result())
-
-    call.add_done_callback(copy_outcome)
-    result.add_done_callback(lambda _: call.cancel())

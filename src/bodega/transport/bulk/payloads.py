@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 
 from bodega.protocol.buffers import BufferList, wrap_buffer
-from bodega.protocol.store_messages import BlobChunk
+from bodega.protocol.store_messages import BlobChunk, BlobParts
 from bodega.protocol.upload_messages import ReplicateChunks, UploadChunk
 
 MIN_PAYLOAD_BYTES = 2**17  # For fewer bytes, a copy or TLS costs less than the call itself.
@@ -26,7 +26,7 @@ def encode_around_payload(message: object) -> BufferList | None:
     chunk = message
     if type(message) is ReplicateChunks and len(message.chunks) == 1:
         chunk = message.chunks[0][1]
-    if not isinstance(chunk, (BlobChunk, UploadChunk)):
+    if not isinstance(chunk, (BlobChunk, BlobParts, UploadChunk)):
         return None
     payload: Any = chunk.data
     if len(payload) < MIN_PAYLOAD_BYTES and not isinstance(payload, BufferList):
