@@ -90,9 +90,13 @@ async def send_chunks(
 
 
 def choose_first_offset(byte_count: int, is_retry: bool, max_request_bytes: int) -> int:
-    """Return 0 to send a blob at once, or `byte_count` to ask first how much of it the store has."""
-    is_sent_at_once = byte_count <= max_request_bytes and not (is_retry and byte_count > MAX_UNCREDITED_BYTES)
-    return 0 if is_sent_at_once else byte_count
+    """Return 0 to start sending, or `byte_count` to ask first how much of the blob the store has.
+
+    A refused request costs a slow link seconds. A link that takes several chunks per request is fast.
+    """
+    if is_retry:
+        return 0 if byte_count <= min(max_request_bytes, MAX_UNCREDITED_BYTES) else byte_count
+    return 0 if byte_count <= max_request_bytes or max_request_bytes > MAX_BLOB_CHUNK_BYTES else byte_count
 
 
 class Upload:

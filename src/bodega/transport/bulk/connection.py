@@ -1,6 +1,6 @@
 """One end of a bulk connection: moves the records of records.py over a non-blocking socket.
 
-Ciphertext exists only in a scratch buffer that stays in the CPU's cache. So apart from the kernel's copy,
+Ciphertext exists only in a scratch buffer that all connections share. So apart from the kernel's copy,
 the cipher is the only pass over a blob's bytes.
 """
 
@@ -8,6 +8,7 @@ import asyncio
 import collections
 import contextlib
 import socket
+import sys
 import threading
 from collections.abc import Iterable, Iterator
 from typing import Any
@@ -18,11 +19,10 @@ from bodega.transport.bulk.records import RECORD_OVERHEAD_BYTES, RecordDecoder, 
 from bodega.transport.framing import HEADER, FramedConnection
 from bodega.transport.listener import check_socket_error
 
-_SCRATCH_BYTES = 2**18 + 2**10  # Four pieces hold a chunk with its frame.
-_PIECES_PER_ITERATION = 4  # Per connection and direction. Then the event loop serves the other connections.
-# Within a record, a store waits for this many bytes, but no longer than the interval, which is below
+_SCRATCH_BYTES = 2**20 + 2**10  # A chunk with its frame. A connection moves one such piece per callback.
+# Within a record, a receiver waits for this many bytes, but no longer than the interval, which is below
 # SLOW_TRANSFER_SECONDS. Otherwise each packet of a member's link would wake the event loop.
-_MAX_LOW_WATER_BYTES = 2**18
+_MAX_LOW_WATER_BYTES = 2**20 if sys.platform == "linux" else 1
 _POLL_INTERVAL_SECONDS = 0.1
 _HIGH_WATER_BYTES = 2**16
 _MAX_QUEUED_FRAMES = 1024  # Four times the calls that a connection may have, so its peer is not reading.
@@ -66,14 +66,13 @@ class BulkTransport(asyncio.Transport):
         self._unsent_byte_count = 0
         self._is_waiting_to_send = self._is_protocol_paused = self._is_authenticated = False
         self._handshake_ended = asyncio.Event()
-        self._max_low_water_bytes = _MAX_LOW_WATER_BYTES if is_store else 1  # Members need not run Linux.
         self._low_water_bytes = 1  # SO_RCVLOWAT.
         self._is_poll_scheduled = False
 
     async def perform_handshake(self) -> None:
         """Call the protocol's `connection_made`, or close the socket and raise ConnectionError."""
         try:
-            self._loop.add_reader(self._socket.fileno(), self._receive_pieces)
+            self._loop.add_reader(self._socket.fileno(), self._receive_piece)
             self.write(b"")
             await self._handshake_ended.wait()
             if not self._is_authenticated:
@@ -103,7 +102,7 @@ class BulkTransport(asyncio.Transport):
         if self._is_waiting_to_send:
             self._update_flow_control()
         else:
-            self._send_pieces()
+            self._send_piece()
 
     def abort(self) -> None:
         """Frames that the socket has not taken are dropped, so a revoked member gets no further chunk."""
@@ -121,13 +120,12 @@ class BulkTransport(asyncio.Transport):
 
     close = abort
 
-    def _send_pieces(self) -> None:
-        for _ in range(_PIECES_PER_ITERATION):
-            if not (piece := self._unsent_piece or next(self._pieces, memoryview(b""))):
-                if not self._frames:
-                    break
-                self._pieces = self._encoder.iter_pieces(self._frames, self._send_scratch)
-                piece = next(self._pieces)
+    def _send_piece(self) -> None:
+        piece = self._unsent_piece or next(self._pieces, memoryview(b""))
+        if not piece and self._frames:
+            self._pieces = self._encoder.iter_pieces(self._frames, self._send_scratch)
+            piece = next(self._pieces)
+        if piece:
             try:
                 byte_count = self._socket.send(piece)
             except BlockingIOError:
@@ -139,8 +137,6 @@ class BulkTransport(asyncio.Transport):
             rest = piece[byte_count:]
             # Another connection overwrites the scratch buffer next.
             self._unsent_piece = rest if rest and self._unsent_piece else memoryview(bytes(rest))
-            if rest:
-                break
         if not self._unsent_byte_count:
             self._pieces = iter(())  # The generator retains its frame.
         self._update_flow_control()
@@ -149,7 +145,7 @@ class BulkTransport(asyncio.Transport):
         if self._is_waiting_to_send != bool(self._unsent_byte_count):
             self._is_waiting_to_send = not self._is_waiting_to_send
             if self._is_waiting_to_send:
-                self._loop.add_writer(self._socket.fileno(), self._send_pieces)
+                self._loop.add_writer(self._socket.fileno(), self._send_piece)
             else:
                 self._loop.remove_writer(self._socket.fileno())
         if self._protocol and self._is_protocol_paused != (self._unsent_byte_count > _HIGH_WATER_BYTES):
@@ -159,16 +155,13 @@ class BulkTransport(asyncio.Transport):
             else:
                 self._protocol.resume_writing()
 
-    def _receive_pieces(self) -> None:
+    def _receive_piece(self) -> None:
         scratch = self._receive_scratch
         try:
             with contextlib.suppress(BlockingIOError):
-                for _ in range(_PIECES_PER_ITERATION):
-                    if not (byte_count := self._socket.recv_into(scratch)):
-                        raise ConnectionError("the peer closed the bulk connection")
-                    self._decode_frames(scratch[:byte_count])
-                    if byte_count < len(scratch) or self._protocol is None:
-                        break
+                if not (byte_count := self._socket.recv_into(scratch)):
+                    raise ConnectionError("the peer closed the bulk connection")
+                self._decode_frames(scratch[:byte_count])
             check_socket_error(self._socket)
             self._set_low_water_mark()
         except OSError:
@@ -178,7 +171,7 @@ class BulkTransport(asyncio.Transport):
             raise
 
     def _set_low_water_mark(self) -> None:
-        byte_count = max(1, min(self._decoder.missing_byte_count, self._max_low_water_bytes))
+        byte_count = max(1, min(self._decoder.missing_byte_count, _MAX_LOW_WATER_BYTES))
         if byte_count != self._low_water_bytes:
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
             self._low_water_bytes = byte_count
@@ -189,7 +182,7 @@ class BulkTransport(asyncio.Transport):
     def _poll_socket(self) -> None:
         self._is_poll_scheduled = False
         if self._protocol is not None and self._low_water_bytes > 1:
-            self._receive_pieces()
+            self._receive_piece()
 
     def _decode_frames(self, data: memoryview) -> None:
         while data and (protocol := self._protocol) is not None:
