@@ -87,6 +87,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [What a training member sends](member-requests.md)
 - [Keeping a task's training after a lost lease](task-recovery.md)
 - [Declined records without a session per task](declined-records.md)
+- [Moving claims to the members that can train them](moving-claims.md)
 - [A member's minimum update size](minimum-update-size.md)
 - [Exporting the model that the members trained](adapter-export.md)
 - [Checking the run once per connection](run-check.md)

@@ -156,7 +156,7 @@ class Member:
 
     def _close_log(self) -> None:
         log, clock_offset = self._log, time.time() - time.monotonic()
-        log.lost_lease_count = max(0, self.client.get_statistics().session_count - 1)
+        log.lost_lease_count = self.client.get_statistics().lost_session_count
         self._load_log.waits += [
             Wait("claim", start_time + clock_offset, seconds, self._number)
             for start_time, seconds in zip(log.claim_start_times, log.claim_latencies, strict=True)

@@ -27,7 +27,9 @@ from bodega.bench.workers import Worker, start_workers
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME, create_fake_model
 from bodega.client.pipeline.backlog import Backlog, Stage, create_entries, split_by_shard
 from bodega.client.pipeline.claimer import Claimer
+from bodega.client.pipeline.minimum_size import MinimumSize
 from bodega.client.pipeline.record_queue import BlockStore, Entries
+from bodega.client.pipeline.training_pace import TrainingPace
 from bodega.client.pipeline.watcher import ClaimWatcher
 from bodega.client.session import ClaimOutcome, Session, encode_offset_ranges
 from bodega.protocol.config import Credentials
@@ -110,7 +112,10 @@ class _Contender(Session):
         settings = msgspec.structs.replace(options.client, unique_first=False)
         self._backlog.is_shared_claimable = True  # Unread tags are queued as shared.
         self._watcher = ClaimWatcher(self.router, self._backlog, uses_sharing_hints=False)
-        self._claimer = Claimer(self, self.router, self._backlog, self._watcher, settings)
+        minimum_size = MinimumSize(0, self._backlog, self._watcher, self.router.runtime.random, lambda: True)
+        self._claimer = Claimer(
+            self, self.router, self._backlog, self._watcher, settings, minimum_size, TrainingPace()
+        )
         self._claimer.max_update_records = options.update_size
         self._update_count = 0
         self._missed_deadline: float | None = None  # Set if the client was silent past it.

@@ -21,9 +21,11 @@ from bodega.client.fake_trainer import FAKE_TENSOR_NAME, create_fake_model
 from bodega.client.settings import ClientSettings
 from bodega.client.task import AsyncTask
 from bodega.protocol.config import Credentials
+from bodega.protocol.ledger_messages import CloseSession, Lease
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.request import GroupRequest, ResponseT
-from bodega.protocol.shard_messages import ClaimTags
+from bodega.protocol.shard_messages import ClaimResult, ClaimTags, TagState
+from bodega.protocol.tags import decode_tags
 from bodega.protocol.topology import Topology
 from bodega.runtime.environment import Runtime
 from bodega.transport.member_router import MemberRouter
@@ -46,6 +48,10 @@ class CrowdConfig(msgspec.Struct):
     settings: ClientSettings
     # Where the clients keep their JSON Lines files and their state. Without it, their records are pre-tagged.
     text_directory: str | None = None
+    records_per_second: float = RECORDS_PER_SECOND
+    submit_delay_seconds: float = 0.0  # After each task's last batch. It stands for the rest of a long task.
+    round_trip_seconds: float = 0.0  # Added to each call to a leader.
+    logs_sessions: bool = False
 
     def get_source_path(self, member: CrowdMember) -> Path | None:
         return Path(self.text_directory, f"{member.number}.jsonl") if self.text_directory else None
@@ -57,8 +63,14 @@ class CrowdProgress(msgspec.Struct):
     skipped_count: int
     finished_client_count: int
     registering_client_count: int  # Live clients that have not registered their whole corpus yet.
+    contested_count: int
     cpu_seconds: float
     idle_seconds: float  # That trainers waited for a task, its model or a batch, after their first batch.
+
+
+class SessionLog(msgspec.Struct):
+    earliest_end_time: float = math.inf  # When it was closed, or when its last renewed lease ends.
+    wins: list[tuple[float, bytes]] = []  # Per answer: its time, and the first word of each won tag.
 
 
 class CrowdLog(msgspec.Struct):
@@ -66,6 +78,7 @@ class CrowdLog(msgspec.Struct):
     record_ids: dict[str, bytes] = {}  # Of each update that was submitted, by its id.
     accepted_update_ids: list[str] = []
     finished_numbers: list[int] = []  # Of the clients that reached the end of their corpus.
+    sessions: dict[int, SessionLog] = {}  # By id, with `logs_sessions`.
     lost_lease_count: int = 0  # Of clients that were not killed.
     claim_start_times: list[float] = []
     claim_latencies: list[float] = []
@@ -79,15 +92,28 @@ class CrowdLog(msgspec.Struct):
 class TimingRouter(MemberRouter):
     """Logs the time from each claim's first attempt to its answer."""
 
-    def __init__(self, log: CrowdLog, runtime: Runtime, topology: Topology) -> None:
+    def __init__(
+        self,
+        log: CrowdLog,
+        runtime: Runtime,
+        topology: Topology,
+        round_trip_seconds: float = 0.0,
+        logs_sessions: bool = False,
+    ) -> None:
         super().__init__(runtime, topology)
+        self._round_trip_seconds = round_trip_seconds
+        self._logs_sessions = logs_sessions
         self._log = log
 
     async def call_leader(
         self, request: GroupRequest[ResponseT], *arguments: Any, **options: Any
     ) -> ResponseT:
         start_time = time.monotonic()
+        if self._round_trip_seconds:
+            await asyncio.sleep(self._round_trip_seconds)
         response = await super().call_leader(request, *arguments, **options)
+        if self._logs_sessions:
+            self._log_session(start_time, request, response)
         if isinstance(request, ClaimTags):
             self._log.claim_start_times.append(start_time)
             self._log.claim_latencies.append(time.monotonic() - start_time)
@@ -95,6 +121,18 @@ class TimingRouter(MemberRouter):
                 self._log.urgent_claim_start_times.append(start_time)
                 self._log.urgent_claim_latencies.append(self._log.claim_latencies[-1])
         return response
+
+    def _log_session(self, start_time: float, request: GroupRequest[Any], response: object) -> None:
+        sessions = self._log.sessions
+        if isinstance(response, Lease):
+            session = sessions.setdefault(response.session_id, SessionLog())
+            session.earliest_end_time = start_time + response.lease_seconds
+        elif isinstance(request, CloseSession):
+            sessions[request.session_id].earliest_end_time = start_time
+        elif isinstance(request, ClaimTags) and isinstance(response, ClaimResult) and response.offsets:
+            is_won = np.frombuffer(response.states, np.uint8) == TagState.WON.value
+            words = decode_tags(request.tags)[is_won, 0]
+            sessions[request.session_id].wins.append((time.monotonic(), words.tobytes()))
 
 
 class _CrowdClient:
@@ -118,7 +156,12 @@ class _CrowdClient:
             corpus,
             runtime,
             settings=config.settings,
-            create_router=functools.partial(TimingRouter, log),
+            create_router=functools.partial(
+                TimingRouter,
+                log,
+                round_trip_seconds=config.round_trip_seconds,
+                logs_sessions=config.logs_sessions,
+            ),
         )
 
     async def run(self) -> None:
@@ -130,18 +173,20 @@ class _CrowdClient:
                 await task.load_model()
                 due_time = max(due_time, time.monotonic() - 1)  # A longer wait for records is lost time.
                 record_ids: list[int] = []
-                async for batch in task.iter_batches(int(RECORDS_PER_SECOND)):
+                async for batch in task.iter_batches(max(1, int(self._config.records_per_second))):
                     if self.trained_count:
                         self.idle_seconds += time.monotonic() - ready_time
                     else:
                         self._log.first_batch_seconds[log_index] = time.monotonic() - ready_time
-                    due_time += len(batch) / RECORDS_PER_SECOND
+                    due_time += len(batch) / self._config.records_per_second
                     await asyncio.sleep(due_time - time.monotonic())
                     record_ids += map(int, batch.texts)
                     self.trained_count += len(batch)
                     ready_time = time.monotonic()
+                if self._config.submit_delay_seconds:
+                    await asyncio.sleep(self._config.submit_delay_seconds)
                 submissions.create_task(self._submit_task(task, np.array(record_ids, np.uint64)))
-        self._log.lost_lease_count += self.client.get_statistics().session_count - 1
+        self._log.lost_lease_count += self.client.get_statistics().lost_session_count
 
     @property
     def is_killed(self) -> bool:
@@ -200,6 +245,7 @@ class CrowdWorker:
             sum(part.skipped_record_count for part in statistics),
             len(self._log.finished_numbers),
             len(self._tasks) - registered_client_count,
+            sum(part.contested_record_count for part in statistics),
             time.process_time(),
             sum(client.idle_seconds for client in self._clients),
         )

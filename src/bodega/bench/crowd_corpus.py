@@ -21,6 +21,7 @@ class CorpusSpec(msgspec.Struct, frozen=True):
     preloaded_pool_size: int = 0  # Records are also drawn uniformly from this many preloaded ones.
     preloaded_fraction: float = 0.0
     first_shared_id: int = 0
+    is_mirror: bool = False  # Every client then has the same `record_count` records, from `first_shared_id`.
 
 
 @dataclasses.dataclass
@@ -34,6 +35,8 @@ class _Records:
 
 def draw_record_ids(number: int, spec: CorpusSpec, shard_count: int) -> IdArray:
     """Return the corpus of client `number`. Shared records have log-uniform popularity (Zipf's law)."""
+    if spec.is_mirror:
+        return np.arange(spec.record_count, dtype=np.uint64) + np.uint64(spec.first_shared_id)
     generator = np.random.default_rng([spec.seed, number])
     shared_count = int(spec.record_count * spec.shared_fraction)
     shared_ids = (spec.shared_pool_size ** generator.random(shared_count)).astype(np.uint64)

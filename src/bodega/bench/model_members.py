@@ -112,7 +112,7 @@ class _Trainer:
                     await self._record_verdict(task.submit(delta))
                 if worker.config.passive_members:
                     discard_downloads(self.client._get_engine().models, task_model)
-        worker.log.records.lost_lease_count += self.client.get_statistics().session_count - 1
+        worker.log.records.lost_lease_count += self.client.get_statistics().lost_session_count
 
     async def _train_task(self, task: AsyncTask) -> None:
         record_count, start_time = self._options.model.records_per_task, time.monotonic()

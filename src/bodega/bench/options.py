@@ -61,6 +61,7 @@ class BenchOptions(msgspec.Struct, frozen=True):
     lease_seconds: float = 30.0
     aggregation: Aggregation = Aggregation.SUM
     crowd_shape: str = "large-corpora"  # A key of CROWD_SHAPES.
+    mirror_load: str = "equal"  # A key of MIRROR_LOADS.
     record_count: int | None = None  # Of each member of the crowd. Default: the shape's.
     model: ModelOptions = ModelOptions()
     outage: OutageOptions = OutageOptions()

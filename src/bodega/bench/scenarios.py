@@ -8,6 +8,7 @@ from bodega.bench.crowd import run_crowd
 from bodega.bench.failover import run_failover
 from bodega.bench.hot_tags import measure_hot_tags
 from bodega.bench.join_storm import measure_join_storm
+from bodega.bench.mirrors import run_mirrors
 from bodega.bench.model import run_model
 from bodega.bench.options import BenchOptions
 from bodega.bench.outage import run_outage
@@ -31,6 +32,7 @@ SCENARIOS: dict[str, Callable[[BenchOptions], Coroutine[Any, Any, Figures]]] = {
     "crowd": run_crowd,
     "hot-tags": functools.partial(_run_on_testbed, measure_hot_tags),
     "stranded": functools.partial(_run_on_testbed, measure_stranded),
+    "mirrors": run_mirrors,
     "join-storm": functools.partial(_run_on_testbed, measure_join_storm),
     "failover": run_failover,
     "outage": run_outage,

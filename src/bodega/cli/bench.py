@@ -6,6 +6,7 @@ from typing import Any
 import click
 
 from bodega.bench.crowd import CROWD_SHAPES
+from bodega.bench.mirrors import MIRROR_LOADS
 from bodega.bench.options import BenchOptions, ModelOptions, OutageOptions, parse_cpu_list
 from bodega.bench.scenarios import SCENARIOS
 from bodega.cli.options import enable_progress_log, json_option, print_json
@@ -112,6 +113,12 @@ def _parse_settings(
     type=click.Choice(list(CROWD_SHAPES)),
     default=_DEFAULTS.crowd_shape,
     help="67 shards and 150,000 records per member, or 139 shards and 40,000.",
+)
+@click.option(
+    "--mirror-load",
+    type=click.Choice(list(MIRROR_LOADS)),
+    default=_DEFAULTS.mirror_load,
+    help="Mirrors: half of them die, a fast one returns to a slow one, one skips done records, or all wait.",
 )
 @click.option(
     "--records", "record_count", type=click.IntRange(1), help="Per member of the crowd. Default: the shape's."

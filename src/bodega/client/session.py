@@ -30,7 +30,7 @@ from bodega.protocol.ledger_messages import (
 )
 from bodega.protocol.manifest import RunManifest
 from bodega.protocol.sampled_blocks import UNSAMPLED
-from bodega.protocol.shard_messages import ClaimReceipt, ClaimTags
+from bodega.protocol.shard_messages import ClaimReceipt, ClaimTags, TagState
 from bodega.protocol.steering import Directive
 from bodega.protocol.tags import TagArray
 from bodega.protocol.versions import RELEASE
@@ -47,6 +47,15 @@ class ClaimOutcome:
     claim_ids: npt.NDArray[np.uint64]  # One per CONTESTED tag.
     ledger_position: int
     takeover_offsets: npt.NDArray[np.uint32]  # See ClaimResult. Equal to `offsets` if the field is absent.
+
+    def repeat_answers(self, counts: npt.NDArray[np.intp]) -> Self:
+        """Return the outcome of a claim that has each of this claim's tags `counts` times in a row."""
+        return dataclasses.replace(
+            self,
+            states=self.states.repeat(counts),
+            offsets=self.offsets.repeat(counts[self.states == TagState.WON.value]),
+            claim_ids=self.claim_ids.repeat(counts[self.states == TagState.CONTESTED.value]),
+        )
 
 
 class Session:
@@ -71,7 +80,7 @@ class Session:
         observe_directive: Callable[[Directive | None], None] = lambda _: None,
     ) -> None:
         self._router = router
-        self._history = history or HistoryVerifier(router)
+        self.history = history or HistoryVerifier(router)
         self._test_tag = test_tag
         self._last_share = 0.0
         self._is_waiting = is_waiting
@@ -167,13 +176,16 @@ class Session:
         """Raise SessionExpiredError, or OutcomeUnknownError after `timeout_seconds`.
 
         After a timeout or cancellation the tags may be held: claim them again or close the session.
+        Adjacent equal tags are sent once, and each of them gets the answer.
         """
+        is_first = np.ones(len(tags), np.bool_)
+        is_first[1:] = (tags[1:, 0] != tags[:-1, 0]) | (tags[1:, 1] != tags[:-1, 1])
         granted_count = self._receipts[shard].granted_count if shard in self._receipts else 0
         try:
             request = ClaimTags(
                 shard,
                 self.session_id,
-                tags.tobytes(),
+                tags.compress(is_first, axis=0).tobytes(),
                 granted_count,
                 skip_disk_reads,
                 report_takeovers,
@@ -183,11 +195,11 @@ class Session:
         except SessionExpiredError as error:
             self._mark_ended(error)
             raise
-        self._history.observe_mark(result.mark)
+        self.history.observe_mark(result.mark)
         known_receipt = self._receipts.get(shard)
         if known_receipt is None or result.receipt.granted_count > known_receipt.granted_count:
             self._receipts[shard] = result.receipt
-        return ClaimOutcome(
+        outcome = ClaimOutcome(
             np.frombuffer(result.states, np.uint8),
             np.frombuffer(result.offsets, "<u4"),
             np.frombuffer(result.claim_ids, "<u8"),
@@ -196,6 +208,7 @@ class Session:
                 result.offsets if result.takeover_offsets is None else result.takeover_offsets, "<u4"
             ),
         )
+        return outcome if is_first.all() else outcome.repeat_answers(np.bincount(is_first.cumsum() - 1))
 
     async def submit(
         self,
@@ -229,7 +242,7 @@ class Session:
             claims,
             b"",
             [],
-            self._history.get_marks(),
+            self.history.get_marks(),
             work,
             features=SUPPORTED_FEATURES,
             metrics=metrics,
@@ -239,7 +252,7 @@ class Session:
         request.rebased_version = rebased_version
         verdict = await submit_update(self._router, request, update, sampling, slack_seconds)
         self._last_share = verdict.share
-        self._history.observe_mark(verdict.mark)
+        self.history.observe_mark(verdict.mark)
         self._observe_directive(verdict.directive)
         if verdict.rejection == Rejection.SESSION_EXPIRED:
             self._mark_ended(SessionExpiredError(f"session {self.session_id} has expired"))
@@ -280,7 +293,7 @@ class Session:
         )
 
     def _observe_lease(self, lease: Lease) -> None:
-        self._history.observe_mark(lease.mark)
+        self.history.observe_mark(lease.mark)
         self._observe_directive(lease.directive)
         # Features are only added, and replies may arrive out of order.
         self.required_features = max(self.required_features, lease.required_features, key=len)

@@ -41,6 +41,7 @@ class Statistics(msgspec.Struct, frozen=True, kw_only=True):
     rejected_update_count: int = 0
     unconfirmed_update_count: int = 0  # The client closed before their verdicts, so they may be accepted.
     session_count: int = 0
+    lost_session_count: int = 0  # Ended by a lost lease or a rejected update, and not by a release.
     outage: str | None = None  # Why the service, or part of it, is not answering.
     is_paused: bool = False  # By the operator. No task starts meanwhile.
 

@@ -161,7 +161,8 @@ class _BaseTask:
     def mark_declined(self, task_indexes: Iterable[int]) -> None:
         """State that this client will never train these records. They stay available to other members.
 
-        They stay claimed for up to ten leases plus the task that runs then, so prefer `record_filter`.
+        They stay claimed until another holder is idle or for ten leases, and then until the running task
+        ends. So prefer `record_filter`.
         """
         self._state.records.mark_records(task_indexes, Mark.DECLINED)
 

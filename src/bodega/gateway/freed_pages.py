@@ -60,8 +60,21 @@ class FreedPages:
         self._router = router
         self._leaders = leaders
         self.stop_positions: _Positions = np.zeros(shard_count, np.uint64)
+        self._stop_times = [0.0] * shard_count  # When each stop position was reached.
         self._next_round: _Round | None = None
         self._request_slots = asyncio.Semaphore(_MAX_RUNNING_REQUEST_COUNT)
+
+    def record_stop_position(self, shard: int, position: int) -> bool:
+        """Return whether more tags were freed."""
+        if has_advanced := bool(position > self.stop_positions[shard]):
+            self._stop_times[shard] = asyncio.get_running_loop().time()
+        self.stop_positions[shard] = position
+        return has_advanced
+
+    def _compute_age_seconds(self, shard: int, page: FreedTagPage) -> float:
+        """Members are woken in stages, and this lets all of them count their shares from the same time."""
+        is_known = page.position <= self.stop_positions[shard]
+        return asyncio.get_running_loop().time() - self._stop_times[shard] if is_known else 0.0
 
     def needs_turn(self, cursor: FreedTagCursor) -> bool:
         return not cursor.has_turn and bool((cursor.positions < self.stop_positions).any())
@@ -87,7 +100,9 @@ class FreedPages:
         for shard, page in pages:
             if byte_count < _MAX_REPLY_FINGERPRINT_BYTES:
                 fingerprints = page.fingerprints + page.holder_fingerprints.get(cursor.registrant_value, b"")
-                freed_tags[shard] = FreedTags(fingerprints, page.position, page.has_gap)
+                freed_tags[shard] = FreedTags(
+                    fingerprints, page.position, page.has_gap, self._compute_age_seconds(shard, page)
+                )
                 byte_count += len(fingerprints)
         if byte_count >= _MAX_REPLY_FINGERPRINT_BYTES:
             cursor.max_shard_count = len(freed_tags)

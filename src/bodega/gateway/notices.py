@@ -149,9 +149,7 @@ class Notices:
         if events.sharing_hints:
             self._unsorted_hints.append(events.sharing_hints)
             self._hint_signal.notify_waiters()
-        has_advanced = events.freed_position > self._freed_pages.stop_positions[shard]
-        self._freed_pages.stop_positions[shard] = events.freed_position
-        if has_advanced:
+        if self._freed_pages.record_stop_position(shard, events.freed_position):
             self._freed_tag_wakeups.add_items(
                 w for watchers in self._watchers.values() for w in watchers.values() if w.reads_freed_tags
             )

@@ -98,6 +98,7 @@ class FreedTags(msgspec.Struct):
     fingerprints: bytes  # The first 4 bytes of each tag.
     position: int  # For the next request.
     has_gap: bool = False  # Only from a shard of 0.6.0: any unread tag may have been freed.
+    age_seconds: float = 0.0  # From a gateway: the tags were freed at least this long ago.
 
 
 class FreedTagPage(FreedTags):

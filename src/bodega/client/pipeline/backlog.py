@@ -3,16 +3,17 @@
 import asyncio
 import enum
 import random
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping
 
 import numpy as np
 import numpy.typing as npt
 
-from bodega.client.pipeline.indexed_queues import IndexedQueues
+from bodega.client.pipeline.expiry_times import ExpiryTimes
+from bodega.client.pipeline.indexed_queues import IndexedQueues, QueuedBatch
 from bodega.client.pipeline.record_queue import ENTRY_DTYPE, BlockStore, Entries, RecordQueue
 from bodega.client.pipeline.record_states import RecordState, RecordStates, StateArray
 from bodega.protocol.errors import InputError
-from bodega.protocol.tags import TagArray, compute_shards
+from bodega.protocol.tags import TagArray, compute_fingerprints, compute_shards
 from bodega.runtime.waiting import ChangeSignal
 
 _MAX_RECORD_COUNT = 2**32
@@ -71,9 +72,12 @@ class Backlog:
         self.shard_count = shard_count
         self.store = store
         self._states = states
+        self._random = shuffle_generator
         self.changed = ChangeSignal()  # Notified for any change in the client, not only in these queues.
         self.counts = np.zeros((len(Stage), shard_count), np.int64)
         self.total_counts = [0] * len(Stage)
+        self.expiry_times = ExpiryTimes(shard_count)  # Of the FREED entries.
+        self.listed_expiry_times = [0.0] * shard_count  # Of each shard's newest list of freed tags.
         self.is_tagging = True
         self.is_shared_claimable = False
         self.record_count = 0
@@ -145,11 +149,19 @@ class Backlog:
                 self.registered_record_count -= len(entries)
                 self.append_entries(Stage.UNREGISTERED, shard, entries)
 
-    def distribute_entries(self, stage: Stage, entries: Entries) -> None:
+    def distribute_entries(self, stage: Stage, entries: Entries, expiry_time: float | None = None) -> None:
         for shard, shard_entries in split_by_shard(entries, self.shard_count):
-            self.append_entries(stage, shard, shard_entries)
+            self.append_entries(stage, shard, shard_entries, expiry_time)
 
-    def append_entries(self, stage: Stage, shard: int, entries: Entries) -> None:
+    def append_entries(
+        self, stage: Stage, shard: int, entries: Entries, expiry_time: float | None = None
+    ) -> None:
+        """`expiry_time` is when FREED entries were freed, by the event loop's clock. The default is now."""
+        if stage == Stage.FREED and len(entries):
+            now = asyncio.get_running_loop().time()
+            self.expiry_times.add_records(shard, len(entries), now if expiry_time is None else expiry_time)
+            # Mirrors would otherwise all ask for the same records first.
+            entries = np.roll(entries, self._random.randrange(len(entries)))
         if stage in UNASKED_STAGES:
             self._unasked_queues.append_entries((stage, shard), entries)
         else:
@@ -161,8 +173,31 @@ class Backlog:
             entries = self._unasked_queues.pop_entries((stage, shard), max_count)
         else:
             entries = self._queues[stage][shard].pop_entries(max_count)
+        if stage == Stage.FREED:
+            self.expiry_times.remove_records(shard, len(entries))
         self._add_count(stage, shard, -len(entries))
         return entries
+
+    def iter_unasked_batches(self, stage: Stage, shard: int, max_count: int) -> Iterator[QueuedBatch]:
+        return self._unasked_queues.iter_batches((stage, shard), max_count)
+
+    def skip_done_entries(
+        self, stage: Stage, shard: int, batch: QueuedBatch, is_done: npt.NDArray[np.bool_]
+    ) -> None:
+        entries = self._unasked_queues.remove_batch_entries(batch, is_done)
+        self.set_states(entries, RecordState.DONE)
+        self.skipped_record_count += len(entries)
+        self._add_count(stage, shard, -len(entries))
+
+    async def iter_removed_duplicates(self, shard: int, tags: TagArray) -> AsyncIterator[Entries]:
+        """Remove and yield the unasked entries that have one of `tags`."""
+        fingerprints = {shard: compute_fingerprints(tags).tobytes()}
+        async for (stage, _), entries in self._unasked_queues.remove_entries(UNASKED_STAGES, fingerprints):
+            self._add_count(Stage(stage), shard, -len(entries))
+            is_equal = np.isin(entries["tag"][:, 0], tags[:, 0])
+            # A search for freed tags may have passed the others meanwhile.
+            self.append_entries(Stage.FREED, shard, entries.compress(~is_equal))
+            yield entries.compress(is_equal)
 
     async def free_matching_entries(self, fingerprints: Mapping[int, bytearray]) -> None:
         """UNIQUE is searched too, because the hint that another member has registered a tag may be lost."""
@@ -171,7 +206,7 @@ class Backlog:
             removals = self._unasked_queues.remove_entries(UNASKED_STAGES, fingerprints)
             async for (stage, shard), entries in removals:
                 self._add_count(Stage(stage), shard, -len(entries))
-                self.append_entries(Stage.FREED, shard, entries)
+                self.append_entries(Stage.FREED, shard, entries, self.listed_expiry_times[shard])
             self.search_counts[list(fingerprints)] += 1
 
     async def demote_matching_entries(self, fingerprints: Mapping[int, bytearray]) -> None:

@@ -3,18 +3,23 @@
 import asyncio
 import collections
 import contextlib
+import math
+from typing import NamedTuple
 
 import numpy as np
 
 from bodega.client.corpus import Corpus
 from bodega.client.pipeline.backlog import Backlog, Stage, sort_by_tag, split_by_shard
 from bodega.client.pipeline.consumption import Consumption
+from bodega.client.pipeline.done_sweep import DoneSweep
 from bodega.client.pipeline.identical_rows import RowComparison, find_identical_rows
 from bodega.client.pipeline.minimum_size import MinimumSize
 from bodega.client.pipeline.offset_filter import OffsetFilter
 from bodega.client.pipeline.record_queue import UNCLAIMED_OFFSET, Entries, RecordQueue
 from bodega.client.pipeline.record_states import RecordState
 from bodega.client.pipeline.shard_calls import ShardCall, ShardCalls
+from bodega.client.pipeline.takeover_share import TakeoverShare
+from bodega.client.pipeline.training_pace import TrainingPace
 from bodega.client.pipeline.watcher import ClaimWatcher
 from bodega.client.session import Session
 from bodega.client.settings import ClientSettings
@@ -41,6 +46,17 @@ _UNIQUE_CLAIM_SECONDS = 90.0
 _MAX_UNIQUE_CLAIM_FRACTION = 1 / 32
 _SLACK_SUPPLY_FRACTION = 0.25  # Leaves time for a trainer that speeds up, and for a second claim.
 _MAX_SLACK_SECONDS = 4.0  # More would save the servers nothing, and delay passing over a failed shard.
+# Other holders are notified of a release about this much later. A longer delay would leave the releaser too
+# small a share, so that it would soon demand the records back.
+_NOTICE_DELAY_SECONDS = 0.2
+# From this fraction of duplicates among recent claims, a claim first searches the backlog for its others.
+_MIN_DUPLICATE_FRACTION = 1 / 8
+
+
+class _Choice(NamedTuple):
+    stage: Stage
+    order_index: int  # In the session's order of shards.
+    win_count: float  # The records that the claim should add to the hot queue.
 
 
 class Claimer:
@@ -51,19 +67,25 @@ class Claimer:
         backlog: Backlog,
         watcher: ClaimWatcher,
         settings: ClientSettings,
+        minimum_size: MinimumSize,
+        pace: TrainingPace,
         corpus: Corpus | None = None,
-        minimum_size: MinimumSize | None = None,
     ) -> None:
-        self._minimum_size = minimum_size
         self.session = session
         self._router = router
         self._backlog = backlog
         self._watcher = watcher
         self._settings = settings
         self._corpus = corpus
+        self._minimum_size = minimum_size
+        self._share = TakeoverShare(backlog, pace)
+        self._done_sweep = DoneSweep(
+            router, backlog, session.history, lambda: len(self.hot_queue) < self._lookahead_count
+        )
         shard_count = backlog.shard_count
 
         self.max_update_records = 0  # Nothing is claimed while this is 0.
+        self.has_started_task = False
         self.is_batch_incomplete = False  # The trainer has taken records, but waits for more.
         self.hot_queue = RecordQueue(backlog.store)
         self.held_record_count = 0  # In the hot queue, in a task or in a submission.
@@ -85,6 +107,8 @@ class Claimer:
         self._task_capacity = self._sorted_count = 0
 
         self._win_ratio = 1.0
+        self._duplicate_fraction = 0.0
+        self._recent_takeover_count = 0  # Freed records won, minus what the trainer has taken since.
         self._consumption = Consumption(settings.lookahead_seconds)
 
     def is_progressing(self) -> bool:
@@ -102,7 +126,13 @@ class Claimer:
         shards = {shard for shard, offsets in enumerate(self._offset_filters) if offsets.has_held_offsets}
         return sorted(shards | {call.shard for call in self.calls.calls})
 
+    def exceeds_near_supply(self, record_count: int) -> bool:
+        """Whether the trainer will not train this many records soon."""
+        min_count = self._minimum_size.required_count
+        return self._share.exceeds_near_supply(record_count, self.max_update_records, min_count)
+
     def start_task(self) -> None:
+        self.has_started_task = True
         self._task_capacity, self._sorted_count = self.max_update_records, 0
 
     def take_entries(self, max_count: int) -> Entries:
@@ -115,6 +145,7 @@ class Claimer:
         self._task_capacity -= len(entries)
         self._sorted_count -= len(entries)
         self._consumption.record_take(len(entries))
+        self._recent_takeover_count = max(0, self._recent_takeover_count - len(entries))
         self._backlog.changed.notify_waiters()
         return entries
 
@@ -251,61 +282,90 @@ class Claimer:
         while self._comparisons:
             self._pop_comparison()
         for call in self.calls.remove_all_calls():
-            self._backlog.append_entries(Stage.FREED, call.shard, call.entries)
-        self._backlog.distribute_entries(Stage.FREED, self.hot_queue.pop_entries(len(self.hot_queue)))
+            # The deadline of a takeover must not start again.
+            self._backlog.append_entries(Stage.FREED, call.shard, call.entries, -math.inf)
+        expiry_time = asyncio.get_running_loop().time() + _NOTICE_DELAY_SECONDS
+        self._backlog.distribute_entries(
+            Stage.FREED, self.hot_queue.pop_entries(len(self.hot_queue)), expiry_time
+        )
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._probe_after_stalls(tasks))
             tasks.create_task(self._decline_identical_rows())
+            tasks.create_task(self._done_sweep.run(lambda: self._list_next_shards().tolist()))
+            tasks.create_task(self._share.run())
             while True:
-                await self._backlog.changed.wait_until(self._choose_queue)
-                while choice := self._choose_queue():
-                    stage, order_index = choice
-                    slack_seconds = 0.0 if stage == Stage.FREED else self._compute_slack_seconds()
-                    call = self._prepare_claim(stage, order_index, slack_seconds)
+                await self._backlog.changed.wait_until(self._choose_claim)
+                while choice := self._choose_claim():
+                    slack_seconds = 0.0 if choice.stage == Stage.FREED else self._compute_slack_seconds()
+                    call = self._prepare_claim(choice, slack_seconds)
                     tasks.create_task(
-                        self._claim_entries(
-                            stage, call, self._backlog.search_counts[call.shard], slack_seconds
-                        )
+                        self._claim_entries(call, self._backlog.search_counts[call.shard], slack_seconds)
                     )
 
-    def _choose_queue(self) -> tuple[Stage, int] | None:
-        """Return the stage and the index in the shard order of the next claim, if one is due."""
+    def _choose_claim(self) -> _Choice | None:
+        """Return the next claim, if one is due."""
         if (
             not self.max_update_records
             or self.calls.active_call_count >= self._settings.max_claims_in_flight
             or not self.session.is_lease_valid
         ):
             return None
-        is_delayed = self._minimum_size and self._minimum_size.delays_freed_claims(self.hot_queue)
-        stages = [] if is_delayed else [Stage.FREED]  # These are claimed however long the hot queue is.
+        if choice := self._choose_takeover():
+            return choice
         if self._needs_records():
-            stages += [Stage.UNIQUE, Stage.SHARED] if self._can_claim_shared() else [Stage.UNIQUE]
-        for stage in stages:
-            if (order_index := self._find_shard_index(stage)) is not None:
-                return stage, order_index
+            for stage in [Stage.UNIQUE, Stage.SHARED] if self._can_claim_shared() else [Stage.UNIQUE]:
+                if (order_index := self._find_shard_index(stage)) is not None:
+                    return _Choice(stage, order_index, self._target_win_count)
         return None
+
+    def _choose_takeover(self) -> _Choice | None:
+        """Claim a share of the oldest freed records, or what the trainer lacks if that is more."""
+        backlog, is_delayed = self._backlog, self._minimum_size.delays_freed_claims(self.hot_queue)
+        if not (freed_count := backlog.total_counts[Stage.FREED]):
+            return None
+        is_answering = (self.calls.stalled_call_counts == 0) & ~self._is_probing
+        expiry_times = np.where(is_answering, backlog.expiry_times.oldest_times, math.inf)[self._shard_order]
+        if expiry_times[order_index := int(expiry_times.argmin())] == math.inf:
+            return None
+        shard, in_flight_count = int(self._shard_order[order_index]), self.calls.active_record_count
+        claimed_count = len(self.hot_queue) + in_flight_count
+        win_count = self._share.count_claimable_records(shard, claimed_count)
+        if is_delayed and win_count < math.inf:
+            return None
+        if not self.exceeds_near_supply(freed_count + in_flight_count + self._recent_takeover_count):
+            return _Choice(Stage.FREED, order_index, freed_count)  # A delay would let all holders race.
+        min_count: float = max(1, self._minimum_size.required_count)
+        if self.is_batch_incomplete or not self._share.has_rate:
+            min_count = max(min_count, self._lookahead_count)
+        win_count = min(max(win_count, min_count - claimed_count), self._share.count_due_records(shard))
+        return _Choice(Stage.FREED, order_index, win_count) if win_count >= 1 else None
 
     def _can_claim_shared(self) -> bool:
         """A claim of shared records must not overtake the last claims of unique ones."""
         return self._backlog.is_shared_claimable and (
-            self._backlog.is_tagging or not any(c.is_unique and not c.is_stalled for c in self.calls.calls)
+            self._backlog.is_tagging
+            or not any(c.stage == Stage.UNIQUE and not c.is_stalled for c in self.calls.calls)
         )
 
     def _needs_records(self) -> bool:
         settings, in_flight_count = self._settings, self.calls.active_record_count
         max_count = max(self.max_update_records, self._target_win_count)
-        lookahead = min(max_count, max(self._consumption.recent_record_count, self._target_win_count / 2))
-        if self._minimum_size:
-            lookahead = max(lookahead, self._minimum_size.required_count)
         # After a run of losses the claims in flight may all win, which would leave a mirror without work.
         expected_count = max(self._win_ratio, _MIN_EXPECTED_WIN_RATIO) * in_flight_count
         return (
-            len(self.hot_queue) + expected_count < lookahead
+            len(self.hot_queue) + expected_count < self._lookahead_count
             and in_flight_count < max_count
             and self._watcher.record_count < settings.max_contested_record_count
         )
+
+    @property
+    def _lookahead_count(self) -> float:
+        """The length to which the hot queue is refilled."""
+        max_count = max(self.max_update_records, self._target_win_count)
+        count = min(max_count, max(self._consumption.recent_record_count, self._target_win_count / 2))
+        return max(count, self._minimum_size.required_count)
 
     @property
     def _base_claim_count(self) -> int:
@@ -342,12 +402,13 @@ class Claimer:
         supply_seconds = self._consumption.estimate_supply_seconds(len(self.hot_queue))
         return min(_MAX_SLACK_SECONDS, _SLACK_SUPPLY_FRACTION * self._win_ratio * supply_seconds)
 
-    def _prepare_claim(self, stage: Stage, order_index: int, slack_seconds: float) -> ShardCall:
-        settings, shard = self._settings, int(self._shard_order[order_index])
+    def _prepare_claim(self, choice: _Choice, slack_seconds: float) -> ShardCall:
+        (stage, order_index, win_count), settings = choice, self._settings
+        shard = int(self._shard_order[order_index])
+        win_ratio = 1.0 if stage == Stage.FREED else self._win_ratio
         tag_count = max(settings.claim_tag_count, self._target_win_count)
-        if stage != Stage.FREED:
-            # Small updates make small claims, which grow while most tags turn out done or contested.
-            tag_count = min(tag_count, round(self._target_win_count / max(self._win_ratio, 1 / tag_count)))
+        # Small updates make small claims, which grow while most tags turn out done or contested.
+        tag_count = round(min(tag_count, win_count / max(win_ratio, 1 / tag_count)))
         may_grow = settings.unique_first and self.max_update_records >= settings.claim_tag_count
         if stage == Stage.UNIQUE and may_grow and self._consumption.seconds_per_record:
             unique_count = min(
@@ -362,9 +423,8 @@ class Claimer:
             self._advance_shard_walk(order_index, len(entries))
         # If every shard is slow, moving on only adds claims, so each stalled shard doubles the timeout.
         stall_factor = min(2**self.calls.stalled_shard_count, _MAX_STALL_FACTOR)
-        call = self.calls.add_call(shard, entries, settings.stall_seconds * stall_factor + slack_seconds / 2)
-        call.is_unique = stage == Stage.UNIQUE
-        return call
+        stall_seconds = settings.stall_seconds * stall_factor + slack_seconds / 2
+        return self.calls.add_call(stage, shard, entries, stall_seconds)
 
     def _advance_shard_walk(self, order_index: int, record_count: int) -> None:
         """Stay on a shard for at least one update's records, so that an update draws on few shards."""
@@ -375,9 +435,13 @@ class Claimer:
         if self._visit_record_count >= visit_limit:
             self._order_index, self._visit_record_count = order_index + 1, 0
 
-    async def _claim_entries(
-        self, stage: Stage, call: ShardCall, search_count: int, slack_seconds: float
-    ) -> None:
+    async def _claim_entries(self, call: ShardCall, search_count: int, slack_seconds: float) -> None:
+        stage = call.stage
+        # While the source loads, each search would first sort the newest keys of the index.
+        if self._duplicate_fraction >= _MIN_DUPLICATE_FRACTION and not self._backlog.is_loading:
+            async for duplicates in self._backlog.iter_removed_duplicates(call.shard, call.entries["tag"]):
+                call.entries = np.concatenate([call.entries, duplicates])
+            call.entries = call.entries.take(sort_by_tag(call.entries))
         # There is no timeout: an unanswered claim may have been granted, so it must be asked again.
         with contextlib.suppress(SessionExpiredError):
             outcome = await self.session.claim(
@@ -407,11 +471,19 @@ class Claimer:
             backlog.set_states(done, RecordState.DONE)
             backlog.skipped_record_count += len(done)
 
+            if len(outcome.offsets):
+                duplicate_fraction = 1 - len(won) / len(outcome.offsets)
+                self._duplicate_fraction = (self._duplicate_fraction + duplicate_fraction) / 2
             if stage == Stage.FREED:
+                self._recent_takeover_count += len(won)
                 backlog.taken_over_record_count += int(np.isin(won["offset"], outcome.takeover_offsets).sum())
             else:
-                self._win_ratio = (self._win_ratio + len(won) / len(entries)) / 2
+                self._win_ratio = (self._win_ratio + len(won) / call.tag_count) / 2
+                self._done_sweep.record_claim(stage, len(entries), len(done) + len(unread))
             backlog.changed.notify_waiters()
+
+    def _list_next_shards(self) -> np.typing.NDArray[np.intp]:
+        return np.roll(self._shard_order, -self._order_index)
 
     def _restore_source_order(self, entries: Entries) -> Entries:
         return entries if self._settings.shuffle else entries.take(entries["record_index"].argsort())
@@ -433,7 +505,7 @@ class Claimer:
         while True:
             await self._stalled.wait_until(lambda: self._needs_probes)
             self._needs_probes = False
-            next_shards = np.roll(self._shard_order, -self._order_index)
+            next_shards = self._list_next_shards()
             for shard in next_shards[~self._is_probing[next_shards]][:_MAX_PROBES_PER_STALL].tolist():
                 self._is_probing[shard] = True
                 tasks.create_task(self._probe_shard(shard))

@@ -26,7 +26,9 @@ from bodega.client.pipeline.minimum_size import MinimumSize, balance_task_size
 from bodega.client.pipeline.record_queue import BlockStore, decode_entries
 from bodega.client.pipeline.record_states import RecordStates
 from bodega.client.pipeline.registrar import Registrar
+from bodega.client.pipeline.surplus import Surplus
 from bodega.client.pipeline.task_claims import TaskClaims, recover_tasks
+from bodega.client.pipeline.training_pace import TrainingPace
 from bodega.client.pipeline.watcher import ClaimWatcher
 from bodega.client.session import Session
 from bodega.client.settings import ClientSettings
@@ -113,7 +115,9 @@ class Engine:
             router.runtime.random,
             self.has_unclaimed_records,
         )
+        self._pace = TrainingPace()
         self._claimer: Claimer | None = None
+        self._surplus: Surplus | None = None  # Of the claimer's session.
         self._exclusion_check: ExclusionCheck | None = None  # Of the claimer's session.
         self._required_positions = [0] * shard_count  # Of this client's last update on each shard.
         self._max_update_records = 0
@@ -146,7 +150,7 @@ class Engine:
         self._trained_record_count = 0
         self._accepted_update_count = 0
         self._unconfirmed_update_count = 0
-        self._session_count = 0
+        self._session_count = self._lost_session_count = 0
 
     @property
     def is_running(self) -> bool:
@@ -323,27 +327,24 @@ class Engine:
                 and claimer.session.is_lease_valid
                 and claimer.session.has_current_directive
                 and not self._is_session_closing
+                and not (self._surplus and self._surplus.is_release_due())
                 and self._exclusion_check
                 and self._exclusion_check.allows_task
                 and not self.directives.current.is_paused
                 and len(self._submissions) <= self.settings.max_pending_submissions
             )
 
-        def is_decided() -> bool:
-            if self.is_stopping or self._source_error or has_work() or self._is_settled():
-                return True
-            self._watcher.set_client_idle(not self.has_pending_records())
-            return False
-
+        self._pace.finish_task()
         self.set_demand(max_update_records)
         self._is_trainer_waiting = True
         self._minimum_size.start_waiting(max_update_records)
         try:
-            await self.wait_until(is_decided)
+            await self.wait_until(
+                lambda: self.is_stopping or self._source_error or has_work() or self._is_settled()
+            )
         finally:
             self._is_trainer_waiting = False
             self._minimum_size.stop_waiting()
-            self._watcher.set_client_idle(False)
         if self._source_error:
             await self._wait_for_submissions()  # The error would cancel them.
         await self._raise_source_error()
@@ -386,6 +387,7 @@ class Engine:
 
     def add_task(self, task: TaskClaims) -> None:
         self._tasks = [*self._list_open_tasks(), task]
+        self._pace.start_task(task.records)
 
     def _list_open_tasks(self) -> list[TaskClaims]:
         return [task for task in self._tasks if not (task.is_finished or task.is_lost)]
@@ -416,6 +418,7 @@ class Engine:
             rejected_update_count=self.rejected_update_count,
             unconfirmed_update_count=self._unconfirmed_update_count,
             session_count=self._session_count,
+            lost_session_count=self._lost_session_count,
             outage=self._outage_monitor.outage,
             is_paused=self.directives.current.is_paused,
         )
@@ -551,9 +554,11 @@ class Engine:
                     self._backlog,
                     self._watcher,
                     self.settings,
-                    self.corpus,
                     self._minimum_size,
+                    self._pace,
+                    self.corpus,
                 )
+                self._surplus = surplus = Surplus(claimer, self._watcher, self._pace, self._minimum_size)
                 check = ExclusionCheck(self._router, claimer, self.directives, self.changed)
                 self._exclusion_check = check
                 self.set_demand(self._max_update_records)
@@ -566,7 +571,9 @@ class Engine:
                             claimer.hot_queue, claimer.calls, lambda: self.directives.current.is_paused
                         )
                     )
-                    cause = await self._wait_for_session_end(claimer, check)
+                    signalling = tasks.create_task(surplus.run(self.changed, self.has_pending_records))
+                    cause = await self._wait_for_session_end(claimer, check, surplus)
+                    signalling.cancel()
                     releasing.cancel()
                     claiming.cancel()
                     checking.cancel()
@@ -580,6 +587,7 @@ class Engine:
                 continue
             if not isinstance(cause, SessionExpiredError):
                 raise cause
+            self._lost_session_count += 1
             reason = "for lack of training progress" if session.lacks_progress else "with its lease"
             if session.was_closed:
                 reason = "after a rejected update"
@@ -587,12 +595,19 @@ class Engine:
             if session.lacks_progress and not self._is_trainer_waiting:
                 self.set_demand(0)  # Leave the records to others until the trainer asks again.
 
-    async def _wait_for_session_end(self, claimer: Claimer, check: ExclusionCheck) -> BodegaError | None:
+    async def _wait_for_session_end(
+        self, claimer: Claimer, check: ExclusionCheck, surplus: Surplus
+    ) -> BodegaError | None:
         """Return why the session ended, or None if it must be closed to free its records."""
         session = claimer.session
 
         def must_end() -> bool:
-            return session.has_ended or check.has_excluded_claims or self._minimum_size.is_release_due
+            return (
+                session.has_ended
+                or check.has_excluded_claims
+                or self._minimum_size.is_release_due
+                or surplus.is_release_due()
+            )
 
         await self.changed.wait_until(lambda: must_end() or claimer.declined_record_count)
         await self.changed.wait_until(

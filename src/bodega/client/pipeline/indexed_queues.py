@@ -11,7 +11,7 @@ import collections
 import dataclasses
 import itertools
 import random
-from collections.abc import AsyncIterator, Container, Iterator, Mapping
+from collections.abc import AsyncIterator, Container, Iterable, Iterator, Mapping
 from typing import TypeAlias
 
 import msgspec
@@ -41,6 +41,8 @@ _MASK_BYTES = BLOCK_ENTRY_COUNT // 8
 # A smaller pop samples from at least this many entries, or consecutive pops would follow the source's order.
 _MIN_SAMPLED_ENTRY_COUNT = 4 * BLOCK_ENTRY_COUNT
 _STEP_CANDIDATE_COUNT = 16_384
+# From this density a step compares whole blocks with NumPy, as when a mirror's claims have expired.
+_MIN_DENSE_CANDIDATES_PER_BLOCK = 8
 # Beside a Python trainer, each NumPy call of a scan waits for the GIL, so a step has 4 million entries.
 
 
@@ -61,6 +63,15 @@ class _Queue:
         """Yield the blocks that have entries, in the order in which they are popped."""
         blocks = itertools.chain(self.full_blocks, [self.partial_block])
         return (block for block in blocks if block is not None and block.mask)
+
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class QueuedBatch:
+    """Entries that stay in their queue, from which they may be popped at any time."""
+
+    entries: Entries
+    blocks: list[_Block]
+    indexes: npt.NDArray[np.intp]  # Of each entry, among all positions of `blocks`.
 
 
 class IndexedQueues:
@@ -103,13 +114,23 @@ class IndexedQueues:
             ranks = np.frombuffer(self._generator.randbytes(8 * entry_count), "<u8")
             indexes = indexes[ranks.argsort()]
         is_queued[indexes[:max_count]] = False
-        masks = int.from_bytes(np.packbits(is_queued, bitorder="little").tobytes(), "little")
-        for block in blocks:
-            self._set_mask(block, masks & _FULL_MASK)
-            masks >>= BLOCK_ENTRY_COUNT
-        while queue.full_blocks and not queue.full_blocks[0].mask:
-            queue.full_blocks.popleft()
+        self._store_masks(queue, blocks, is_queued)
         return entries.take(indexes[:max_count])
+
+    def iter_batches(self, queue_id: QueueId, max_count: int) -> Iterator[QueuedBatch]:
+        """Yield the queue's entries in the order in which they are popped, without removing them."""
+        all_blocks, block_count = list(self._queues[queue_id].iter_blocks()), max_count // BLOCK_ENTRY_COUNT
+        for start in range(0, len(all_blocks), block_count):
+            if blocks := [block for block in all_blocks[start : start + block_count] if block.mask]:
+                yield self._read_batch(blocks)
+
+    def remove_batch_entries(self, batch: QueuedBatch, is_selected: npt.NDArray[np.bool_]) -> Entries:
+        """Remove and return the selected entries of `batch` that are still queued."""
+        is_queued = _unpack_masks(batch.blocks)
+        is_removed = is_selected & is_queued[batch.indexes]
+        is_queued[batch.indexes[is_removed]] = False
+        self._store_masks(self._queues[batch.blocks[0].queue_id], batch.blocks, is_queued)
+        return batch.entries.compress(is_removed)
 
     async def remove_entries(
         self, stages: Container[int], fingerprints: Mapping[int, bytes | bytearray]
@@ -121,21 +142,55 @@ class IndexedQueues:
         arrays = {shard: np.frombuffer(data, FINGERPRINT_DTYPE) for shard, data in fingerprints.items()}
         prefixes = np.concatenate([*itertools.starmap(_compute_prefixes, arrays.items())])
         positions = np.sort(await self._index.find_keys(prefixes) & np.uint64(2**_POSITION_BITS - 1))
-        # A prefix is only a hash. The comparison uses no NumPy call, since each would release the GIL.
-        sorted_fingerprints = {shard: np.sort(array).astype("I").data for shard, array in arrays.items()}
+        # A prefix is only a hash, so each candidate is compared with its shard's fingerprints.
+        arrays = {shard: np.sort(array).astype("I") for shard, array in arrays.items()}
         for start in range(0, len(positions), _STEP_CANDIDATE_COUNT):
-            removed: dict[QueueId, bytearray] = collections.defaultdict(bytearray)
-            for position in positions[start : start + _STEP_CANDIDATE_COUNT].tolist():
-                number, index = divmod(position, BLOCK_ENTRY_COUNT)
-                stage, shard = (block := self._blocks[number]).queue_id
-                if block.mask >> index & 1 and stage in stages and shard in arrays:
-                    entry = self._store.read_entry(block.data, index)
-                    if _has_fingerprint(entry, sorted_fingerprints[shard]):
-                        removed[block.queue_id] += entry
-                        self._set_mask(block, block.mask ^ 1 << index)
-            for queue_id, data in removed.items():
-                yield queue_id, decode_entries(data)
+            step_positions = positions[start : start + _STEP_CANDIDATE_COUNT].tolist()
+            numbers = dict.fromkeys(position // BLOCK_ENTRY_COUNT for position in step_positions)
+            if len(step_positions) >= _MIN_DENSE_CANDIDATES_PER_BLOCK * len(numbers):
+                removed = self._remove_from_blocks(numbers, stages, arrays)
+            else:
+                removed = self._remove_at_positions(step_positions, stages, arrays)
+            for queue_id, entries in removed.items():
+                yield queue_id, entries
             await asyncio.sleep(0)
+
+    def _remove_at_positions(
+        self, positions: list[int], stages: Container[int], sorted_fingerprints: dict[int, Fingerprints]
+    ) -> dict[QueueId, Entries]:
+        """The loop makes no NumPy call, since each would release the GIL."""
+        views = {shard: array.data for shard, array in sorted_fingerprints.items()}
+        removed: dict[QueueId, bytearray] = collections.defaultdict(bytearray)
+        for position in positions:
+            number, index = divmod(position, BLOCK_ENTRY_COUNT)
+            stage, shard = (block := self._blocks[number]).queue_id
+            if block.mask >> index & 1 and stage in stages and shard in views:
+                entry = self._store.read_entry(block.data, index)
+                if _has_fingerprint(entry, views[shard]):
+                    removed[block.queue_id] += entry
+                    self._set_mask(block, block.mask ^ 1 << index)
+        return {queue_id: decode_entries(data) for queue_id, data in removed.items()}
+
+    def _remove_from_blocks(
+        self, numbers: Iterable[int], stages: Container[int], sorted_fingerprints: dict[int, Fingerprints]
+    ) -> dict[QueueId, Entries]:
+        """`numbers` must ascend, so that a queue's partial block is its last."""
+        queue_blocks = collections.defaultdict(list)
+        for block in map(self._blocks.__getitem__, numbers):
+            stage, shard = block.queue_id
+            if block.mask and stage in stages and len(sorted_fingerprints.get(shard, ())):
+                queue_blocks[block.queue_id].append(block)
+        removed = {}
+        for queue_id, blocks in queue_blocks.items():
+            batch, expected = self._read_batch(blocks), sorted_fingerprints[queue_id[1]]
+            found = compute_fingerprints(batch.entries["tag"])
+            is_match = expected.take(expected.searchsorted(found), mode="clip") == found
+            removed[queue_id] = self.remove_batch_entries(batch, is_match)
+        return removed
+
+    def _read_batch(self, blocks: list[_Block]) -> QueuedBatch:
+        indexes = _unpack_masks(blocks).nonzero()[0]
+        return QueuedBatch(self._read_entries(blocks).take(indexes), blocks, indexes)
 
     def close(self) -> None:
         self._index.close()
@@ -157,6 +212,14 @@ class IndexedQueues:
         return decode_entries(
             bytearray().join([*parts[:-1], *(part.ljust(BLOCK_BYTES) for part in parts[-1:])])
         )
+
+    def _store_masks(self, queue: _Queue, blocks: list[_Block], is_queued: npt.NDArray[np.bool_]) -> None:
+        data = np.packbits(is_queued, bitorder="little").tobytes()
+        for block, start in zip(blocks, range(0, len(data), _MASK_BYTES), strict=True):
+            if block.mask:  # An empty block has been freed already.
+                self._set_mask(block, int.from_bytes(data[start : start + _MASK_BYTES], "little"))
+        while queue.full_blocks and not queue.full_blocks[0].mask:
+            queue.full_blocks.popleft()
 
     def _set_mask(self, block: _Block, mask: int) -> None:
         block.mask = mask

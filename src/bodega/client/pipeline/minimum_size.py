@@ -63,7 +63,7 @@ class MinimumSize:
         self._watcher = watcher
         self._random = generator
         self._has_unclaimed_records = has_unclaimed_records
-        self._is_waiting = False
+        self.is_waiting = False
         self._release_count = 0  # Since the trainer began to wait.
         self._claim_timer: asyncio.TimerHandle | None = None
         self._is_claim_due = False
@@ -72,15 +72,15 @@ class MinimumSize:
 
     def start_waiting(self, max_records: int) -> None:
         self.required_count = min(self._min_count, max_records)
-        self._is_waiting, self._release_count = True, 0
+        self.is_waiting, self._release_count = True, 0
 
     def stop_waiting(self) -> None:
-        self._is_waiting = False
+        self.is_waiting = False
         self._backlog.changed.notify_waiters()
 
     def is_blocking(self, hot_queue: Sized) -> bool:
         """Whether the trainer waits although the session holds records for it."""
-        return self._is_waiting and 0 < measure_queue(hot_queue) < self.required_count
+        return self.is_waiting and 0 < measure_queue(hot_queue) < self.required_count
 
     def is_last_remainder(self, hot_queue: Sized) -> bool:
         return self.is_blocking(hot_queue) and not self._has_unclaimed_records()
@@ -88,7 +88,7 @@ class MinimumSize:
     def delays_freed_claims(self, hot_queue: Sized) -> bool:
         freed_count = self._backlog.total_counts[Stage.FREED]
         is_insufficient = freed_count and measure_queue(hot_queue) + freed_count < self.required_count
-        if not (self._is_waiting and is_insufficient and self._watcher.record_count):
+        if not (self.is_waiting and is_insufficient and self._watcher.record_count):
             if self._claim_timer:
                 self._claim_timer.cancel()
             self._claim_timer, self._is_claim_due = None, False
@@ -112,7 +112,7 @@ class MinimumSize:
             return self.is_blocking(hot_queue) and is_refused and not is_paused()
 
         def has_changed() -> bool:
-            return measure_queue(hot_queue) != held_count or not self._is_waiting
+            return measure_queue(hot_queue) != held_count or not self.is_waiting
 
         while not self.is_release_due:
             await changed.wait_until(may_deadlock)

@@ -74,7 +74,7 @@ class Registrar:
             entries = backlog.pop_entries(Stage.UNREGISTERED, shard, settings.register_tag_count)
         self._token_count = max(0, self._token_count - 1)
         stall_seconds = settings.stall_seconds * (1 + len(entries) // _TAGS_PER_STALL_TIMEOUT)
-        call = self.calls.add_call(shard, entries, stall_seconds)
+        call = self.calls.add_call(Stage.UNREGISTERED, shard, entries, stall_seconds)
         if self._needs_urgent_call():
             self._urgent_call = call
             return call, 0.0

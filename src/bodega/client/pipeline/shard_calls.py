@@ -6,16 +6,18 @@ from collections.abc import Callable
 
 import numpy as np
 
+from bodega.client.pipeline.backlog import Stage
 from bodega.client.pipeline.record_queue import Entries
 
 
 @dataclasses.dataclass(eq=False)
 class ShardCall:
+    stage: Stage  # From which the entries were taken.
     shard: int
     entries: Entries
+    tag_count: int  # The initial number of entries. A claim may add their duplicates.
     stall_timer: asyncio.TimerHandle = dataclasses.field(init=False)
     is_stalled: bool = False
-    is_unique: bool = False  # It claims records that no other member is known to have.
 
 
 class ShardCalls:
@@ -32,8 +34,8 @@ class ShardCalls:
     def stalled_shard_count(self) -> int:
         return int(np.count_nonzero(self.stalled_call_counts))
 
-    def add_call(self, shard: int, entries: Entries, stall_seconds: float) -> ShardCall:
-        call = ShardCall(shard, entries)
+    def add_call(self, stage: Stage, shard: int, entries: Entries, stall_seconds: float) -> ShardCall:
+        call = ShardCall(stage, shard, entries, len(entries))
         call.stall_timer = asyncio.get_running_loop().call_later(stall_seconds, self._mark_stalled, call)
         self.calls.append(call)
         self.active_call_count += 1
@@ -62,4 +64,4 @@ class ShardCalls:
 
     def _deactivate_call(self, call: ShardCall) -> None:
         self.active_call_count -= 1
-        self.active_record_count -= len(call.entries)
+        self.active_record_count -= call.tag_count

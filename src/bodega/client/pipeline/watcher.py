@@ -152,6 +152,7 @@ class ClaimWatcher:
 
     def _record_freed_tags(self, shard: int, freed: FreedTags) -> None:
         self._freed_positions[shard] = freed.position
+        self._backlog.listed_expiry_times[shard] = asyncio.get_running_loop().time() - freed.age_seconds
         if freed.has_gap:
             self._backlog.free_unasked_entries(shard)
         self._freed_search.add_listed_fingerprints(shard, freed.fingerprints)

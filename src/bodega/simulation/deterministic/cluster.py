@@ -39,7 +39,7 @@ from bodega.protocol.process_messages import GetStateDigest
 from bodega.protocol.run_parameters import compute_run_parameters
 from bodega.protocol.shard_messages import ClaimTags, RegisterTags
 from bodega.protocol.tensors import decode_tensors, encode_tensors
-from bodega.protocol.versions import LATEST_CLUSTER_VERSION
+from bodega.protocol.versions import CLUSTER_VERSION_6, LATEST_CLUSTER_VERSION
 from bodega.raft.interface import StateMachine
 from bodega.runtime.disk import Disk
 from bodega.runtime.environment import Runtime
@@ -255,7 +255,10 @@ class SimulatedCluster:
         updates = await self.router.call_leader(request, SETTLE_TIMEOUT_SECONDS)
         listing.set_outcome(self.scheduler.now, updates)
         report = check_history(
-            [*self.recording.history, listing], self.outages, restored=self.restored_prefix
+            [*self.recording.history, listing],
+            self.outages,
+            restored=self.restored_prefix,
+            forbids_hoarding=self.shape.cluster_version >= CLUSTER_VERSION_6,
         )
         await self.router.call_leader(
             GetModelVersion(len(updates), wait_seconds=30.0), SETTLE_TIMEOUT_SECONDS

@@ -27,12 +27,14 @@ def check_history(
     outages: Sequence[tuple[float, float]] = (),
     max_clock_skew_seconds: float = 0.0,
     restored: RestoredPrefix | None = None,
+    forbids_hoarding: bool = False,
 ) -> CheckReport:
     """Check P1, P2, P4, P5, P6 and P8.
 
     `history` must include ListUpdates calls that list every accepted update. `outages` are disjoint
     intervals in which some group may have had no majority. `max_clock_skew_seconds` bounds the difference
     between any two clocks in `history`; calls that are closer than that count as concurrent.
+    `forbids_hoarding` needs cluster version 6, and clients that give claims back.
     """
     history = sorted(history, key=lambda call: call.start)
     report = CheckReport()
@@ -46,6 +48,8 @@ def check_history(
     tag_checker = TagChecker(history, sessions, updates, report, restored.tags if restored else b"")
     tag_checker.check_safety()
     tag_checker.check_takeovers(outages)
+    if forbids_hoarding:
+        tag_checker.check_hoarding(outages)
     return report
 
 

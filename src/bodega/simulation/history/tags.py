@@ -14,6 +14,7 @@ import numpy as np
 from bodega.protocol.shard_messages import ClaimTags, TagState, WaitUntilSaved
 from bodega.simulation.history.calls import Call
 from bodega.simulation.history.exclusions import ExclusionChecker
+from bodega.simulation.history.hoarding import check_hoarding
 from bodega.simulation.history.operations import (
     MAYBE_WON,
     NOT_DONE,
@@ -40,6 +41,7 @@ class TagChecker:
         restored_tags: bytes = b"",
     ) -> None:
         self._sessions = sessions
+        self._updates = updates
         self._report = report
         operations, self._tag_count, restored_numbers = flatten_operations(
             history, _index_registrants(sessions), restored_tags
@@ -112,6 +114,13 @@ class TagChecker:
         self._report.takeover_max_seconds = float(delay.max(initial=0))
         description = f"a live client waited over {TAKEOVER_LIMIT_SECONDS:g} s after the holder's expiry"
         self._add_result(Promise.P4, delay > TAKEOVER_LIMIT_SECONDS, lost.select_rows(lost_rows), description)
+
+    def check_hoarding(self, outages: Sequence[tuple[float, float]]) -> None:
+        waits = self._select_sorted(TagState.CONTESTED)
+        waits = waits.select_rows(waits.session != 0)
+        check_hoarding(
+            waits, self._holds, self._accept_start, self._sessions, self._updates, outages, self._report
+        )
 
     def _check_restored_tags(self, operations: Operations, restored_numbers: Column) -> Operations:
         """Those tags are done from the start. Return the operations on the others."""

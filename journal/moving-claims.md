@@ -1,0 +1,67 @@
+# Moving claims to the members that can train them
+
+**Problem.** P4 says that some live holder claims a freed record within 30 s, however much other work it has. The client met that by claiming every freed record at once,
+and only the end of its session returned a claim. So whoever was notified first kept everything. Four loads of production clients showed it; they are now `bodega bench --scenario mirrors --mirror-load NAME`.
+
+| Load | Limit | Release 0.6.0 | Cause |
+|---|---|---|---|
+| `slow`: a member of 2,000 records/s crashes once beside a mirror of 50 | 166 s, if neither ever idles | 1,429 s | The slow one took 68,000 records over. |
+| `equal`: 50 of 100 equal mirrors die | 123 s | 211 s | The first few took 7,000 each, where the mean is 2,000. |
+| `waiters`: 2,000 members wait for one long task | No work | 5.5-8.4 server cores | Each claimed all of its contested records again every 8 s. |
+| `stale`: 3 million queued records have become done, 80 ms away | 1 million/s, as registration | 50,000/s | One task's tags were in flight. |
+
+## Dividing freed records
+
+| Option | Result |
+|---|---|
+| Claim only half a task ahead | It gives up P4. |
+| Take the next task's records at once, and the rest after a timeout | Not built. The first timeout still takes the whole rest. |
+| The shard assigns shares | Not built. It would need every holder's rate, and a second round for holders that are dead. |
+| **A target supply that grows with time** | Chosen. |
+
+Each holder claims until it has a target number of *seconds* of its own training. The target is 5 s at the expiry and grows fivefold per second, so all holders rise together, and the records run out
+when all have the same supply. That is the division by rate which minimizes the job's time, and it needs no message. After 5 s the target is over 4 hours, and a holder claims whatever is left.
+The price is sensitivity to time: a holder whose clock is 0.43 s ahead takes twice as much. Every failure below came from that.
+
+| Attempt | Result | Change |
+|---|---|---|
+| One clock per client, from when its queue of freed records was last empty | `equal` took 209 s, no better than before. Gateways wake members in stages 0.5 s apart, so the first three took 9,500 records. And notices of done claims kept the queue from emptying, so the clock was often past its deadline. | The gateway reports the age of the expiry, and the queue keeps a time per cohort. In the simulator, 20 survivors then held 252 to 313 records each. It also makes the deadline overlap the notice's delay, instead of adding to it. |
+| Claims grow after losses, as ordinary ones do | A run of done records made the next claim as large as 20 s of training. | Removed. The growing target is itself a slow start. |
+| Every takeover follows the schedule | All 20 holders of 10 hot tags raced for them, where at most 4 had, and a small takeover took 5 s. | What fits the near supply is claimed at once. That is the same bound below which nothing is given back, or two slow members would pass a small lot to and fro. |
+| The releaser's clock starts 1 s late, and its shared backlog counts as supply, to let the others go first | Two equal members split 1 to 6, the releaser ran dry, and the records went back and forth: 6 releases. | 0.2 s, which is about the delay of a notice, and only unique records count. An error now tends to repeat a release in the same direction. |
+
+The rate comes from marked records over whole tasks. The estimate that sizes ordinary claims would not do: it counts waiting as slowness, and a trainer that reads a whole task ahead as infinitely fast.
+
+## Giving claims back
+
+| Option | Why not, or why |
+|---|---|
+| A shard moves single tags between sessions | It changes P5. |
+| Keep the surplus in a second session | A task uses one session, so each task would close that one and claim everything again. |
+| Close at once, and recover the running task in a new session | An idle member may win one of its records first, and the task's work is lost. |
+| End the running task early | It would cut the wait from one task to one step, but let other members decide the size of an update. |
+| **Close between two tasks, after the last verdict** | Chosen. It costs the holder one upload without overlap. |
+
+Three rules keep releases from repeating. A member signals demand below 10 s of supply, and answers it only above 20 s, half a task and three minimum updates. A session releases only after a task of its own.
+And demand names a session, so it does not outlive a release. The signal does not say which claim is in demand, so a holder may release although the waiter needs only records of its last task. That happens once per waiter.
+
+Declined records are given back on demand too, which [the earlier design](declined-records.md) could not do.
+
+## Waiting
+
+The repeated claims had one purpose: a record may be done long before the rest of its claim, whose end is all that a waiter was told. A budget of 100 records per second would have hidden the cost.
+Now the shard reports the ledger position at which a claim was last accepted in part, and the waiter compares it with that of its own answer, so no race is left.
+A claim is still repeated after 10 minutes, because a shard that `force-recovery` has rolled back never reports the claims that it lost.
+
+## Skipping
+
+Larger claims after losses were rejected on paper. The queue is shuffled in blocks of 128, and a mirror's done records follow the same blocks, so 1,000 lost tags are only 8 samples. If a fifth of the records are not done,
+one such probe in six sees none of them, and the next 16 full claims would win 50,000. A repeated registration grants nothing, has flow control, and carries the history mark that a saved "done" needs.
+
+A member's own duplicates are sent once per request. Once they are an eighth of its wins, each claim also pulls its duplicates out of the backlog through the [index](takeover-index.md).
+That search is not made while the source loads, since it would sort the newest keys each time.
+
+## The checker
+
+The simulator rejects a history in which a client without claims waits for a tag for over 45 s, while the holder submits over three updates without it.
+`tests/simulation/test_hoarding.py` shows that it rejects a client that never releases, as in 0.6.0.
