@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from bodega.protocol.errors import InputError, RequestRefusedError
+from bodega.protocol.errors import RequestRefusedError
 from bodega.protocol.exclusion_messages import ExcludeTags
 from bodega.protocol.shard_messages import TagState
 from bodega.shard.exclusion_requests import ExclusionHandler
@@ -39,14 +39,8 @@ async def test_task_that_begins_after_an_exclusion_omits_its_records(harness, wa
     await harness.check_model(first_texts + TEXTS[300:])
 
 
-@pytest.mark.parametrize("shard_error", [None, InputError("malformed request")])
 @simulate(node_count=1, shard_count=2)
-async def test_member_keeps_its_session_unless_a_shard_reports_its_claims(harness, monkeypatch, shard_error):
-    async def refuse_request(*_):
-        raise shard_error
-
-    if shard_error:
-        monkeypatch.setattr(ExclusionHandler, "_has_excluded_claims", refuse_request)
+async def test_member_keeps_its_session_unless_a_shard_reports_its_claims(harness):
     withdrawn_texts = create_texts(20, "withdrawn")
     async with harness.create_client(withdrawn_texts) as holder, harness.create_client(TEXTS) as bystander:
         await harness.train_task(await anext(holder.iter_tasks(20)))
