@@ -69,3 +69,12 @@ def test_a_file_that_was_rewritten_before_it_was_read_is_not_called_unread(tmp_p
         assert corpus.tagged_record_count == len(TEXTS) + 1
         corpus.warn_of_unread_data()
     assert "may have records that have not been read" in caplog.text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K807: the length and the end are unchanged")
+def test_an_edit_of_equal_length_counts_as_unread_data(tmp_path):
+    replace_file(path := tmp_path / "a.csv", ["old", "x" * 5000])
+    with closing(open_corpus(path, tmp_path / "state")) as corpus:
+        collect_tags(corpus)
+        replace_file(path, ["new", "x" * 5000])
+        assert corpus.has_unread_data()
