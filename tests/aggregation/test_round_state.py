@@ -18,7 +18,7 @@ def fold_versions(initial, weights, version_length, is_split, deviation=1e-3, bu
     """Return the last master weights, and the stored state of each version."""
     model, states, random = {"t": initial}, [StoredState({}, {})], np.random.default_rng(1)
     for start in range(0, len(weights), version_length):
-        accumulator = UpdateAccumulator(model, join_state(model, states[-1]))
+        accumulator = UpdateAccumulator(model, join_state(states[-1]))
         for index, weight in enumerate(version_weights := weights[start : start + version_length], start):
             delta = random.normal(deviation, deviation, ELEMENT_COUNT).astype(initial.dtype)
             delta[FROZEN] = 0

@@ -39,6 +39,8 @@ _BLOCK_ELEMENTS = 2**16  # Keeps temporary arrays in the L2 cache.
 _LOOKAHEAD_NAME = "bodega.lookahead_factor"
 ROUND_SUM_PREFIX = "bodega.round_sum."
 MOMENTUM_PREFIX = "bodega.momentum."
+ORIGIN_PREFIX = "bodega.origin."  # With the next name, it replaces the round's sum; see round_state.py.
+ORIGIN_FACTORS_NAME = "bodega.origin_factors"
 _REMAINDER_PREFIX = "bodega.remainder."
 BUFFER_PREFIXES = ("bodega.buffer_start.", "bodega.buffer_mean.", "bodega.buffer_share.")
 
@@ -91,7 +93,10 @@ def list_weights(updates: Sequence[AcceptedUpdate], aggregation: Aggregation) ->
 
 
 class UpdateAccumulator:
-    """Computes one version. Arrays are flat, and the methods block in proportion to their size."""
+    """Computes one version. Arrays are flat, and the methods block in proportion to their size.
+
+    No bit of the result depends on how the updates are divided among the calls of `add_updates`.
+    """
 
     def __init__(self, model: Tensors, state: Tensors) -> None:
         """`state` is empty for the initial model. Neither argument is modified."""
@@ -136,12 +141,19 @@ class UpdateAccumulator:
         )
         return StepFactors(1 + beta + lookahead_factor, self._momentum_factor, beta)
 
+    def iter_arrays(self) -> Iterator[Array]:
+        """Yield the arrays that the accumulator retains, which include some of its arguments."""
+        for owner in (self, *self._floats.values(), *self._integers.values()):
+            for value in vars(owner).values():
+                parts = value if isinstance(value, _BufferRound) else [value]
+                yield from (part for part in parts if isinstance(part, np.ndarray))
+
     def compute_version(self) -> tuple[Tensors, Tensors]:
         """Return the next model and its state. This uses up the accumulator."""
         state: Tensors = {}
         with np.errstate(over="ignore", under="ignore", invalid="ignore"):
             if self._last_weight is not None:
-                self._apply_totals(self._last_weight)
+                self._apply_totals(self._last_weight, ends_version=True)
                 if self._last_weight.lookahead_factor:
                     state[_LOOKAHEAD_NAME] = np.array([self._last_weight.lookahead_factor])
             model = {name: tensor.compute_values(state) for name, tensor in self._floats.items()}
@@ -197,36 +209,46 @@ class UpdateAccumulator:
                 self._floats[name].take_total(self._rotated_total[indexes])
             self._rotated_total, self._rotated_ranges = None, {}
 
-    def _apply_totals(self, weight: UpdateWeight) -> None:
+    def _apply_totals(self, weight: UpdateWeight, ends_version: bool = False) -> None:
         self._distribute_rotated_total()
         if self._unapplied_share:
             beta = outer_step.get_momentum(weight)
+            lookahead_factor = weight.lookahead_factor if ends_version else None
             for tensor in self._floats.values():
-                tensor.apply_total(beta, self._unapplied_share, weight.ends_round)
+                tensor.apply_total(beta, self._unapplied_share, weight.ends_round, lookahead_factor)
             self._momentum_factor += beta * self._unapplied_share
             self._unapplied_share = 0.0
 
 
 class _FloatTensor:
-    """Each method makes one pass over memory, and allocates no temporary array larger than a block."""
+    """Each method makes one pass over memory, and allocates no temporary array larger than a block.
+
+    Until the total is applied, it is the only array besides those of the base version, which are only read.
+    """
 
     def __init__(self, name: str, values: Array, state: Tensors) -> None:
         self._name = name
         self._dtype = values.dtype
         self._limit = _get_max_value(self._dtype)
-        weights, master_dtype = state.get(name, values), np.float64 if values.itemsize == 8 else np.float32
-        self._weights: Array = weights.astype(master_dtype)
+        self._master_dtype = np.dtype(np.float64 if values.itemsize == 8 else np.float32)
+        self._weights: Array = state.get(name, values)
+        self._owns_weights = False
         self._total: Array | None = None  # Of the deltas that are not in `_weights` yet.
-        self._round_sum = state.get(ROUND_SUM_PREFIX + name)  # This and the momentum are only read.
+        self._round_sum = state.get(ROUND_SUM_PREFIX + name)
         self._momentum = state.get(MOMENTUM_PREFIX + name)
+        self._origin = state.get(ORIGIN_PREFIX + name)
+        factors = (1.0, 0.0) if self._origin is None else state[ORIGIN_FACTORS_NAME]
+        self._origin_factors = float(factors[0]), float(factors[1])
         parts = [state[prefix + name] for prefix in BUFFER_PREFIXES if prefix + name in state]
         self._buffer_round = _BufferRound(*parts) if parts else None
-        self._add_lookahead(state, sign=-1)
+        has_round_sum = self._round_sum is not None or self._origin is not None
+        # The multiple of the round's sum that is in `_weights`.
+        self._lookahead_factor = _get_lookahead_factor(state) if has_round_sum else 0.0
 
     def add_delta(self, delta: Array | QuantizedRange, factor: float | None) -> None:
         if self._total is None:
             is_wide = factor is None and self._dtype.itemsize == 4  # A sum of F32 values is rounded once.
-            self._total = np.zeros(delta.size, np.float64 if is_wide else self._weights.dtype)
+            self._total = np.zeros(delta.size, np.float64 if is_wide else self._master_dtype)
         if isinstance(delta, QuantizedRange):
             _add_blocks(self._total, self._name, delta, 1.0 if factor is None else factor)
         else:
@@ -238,6 +260,7 @@ class _FloatTensor:
 
     def add_buffer_values(self, values: Array, weight: UpdateWeight) -> None:
         """After the first round, the previous round's mean stands for the shares that are still missing."""
+        self._copy_base_weights()
         start, mean, total = self._buffer_round or (self._weights, self._weights, np.zeros(1))
         total_share = float(total[0]) + weight.share
         mean = _interpolate(mean, values, weight.buffer_clip_factor * weight.share / total_share)
@@ -248,16 +271,30 @@ class _FloatTensor:
     def end_buffer_round(self) -> None:
         self._buffer_round = None
 
-    def apply_total(self, beta: float, share: float, ends_round: bool) -> None:
-        """`share` is the sum over the updates in the total."""
-        if self._total is None and self._round_sum is None and self._momentum is None:
+    def apply_total(
+        self, beta: float, share: float, ends_round: bool, lookahead_factor: float | None
+    ) -> None:
+        """`share` is the sum over the updates in the total. Only a version's end has a `lookahead_factor`."""
+        if all(array is None for array in (self._total, self._round_sum, self._momentum, self._origin)):
             return
-        total = np.zeros_like(self._weights) if self._total is None else self._total
-        round_sum, momentum = self._view_input(self._round_sum), self._view_input(self._momentum)
+        total = np.zeros(self._weights.size, self._master_dtype) if self._total is None else self._total
+        lookahead_factors = self._lookahead_factor, float(lookahead_factor or 0)
         step_kernels.apply_outer_step(
-            self._weights, total, round_sum, momentum, beta, share, ends_round, self._limit
+            self._view_input(self._weights),
+            self._view_input(self._round_sum),
+            self._view_input(self._momentum),
+            self._view_input(self._origin),
+            self._origin_factors,
+            lookahead_factors,
+            beta,
+            share,
+            ends_round,
+            self._limit,
+            total,
+            weights := np.empty_like(total),
         )
-        self._total = None
+        self._weights, self._owns_weights, self._lookahead_factor = weights, True, lookahead_factors[1]
+        self._total = self._origin = None
         if ends_round:
             self._round_sum, self._momentum = None, total if beta else None
         else:
@@ -265,14 +302,16 @@ class _FloatTensor:
 
     def compute_values(self, state: Tensors) -> Array:
         """Add this tensor's part to `state`."""
+        self._copy_base_weights()
         for prefix, array in ((ROUND_SUM_PREFIX, self._round_sum), (MOMENTUM_PREFIX, self._momentum)):
             if array is not None:
                 state[prefix + self._name] = array
         for prefix, array in zip(BUFFER_PREFIXES, self._buffer_round or (), strict=False):
             state[prefix + self._name] = array
-        self._add_lookahead(state, sign=1)
+        if not self._lookahead_factor:  # Otherwise `apply_total` has added it.
+            self._add_round_sum(_get_lookahead_factor(state))
         if self._total is not None:
-            step_kernels.add_to_weights(self._weights, self._view_input(self._total), 1.0, self._limit)
+            step_kernels.add_to_weights(self._weights, view_read_only(self._total), 1.0, self._limit)
         if self._weights.dtype == self._dtype:
             return self._weights
         state[self._name] = self._weights
@@ -280,13 +319,24 @@ class _FloatTensor:
             return round_values(self._weights, np.empty_like(self._weights, self._dtype))
         return self._weights.astype(self._dtype)
 
-    def _add_lookahead(self, state: Tensors, sign: int) -> None:
-        if _LOOKAHEAD_NAME in state and self._round_sum is not None:
-            factor = sign * float(state[_LOOKAHEAD_NAME][0])
+    def _copy_base_weights(self) -> None:
+        """Make `_weights` writable and free of the lookahead, which `apply_total` does in its own pass."""
+        if self._owns_weights:
+            return
+        self._weights, self._owns_weights = self._weights.astype(self._master_dtype), True
+        if self._origin is not None:
+            weights, origin, momentum = map(self._view_input, (self._weights, self._origin, self._momentum))
+            self._round_sum, self._origin = np.empty_like(self._weights), None
+            step_kernels.derive_round_sum(weights, origin, momentum, *self._origin_factors, self._round_sum)
+        self._add_round_sum(-self._lookahead_factor)
+        self._lookahead_factor = 0.0
+
+    def _add_round_sum(self, factor: float) -> None:
+        if factor and self._round_sum is not None:
             step_kernels.add_to_weights(self._weights, self._view_input(self._round_sum), factor, self._limit)
 
     def _view_input(self, array: Array | None) -> Array:
-        return view_read_only(self._weights[:0] if array is None else array)
+        return view_read_only(np.require(() if array is None else array, self._master_dtype, "CA"))
 
 
 class _IntegerTensor:
@@ -323,6 +373,10 @@ def view_read_only(array: Array) -> Array:
     view = array.view()
     view.setflags(write=False)
     return view
+
+
+def _get_lookahead_factor(state: Tensors) -> float:
+    return float(state[_LOOKAHEAD_NAME][0]) if _LOOKAHEAD_NAME in state else 0.0
 
 
 @functools.cache

@@ -16,6 +16,8 @@ from bodega.aggregation import step_kernels
 from bodega.aggregation.folding import (
     BUFFER_PREFIXES,
     MOMENTUM_PREFIX,
+    ORIGIN_FACTORS_NAME,
+    ORIGIN_PREFIX,
     ROUND_SUM_PREFIX,
     Array,
     StepFactors,
@@ -23,8 +25,6 @@ from bodega.aggregation.folding import (
 )
 from bodega.protocol.tensors import Tensors
 
-_FACTORS_NAME = "bodega.origin_factors"
-_ORIGIN_PREFIX = "bodega.origin."
 _MIN_DERIVED_ELEMENTS = 4096  # Storing a smaller sum is cheaper than deriving it.
 _MAX_RELATIVE_ERROR = 2.0**-20  # Of a tensor's largest weight: 16 roundings.
 _MAX_DERIVED_WEIGHT = 2.0**15  # Below the limit at which F16 weights saturate.
@@ -36,15 +36,9 @@ class StoredState(NamedTuple):
     round_state: Tensors
 
 
-def join_state(model: Tensors, stored: StoredState) -> Tensors:
+def join_state(stored: StoredState) -> Tensors:
     """Return the state that UpdateAccumulator takes."""
-    state = stored.round_state | stored.version_state
-    for name in _list_names(stored.round_state, _ORIGIN_PREFIX):
-        factors = StepFactors(*state[_FACTORS_NAME])
-        inputs = _view_inputs(name, model, state, stored.round_state)
-        state[ROUND_SUM_PREFIX + name] = round_sum = np.empty_like(inputs[0])
-        step_kernels.derive_round_sum(*inputs, factors.sum_factor, factors.momentum_factor, round_sum)
-    return state
+    return stored.round_state | stored.version_state
 
 
 def split_state(
@@ -58,8 +52,8 @@ def split_state(
         and values.size >= _MIN_DERIVED_ELEMENTS
     ]
     if base and base.round_state and _has_same_momentum(state, base.round_state):
-        derived_names = _list_names(base.round_state, _ORIGIN_PREFIX)
-        base_factors = StepFactors(*base.version_state.get(_FACTORS_NAME, factors))
+        derived_names = _list_names(base.round_state, ORIGIN_PREFIX)
+        base_factors = StepFactors(*base.version_state.get(ORIGIN_FACTORS_NAME, factors))
         total_factors = factors._replace(
             momentum_factor=base_factors.momentum_factor + factors.momentum_factor
         )
@@ -72,11 +66,11 @@ def split_state(
     factors = factors._replace(momentum_factor=0.0)
     round_state = {name: values for name, values in state.items() if name.startswith(MOMENTUM_PREFIX)}
     for name in names:
-        round_state[_ORIGIN_PREFIX + name] = origin = state.get(name, model[name]).copy()
+        round_state[ORIGIN_PREFIX + name] = origin = state.get(name, model[name]).copy()
         round_sum = view_read_only(state[ROUND_SUM_PREFIX + name])
         step_kernels.add_to_weights(origin, round_sum, -factors.sum_factor, np.inf)
         if not _is_derivable(name, model, state, round_state, factors):
-            del round_state[_ORIGIN_PREFIX + name]
+            del round_state[ORIGIN_PREFIX + name]
     return _create_stored_state(state, round_state, factors)
 
 
@@ -87,9 +81,9 @@ def _has_same_momentum(state: Tensors, round_state: Tensors) -> bool:
 
 def _create_stored_state(state: Tensors, round_state: Tensors, factors: StepFactors) -> StoredState:
     version_state = {name: values for name, values in state.items() if name not in round_state}
-    for name in _list_names(round_state, _ORIGIN_PREFIX):
+    for name in _list_names(round_state, ORIGIN_PREFIX):
         del version_state[ROUND_SUM_PREFIX + name]
-        version_state[_FACTORS_NAME] = np.array(factors)
+        version_state[ORIGIN_FACTORS_NAME] = np.array(factors)
     return StoredState(version_state, round_state)
 
 
@@ -112,7 +106,7 @@ def _view_inputs(
     """Return the master weights, the origin and the momentum."""
     return (
         view_read_only(state.get(name, model[name])),
-        view_read_only(round_state[_ORIGIN_PREFIX + name]),
+        view_read_only(round_state[ORIGIN_PREFIX + name]),
         view_read_only(round_state.get(MOMENTUM_PREFIX + name, _NO_VALUES)),
     )
 

@@ -136,7 +136,7 @@ class SliceWorker:
             (part.location for part in base.round_states if part.slice_index == index), None
         )
         model, base_state = await self._read_base(base, index, round_location)
-        accumulator = await asyncio.to_thread(lambda: UpdateAccumulator(model, join_state(model, base_state)))
+        accumulator = await asyncio.to_thread(UpdateAccumulator, model, join_state(base_state))
         await self._add_updates(accumulator, request.updates, index, on_progress)
 
         def compute_version() -> tuple[Tensors, StoredState]:

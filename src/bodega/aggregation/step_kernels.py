@@ -1,4 +1,4 @@
-"""Changes a tensor's weights in place, in one pass over memory. It loads Numba.
+"""Changes a tensor's weights in one pass over memory. It loads Numba.
 
 Results saturate at `limit`, and a NaN, from opposite overflows, becomes the lower limit. A weight that is
 not finite, as the initial model of an early release may have, stays as it is.
@@ -32,34 +32,51 @@ def add_to_weights(weights: NDArray[Any], values: NDArray[Any], factor: float, l
         )
 
 
+@compile_inner_kernel
+def _derive_sum(weight: Any, origin: Any, velocity: Any, sum_factor: float, momentum_factor: float) -> Any:
+    return (weight - origin - np.float32(momentum_factor) * velocity) * np.float32(1 / sum_factor)
+
+
 @compile_kernel
 def apply_outer_step(
     weights: NDArray[Any],
-    total: NDArray[Any],
     round_sum: NDArray[Any],
     momentum: NDArray[Any],
+    origin: NDArray[Any],
+    origin_factors: tuple[float, float],
+    lookahead_factors: tuple[float, float],
     beta: float,
     share: float,
     ends_round: bool,
     limit: float,
+    total: NDArray[Any],
+    output: NDArray[Any],
 ) -> None:
-    """Apply outer_step.py's rule to `total`, the sum of share * delta. An empty array stands for zeros.
+    """Apply outer_step.py's rule to `total`, the sum of share * delta, and write the weights to `output`.
 
-    `total` becomes the round's sum, or with `ends_round` the next round's momentum.
+    `total` becomes the round's sum, or with `ends_round` the next round's momentum. An empty array stands for
+    zeros, but with an `origin` the round's sum is that of `derive_round_sum`. `lookahead_factors` are the
+    multiples of the round's sum in `weights` and in `output`.
     """
     convert = weights.dtype.type
     step_factor, momentum_factor, typed_limit = convert(1 + beta), convert(beta * share), convert(limit)
+    old_lookahead, new_lookahead = convert(-lookahead_factors[0]), convert(lookahead_factors[1])
     for index in range(len(weights)):
-        step, velocity = total[index], momentum[index] if len(momentum) else convert(0)
-        weight = weights[index] + step_factor * step + momentum_factor * velocity
-        weights[index] = _replace_weight(weights[index], weight, typed_limit)
-        step += round_sum[index] if len(round_sum) else convert(0)
-        total[index] = _saturate_value((step + velocity) * convert(beta) if ends_round else step, typed_limit)
-
-
-@compile_inner_kernel
-def _derive_sum(weight: Any, origin: Any, velocity: Any, sum_factor: float, momentum_factor: float) -> Any:
-    return (weight - origin - np.float32(momentum_factor) * velocity) * np.float32(1 / sum_factor)
+        weight, step = weights[index], total[index]
+        velocity = momentum[index] if len(momentum) else convert(0)
+        old_sum = round_sum[index] if len(round_sum) else convert(0)
+        if len(origin):
+            old_sum = _derive_sum(weight, origin[index], velocity, origin_factors[0], origin_factors[1])
+        if old_lookahead:
+            weight = _replace_weight(weight, weight + old_lookahead * old_sum, typed_limit)
+        weight = _replace_weight(
+            weight, weight + step_factor * step + momentum_factor * velocity, typed_limit
+        )
+        step += old_sum
+        step = _saturate_value((step + velocity) * convert(beta) if ends_round else step, typed_limit)
+        if new_lookahead:
+            weight = _replace_weight(weight, weight + new_lookahead * step, typed_limit)
+        total[index], output[index] = step, weight
 
 
 @compile_inner_kernel
