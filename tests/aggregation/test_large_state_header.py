@@ -6,7 +6,7 @@ from unittest import mock
 
 import numpy as np
 
-from bodega.aggregation.slice_worker import SliceWorker
+from bodega.aggregation.slice_loader import load_slice
 from bodega.protocol.tensors import MAX_HEADER_BYTES, encode_tensors
 
 
@@ -15,8 +15,7 @@ def test_state_and_round_state_may_exceed_the_header_limit():
     data = encode_tensors({name: np.full(2, index, np.float32) for index, name in enumerate(names)})
     reader = mock.AsyncMock()
     reader.blob_reader.read_blob.return_value = data
-    worker = SimpleNamespace(_cache={}, _reader=reader, layout=SimpleNamespace(slices=[()]))
-    base = SimpleNamespace(slices=[()], state_locations=["state"])
-    _, state = asyncio.run(SliceWorker._read_base(worker, base, 0, "round state"))
+    base = mock.Mock(slices=[mock.Mock()], state_locations=["state"], round_states=[mock.Mock(slice_index=0)])
+    state = asyncio.run(load_slice(reader, SimpleNamespace(slices=[()]), base, 0)).stored
     for tensors in state:
         assert [tensors[name][0] for name in names] == list(range(5))

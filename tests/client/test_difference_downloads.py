@@ -293,13 +293,13 @@ async def test_an_aggregator_fails_after_it_has_uploaded_an_anchor(harness, tmp_
     writers, write_blobs = [server.server.service._worker._anchors], AnchorWriter.write_blobs
 
     async def write_blobs_and_fail(writer, *arguments):
-        blobs = await write_blobs(writer, *arguments)
+        blobs, anchor = await write_blobs(writer, *arguments)
         if writer in writers and blobs.step:
             writers.clear()
             harness.cluster.loop.call_soon(
                 server.kill if fault == "kill" else lambda: server.set_paused(True)
             )
-        return blobs
+        return blobs, anchor
 
     monkeypatch.setattr(AnchorWriter, "write_blobs", write_blobs_and_fail)
     await train_rounds(harness, 2)

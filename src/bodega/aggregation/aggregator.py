@@ -1,7 +1,7 @@
 """Folds accepted updates into model versions, in ledger order.
 
-One aggregator is *active*: it chooses each version's updates, spreads the slices over all aggregators and
-publishes the result. All state is in the ledger and the stores. A version is computed only from the
+One aggregator is *active*: it chooses each version's updates, sends each slice to its owner and
+publishes the result. All durable state is in the ledger and the stores. A version is computed only from the
 published version before it and from the updates that follow that version's `last_update_number`, and it
 counts only if PublishModelVersion accepts it. So a crash or a second active aggregator cannot skip or
 repeat an update. A publication carries the mark at which its inputs were read, so a restored ledger
@@ -12,13 +12,20 @@ The ledger decides when a version is due; see ledger/version_schedule.py.
 
 import asyncio
 import contextlib
+import itertools
 import logging
 from collections.abc import Iterable
 
 from bodega.aggregation.settings import AggregatorSettings
 from bodega.aggregation.slice_scheduler import SliceScheduler
 from bodega.aggregation.slice_worker import SliceWorker
-from bodega.protocol.aggregator_messages import AnchorAction, CheckActivity, FoldedSlice, FoldSlice
+from bodega.protocol.aggregator_messages import (
+    AnchorAction,
+    CheckActivity,
+    FoldedSlice,
+    FoldSlice,
+    PrepareSlices,
+)
 from bodega.protocol.blob_sizes import estimate_update_bytes, estimate_version_bytes
 from bodega.protocol.encodings import get_upload_encoding
 from bodega.protocol.errors import (
@@ -29,7 +36,7 @@ from bodega.protocol.errors import (
     NotFoundError,
     OutcomeUnknownError,
 )
-from bodega.protocol.features import DIFFERENCE_DOWNLOADS
+from bodega.protocol.features import DIFFERENCE_DOWNLOADS, SAMPLED_UPLOADS
 from bodega.protocol.identity import Peer
 from bodega.protocol.ledger_messages import (
     AcceptedUpdate,
@@ -41,7 +48,9 @@ from bodega.protocol.ledger_messages import (
 )
 from bodega.protocol.limits import MAX_WAIT_SECONDS
 from bodega.protocol.manifest import Aggregation
+from bodega.protocol.sampled_blocks import SAMPLE_DIVISORS
 from bodega.protocol.topology import ProcessRole
+from bodega.protocol.versions import CLUSTER_VERSION_6
 from bodega.transport.accepted_updates import LIST_PAGE_UPDATES, call_ledger, list_updates
 from bodega.transport.blobs import RECEIPT_TIMEOUT_SECONDS
 from bodega.transport.server import Handlers
@@ -52,31 +61,33 @@ logger = logging.getLogger(__name__)
 
 _RETRY_SECONDS = 0.5
 _POLL_SECONDS = 2.0
+_EARLY_FOLD_INTERVAL_SECONDS = (
+    0.5  # The updates of an interval share their reads and one pass over the totals.
+)
 _MIN_BYTES_PER_SECOND = 10e6  # A slice that takes longer than this implies counts as stuck.
 # Only a publication frees the stores' space, so a large backlog is divided among several versions. A version
 # holds at most this many bytes of updates, but may always hold the minimum count.
 _MAX_VERSION_BYTES = 32 * 2**30
 _MIN_VERSION_CAPACITY = 32
+_MAX_UPDATES_PER_BLOCK = 128  # In a round of sampled updates; see ledger/sampling_rule.py.
 
 
 class Aggregator:
     def __init__(self, context: ServiceContext) -> None:
         config = context.config
+        self._context = context
         self._name = context.process_name
         self._router = context.router
         self._requires_feature = context.requires_feature
         self._settings = settings = config.get_settings("aggregator", AggregatorSettings)
         self._worker = SliceWorker(context)
+        self._is_sliced = len(self._worker.layout.slices) > 1
         self._scheduler = SliceScheduler(self._name, self._router, self._worker, settings.takeover_seconds)
         self._aggregation = config.manifest.aggregation
         self._update_byte_count = estimate_update_bytes(
             config.model_schema, get_upload_encoding(config.manifest)
         )
         self._version_byte_count = estimate_version_bytes(config.model_schema, config.manifest)
-        self._version_capacity = min(
-            settings.max_version_update_count,
-            max(_MIN_VERSION_CAPACITY, _MAX_VERSION_BYTES // self._update_byte_count),
-        )
         self._newest_version: ModelVersion | None = None
         self._is_active = all(self._name < peer for peer in self._list_peers())
         self._progress_deadline = 0.0  # While active: when the current step should have ended.
@@ -84,9 +95,14 @@ class Aggregator:
         self._is_blocked = False
         self._published_version_count = 0
         self._folded_update_count = 0
+        self._version_seconds = 0.0  # From the start of each published version's slices to its publication.
 
     def get_handlers(self) -> Handlers:
-        return {FoldSlice: self._fold_slice, CheckActivity: self._check_activity}
+        return {
+            FoldSlice: self._fold_slice,
+            PrepareSlices: self._prepare_slices,
+            CheckActivity: self._check_activity,
+        }
 
     def get_metrics(self) -> dict[str, float]:
         version = self._newest_version
@@ -97,12 +113,15 @@ class Aggregator:
             "aggregated_update_count": version.last_update_number if version else 0,
             "published_versions_total": self._published_version_count,
             "folded_updates_total": self._folded_update_count,
+            "version_seconds_total": self._version_seconds,
+            **self._worker.get_metrics(),
         }
 
     async def run(self) -> None:
         self._is_active = self._is_active and not any((await self._check_peers(self._list_peers())).values())
         while True:
             self._newest_version = version = await call_ledger(self._router, GetModelVersion())
+            self._delete_initial_model()
             try:
                 if self._is_active or await self._wait_as_standby(version):
                     await self._publish_versions()
@@ -123,6 +142,13 @@ class Aggregator:
 
     async def _fold_slice(self, peer: Peer, request: FoldSlice) -> FoldedSlice:
         return await self._worker.fold_slice(request)
+
+    async def _prepare_slices(self, peer: Peer, request: PrepareSlices) -> None:
+        self._worker.prepare_slices(request)
+
+    def _delete_initial_model(self) -> None:
+        if self._newest_version is not None and self._context.cluster_version >= CLUSTER_VERSION_6:
+            self._worker.delete_initial_model()
 
     async def _check_activity(self, peer: Peer, request: CheckActivity) -> bool:
         is_in_time = asyncio.get_running_loop().time() < self._progress_deadline
@@ -165,9 +191,15 @@ class Aggregator:
     async def _publish_versions(self) -> None:
         """Publish versions until another aggregator publishes one, or the ledger is restored."""
         loop = asyncio.get_running_loop()
+        prepared_state: AggregationState | None = None
         while self._is_active:
             self._expect_progress(_POLL_SECONDS)
-            state = await self._wait_for_due_version()
+            self._delete_initial_model()
+            folds_early = self._is_sliced and self._context.cluster_version >= CLUSTER_VERSION_6
+            if folds_early:
+                state = await self._wait_for_updates(prepared_state)
+            else:
+                state = await self._wait_for_due_version()
             if state.model != self._newest_version:
                 self._become_standby()
                 return
@@ -176,13 +208,15 @@ class Aggregator:
                 continue
             if not _is_version_due(state):
                 self._is_blocked = False
+                if folds_early and (
+                    not prepared_state or prepared_state.accepted_count != state.accepted_count
+                ):
+                    updates = await self._list_version_updates(state)
+                    self._scheduler.prepare_slices(state.model, updates, self._list_peers())
+                    prepared_state = state
                 continue
-            update_count = min(state.accepted_count - state.aggregated_count, self._version_capacity)
-            # These updates exist, so each page takes one round trip.
-            page_count = update_count // LIST_PAGE_UPDATES + 1
-            read_deadline = loop.time() + page_count * self._settings.takeover_seconds / 2
-            updates = await list_updates(self._router, state.aggregated_count, update_count, _POLL_SECONDS)
-            self._is_link_slow = loop.time() > read_deadline
+            prepared_state = None
+            updates = await self._list_version_updates(state)
             if not updates:
                 continue
             start_time = loop.time()
@@ -193,9 +227,41 @@ class Aggregator:
     async def _wait_for_due_version(self) -> AggregationState:
         return await call_ledger(self._router, GetAggregationState(_POLL_SECONDS, waits_until_due=True))
 
+    async def _wait_for_updates(self, prepared_state: AggregationState | None) -> AggregationState:
+        """Return once a version is due, or the owners may have new updates to add."""
+        if prepared_state and prepared_state.accepted_count <= prepared_state.aggregated_count:
+            return await call_ledger(self._router, GetAggregationState(_POLL_SECONDS))
+        request = GetAggregationState(_EARLY_FOLD_INTERVAL_SECONDS, waits_until_due=True)
+        return await call_ledger(self._router, request)
+
+    async def _list_version_updates(self, state: AggregationState) -> list[AcceptedUpdate]:
+        """Return the updates of the next version. Those of a later `state` begin with the same ones."""
+        loop = asyncio.get_running_loop()
+        update_count = min(state.accepted_count - state.aggregated_count, self._count_version_capacity())
+        # These updates exist, so each page takes one round trip.
+        page_count = update_count // LIST_PAGE_UPDATES + 1
+        read_deadline = loop.time() + page_count * self._settings.takeover_seconds / 2
+        updates = await list_updates(self._router, state.aggregated_count, update_count, _POLL_SECONDS)
+        self._is_link_slow = loop.time() > read_deadline
+        byte_counts = itertools.accumulate(map(self._estimate_update_bytes, updates))
+        fitting_count = sum(byte_count <= _MAX_VERSION_BYTES for byte_count in byte_counts)
+        return updates[: max(_MIN_VERSION_CAPACITY, fitting_count)]
+
+    def _count_version_capacity(self) -> int:
+        """Return the most updates that a version can hold."""
+        divisor = max(SAMPLE_DIVISORS) if self._requires_feature(SAMPLED_UPLOADS) else 1
+        update_count = max(_MIN_VERSION_CAPACITY, _MAX_VERSION_BYTES * divisor // self._update_byte_count)
+        return min(self._settings.max_version_update_count, update_count)
+
+    def _estimate_update_bytes(self, update: AcceptedUpdate) -> float:
+        if update.weight is None or not self._requires_feature(SAMPLED_UPLOADS):
+            return self._update_byte_count
+        fraction = max(1 / max(SAMPLE_DIVISORS), _MAX_UPDATES_PER_BLOCK * update.weight.nominal_share)
+        return self._update_byte_count * min(1.0, fraction)
+
     async def _publish_version(self, state: AggregationState, updates: list[AcceptedUpdate]) -> None:
-        base = state.model
-        byte_count = len(updates) * self._update_byte_count + 2 * self._version_byte_count
+        base, start_time = state.model, asyncio.get_running_loop().time()
+        byte_count = sum(map(self._estimate_update_bytes, updates)) + 2 * self._version_byte_count
         slice_seconds = byte_count / len(self._worker.layout.slices) / _MIN_BYTES_PER_SECOND
         self._expect_progress(slice_seconds)
 
@@ -221,6 +287,7 @@ class Aggregator:
         self._is_blocked = False
         self._published_version_count += 1
         self._folded_update_count += len(updates)
+        self._version_seconds += asyncio.get_running_loop().time() - start_time
 
     async def _limit_version_rate(self, aggregated_count: int, publication_seconds: float) -> None:
         """Pause unless somebody waits for a version.
@@ -229,7 +296,7 @@ class Aggregator:
         """
         interval_seconds = self._settings.min_publication_interval_seconds
         wait_seconds = max(interval_seconds - publication_seconds, publication_seconds)
-        last_number = aggregated_count + self._version_capacity
+        last_number = aggregated_count + self._count_version_capacity()
         self._expect_progress(wait_seconds)
         request = ListUpdates(last_number - 1, 1, min(wait_seconds, MAX_WAIT_SECONDS), ends_on_demand=True)
         try:

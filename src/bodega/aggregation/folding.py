@@ -336,7 +336,7 @@ class _FloatTensor:
             step_kernels.add_to_weights(self._weights, self._view_input(self._round_sum), factor, self._limit)
 
     def _view_input(self, array: Array | None) -> Array:
-        return view_read_only(np.require(() if array is None else array, self._master_dtype, "CA"))
+        return view_read_only(np.require(() if array is None else array, self._master_dtype, ("C", "A")))
 
 
 class _IntegerTensor:

@@ -1,26 +1,43 @@
-"""Divides an aggregator's memory among the slices in progress and its caches, to stay within 2 GiB."""
+"""Divides an aggregator's memory between the slices in progress and those that it keeps."""
 
 from typing import NamedTuple
 
+from bodega.protocol.errors import InputError
 from bodega.protocol.slices import ModelLayout
+from bodega.protocol.topology import ProcessRole, Topology
+from bodega.runtime.memory_limit import read_memory_limit
 
-_TOTAL_BYTES = 1280 * 2**20  # The remainder is for the interpreter, Numba, read-ahead and fragmentation.
+MIN_DEFAULT_BYTES = 2 * 2**30
+# Of a machine's memory, for all of its aggregators. Registries take two thirds, and stores an eighth.
+_FRACTION_BESIDE_REGISTRIES, _FRACTION_WITHOUT_REGISTRIES = 1 / 6, 2 / 3
+_OVERHEAD_BYTES = 768 * 2**20  # For the interpreter, Numba, read-ahead and fragmentation.
 # Seven F32 arrays of old and new weights and state, three anchors, 16-bit weights and two batches of updates.
 _SLOT_BYTES_PER_ELEMENT = 40
 _MAX_SLOT_COUNT = 4  # Some slices are folded while others wait for the stores.
-_ANCHOR_CACHE_FRACTION = 0.4
 
 
 class MemoryBudget(NamedTuple):
     slot_count: int  # Of slices in progress.
-    slice_cache_bytes: int
-    anchor_cache_bytes: int
+    cache_bytes: int
 
 
-def plan_memory(layout: ModelLayout) -> MemoryBudget:
+def choose_default_bytes(topology: Topology, process_name: str) -> int:
+    if process_name not in topology.processes:
+        return MIN_DEFAULT_BYTES
+    has_registries = topology.count_host_processes(process_name, ProcessRole.REGISTRY)
+    fraction = _FRACTION_BESIDE_REGISTRIES if has_registries else _FRACTION_WITHOUT_REGISTRIES
+    process_count = topology.count_host_processes(process_name, ProcessRole.AGGREGATOR)
+    return max(MIN_DEFAULT_BYTES, int(fraction * read_memory_limit() / process_count))
+
+
+def plan_memory(layout: ModelLayout, memory_bytes: int) -> MemoryBudget:
     element_count = max(sum(stop - start for _, start, stop in ranges) for ranges in layout.slices)
     slot_bytes = _SLOT_BYTES_PER_ELEMENT * max(element_count, layout.slice_byte_count // 4)
-    slot_count = min(max(1, _TOTAL_BYTES // slot_bytes), _MAX_SLOT_COUNT)
-    cache_bytes = max(0, _TOTAL_BYTES - slot_count * slot_bytes)
-    anchor_cache_bytes = int(_ANCHOR_CACHE_FRACTION * cache_bytes)
-    return MemoryBudget(slot_count, cache_bytes - anchor_cache_bytes, anchor_cache_bytes)
+    if memory_bytes < (min_bytes := min(_OVERHEAD_BYTES + slot_bytes, MIN_DEFAULT_BYTES)):
+        raise InputError(
+            f"aggregator.memory_bytes={memory_bytes} cannot hold one slice of this model; "
+            f"set at least {min_bytes}"
+        )
+    free_bytes = memory_bytes - _OVERHEAD_BYTES
+    slot_count = min(max(1, free_bytes // slot_bytes), _MAX_SLOT_COUNT)
+    return MemoryBudget(slot_count, max(0, free_bytes - slot_count * slot_bytes))

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 
 from bodega.protocol.errors import BodegaError
-from bodega.protocol.ledger_messages import ModelVersion, ReportAggregationProgress
+from bodega.protocol.ledger_messages import ReportAggregationProgress
 from bodega.protocol.limits import CALL_TIMEOUT_SECONDS
 from bodega.transport.accepted_updates import call_ledger
 from bodega.transport.router import Router
@@ -15,8 +15,7 @@ _REPORT_INTERVAL_SECONDS = 1.0
 class ProgressReporter:
     """Repeated work is not progress, since attempts at one version may fail for ever."""
 
-    def __init__(self, router: Router, base: ModelVersion | None) -> None:
-        self.base = base
+    def __init__(self, router: Router) -> None:
         self._router = router
         self._positions: dict[tuple[int, str], int] = {}  # The highest, by slice index and stage.
         self._report_time = asyncio.get_running_loop().time()

@@ -1,216 +1,300 @@
-"""Computes slices of model versions, with memory in proportion to a slice."""
+"""Computes slices of model versions, and keeps its own slices in memory (journal/slice-owners.md).
+
+What is in memory only saves time. An *early fold* adds updates before their version is due, and counts only
+if that version then begins with the same updates.
+"""
 
 import asyncio
 import contextlib
 import functools
 import itertools
-import mmap
-from collections.abc import Callable
-from typing import NamedTuple
+import logging
+from collections.abc import Sequence
 
 from bodega.aggregation.anchor_writer import AnchorWriter
 from bodega.aggregation.base_reader import BaseVersionReader, current_base
-from bodega.aggregation.folding import UpdateAccumulator, list_weights
-from bodega.aggregation.memory_budget import plan_memory
+from bodega.aggregation.fold_metrics import FoldMetrics, Stage, StageTimer
+from bodega.aggregation.folding import SliceUpdate, UpdateAccumulator, list_weights
+from bodega.aggregation.memory_budget import choose_default_bytes, plan_memory
 from bodega.aggregation.progress_reporter import ProgressReporter
 from bodega.aggregation.round_state import StoredState, join_state, split_state
+from bodega.aggregation.settings import AggregatorSettings
+from bodega.aggregation.slice_cache import (
+    PartialFold,
+    SliceCache,
+    SliceDigests,
+    SliceState,
+    WeightedUpdate,
+    is_prefix,
+)
+from bodega.aggregation.slice_loader import InitialModel, get_slice_digests, load_slice
 from bodega.aggregation.update_reader import UpdateReader
-from bodega.protocol.aggregator_messages import AnchorAction, FoldedSlice, FoldSlice
-from bodega.protocol.blobs import BlobKind, BlobLocation, UploadedBlob, format_model_blob_name
+from bodega.protocol.aggregator_messages import AnchorAction, FoldedSlice, FoldSlice, PrepareSlices
+from bodega.protocol.blobs import BlobKind, UploadedBlob, format_model_blob_name
 from bodega.protocol.buffers import BlobData
 from bodega.protocol.encodings import find_rounded_names
-from bodega.protocol.errors import InputError
+from bodega.protocol.errors import BodegaError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from bodega.protocol.run_parameters import check_aggregation
 from bodega.protocol.slices import ModelLayout
-from bodega.protocol.tensors import (
-    Header,
-    TensorBuffer,
-    Tensors,
-    decode_tensors,
-    parse_header,
-    view_file,
-    view_tensors,
-)
+from bodega.protocol.tensors import Tensors, view_file
 from bodega.runtime.tasks import cancel_futures
 from bodega.transport.blobs import compute_digest
-from bodega.transport.service import INITIAL_MODEL_FILE_NAME, ServiceContext
+from bodega.transport.service import ServiceContext
 from bodega.transport.tensors import TensorReader
 from bodega.transport.uploads import upload_blob
 
+logger = logging.getLogger(__name__)
 
-class _CachedSlice(NamedTuple):
-    digests: list[bytes | None]  # Of the weights, the state and the round state.
-    byte_count: int
-    model: Tensors
-    state: StoredState
-
-
-def _parse_state_header(data: TensorBuffer) -> Header:
-    """A state has several entries per tensor, so its header may exceed the limit for models and updates."""
-    return parse_header(data, len(data), max_header_bytes=len(data))
+# Estimates of what an early fold adds to the cache: an F32 total, and for a slice that is not in the cache
+# the weights, the origin, the momentum and the anchor.
+_TOTAL_BYTES_PER_ELEMENT, _STATE_BYTES_PER_ELEMENT = 4, 14
 
 
 class SliceWorker:
     def __init__(self, context: ServiceContext) -> None:
-        self.layout = ModelLayout(context.config.model_schema)
+        config = context.config
+        self.layout = ModelLayout(config.model_schema)
         self._router = context.router
-        self._reader = TensorReader(context.router, context.config.name, BaseVersionReader)
-        self._budget = plan_memory(self.layout)
-        self._anchors = AnchorWriter(
-            self._reader.blob_reader, self.layout, context.config.manifest, self._budget.anchor_cache_bytes
-        )
-        self._initial_model_path = context.node_directory / INITIAL_MODEL_FILE_NAME
-        self._unverified_digest = context.config.manifest.initial_model_digest
-        self._aggregation = context.config.manifest.aggregation
-        self._rounded_names = find_rounded_names(self.layout.schema, context.config.manifest)
+        self._node = config.name
+        self._aggregation = config.manifest.aggregation
+        self._rounded_names = find_rounded_names(self.layout.schema, config.manifest)
+        self._reader = TensorReader(context.router, config.name, BaseVersionReader)
         self._updates = UpdateReader(self._reader, self.layout, self._aggregation)
-        self._node = context.config.name
-        self.slot_count = self._budget.slot_count
+        self._anchors = AnchorWriter(self._reader.blob_reader, self.layout, config.manifest)
+        self._initial_model = InitialModel(context, self.layout)
+        settings = config.get_settings("aggregator", AggregatorSettings)
+        self._memory_bytes = settings.memory_bytes or choose_default_bytes(
+            config.topology, context.process_name
+        )
+        self.slot_count, cache_bytes = plan_memory(self.layout, self._memory_bytes)
         self._slots = asyncio.Semaphore(self.slot_count)
-        # The last results, by slice index. They are usually the base of the next version.
-        self._cache: dict[int, _CachedSlice] = {}
-        self._progress: ProgressReporter | None = None
+        self._cache = SliceCache(cache_bytes)
+        self._metrics = FoldMetrics()
+        self._base: ModelVersion | None = None  # Of the last request.
+        self._progress: ProgressReporter | None = None  # Once the version after `_base` is due.
+        self._may_fold_early = True  # Until that version is due, or an early fold of it has failed.
+        self._folded_version = -1  # The base of the last FoldSlice.
+        self._queued_folds: dict[int, PrepareSlices] = {}  # By slice index, the longest waiting first.
+        self._early_folds: dict[int, tuple[PrepareSlices, asyncio.Task[None]]] = {}
+
+    def get_metrics(self) -> dict[str, float]:
+        return {
+            **self._metrics.get_metrics(),
+            "memory_budget_bytes": self._memory_bytes,
+            "cached_slice_count": len(self._cache),
+            "cached_slice_bytes": self._cache.byte_count,
+        }
+
+    def delete_initial_model(self) -> None:
+        self._initial_model.delete_file()
+
+    def prepare_slices(self, request: PrepareSlices) -> None:
+        if request.base.version <= self._folded_version:  # A FoldSlice has overtaken the request.
+            return
+        self._set_base(request.base)
+        indexes = set(request.slice_indexes)
+        self._cache.retain_states(lambda index, _: index in indexes)
+        if self._may_fold_early:
+            queued_indexes = itertools.chain(self._queued_folds, request.slice_indexes)
+            self._queued_folds = {index: request for index in queued_indexes if index in indexes}
+            self._start_early_folds()
 
     async def fold_slice(self, request: FoldSlice) -> FoldedSlice:
         base, index = request.base, request.slice_index
         current_base.set(base)
-        if self._progress is None or self._progress.base != base:
-            self._progress = ProgressReporter(self._router, base)
-            self._reader.clear_headers()  # Each update belongs to one version.
-        record_position = functools.partial(self._progress.record_position, index)
+        self._set_base(base)
+        self._stop_early_folds()
+        self._folded_version = base.version if base else -1
+        self._progress = progress = self._progress or ProgressReporter(self._router)
+        if index in self._early_folds:
+            early_request, task = self._early_folds[index]
+            if early_request.base != base or not is_prefix(early_request.updates, request.updates):
+                task.cancel()  # It may wait for an update that has been skipped since.
+            await asyncio.wait([task])
+        timer = StageTimer(self._metrics)
+        async with self._slots:
+            if base is None:
+                with timer.measure_stage(Stage.LOADING):
+                    base_state, model = None, await self._initial_model.read_slice(index)
+                stored = StoredState({}, {})
+            else:
+                base_state = await self._get_state(base, index, timer)
+                model, stored = await self._compute_slice(request, base_state, timer)
+            with timer.measure_stage(Stage.STORING):
+                return await self._store_slice(request, base_state, model, stored, timer, progress)
+
+    def _set_base(self, base: ModelVersion | None) -> None:
+        if base == self._base:
+            return
+        self._base, self._progress, self._may_fold_early = base, None, True
+        self._queued_folds.clear()
+        for request, task in self._early_folds.values():
+            if request.base != base:
+                task.cancel()
+        self._reader.clear_headers()  # Each update belongs to one version.
+        self._cache.retain_states(lambda _, state: base is None or state.version >= base.version)
+
+    def _stop_early_folds(self) -> None:
+        """Those that have started continue."""
+        self._may_fold_early = False
+        self._queued_folds.clear()
+
+    def _start_early_folds(self) -> None:
+        for index in [index for index in self._queued_folds if index not in self._early_folds]:
+            if len(self._early_folds) >= self.slot_count:
+                return
+            request = self._queued_folds.pop(index)
+            if self._has_room_for_fold(index):
+                task = self._router.start_background_task(self._fold_early(request, index))
+                self._early_folds[index] = request, task
+                task.add_done_callback(functools.partial(self._end_early_fold, index))
+
+    def _end_early_fold(self, index: int, task: asyncio.Task[None]) -> None:
+        del self._early_folds[index]
+        if not task.cancelled():
+            task.result()
+            self._start_early_folds()
+
+    def _has_room_for_fold(self, index: int) -> bool:
+        if (state := self._cache.get_state(index)) and state.fold and state.fold.updates:
+            return True
+        element_count = sum(stop - start for _, start, stop in self.layout.slices[index])
+        state_bytes = state.count_bytes() if state else _STATE_BYTES_PER_ELEMENT * element_count
+        return self._cache.has_room(index, state_bytes + _TOTAL_BYTES_PER_ELEMENT * element_count)
+
+    async def _fold_early(self, request: PrepareSlices, index: int) -> None:
+        current_base.set(request.base)
+        timer = StageTimer(self._metrics)
+        try:
+            async with self._slots:
+                state = await self._get_state(request.base, index, timer)
+                state.fold = await self._add_updates(state, request.updates, index, timer, is_early=True)
+            is_anchor_lost = request.base.anchor is not None and state.anchor is None
+            if not self._cache.store_state(index, state) or is_anchor_lost:
+                self._stop_early_folds()
+        except BodegaError as error:  # FoldSlice reports it if it lasts.
+            logger.info("slice %d is not folded before its version is due: %s", index, error)
+            self._stop_early_folds()
+
+    async def _get_state(self, base: ModelVersion, index: int, timer: StageTimer) -> SliceState:
+        state = self._cache.get_state(index)
+        with timer.measure_stage(Stage.LOADING):
+            if state is None or (state.version, state.digests) != (
+                base.version,
+                get_slice_digests(base, index),
+            ):
+                state = await load_slice(self._reader, self.layout, base, index)
+                self._metrics.load_count += 1
+            state.anchor = await self._anchors.read_anchor(base, index, state.anchor)
+        return state
+
+    async def _compute_slice(
+        self, request: FoldSlice, base: SliceState, timer: StageTimer
+    ) -> tuple[Tensors, StoredState]:
+        fold = await self._add_updates(base, request.updates, request.slice_index, timer, is_early=False)
+
+        def compute_version() -> tuple[Tensors, StoredState]:
+            weights, state = fold.accumulator.compute_version()
+            if request.anchor_action is None:
+                return weights, StoredState(state, {})
+            reusable_state = base.stored if request.anchor_action == AnchorAction.KEEP else None
+            return weights, split_state(weights, state, fold.accumulator.get_step_factors(), reusable_state)
+
+        with timer.measure_stage(Stage.ENCODING):
+            return await asyncio.to_thread(compute_version)
+
+    async def _add_updates(
+        self, base: SliceState, updates: list[AcceptedUpdate], index: int, timer: StageTimer, is_early: bool
+    ) -> PartialFold:
+        """Add each batch that `base.fold` lacks in a worker thread, while the next one is read."""
+        check_aggregation("node.toml", self._aggregation, updates)
+        weighted_updates = list(map(WeightedUpdate, updates, list_weights(updates, self._aggregation)))
+        fold = base.take_fold(weighted_updates) or PartialFold(
+            await asyncio.to_thread(UpdateAccumulator, base.model, join_state(base.stored))
+        )
+        new_updates = updates[len(fold.updates) :]
+        weights = (weight for _, weight in weighted_updates[len(fold.updates) :])
+
+        def record_progress() -> None:
+            position = next(fold.positions)
+            if self._progress:
+                self._progress.record_position(index, "fold", position)
+
+        async def add_batch(batch: Sequence[SliceUpdate]) -> None:
+            with timer.measure_stage(Stage.ADDING):
+                batch_weights = list(itertools.islice(weights, len(batch)))
+                await asyncio.to_thread(fold.accumulator.add_updates, batch, batch_weights)
+
+        additions: list[asyncio.Task[None]] = []
+        try:
+            with timer.measure_stage(Stage.WAITING):
+                async with contextlib.aclosing(
+                    self._updates.iter_batches(new_updates, index, record_progress)
+                ) as batches:
+                    async for batch in batches:
+                        await asyncio.gather(*additions)
+                        additions = [asyncio.create_task(add_batch(batch))]
+                await asyncio.gather(*additions)
+        finally:
+            cancel_futures(additions)
+        fold.updates = weighted_updates
+        if is_early:
+            self._metrics.early_addition_count += len(new_updates)
+        else:
+            self._metrics.late_addition_count += len(new_updates)
+        return fold
+
+    async def _store_slice(
+        self,
+        request: FoldSlice,
+        base: SliceState | None,
+        model: Tensors,
+        stored: StoredState,
+        timer: StageTimer,
+        progress: ProgressReporter,
+    ) -> FoldedSlice:
+        index, version = request.slice_index, request.base.version + 1 if request.base else 0
+        kept_digest = (
+            base.digests.round_state if base and stored.round_state is base.stored.round_state else None
+        )
 
         async def upload_slice(kind: BlobKind, data: BlobData) -> UploadedBlob:
             digest = await compute_digest(data)
-            name = format_model_blob_name(0 if base is None else base.version + 1, digest, kind)
-            on_progress = functools.partial(record_position, kind)
+            name = format_model_blob_name(version, digest, kind)
+            on_progress = functools.partial(progress.record_position, index, kind)
             return await upload_blob(self._router, name, data, digest, self._node, on_progress)
 
         async def upload_state(tensors: Tensors) -> UploadedBlob | None:
             return await upload_slice(BlobKind.STATE, view_file(tensors)) if tensors else None
 
-        async with self._slots:
-            if base is None:
-                model = self.layout.select_slice(index, await self._map_initial_model())
-                state, kept_digest = StoredState({}, {}), None
-            else:
-                positions = itertools.count()
-                model, state, kept_digest = await self._compute_slice(
-                    request, base, lambda: record_position("fold", next(positions))
+        rounded_blob = difference_blobs = anchor = None
+        uploads = (
+            asyncio.create_task(upload_slice(BlobKind.MODEL, self.layout.encode_slice(index, model))),
+            asyncio.create_task(upload_state(stored.version_state)),
+            asyncio.create_task(upload_state({} if kept_digest else stored.round_state)),
+        )
+        try:
+            if request.anchor_action:
+                difference_blobs, anchor = await self._anchors.write_blobs(
+                    request, model, base.anchor if base else None, upload_slice, timer
                 )
-            rounded_blob = difference_blobs = None
-            uploads = (
-                asyncio.create_task(upload_slice(BlobKind.MODEL, self.layout.encode_slice(index, model))),
-                asyncio.create_task(upload_state(state.version_state)),
-                asyncio.create_task(upload_state({} if kept_digest else state.round_state)),
-            )
-            try:
-                if request.anchor_action:
-                    difference_blobs = await self._anchors.write_blobs(request, model, upload_slice)
-                elif self._rounded_names:
+            elif self._rounded_names:
+                with timer.measure_stage(Stage.ENCODING):
                     data = await asyncio.to_thread(
                         self.layout.encode_rounded_slice, index, model, self._rounded_names
                     )
-                    rounded_blob = await upload_slice(BlobKind.ROUNDED, data)
-                weights_blob, state_blob, round_blob = await asyncio.gather(*uploads)
-            finally:
-                cancel_futures(uploads)
-        byte_count = sum(values.nbytes for tensors in (model, *state) for values in tensors.values())
-        if (
-            byte_count + sum(cached.byte_count for cached in self._cache.values())
-            <= self._budget.slice_cache_bytes
-        ):
-            round_digest = round_blob.digest if round_blob else kept_digest
-            digests = [weights_blob.digest, state_blob.digest if state_blob else None, round_digest]
-            self._cache[index] = _CachedSlice(digests, byte_count, model, state)
+                rounded_blob = await upload_slice(BlobKind.ROUNDED, data)
+            weights_blob, state_blob, round_blob = await asyncio.gather(*uploads)
+        finally:
+            cancel_futures(uploads)
+        digests = SliceDigests(
+            weights_blob.digest,
+            state_blob.digest if state_blob else None,
+            round_blob.digest if round_blob else kept_digest,
+        )
+        self._cache.store_state(index, SliceState(version, digests, model, stored, anchor))
+        self._metrics.stored_slice_count += 1
         return FoldedSlice(
             weights_blob, state_blob, rounded_blob, difference_blobs, round_blob, bool(kept_digest)
         )
-
-    async def _compute_slice(
-        self, request: FoldSlice, base: ModelVersion, on_progress: Callable[[], None]
-    ) -> tuple[Tensors, StoredState, bytes | None]:
-        """Return the weights, the state, and the digest of the base's round state if that is kept."""
-        index = request.slice_index
-        round_location = next(
-            (part.location for part in base.round_states if part.slice_index == index), None
-        )
-        model, base_state = await self._read_base(base, index, round_location)
-        accumulator = await asyncio.to_thread(UpdateAccumulator, model, join_state(base_state))
-        await self._add_updates(accumulator, request.updates, index, on_progress)
-
-        def compute_version() -> tuple[Tensors, StoredState]:
-            weights, state = accumulator.compute_version()
-            if request.anchor_action is None:
-                return weights, StoredState(state, {})
-            reusable_state = base_state if request.anchor_action == AnchorAction.KEEP else None
-            return weights, split_state(weights, state, accumulator.get_step_factors(), reusable_state)
-
-        model, state = await asyncio.to_thread(compute_version)
-        is_kept = state.round_state is base_state.round_state
-        return model, state, round_location.digest if round_location and is_kept else None
-
-    async def _read_base(
-        self, base: ModelVersion, index: int, round_location: BlobLocation | None
-    ) -> tuple[Tensors, StoredState]:
-        """Return the slice's weights and state."""
-        cached, read_blob = self._cache.pop(index, None), self._reader.blob_reader.read_blob
-        is_sliced = len(base.slices) == len(self.layout.slices)  # Format 1 stored a model as one blob.
-        if cached and is_sliced:
-            part, round_digest = base.slices[index], round_location.digest if round_location else None
-            if cached.digests == [part.digest, part.state_digest, round_digest]:
-                return cached.model, cached.state
-        model = await self._reader.read_model_slice(self.layout, base, index)
-        if (location := base.state_locations[index if is_sliced else 0]) is None:
-            state = {}
-        elif is_sliced:  # The momentum lasts a round, and a view of it would keep the whole blob in memory.
-            data = await read_blob(location)
-            state = await asyncio.to_thread(lambda: decode_tensors(data, _parse_state_header(data)))
-        else:
-            entries = (await self._reader.read_header(location)).entries
-            ranges = [part for part in self.layout.slices[index] if part.name in entries]
-            state = await self._reader.read_ranges(location, ranges)
-        if round_location is None:
-            return model, StoredState(state, {})
-        round_data = await read_blob(round_location)
-        return model, StoredState(state, view_tensors(round_data, _parse_state_header(round_data)))
-
-    async def _add_updates(
-        self,
-        accumulator: UpdateAccumulator,
-        updates: list[AcceptedUpdate],
-        index: int,
-        on_progress: Callable[[], None],
-    ) -> None:
-        """Add each batch in a worker thread while the next one is read."""
-        check_aggregation("node.toml", self._aggregation, updates)
-        weights = iter(list_weights(updates, self._aggregation))
-        additions: list[asyncio.Task[None]] = []
-        try:
-            async with contextlib.aclosing(
-                self._updates.iter_batches(updates, index, on_progress)
-            ) as batches:
-                async for batch in batches:
-                    await asyncio.gather(*additions)
-                    batch_weights = list(itertools.islice(weights, len(batch)))
-                    additions = [
-                        asyncio.create_task(asyncio.to_thread(accumulator.add_updates, batch, batch_weights))
-                    ]
-            await asyncio.gather(*additions)
-        finally:
-            cancel_futures(additions)
-
-    async def _map_initial_model(self) -> Tensors:
-        """The mapping ends with the last view, so its pages do not add up over the slices."""
-        try:
-            with self._initial_model_path.open("rb") as file:
-                data = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
-        except (OSError, ValueError) as error:  # The second is for an empty file.
-            raise InputError(f"cannot read {self._initial_model_path}: {error}") from error
-        if (expected_digest := self._unverified_digest) and await compute_digest(data) != expected_digest:
-            raise InputError(
-                f"{self._initial_model_path} does not match the run's initial_model_digest; copy "
-                f"{INITIAL_MODEL_FILE_NAME} from the cluster directory again"
-            )
-        self._unverified_digest = b""
-        return view_tensors(data)

@@ -45,6 +45,18 @@ class FoldSlice(Request[FoldedSlice]):
     anchor_action: AnchorAction | None = None
 
 
+class PrepareSlices(Request[None]):
+    """Keep only these slices of `base` in memory, and start adding `updates`. From cluster version 6.
+
+    The version after `base` will probably begin with those updates. No result depends on this request.
+    """
+
+    roles = NODES
+    base: ModelVersion
+    updates: list[AcceptedUpdate]
+    slice_indexes: list[Count]
+
+
 class CheckActivity(Request[bool]):
     """Return whether this aggregator publishes versions, and has recently made progress."""
 
