@@ -277,7 +277,7 @@ async def test_the_loss_of_an_anchor_stops_neither_members_nor_aggregation(harne
     version = await train_rounds(harness, 1)
     [store], [aggregator] = list_services(harness, "store"), list_services(harness, "aggregator")
     store._collector.delete_blob(version.anchor.list_location_groups()[0][1].key)
-    aggregator._worker._anchors._cache.clear()
+    aggregator._worker._cache.retain_states(lambda *_: False)
     exact = await model_copy.fetch_model(harness.cluster.router, None, is_exact=True)
     assert (await download_model(harness, None))[0] == exact.data
     assert not (await train_rounds(harness, 1)).anchor.steps
