@@ -133,6 +133,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Weights that must not change](masked-blocks.md)
 - [The cost of a model cycle in aggregators and members](aggregator-and-member-cost.md)
 - [Writing a round's state once](round-state.md)
+- [Slices with owners, and early folds](slice-owners.md)
 - [What an update costs a store](store-request-costs.md)
 - [The logged outer step](outer-step.md)
 

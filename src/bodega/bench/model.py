@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 from safetensors.numpy import save_file
 
+from bodega.aggregation.fold_metrics import Stage
 from bodega.bench.crowd_check import find_violations
 from bodega.bench.crowd_corpus import CorpusSpec
 from bodega.bench.model_claim_probe import measure_claim_p99_ms
@@ -119,7 +120,7 @@ async def _measure_members(
         logger.info("measuring")
         # The updates that are not aggregated yet add to the measured cost, but not to the measured work.
         first_state = await testbed.router.call_leader(GetAggregationState())
-        start_transfer_bytes = await testbed.read_transfer_bytes()
+        start_metrics = await testbed.sum_metrics()
         start_time, start_cpu_seconds = time.monotonic(), testbed.read_cpu_seconds()
         await asyncio.gather(*(worker.call_method(ModelWorker.start_measurement) for worker in workers))
         await asyncio.sleep(options.duration_seconds)
@@ -130,7 +131,7 @@ async def _measure_members(
         )
         last_version = await _wait_for_aggregation(testbed)
         seconds, end_cpu_seconds = time.monotonic() - start_time, testbed.read_cpu_seconds()
-        transfer_bytes = await testbed.read_transfer_bytes() - start_transfer_bytes
+        metrics = await testbed.sum_metrics() - start_metrics
     update_count = last_version.last_update_number - first_state.accepted_count
     parameter_count = update_count * options.model.parameter_count
     costs = {
@@ -162,7 +163,8 @@ async def _measure_members(
         "updates_per_version": update_count / version_count,
         "ended_round_count": sum(update.weight.ends_round for update in updates if update.weight),
         **costs,
-        **_describe_transfers(transfer_bytes, upload_bytes_per_parameter * parameter_count),
+        **_describe_transfers(metrics, upload_bytes_per_parameter * parameter_count),
+        **_describe_folds(metrics),
         "member_cpu_ms_per_million_parameters": sum(log.cpu_seconds for log in logs) / parameter_count * 1e9,
         **peak_mebibytes,
         "largest_server_mebibytes": max(peak_mebibytes.values()),
@@ -180,6 +182,20 @@ def _describe_transfers(byte_counts: Mapping[str, int], uploaded_byte_count: flo
             for key, ratio in ratios.items()
             if ratio
         },
+    }
+
+
+def _describe_folds(metrics: Mapping[str, int]) -> dict[str, object]:
+    seconds = {stage.value: metrics[f"slice_{stage}_seconds_total"] for stage in Stage}
+    early_count, late_count = metrics["early_additions_total"], metrics["late_additions_total"]
+    return {
+        "fold_seconds_per_version": metrics["version_seconds_total"]
+        / max(1, metrics["published_versions_total"]),
+        "fold_time_by_stage": {
+            stage: round(part / sum(seconds.values()), 2) for stage, part in seconds.items()
+        },
+        "early_fold_fraction": early_count / max(1, early_count + late_count),
+        "loaded_slice_count": metrics["loaded_slices_total"],
     }
 
 

@@ -30,7 +30,6 @@ from bodega.protocol.identity import Peer, Role
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole
 from bodega.transport.certificates import issue_identity
 from bodega.transport.router import Router
-from bodega.transport.transfer_meter import METRIC_NAMES
 
 logger = logging.getLogger(__name__)
 
@@ -74,15 +73,12 @@ class Testbed:
             cpu_seconds[self.router.topology.processes[name].role] += times.user + times.system
         return cpu_seconds
 
-    async def read_transfer_bytes(self) -> collections.Counter[str]:
-        """Return the blob bytes that have crossed between nodes, by the name of their metric."""
-        statuses = (await poll_cluster(self.router)).statuses.values()
-        return collections.Counter(
-            {
-                name: sum(round(status.metrics.get(name, 0)) for status in statuses)
-                for name in METRIC_NAMES.values()
-            }
-        )
+    async def sum_metrics(self) -> collections.Counter[str]:
+        """Return each process metric's sum over the cluster."""
+        totals: collections.Counter[str] = collections.Counter()
+        for status in (await poll_cluster(self.router)).statuses.values():
+            totals.update(status.metrics)
+        return totals
 
     def get_filesystem_type(self) -> str:
         mounts = [

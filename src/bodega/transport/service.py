@@ -19,7 +19,7 @@ from bodega.transport.credits import CreditPool
 from bodega.transport.router import Router
 from bodega.transport.server import Handlers
 
-INITIAL_MODEL_FILE_NAME = "initial-model.safetensors"  # In the directory of each node with an aggregator.
+INITIAL_MODEL_FILE_NAME = "initial-model.safetensors"  # On each aggregator's node, until version 0 exists.
 _MAX_LOADING_TAG_COUNT = 2**21
 
 
