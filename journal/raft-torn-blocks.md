@@ -28,3 +28,5 @@ For 100 bytes, an append took 161 to 190 µs before and 180 to 195 after.
 **The simulator** now destroys half of the torn sectors of a partial power loss, within the range that was being written. With the packed layout, six tests in `tests/durability/test_raft_files.py` then fail.
 
 **What remains.** A store's segments are appended through the page cache, which also rewrites a partial page. An accepted blob has a copy on another node, unless the cluster has one store. The simulator does not damage bytes outside a write's own range.
+
+**A side effect.** The scenario `flip_bits_on_preferred_leader` waits for a repair after eight random flips per segment. With padding and second copies these often damaged no entry, and 7 of 15 seeds waited in vain. It now also flips one bit in both copies of a frame.
