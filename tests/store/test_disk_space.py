@@ -69,6 +69,7 @@ def test_backlog_and_its_third_copies_leave_room_for_the_next_version(tmp_path):
 def test_backlog_leaves_room_for_three_copies_of_the_next_version(tmp_path):
     async def scenario(cluster):
         await share_disk(cluster, 12.5)
+        cluster.change_topology()
         cluster.ledger.topology.__dict__["blob_quorum_size"] = 3  # As after `node add` of a fifth server.
         cluster.start_aggregator()
         expected_weights = await cluster.fetch_final_weights()

@@ -23,7 +23,7 @@ from pathlib import Path
 import msgspec
 
 from bodega.cluster.access.roster import Member, Roster
-from bodega.cluster.planning.machines import Machine, is_loopback_host
+from bodega.cluster.planning.machines import Machine
 from bodega.cluster.planning.plan import OPERATOR, ClusterPlan, plan_credentials
 from bodega.node import layout
 from bodega.node.parameter_record import RECORD_FILE_NAME, read_record
@@ -36,7 +36,7 @@ from bodega.protocol.run_parameters import check_run_parameters, compute_run_par
 from bodega.protocol.run_settings import (
     RunSettings,
 )
-from bodega.protocol.topology import ProcessInfo, Topology
+from bodega.protocol.topology import ProcessInfo, Topology, is_loopback_host
 from bodega.runtime.config_file import create_config_file, read_config_file, write_config_file
 from bodega.runtime.paths import is_directory, match_paths, path_exists
 from bodega.transport.certificates import (

@@ -9,9 +9,8 @@ from collections.abc import Collection
 from pathlib import Path
 
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.planning.machines import is_loopback_host
 from bodega.node.layout import get_data_directory
-from bodega.protocol.topology import ProcessInfo, ProcessRole
+from bodega.protocol.topology import ProcessInfo, ProcessRole, is_loopback_host
 from bodega.runtime.disk import Disk
 from bodega.transport.tls import split_address
 

@@ -3,6 +3,7 @@
 import enum
 import functools
 import hashlib
+import ipaddress
 from collections import Counter
 from collections.abc import Iterable
 
@@ -36,6 +37,12 @@ class ProcessInfo(msgspec.Struct, frozen=True):
     zone: str = ""
     member_address: str = ""  # Where members connect instead of `address`, such as a load balancer.
 
+    @property
+    def machine_host(self) -> str:
+        """Equal for the processes of one machine, such as all nodes of a local cluster."""
+        host = self.address.rpartition(":")[0].strip("[]")
+        return "localhost" if is_loopback_host(host) else host
+
     def describe_for_members(self) -> "ProcessInfo":
         return msgspec.structs.replace(self, address=self.member_address) if self.member_address else self
 
@@ -66,7 +73,7 @@ class Topology(msgspec.Struct, frozen=True, dict=True):
 
     def count_host_processes(self, process_name: str, role: ProcessRole) -> int:
         """Count those of `role` on the machine of `process_name`. The nodes of a local cluster share one."""
-        hosts = {name: process.address.rpartition(":")[0] for name, process in self.processes.items()}
+        hosts = {name: process.machine_host for name, process in self.processes.items()}
         return max(1, sum(hosts[name] == hosts.get(process_name) for name in self.get_process_names(role)))
 
     @functools.cached_property
@@ -195,6 +202,13 @@ class ControlState(Membership, frozen=True, kw_only=True):
         if self.cluster_version <= CLUSTER_VERSION_5:
             later_values = later_values[:4]
         return _compute_digest((self.topology.digest, self.revoked_members, *later_values))
+
+
+def is_loopback_host(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
 
 
 def _compute_digest(value: object) -> int:

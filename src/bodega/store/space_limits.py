@@ -10,12 +10,11 @@ from bodega.protocol.config import NodeConfig
 from bodega.protocol.encodings import get_upload_encoding
 from bodega.protocol.topology import Topology
 from bodega.store.settings import StoreSettings
-
-_MIN_COPY_COUNT = 2
+from bodega.store.version_share import MIN_COPY_COUNT, compute_version_share
 
 
 class SpaceLimits:
-    """The limits, in ascending order. They follow the topology, since all copies may go to one disk."""
+    """The limits, in ascending order. The topology decides this disk's share of a version."""
 
     def __init__(self, config: NodeConfig, get_topology: Callable[[], Topology]) -> None:
         self.update_byte_count = estimate_update_bytes(
@@ -24,6 +23,8 @@ class SpaceLimits:
         self._version_byte_count = estimate_version_bytes(config.model_schema, config.manifest)
         self._min_free_bytes = config.get_settings("store", StoreSettings).min_free_bytes
         self._get_topology = get_topology
+        self._node = config.name
+        self._version_share: tuple[Topology | None, float] = None, 0.0
 
     @property
     def model_bytes(self) -> int:
@@ -33,12 +34,13 @@ class SpaceLimits:
     @property
     def repair_bytes(self) -> int:
         """For any other lost copy, for the replica of a new update, and for an admitted blob's chunks."""
-        return self._min_free_bytes // 2 + self._copy_count * self._version_byte_count
+        return self._min_free_bytes // 2 + self._version_share_bytes
 
     @property
     def update_bytes(self) -> int:
         return max(
-            self._min_free_bytes + self._version_byte_count, self.repair_bytes + self.update_byte_count
+            self._min_free_bytes + min(self._version_byte_count, self._version_share_bytes),
+            self.repair_bytes + self.update_byte_count,
         )
 
     @property
@@ -51,11 +53,17 @@ class SpaceLimits:
 
         Further versions may be retained before the ledger has the report.
         """
-        return self.third_copy_bytes + self._min_free_bytes // 4 + self._copy_count * self._version_byte_count
+        return self.third_copy_bytes + self._min_free_bytes // 4 + self._version_share_bytes
+
+    @property
+    def _version_share_bytes(self) -> int:
+        if (topology := self._get_topology()) is not self._version_share[0]:
+            self._version_share = topology, compute_version_share(topology, self._node)
+        return round(self._version_share[1] * self._version_byte_count)
 
     @property
     def _copy_count(self) -> int:
-        return max(_MIN_COPY_COUNT, self._get_topology().blob_quorum_size)
+        return max(MIN_COPY_COUNT, self._get_topology().blob_quorum_size)
 
 
 def compute_upload_reserve_bytes(config: NodeConfig) -> int:

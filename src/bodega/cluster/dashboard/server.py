@@ -15,11 +15,11 @@ from bodega.cluster.dashboard.takeovers import TakeoverTable
 from bodega.cluster.dashboard.timeline import Snapshot, Timeline
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.status import Observation, iter_observations
-from bodega.cluster.planning.machines import LOOPBACK_HOST, is_loopback_host
+from bodega.cluster.planning.machines import LOOPBACK_HOST
 from bodega.node.http import serve_application
 from bodega.protocol.curves import GetCurves
 from bodega.protocol.errors import BodegaError, RetryableError
-from bodega.protocol.topology import LEDGER_GROUP
+from bodega.protocol.topology import LEDGER_GROUP, is_loopback_host
 
 _STATIC_DIRECTORY = Path(__file__).with_name("static")
 _SAMPLE_INTERVAL_SECONDS = 2.0

@@ -14,12 +14,12 @@ from aiohttp import typedefs, web
 
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.status import poll_cluster
-from bodega.cluster.planning.machines import LOOPBACK_HOST, is_loopback_host
+from bodega.cluster.planning.machines import LOOPBACK_HOST
 from bodega.node.http import serve_application
 from bodega.node.metrics import create_metrics_response
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.process_messages import GetProcessStatus
-from bodega.protocol.topology import Topology
+from bodega.protocol.topology import Topology, is_loopback_host
 from bodega.transport.certificates import read_expiry_time
 from bodega.transport.tls import bind_to_run
 

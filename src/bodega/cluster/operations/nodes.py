@@ -39,7 +39,7 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.ledger_messages import SetTopology, WatchControlState
 from bodega.protocol.manifest import TagScheme
-from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole, Topology
+from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole, Topology, is_loopback_host
 from bodega.runtime.paths import list_directory, path_exists
 from bodega.transport.router import Router
 
@@ -54,7 +54,7 @@ def plan_local_machines(cluster: ClusterDirectory, node_count: int) -> list[Mach
     """Describe more servers on this host, with as many processes as the last one."""
     machines = cluster.read_config().machines
     servers = [machine for machine in machines.values() if ProcessRole.REGISTRY in machine.roles]
-    if not machine_model.is_loopback_host(servers[-1].host):
+    if not is_loopback_host(servers[-1].host):
         raise InputError("the cluster's servers are on other hosts; describe the new ones with --machines")
     numbers = range(1, len(machines) + node_count + 1)
     names = [name for number in numbers if (name := f"server-{number}") not in machines][:node_count]

@@ -1,6 +1,5 @@
 """The operator's description of each machine, and the processes that follow from it."""
 
-import ipaddress
 import os
 import re
 import unicodedata
@@ -12,7 +11,7 @@ import msgspec
 
 from bodega.protocol.errors import InputError
 from bodega.protocol.slices import MIN_SLICE_BYTES
-from bodega.protocol.topology import ProcessInfo, ProcessRole
+from bodega.protocol.topology import ProcessInfo, ProcessRole, is_loopback_host
 from bodega.transport.tls import split_address
 
 LOOPBACK_HOST = "127.0.0.1"
@@ -193,13 +192,6 @@ def validate_zones(machines: list[Machine], existing_zones: Collection[str] = ()
 def _normalize_zone(zone: str) -> tuple[str, ...]:
     """Separators count only between two numbers, so `row-1-12` differs from `row-11-2`."""
     return tuple(re.findall(r"\d+|[^\W\d_]", unicodedata.normalize("NFKC", zone).casefold()))
-
-
-def is_loopback_host(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
 
 
 def _refuse_duplicates(description: str, values: Iterable[str]) -> None:

@@ -1,0 +1,36 @@
+"""How much of a model version one disk must have room for (journal/disk-reserve.md).
+
+An upload takes any stores with room that form a quorum. So the next version fits, however its slices are
+placed, if the full disks always leave such stores: also after the loss of a zone or of a minority of nodes.
+"""
+
+import collections
+
+from bodega.protocol.topology import BLOB_REPLICA_COUNT, LEDGER_GROUP, Topology
+
+MIN_COPY_COUNT = 2
+
+
+def compute_version_share(topology: Topology, node: str) -> float:
+    """Return the multiple of a version's size for the disk of `node`, which the nodes of its host share."""
+    copy_count = max(MIN_COPY_COUNT, topology.blob_quorum_size)
+    hosts = {process.node: process.machine_host for process in topology.processes.values()}
+    nodes = {topology.processes[store].node for store in topology.active_stores}
+    if node not in hosts or not nodes:
+        return copy_count
+    node_count = max(1, sum(hosts[other] == hosts[node] for other in nodes))
+    return min(copy_count, node_count * _compute_node_share(topology, nodes))
+
+
+def _compute_node_share(topology: Topology, nodes: set[str]) -> float:
+    quorum_size, minority_count = topology.blob_quorum_size, (len(topology.replicas[LEDGER_GROUP]) - 1) // 2
+    zone_sizes = sorted(collections.Counter(topology.node_zones[node] for node in nodes).values())
+    survivor_count = max(1, len(nodes) - max(minority_count, zone_sizes[-1] * topology.requires_two_zones))
+    # Each way to lack a quorum: the most copies of a slice on the full nodes, and the fewest such nodes.
+    shortages = [(quorum_size, survivor_count - quorum_size + 1)]
+    if topology.requires_two_zones:  # Only the largest zone has room.
+        shortages.append((quorum_size, len(nodes) - zone_sizes[-1] - minority_count))
+        shortages.append((quorum_size - (len(zone_sizes) == 3), sum(zone_sizes[:-2])))
+    next_share = min(1.0, max(copy_count / max(1, node_count) for copy_count, node_count in shortages))
+    # The survivors also restore the lost copies of the newest version.
+    return next_share + min(1, BLOB_REPLICA_COUNT / survivor_count) - min(1, BLOB_REPLICA_COUNT / len(nodes))
