@@ -8,7 +8,10 @@ Other options go to `bodega init`. The temporary directory needs up to 70 bytes 
 """
 
 import argparse
+import collections
+import http.client
 import json
+import re
 import subprocess
 import sys
 import tempfile
@@ -24,6 +27,7 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.protocol.tensors import count_tensor_bytes, describe_tensors, encode_header, view_tensors
 
 COMMAND = [sys.executable, "-m", "bodega"]
+METRIC_PATTERN = r"^bodega_((?:slice_\w+|version|cpu)_seconds|loaded_slices)_total (\S+)$"
 MAX_RELATIVE_ERROR = 0.45  # Two bits per value have 0.37.
 
 
@@ -56,12 +60,16 @@ def measure_tasks(credentials_path, delta, task_count):
     return {"submit_seconds": seconds[::2], "load_seconds": seconds[1::2]}
 
 
-def read_server_peaks(cluster_path):
+def read_server_figures(cluster_path):
     status = subprocess.run([*COMMAND, "status", cluster_path, "--json"], stdout=subprocess.PIPE, check=False)
-    peaks = {}
+    peaks, totals = {}, collections.Counter()
     for process in json.loads(status.stdout)["processes"]:
         peaks[process["role"]] = max(peaks.get(process["role"], 0), read_peak_mebibytes(process["pid"]))
-    return peaks
+        connection = http.client.HTTPConnection(process["http_address"])
+        connection.request("GET", "/metrics")
+        for name, value in re.findall(METRIC_PATTERN, connection.getresponse().read().decode(), re.MULTILINE):
+            totals[f"{process['role']}_{name}"] += float(value)
+    return {"peak_mebibytes": peaks, **{name: round(total, 1) for name, total in totals.items()}}
 
 
 def main():
@@ -86,7 +94,7 @@ def main():
             ClusterDirectory(cluster_path).add_member("member", member_path)
             figures |= measure_tasks(member_path, delta, arguments.tasks)
             figures["export"] = measure_command("model", "export", cluster_path, "--output", model_path)
-            figures["peak_mebibytes"] = read_server_peaks(cluster_path)
+            figures |= read_server_figures(cluster_path)
         finally:
             measure_command("down", cluster_path)
         for name, tensor in view_tensors(map_file(model_path)).items():
