@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import gc
+import itertools
 import logging
 import time
 import types
@@ -33,6 +34,7 @@ _ROUND_TRIP_SECONDS = 0.08  # Added to each claim and each poll of a survivor.
 _OWN_RECORD_COUNT = 3000  # Of a survivor. They fill its hot queue, so it does not ask for the shared ones.
 _TASK_RECORD_COUNT = 100
 _JOINING_MEMBER_COUNT = 16  # At a time in one process.
+_MIN_FILTERED_BYTES = 2**12
 _FIRST_OWN_ID = 2**56
 BLOCK_SHIFT = 32  # Victim i claims the records from the id `i << BLOCK_SHIFT` on.
 
@@ -81,9 +83,10 @@ class OutageLog(msgspec.Struct):
 
 
 class _DistantRouter(MemberRouter):
-    def __init__(self, log: OutageLog, runtime: Runtime, topology: Topology) -> None:
+    def __init__(self, log: OutageLog, corpus: "_IdCorpus", runtime: Runtime, topology: Topology) -> None:
         super().__init__(runtime, topology)
         self._log = log
+        self._corpus = corpus
 
     async def call_leader(
         self, request: GroupRequest[ResponseT], *arguments: Any, **options: Any
@@ -100,7 +103,9 @@ class _DistantRouter(MemberRouter):
     async def call_gateway(self, request: Request[ResponseT], *arguments: Any, **options: Any) -> ResponseT:
         reply = await super().call_gateway(request, *arguments, **options)
         if isinstance(reply, RecordNotices):
-            self._log.notice_bytes += sum(len(freed.fingerprints) for freed in reply.freed_tags.values())
+            for shard, freed in reply.freed_tags.items():
+                self._log.notice_bytes += len(freed.fingerprints)
+                freed.fingerprints = self._corpus.filter_fingerprints(shard, freed.fingerprints)
             await asyncio.sleep(_ROUND_TRIP_SECONDS)
         return reply
 
@@ -109,6 +114,7 @@ class _IdCorpus:
     def __init__(self, record_ids: IdArray, shard_count: int) -> None:
         self._record_ids = record_ids
         self._shard_count = shard_count
+        self._suffixes: list[npt.NDArray[np.uint16]] = []  # By shard: the low half of each fingerprint.
 
     async def iter_tags(self) -> AsyncIterator[TagArray]:
         yield compute_tags(self._record_ids, self._shard_count)
@@ -116,6 +122,18 @@ class _IdCorpus:
     def read_records(self, record_indexes: npt.NDArray[np.integer[Any]]) -> Any:
         texts = list(map(str, self._record_ids[record_indexes].tolist()))
         return types.SimpleNamespace(texts=texts, rows=(), check_records=lambda indexes: None)
+
+    def filter_fingerprints(self, shard: int, data: bytes) -> bytes:
+        """Drop most foreign ones cheaply. A real member has its own core for the search."""
+        if len(data) < _MIN_FILTERED_BYTES:
+            return data
+        if not self._suffixes:
+            parts = _split_by_shard(self._record_ids, self._shard_count)
+            self._suffixes = [compute_tags(ids, self._shard_count)[:, 0].astype(np.uint16) for ids in parts]
+        is_known = np.zeros(2**16, np.bool_)
+        is_known[self._suffixes[shard]] = True
+        fingerprints = np.frombuffer(data, "<u4")
+        return fingerprints.compress(is_known.take(fingerprints & 0xFFFF)).tobytes()
 
     def count_distinct_records(self) -> int:
         return len(self._record_ids)
@@ -130,9 +148,9 @@ class OutageWorker:
     def __init__(self, config: OutageConfig) -> None:
         self._config = config
         self._log = OutageLog()
-        self._links: list[MemberLink] = []
+        self._victims: list[tuple[MemberLink, MemberRouter, Session]] = []
         self._clients: list[AsyncClient] = []
-        self._objects: list[object] = []  # Sessions and tasks that must stay open.
+        self._open_tasks: list[object] = []  # The survivors' tasks and their iterators.
         self._join_slots = asyncio.Semaphore(_JOINING_MEMBER_COUNT)
 
     async def __aenter__(self) -> Self:
@@ -141,7 +159,7 @@ class OutageWorker:
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        pass
+        await asyncio.gather(*(client.close() for client in self._clients))
 
     async def start_victims(self) -> None:
         await asyncio.gather(*(self._start_victim(*item) for item in self._config.victims.items()))
@@ -150,8 +168,12 @@ class OutageWorker:
         await asyncio.gather(*(self._start_survivor(*item) for item in self._config.survivors.items()))
 
     async def kill_victims(self) -> None:
-        for link in self._links:
+        async def kill_victim(link: MemberLink, router: MemberRouter, session: Session) -> None:
             link.cut()
+            await session.close()  # It ends the renewals, and its request cannot pass the link.
+            await router.close()
+
+        await asyncio.gather(*itertools.starmap(kill_victim, self._victims))
 
     async def take_log(self) -> OutageLog:
         """Return the wins since the previous call, and the totals."""
@@ -173,11 +195,10 @@ class OutageWorker:
 
         async with self._join_slots:
             runtime = create_runtime(bind_to_run(credentials))
-            self._links.append(MemberLink(runtime.network))
-            router = MemberRouter(runtime, credentials.topology)
+            link, router = MemberLink(runtime.network), MemberRouter(runtime, credentials.topology)
             session = Session(router, credentials.manifest.tags.test_tag, is_waiting=lambda: True)
             await session.open()
-            self._objects.append(session)
+            self._victims.append((link, router, session))
             parts = [
                 _split_by_shard(ids, shard_count)
                 for ids in (plan.list_claimed_ids(index), plan.list_mirrored_ids(index))
@@ -187,20 +208,21 @@ class OutageWorker:
     async def _start_survivor(self, index: int, credentials: Credentials) -> None:
         own_ids = np.arange(_OWN_RECORD_COUNT, dtype=np.uint64) + np.uint64(_FIRST_OWN_ID + (index << 32))
         record_ids = np.concatenate([own_ids, self._config.plan.list_waiting_ids(range(index, index + 1))])
+        corpus = _IdCorpus(record_ids, credentials.manifest.shard_count)
         async with self._join_slots:
             client = AsyncClient.from_parts(
                 credentials,
-                _IdCorpus(record_ids, credentials.manifest.shard_count),
+                corpus,
                 create_runtime(bind_to_run(credentials)),
                 settings=self._config.settings,
-                create_router=functools.partial(_DistantRouter, self._log),
+                create_router=functools.partial(_DistantRouter, self._log, corpus),
             )
             await client.__aenter__()
             self._clients.append(client)
             while client.get_statistics().registered_record_count < len(record_ids):
                 await asyncio.sleep(0.1)
             tasks = client.iter_tasks(_TASK_RECORD_COUNT)
-            self._objects += [tasks, await anext(tasks)]  # Its trainer stays busy with this task.
+            self._open_tasks += [tasks, await anext(tasks)]  # Its trainer stays busy with this task.
 
 
 def _split_by_shard(record_ids: IdArray, shard_count: int) -> list[IdArray]:

@@ -49,6 +49,7 @@ class Memtable:
         self.tag_count = 0
         self._table_type = RegistrantTable if kind is IndexKind.REGISTRANTS else RowTable
         self._seed = seed
+        self._descriptions = describe_chunks([])  # Of a prefix of `chunks`.
         self._free_rows: TagArray = np.empty((0, 2), np.uint64)  # The rest of the newest block.
         self.drop_table()
 
@@ -73,11 +74,18 @@ class Memtable:
 
     def remove_oldest_chunks(self, chunk_count: int) -> None:
         del self.chunks[:chunk_count]
+        self._descriptions = self._descriptions[chunk_count:]
         self.tag_count = sum(len(tags) for tags, _ in self.chunks)
         if not self.chunks:
             self._free_rows = np.empty((0, 2), np.uint64)
         self._table.clear_rows()
         self._hashed_chunk_count = 0
+
+    def describe_chunks(self) -> npt.NDArray[np.int64]:
+        """The result is valid for as long as the caller keeps a copy of `chunks`."""
+        if new_chunks := self.chunks[len(self._descriptions) :]:
+            self._descriptions = np.concatenate([self._descriptions, describe_chunks(new_chunks)])
+        return self._descriptions
 
     def hash_proposed_chunk(self, tags: TagArray, value: int) -> None:
         """Insert a chunk while its slots are in the CPU cache from a lookup.

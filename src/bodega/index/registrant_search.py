@@ -17,7 +17,7 @@ from bodega.index.kernel import (
     view_read_only,
 )
 from bodega.index.manifest import IndexKind
-from bodega.index.memtable import Chunk, describe_chunks
+from bodega.index.memtable import describe_chunks
 from bodega.index.page_cache import ExtentArray
 from bodega.index.registrant_values import LATER_FLAG, SHARED_VALUE, combine_value
 from bodega.index.resources import RangeReader
@@ -47,13 +47,13 @@ class RegistrantSearch:
     """Every method blocks, and only one thread at a time may call them.
 
     A tag with over `max_later_count` later registrants gets SHARED_VALUE instead, which bounds the memory.
-    Of the occurrences of a repeated tag, only the last gets pairs.
+    Of the occurrences of a repeated tag, only the last gets pairs. `chunks` describes the memtable.
     """
 
     def __init__(
         self,
         run_set: RunSet,
-        chunks: list[Chunk],
+        chunks: npt.NDArray[np.int64],
         tags: TagArray,
         is_selected: npt.NDArray[np.bool_],
         seed: int,
@@ -75,8 +75,8 @@ class RegistrantSearch:
         self._states[:, _REMAINING_COUNT] = max_later_count
         self._searched_count = 0 if run_set.runs else len(keys)
         self.read_count = self.read_bytes = 0
-        pairs = np.empty(sum(len(chunk) for chunk, _ in chunks), np.uint64)
-        count = _search_chunks(describe_chunks(chunks), np.uint64(seed), self._keys, self._states, pairs)
+        pairs = np.empty(int(chunks[:, 1].sum()), np.uint64)
+        count = _search_chunks(chunks, np.uint64(seed), self._keys, self._states, pairs)
         self._later_pairs = [pairs[:count].copy()]  # With indexes into `_keys`.
 
     @property
@@ -183,6 +183,8 @@ def _search_buckets(
 
 
 def compile_kernels() -> None:
-    search = RegistrantSearch(RunSet([], {}, 0), [], np.zeros((1, 2), np.uint64), np.ones(1, np.bool_), 0, 0)
+    search = RegistrantSearch(
+        RunSet([], {}, 0), describe_chunks([]), np.zeros((1, 2), np.uint64), np.ones(1, np.bool_), 0, 0
+    )
     words = np.zeros(0, np.uint64)
     _search_buckets(search._run_set.layouts, words, np.zeros((0, 5), np.int64), search._states, words)

@@ -246,14 +246,23 @@ class TagIndex:
         store = self._store
         while store.is_loading_cheaper(len(tags)):
             await store.load_filters()
-        chunks, run_function = self.list_unflushed_chunks(), store.workers.run_function
-        search = await run_function(
-            RegistrantSearch, store.run_set, chunks, tags, is_selected, self._directory.seed, max_later_count
+        run_set, chunks, descriptions = (
+            store.run_set,
+            self.list_unflushed_chunks(),
+            self._memtable.describe_chunks(),
         )
+
+        def start_search(_: list[Chunk]) -> RegistrantSearch:
+            """The argument keeps the chunks alive, even if this call is cancelled."""
+            return RegistrantSearch(
+                run_set, descriptions, tags, is_selected, self._directory.seed, max_later_count
+            )
+
+        search = await store.workers.run_function(start_search, chunks)
         while not search.is_complete:
             await self._cold_reader.run_with_reader(search.read_step, 0, is_bulk=False)
         store.counters.update(search_read_count=search.read_count, searched_bytes=search.read_bytes)
-        return await run_function(search.collect_pairs)
+        return await store.workers.run_function(search.collect_pairs)
 
     def flush_memtable(self) -> Coroutine[Any, Any, IndexManifest]:
         """Freeze the memtable now. The result names durable runs with exactly the tags added so far.

@@ -26,7 +26,8 @@ from bodega.shard.claim_table import ClaimTable
 from bodega.shard.expiry_log import ExpiryLog
 
 _MAX_BATCH_TAG_COUNT = 2**22  # A batch shares one pass over the index.
-_SEARCH_WAIT_SECONDS = 0.5  # A request waits this long for a batch, which is below the gateway's timeout.
+_SEARCH_INTERVAL_SECONDS = 0.4  # Between two starts, since each search scans the whole memtable.
+_SEARCH_WAIT_SECONDS = 0.7  # A request waits this long for a batch, which is below the gateway's timeout.
 _SLICE_TAG_COUNT = 2**16  # Looked up in the claim table between two yields to the event loop.
 # A pair takes 8 bytes. Where more tags were freed than this budget covers, those with the most registrants
 # go to every member.
@@ -77,6 +78,7 @@ class HolderNotices:
         self._leadership = leadership
         self._batches: list[_Batch] = []  # Consecutive.
         self._searched_position = 0
+        self._next_search_time = 0.0
         self._search: asyncio.Task[None] | None = None
 
     def close(self) -> None:
@@ -139,7 +141,9 @@ class HolderNotices:
                 search.result()
 
     async def _add_batch(self) -> None:
-        log = self._log
+        log, loop = self._log, asyncio.get_running_loop()
+        await asyncio.sleep(max(0.0, self._next_search_time - loop.time()))
+        self._next_search_time = loop.time() + _SEARCH_INTERVAL_SECONDS
         tags, stop_position = log.read_tags(self._searched_position, _MAX_BATCH_TAG_COUNT)
         budget = _PAIR_BUDGET // max(1, log.stop_position - log.start_position)
         batch = _Batch(stop_position, tags, np.ones(len(tags), np.bool_), np.zeros(0, np.uint64))

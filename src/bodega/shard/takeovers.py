@@ -28,8 +28,12 @@ class TakeoverSamples:
     def record_expiries(self, sessions: dict[int, Session]) -> None:
         for session_id, session in sessions.items():
             if count := session.open_tag_count:
-                indexes = np.linspace(0, count, min(count, _SAMPLE_TAG_COUNT), False, dtype=np.intp)
-                self._samples[session_id] = count, decode_tags(session.select_open_tags())[indexes]
+                sample_count = min(count, _SAMPLE_TAG_COUNT)
+                indexes = np.arange(sample_count) * count // sample_count
+                self._samples[session_id] = (
+                    count,
+                    decode_tags(session.select_open_tags()).take(indexes, axis=0),
+                )
                 if len(self._samples) > _MAX_SESSION_COUNT:
                     del self._samples[next(iter(self._samples))]
 
