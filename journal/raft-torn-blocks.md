@@ -29,4 +29,4 @@ For 100 bytes, an append took 161 to 190 µs before and 180 to 195 after.
 
 **What remains.** A store's segments are appended through the page cache, which also rewrites a partial page. An accepted blob has a copy on another node, unless the cluster has one store. The simulator does not damage bytes outside a write's own range.
 
-**A side effect.** The scenario `flip_bits_on_preferred_leader` waits for a repair after eight random flips per segment. With padding and second copies these often damaged no entry, and 7 of 15 seeds waited in vain. It now also flips one bit in both copies of a frame.
+**A side effect.** The scenario `flip_bits_on_preferred_leader` waits for a repair after eight random flips per segment. With padding and second copies these often damaged no entry, and 7 of 15 seeds waited in vain. The random fault `corrupt_file` had lost the same power. A fixed flip in each segment's first frame repaired only the scenario, and hid damage behind a valid prefix. So `damage_file` now draws a byte of any frame, and flips it in each copy. All 15 seeds pass without the fixed flip.

@@ -14,6 +14,7 @@ from bodega.raft.settings import RaftSettings
 from bodega.raft.storage import ReplicaDirectory, bootstrap_replica
 from bodega.runtime.checked_file import verify_checked_file, write_checked_file
 from bodega.runtime.disk import Disk, link_or_copy_file
+from bodega.simulation.deterministic.disk import damage_file
 
 SETTINGS = RaftSettings(segment_bytes=6000, entry_cache_bytes=0, max_append_bytes=1000)
 
@@ -151,6 +152,23 @@ def test_frame_without_an_intact_copy_is_corruption(tmp_path):
     path.write_bytes(path.read_bytes().replace(b"command 3", b"command x"))
     with pytest.raises(CorruptionError, match="frame 3 "):
         open_log(tmp_path)
+
+
+@pytest.mark.parametrize("cluster_version", [CLUSTER_VERSION_5, CLUSTER_VERSION_6])
+@pytest.mark.parametrize("max_command_bytes", [30, 1500, 9000])
+def test_each_simulated_bit_flip_damages_a_frame(tmp_path, cluster_version, max_command_bytes):
+    generator = random.Random(0)
+    store, _ = open_log(tmp_path, cluster_version)
+    for index in range(1, 13):
+        entry = Entry(1, generator.randbytes(generator.randrange(max_command_bytes)))
+        write_batch(store, WriteBatch(1, index, [entry]))
+    store.close()
+    for path in sorted(tmp_path.glob("log/*.segment")) * 20:
+        content = path.read_bytes()
+        damage_file(path, generator, truncation_probability=0.0)
+        with pytest.raises(CorruptionError):
+            store.verify_files()
+        path.write_bytes(content)
 
 
 def test_log_is_packed_for_the_previous_release_below_cluster_version_6(tmp_path):

@@ -18,7 +18,6 @@ from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import GetModelVersion, Rejection
 from bodega.protocol.shard_messages import ClaimTags, LookUpTags, TagState
 from bodega.protocol.topology import LEDGER_GROUP
-from bodega.raft.segments import _HEADER as FRAME_HEADER
 from bodega.simulation.deterministic.cluster import SMALL_SETTINGS, ClusterShape
 from bodega.simulation.deterministic.disk import damage_file
 from bodega.simulation.deterministic.processes import ClientProfile, compute_simulated_tags
@@ -431,15 +430,6 @@ async def kill_while_snapshot_replaces_old_state(cluster):
     await cluster.wait_until(lambda: server.endpoint is None)
 
 
-def damage_first_frame(segment_path, generator):
-    """Flip one bit in each copy of it. A flip in padding, or in only one of two copies, loses no entry."""
-    data = segment_path.read_bytes()
-    frame = data[: FRAME_HEADER.size + FRAME_HEADER.unpack_from(data)[2]]
-    damaged_frame = bytearray(frame)
-    damaged_frame[generator.randrange(len(frame))] ^= 1 << generator.randrange(8)
-    segment_path.write_bytes(data.replace(frame, damaged_frame))
-
-
 @register_scenario()
 async def flip_bits_on_preferred_leader(cluster):
     """Nearly every file that is damaged 8 times is also truncated, which is easier to detect."""
@@ -464,8 +454,6 @@ async def damage_preferred_leader(cluster, **damage_options):
         commit_index = get_host(server).get_status()[group].commit_index
         server.kill()
         segment_sizes = {path: path.stat().st_size for path in list_files() if path.suffix == ".segment"}
-        for path in filter(segment_sizes.get, segment_sizes):  # A new segment may be empty.
-            damage_first_frame(path, cluster.random)
         for path in list_files() * damage_count:  # A single flip may hit unused space.
             if path.stat().st_size:
                 damage_file(path, cluster.random, **damage_options)

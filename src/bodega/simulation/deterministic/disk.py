@@ -22,7 +22,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple, cast
 
-from bodega.runtime.disk import Disk
+from bodega.runtime.disk import DIRECT_BLOCK_BYTES, Disk
 from bodega.runtime.paths import list_descendants
 from bodega.runtime.volatile_memory import PAGE_BYTES
 from bodega.simulation.deterministic.directories import DirectoryTracker
@@ -129,14 +129,35 @@ class FaultyDisk(Disk):
 
 
 def damage_file(path: Path, generator: random.Random, truncation_probability: float = 0.3) -> None:
-    """Flip a bit of the file's content, or truncate it."""
+    """Flip a bit of the file's content, or truncate it. In a Raft log, flip it in each copy of a frame."""
     content = bytearray(path.read_bytes())
-    position = generator.randrange(len(content.rstrip(b"\0")) or len(content))
-    if generator.random() < truncation_probability:
-        del content[position:]
+    if path.match("log/*.segment") and (frame_bytes := _list_frame_bytes(bytes(content))):
+        offsets = generator.choice(frame_bytes)
     else:
-        content[position] ^= 1 << generator.randrange(8)
+        offsets = [generator.randrange(len(content.rstrip(b"\0")) or len(content))]
+    if generator.random() < truncation_probability:
+        del content[offsets[0] :]
+    else:
+        mask = 1 << generator.randrange(8)
+        for offset in offsets:
+            content[offset] ^= mask
     path.write_bytes(content)
+
+
+def _list_frame_bytes(segment: bytes) -> list[list[int]]:
+    """Return the offsets of all copies of each byte of a Raft segment, apart from the blocks' padding."""
+    frame_bytes: list[list[int]] = []
+    previous_block = b""
+    for start in range(0, len(segment), DIRECT_BLOCK_BYTES):
+        block = segment[start : start + DIRECT_BLOCK_BYTES].rstrip(b"\0")
+        # One of a shared block's two copies lacks the last frame.
+        is_copy = block.startswith(previous_block) or previous_block.startswith(block)
+        copied_count = min(len(block), len(previous_block)) if is_copy else 0
+        for index in range(copied_count):
+            frame_bytes[index - len(previous_block)].append(start + index)
+        frame_bytes += ([start + index] for index in range(copied_count, len(block)))
+        previous_block = b"" if copied_count else block
+    return frame_bytes
 
 
 def _lose_writes(
