@@ -215,7 +215,7 @@ async def test_mirrors_finish_together_without_deadlock(harness):
     texts = create_texts(900)
 
     async def train_mirror():
-        async with harness.create_client(texts, claim_tag_count=50, min_update_records=1) as client:
+        async with harness.create_client(texts, claim_tag_count=50) as client:
             await run_fake_training(client, records_per_update=1000, delay_seconds_per_record=0.01)
         return client.get_statistics().trained_record_count, harness.get_time()
 

@@ -6,7 +6,6 @@ from unittest import mock
 
 import numpy as np
 
-from bodega.client.settings import ClientSettings
 from bodega.protocol import limits
 from bodega.protocol.shard_messages import RegisterTags, Sharing
 from bodega.runtime import scheduler
@@ -58,11 +57,7 @@ async def join_during_takeover(cluster):
         await holder.register_texts(FREED_TEXTS)
         await holder.claim_texts(FREED_TEXTS)
         survivor = cluster.add_client(
-            ClientProfile(
-                create_texts("own", 200) + FREED_TEXTS,
-                delay_seconds_per_record=0.25,
-                settings=ClientSettings(min_update_records=1),
-            )
+            ClientProfile(create_texts("own", 200) + FREED_TEXTS, delay_seconds_per_record=0.25)
         )
         cluster.network.bytes_per_second[survivor.name] = 1e6 / 8
         survivor.start()
