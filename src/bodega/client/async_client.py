@@ -16,6 +16,9 @@ from bodega.client.connection.saved_topology import add_saved_addresses
 from bodega.client.corpus import Corpus
 from bodega.client.models.model_export import ExportedModel, export_model
 from bodega.client.opening import PathArgument, get_credentials_path, load_credentials, open_member_corpus
+from bodega.client.passages.corpus import PassageCorpus
+from bodega.client.passages.engine import PassageEngine
+from bodega.client.passages.segment_task import SegmentTaskState
 from bodega.client.pipeline.engine import Engine
 from bodega.client.pipeline.record_queue import decode_entries
 from bodega.client.recipe import check_training_fields, create_source_options
@@ -108,7 +111,7 @@ class AsyncClient:
                 )
             )
             self._cached_corpus = member.corpus
-            return Engine(
+            return _get_engine_type(member.corpus)(
                 self.credentials,
                 member.corpus,
                 member.router,
@@ -161,7 +164,7 @@ class AsyncClient:
         async def create_engine(resources: contextlib.AsyncExitStack) -> Engine:
             router = create_router(runtime, credentials.topology)
             resources.push_async_callback(router.close)
-            return Engine(
+            return _get_engine_type(corpus)(
                 credentials,
                 corpus,
                 router,
@@ -317,7 +320,8 @@ class AsyncClient:
         max_records = engine.choose_task_size(max_records)
         expected_count = min(expected_count, max_records)
         update_id = f"{claimer.session.session_id}-{self._task_count}"
-        self._task = TaskState(
+        task_type = SegmentTaskState if isinstance(engine, PassageEngine) else TaskState
+        self._task = task_type(
             engine, claimer, update_id, max_records, expected_count, self._initial_step_count, max_seconds
         )
         return self._task
@@ -379,6 +383,10 @@ class AsyncClient:
         if self._engine is None:
             raise InputError("the client is not open")
         return self._engine
+
+
+def _get_engine_type(corpus: Corpus) -> type[Engine]:
+    return PassageEngine if isinstance(corpus, PassageCorpus) else Engine
 
 
 def _check_max_records(max_records: int) -> None:

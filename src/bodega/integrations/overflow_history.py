@@ -45,4 +45,4 @@ def follows_untrained_task(task: Task) -> bool:
 
 def _list_record_indexes(task: Task) -> list[int]:
     records = task._state.records
-    return list(map(int, records.get_record_indexes(range(records.handed_count))))
+    return list(map(int, records.get_record_indexes(range(records.handed_row_count))))

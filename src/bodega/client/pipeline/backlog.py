@@ -62,6 +62,8 @@ def create_entries(
 class Backlog:
     """State that the stages of the pipeline share. It outlives sessions."""
 
+    _queues_type = IndexedQueues
+
     def __init__(
         self,
         shard_count: int,
@@ -94,7 +96,7 @@ class Backlog:
         # Called with the shard and entries of records that reach an unasked stage for the first time.
         self.on_entries_loaded: Callable[[int, Entries], None] = lambda shard, entries: None
         self._search_lock = asyncio.Lock()  # A search would miss the entries that another one moves.
-        self._unasked_queues = IndexedQueues(store, shuffle_generator)
+        self._unasked_queues = self._queues_type(store, shuffle_generator)
         self._queues = {
             Stage.UNREGISTERED: [RecordQueue(store, shuffle_generator) for _ in range(shard_count)],
             Stage.FREED: [RecordQueue(store) for _ in range(shard_count)],

@@ -21,7 +21,7 @@ from bodega.client.pipeline.shard_calls import ShardCall, ShardCalls
 from bodega.client.pipeline.takeover_share import TakeoverShare
 from bodega.client.pipeline.training_pace import TrainingPace
 from bodega.client.pipeline.watcher import ClaimWatcher
-from bodega.client.session import Session
+from bodega.client.session import ClaimOutcome, Session
 from bodega.client.settings import ClientSettings
 from bodega.client.training.batch import TaskRecords
 from bodega.protocol.errors import InvariantError, SessionExpiredError
@@ -53,7 +53,7 @@ _NOTICE_DELAY_SECONDS = 0.2
 _MIN_DUPLICATE_FRACTION = 1 / 8
 
 
-class _Choice(NamedTuple):
+class Choice(NamedTuple):
     stage: Stage
     order_index: int  # In the session's order of shards.
     win_count: float  # The records that the claim should add to the hot queue.
@@ -299,12 +299,18 @@ class Claimer:
                 await self._backlog.changed.wait_until(self._choose_claim)
                 while choice := self._choose_claim():
                     slack_seconds = 0.0 if choice.stage == Stage.FREED else self._compute_slack_seconds()
-                    call = self._prepare_claim(choice, slack_seconds)
-                    tasks.create_task(
-                        self._claim_entries(call, self._backlog.search_counts[call.shard], slack_seconds)
-                    )
+                    self._start_claim(tasks, choice, slack_seconds)
 
-    def _choose_claim(self) -> _Choice | None:
+    def _start_claim(self, tasks: asyncio.TaskGroup, choice: Choice, slack_seconds: float) -> None:
+        stage, shard = choice.stage, int(self._shard_order[choice.order_index])
+        entries = self._backlog.pop_entries(stage, shard, self._count_claim_tags(choice))
+        if stage != Stage.FREED:
+            self._advance_shard_walk(choice.order_index, len(entries))
+        # The sort also interleaves the queue's blocks.
+        call = self._add_call(stage, shard, entries.take(sort_by_tag(entries)), slack_seconds)
+        tasks.create_task(self._claim_entries(call, self._backlog.search_counts[shard], slack_seconds))
+
+    def _choose_claim(self) -> Choice | None:
         """Return the next claim, if one is due."""
         if (
             not self.max_update_records
@@ -317,10 +323,10 @@ class Claimer:
         if self._needs_records():
             for stage in [Stage.UNIQUE, Stage.SHARED] if self._can_claim_shared() else [Stage.UNIQUE]:
                 if (order_index := self._find_shard_index(stage)) is not None:
-                    return _Choice(stage, order_index, self._target_win_count)
+                    return Choice(stage, order_index, self._target_win_count)
         return None
 
-    def _choose_takeover(self) -> _Choice | None:
+    def _choose_takeover(self) -> Choice | None:
         """Claim a share of the oldest freed records, or what the trainer lacks if that is more."""
         backlog, is_delayed = self._backlog, self._minimum_size.delays_freed_claims(self.hot_queue)
         if not (freed_count := backlog.total_counts[Stage.FREED]):
@@ -335,12 +341,12 @@ class Claimer:
         if is_delayed and win_count < math.inf:
             return None
         if not self.exceeds_near_supply(freed_count + in_flight_count + self._recent_takeover_count):
-            return _Choice(Stage.FREED, order_index, freed_count)  # A delay would let all holders race.
+            return Choice(Stage.FREED, order_index, freed_count)  # A delay would let all holders race.
         min_count: float = max(1, self._minimum_size.required_count)
         if self.is_batch_incomplete or not self._share.has_rate:
             min_count = max(min_count, self._lookahead_count)
         win_count = min(max(win_count, min_count - claimed_count), self._share.count_due_records(shard))
-        return _Choice(Stage.FREED, order_index, win_count) if win_count >= 1 else None
+        return Choice(Stage.FREED, order_index, win_count) if win_count >= 1 else None
 
     def _can_claim_shared(self) -> bool:
         """A claim of shared records must not overtake the last claims of unique ones."""
@@ -402,9 +408,8 @@ class Claimer:
         supply_seconds = self._consumption.estimate_supply_seconds(len(self.hot_queue))
         return min(_MAX_SLACK_SECONDS, _SLACK_SUPPLY_FRACTION * self._win_ratio * supply_seconds)
 
-    def _prepare_claim(self, choice: _Choice, slack_seconds: float) -> ShardCall:
-        (stage, order_index, win_count), settings = choice, self._settings
-        shard = int(self._shard_order[order_index])
+    def _count_claim_tags(self, choice: Choice) -> int:
+        (stage, _, win_count), settings = choice, self._settings
         win_ratio = 1.0 if stage == Stage.FREED else self._win_ratio
         tag_count = max(settings.claim_tag_count, self._target_win_count)
         # Small updates make small claims, which grow while most tags turn out done or contested.
@@ -417,13 +422,12 @@ class Claimer:
                 self._max_claim_count,
             )
             tag_count = max(tag_count, int(unique_count))
-        entries = self._backlog.pop_entries(stage, shard, tag_count)
-        entries = entries.take(sort_by_tag(entries))  # This also interleaves the queue's blocks.
-        if stage != Stage.FREED:
-            self._advance_shard_walk(order_index, len(entries))
+        return tag_count
+
+    def _add_call(self, stage: Stage, shard: int, entries: Entries, slack_seconds: float) -> ShardCall:
         # If every shard is slow, moving on only adds claims, so each stalled shard doubles the timeout.
         stall_factor = min(2**self.calls.stalled_shard_count, _MAX_STALL_FACTOR)
-        stall_seconds = settings.stall_seconds * stall_factor + slack_seconds / 2
+        stall_seconds = self._settings.stall_seconds * stall_factor + slack_seconds / 2
         return self.calls.add_call(stage, shard, entries, stall_seconds)
 
     def _advance_shard_walk(self, order_index: int, record_count: int) -> None:
@@ -451,36 +455,45 @@ class Claimer:
                 slack_seconds=slack_seconds,
                 report_takeovers=stage == Stage.FREED,
             )
-            self.calls.remove_call(call)
-            backlog, shard, entries = self._backlog, call.shard, call.entries
-            backlog.record_saved_position(shard, outcome.ledger_position)
-
-            won = entries.compress(outcome.states == TagState.WON)
-            won["offset"] = outcome.offsets
-            won = self._queue_won_entries(shard, won)
-            if len(outcome.claim_ids):
-                contested = entries.compress(outcome.states == TagState.CONTESTED)
-                self._watcher.add_entries(shard, contested, outcome.claim_ids, outcome.ledger_position)
-            if len(unread := entries.compress(outcome.states == TagState.UNREAD)):
-                has_missed_search = backlog.search_counts[shard] != search_count or search_count % 2
-                backlog.append_entries(Stage.FREED if has_missed_search else Stage.SHARED, shard, unread)
-            done = entries.compress(outcome.states == TagState.DONE)
-            if len(outcome.offsets) + len(outcome.claim_ids) + len(unread) + len(done) < len(entries):
-                excluded = entries.compress(outcome.states == TagState.EXCLUDED)
-                backlog.add_excluded_entries(shard, excluded, outcome.ledger_position)
-            backlog.set_states(done, RecordState.DONE)
-            backlog.skipped_record_count += len(done)
-
+            won, done_count = self._sort_answers(call, outcome, search_count)
+            won = self._queue_won_entries(call.shard, won)
             if len(outcome.offsets):
                 duplicate_fraction = 1 - len(won) / len(outcome.offsets)
                 self._duplicate_fraction = (self._duplicate_fraction + duplicate_fraction) / 2
             if stage == Stage.FREED:
-                self._recent_takeover_count += len(won)
-                backlog.taken_over_record_count += int(np.isin(won["offset"], outcome.takeover_offsets).sum())
-            else:
-                self._win_ratio = (self._win_ratio + len(won) / call.tag_count) / 2
-                self._done_sweep.record_claim(stage, len(entries), len(done) + len(unread))
-            backlog.changed.notify_waiters()
+                self._count_takeovers(won, outcome.takeover_offsets)
+            self._record_win_ratio(stage, len(won) / call.tag_count, len(call.entries), done_count)
+
+    def _sort_answers(self, call: ShardCall, outcome: ClaimOutcome, search_count: int) -> tuple[Entries, int]:
+        """End `call` and queue its losses. Return the won entries, and the count of done or unread ones."""
+        self.calls.remove_call(call)
+        backlog, shard, entries = self._backlog, call.shard, call.entries
+        backlog.record_saved_position(shard, outcome.ledger_position)
+        won = entries.compress(outcome.states == TagState.WON)
+        won["offset"] = outcome.offsets
+        if len(outcome.claim_ids):
+            contested = entries.compress(outcome.states == TagState.CONTESTED)
+            self._watcher.add_entries(shard, contested, outcome.claim_ids, outcome.ledger_position)
+        if len(unread := entries.compress(outcome.states == TagState.UNREAD)):
+            has_missed_search = backlog.search_counts[shard] != search_count or search_count % 2
+            backlog.append_entries(Stage.FREED if has_missed_search else Stage.SHARED, shard, unread)
+        done = entries.compress(outcome.states == TagState.DONE)
+        if len(outcome.offsets) + len(outcome.claim_ids) + len(unread) + len(done) < len(entries):
+            excluded = entries.compress(outcome.states == TagState.EXCLUDED)
+            backlog.add_excluded_entries(shard, excluded, outcome.ledger_position)
+        backlog.set_states(done, RecordState.DONE)
+        backlog.skipped_record_count += len(done)
+        return won, len(done) + len(unread)
+
+    def _count_takeovers(self, won: Entries, takeover_offsets: np.typing.NDArray[np.uint32]) -> None:
+        self._recent_takeover_count += len(won)
+        self._backlog.taken_over_record_count += int(np.isin(won["offset"], takeover_offsets).sum())
+
+    def _record_win_ratio(self, stage: Stage, win_ratio: float, tag_count: int, done_count: int) -> None:
+        if stage != Stage.FREED:
+            self._win_ratio = (self._win_ratio + win_ratio) / 2
+            self._done_sweep.record_claim(stage, tag_count, done_count)
+        self._backlog.changed.notify_waiters()
 
     def _list_next_shards(self) -> np.typing.NDArray[np.intp]:
         return np.roll(self._shard_order, -self._order_index)

@@ -2,7 +2,7 @@
 
 import asyncio
 import dataclasses
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -62,16 +62,30 @@ class ContestedRecords:
         records = self._shards.get(shard)
         if records is None or not (known_ids := [key for key in set(claim_ids) if key in records.answers]):
             return
-        entries, entry_ids = decode_entries(records.entries), np.frombuffer(records.claim_ids, "<u8")
-        is_requeued = np.isin(entry_ids, np.array(known_ids, "<u8"))
-        records.entries = bytearray(entries.compress(~is_requeued).tobytes())
-        records.claim_ids = bytearray(entry_ids[~is_requeued].tobytes())
+        is_requeued = np.isin(np.frombuffer(records.claim_ids, "<u8"), np.array(known_ids, "<u8"))
         for claim_id in known_ids:
             del records.answers[claim_id]
+        self._backlog.append_entries(Stage.FREED, shard, self._remove_selected_entries(shard, is_requeued))
+
+    def remove_entries(self, select_entries: Callable[[Entries], npt.NDArray[np.bool_]]) -> Entries:
+        """Remove and return the selected records, which the caller claims again."""
+        removed = [decode_entries(b"")]
+        for shard, records in list(self._shards.items()):
+            if (is_selected := select_entries(decode_entries(records.entries))).any():
+                removed.append(self._remove_selected_entries(shard, is_selected))
+                claim_ids = np.unique(np.frombuffer(records.claim_ids, "<u8")).tolist()
+                records.answers = {claim_id: records.answers[claim_id] for claim_id in claim_ids}
+        return np.concatenate(removed)
+
+    def _remove_selected_entries(self, shard: int, is_selected: npt.NDArray[np.bool_]) -> Entries:
+        records = self._shards[shard]
+        entries, entry_ids = decode_entries(records.entries), np.frombuffer(records.claim_ids, "<u8")
+        records.entries = bytearray(entries.compress(~is_selected).tobytes())
+        records.claim_ids = bytearray(entry_ids[~is_selected].tobytes())
         if not records.entries:
             del self._shards[shard]
-        self.record_count -= int(np.count_nonzero(is_requeued))
-        self._backlog.append_entries(Stage.FREED, shard, entries.compress(is_requeued))
+        self.record_count -= int(np.count_nonzero(is_selected))
+        return entries.compress(is_selected)
 
     def requeue_outdated_claims(self, reduced_claims: Mapping[int, Mapping[int, int]]) -> None:
         """See `RecordNotices.reduced_claims`. A record may be done long before the rest of its claim is."""

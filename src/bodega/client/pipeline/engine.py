@@ -64,6 +64,8 @@ _DECLINED_HOLD_LEASE_COUNT = 10
 
 
 class Engine:
+    _claimer_type: type[Claimer] = Claimer
+
     def __init__(
         self,
         credentials: Credentials,
@@ -98,14 +100,9 @@ class Engine:
         self._states = None
         if state_directory is not None:
             self._states = RecordStates(state_directory, router.runtime.disk, owner, self.history)
-        self._backlog = Backlog(
-            shard_count,
-            BlockStore(state_directory, settings.max_queue_memory_bytes),
-            router.runtime.random,
-            self._states,
-        )
+        store = BlockStore(state_directory, settings.max_queue_memory_bytes)
+        self._backlog, self._registrar = self._create_backlog(store)
         self.changed = self._backlog.changed
-        self._registrar = Registrar(router, self._backlog, settings, self.history)
         self._watcher = ClaimWatcher(router, self._backlog, settings.unique_first)
         self._lift_watcher = LiftWatcher(router, self._backlog, self._is_settled)
         self._minimum_size = MinimumSize(
@@ -151,6 +148,10 @@ class Engine:
         self._accepted_update_count = 0
         self._unconfirmed_update_count = 0
         self._session_count = self._lost_session_count = 0
+
+    def _create_backlog(self, store: BlockStore) -> tuple[Backlog, Registrar]:
+        backlog = Backlog(self.manifest.shard_count, store, self._router.runtime.random, self._states)
+        return backlog, Registrar(self._router, backlog, self.settings, self.history)
 
     @property
     def is_running(self) -> bool:
@@ -531,9 +532,14 @@ class Engine:
         is_kept &= (tags[:, 0] | tags[:, 1]) != 0  # See `Corpus.iter_tags`.
         if self._record_filter and len(tags):
             indexes = range(backlog.record_count, backlog.record_count + len(tags))
-            is_kept &= await match_records(self.corpus, self._record_filter, indexes)
+            is_kept &= await self._filter_records(self._record_filter, indexes)
         backlog.add_tags(tags, states, is_kept)
         await asyncio.sleep(0)
+
+    async def _filter_records(
+        self, record_filter: RecordFilter, indexes: range
+    ) -> np.typing.NDArray[np.bool_]:
+        return await match_records(self.corpus.read_records, record_filter, indexes)
 
     async def _run_sessions(self) -> None:
         while True:
@@ -548,7 +554,7 @@ class Engine:
                 observe_directive=self.directives.observe_directive,
             ) as session:
                 self._session_count += 1
-                self._claimer = claimer = Claimer(
+                self._claimer = claimer = self._claimer_type(
                     session,
                     self._router,
                     self._backlog,

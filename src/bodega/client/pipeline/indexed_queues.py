@@ -34,7 +34,7 @@ from bodega.protocol.tags import FINGERPRINT_DTYPE, compute_fingerprints
 QueueId: TypeAlias = tuple[int, int]  # A stage and a shard.
 Fingerprints: TypeAlias = npt.NDArray[np.uint32]
 
-_POSITION_BITS = 33  # Each of 2**32 records may be queued as unique, and again as shared.
+POSITION_BITS = 33  # Each of 2**32 records may be queued as unique, and again as shared.
 _SHARD_MULTIPLIER = 0x9E3779B1  # Any odd number: it only separates equal fingerprints of different shards.
 _FULL_MASK = 2**BLOCK_ENTRY_COUNT - 1
 _MASK_BYTES = BLOCK_ENTRY_COUNT // 8
@@ -78,7 +78,7 @@ class IndexedQueues:
     def __init__(self, store: BlockStore, generator: random.Random) -> None:
         self._store = store
         self._generator = generator
-        self._index = KeyIndex(store.directory, _POSITION_BITS)
+        self._index = KeyIndex(store.directory, POSITION_BITS)
         self._blocks: list[_Block] = []  # By number.
         self._queues: dict[QueueId, _Queue] = collections.defaultdict(_Queue)
 
@@ -98,8 +98,10 @@ class IndexedQueues:
         for offset in range(start, len(data), BLOCK_BYTES):
             self._blocks.append(block := _Block(queue_id, len(self._blocks), 0))
             self._fill_block(queue, block, bytearray(data[offset : offset + BLOCK_BYTES]), 0)
-        prefixes = _compute_prefixes(queue_id[1], compute_fingerprints(entries["tag"]))
-        self._index.add_keys(prefixes | positions.view(np.uint64))
+        self._index_entries(queue_id, entries, positions.view(np.uint64))
+
+    def _index_entries(self, queue_id: QueueId, entries: Entries, positions: KeyArray) -> None:
+        self._index.add_keys(_compute_prefixes(queue_id[1], compute_fingerprints(entries["tag"])) | positions)
 
     def pop_entries(self, queue_id: QueueId, max_count: int) -> Entries:
         queue, blocks, entry_count = self._queues[queue_id], [], 0
@@ -141,7 +143,7 @@ class IndexedQueues:
         """
         arrays = {shard: np.frombuffer(data, FINGERPRINT_DTYPE) for shard, data in fingerprints.items()}
         prefixes = np.concatenate([*itertools.starmap(_compute_prefixes, arrays.items())])
-        positions = np.sort(await self._index.find_keys(prefixes) & np.uint64(2**_POSITION_BITS - 1))
+        positions = np.sort(await self._index.find_keys(prefixes) & np.uint64(2**POSITION_BITS - 1))
         # A prefix is only a hash, so each candidate is compared with its shard's fingerprints.
         arrays = {shard: np.sort(array).astype("I") for shard, array in arrays.items()}
         for start in range(0, len(positions), _STEP_CANDIDATE_COUNT):
@@ -235,7 +237,7 @@ def _unpack_masks(blocks: list[_Block]) -> npt.NDArray[np.bool_]:
 
 def _compute_prefixes(shard: int, fingerprints: Fingerprints) -> KeyArray:
     hashes = fingerprints + np.uint64(shard * _SHARD_MULTIPLIER)
-    prefixes: KeyArray = hashes << np.uint64(_POSITION_BITS)
+    prefixes: KeyArray = hashes << np.uint64(POSITION_BITS)
     return prefixes
 
 

@@ -9,12 +9,12 @@ therefore collects the shared records. Neither causes a submission, so a server 
 import asyncio
 import logging
 import random
-from collections.abc import Callable, Sized
+from collections.abc import Callable
 
 from bodega.client.pipeline.backlog import Backlog, Stage
+from bodega.client.pipeline.record_queue import RecordQueue
 from bodega.client.pipeline.shard_calls import ShardCalls
 from bodega.client.pipeline.watcher import ClaimWatcher
-from bodega.client.training.batch import TaskRecords
 
 logger = logging.getLogger(__name__)
 
@@ -23,19 +23,6 @@ _MAX_CLAIM_DELAY_SECONDS = 3.0
 _JITTER_FRACTION = 0.15  # Separates members that hold equal counts.
 # The newest waiter of a cycle has the shortest timeout, so the others' may grow.
 _RELEASE_TIMEOUTS_SECONDS = (5.0, 20.0, 80.0, 320.0)
-
-
-def measure_task(records: TaskRecords) -> int:
-    """Return the size of the records that the trainer has got and not declined, in the minimum's unit."""
-    return records.handed_count - records.declined_count
-
-
-def measure_update(records: TaskRecords) -> int:
-    return records.trained_count
-
-
-def measure_queue(hot_queue: Sized) -> int:
-    return len(hot_queue)
 
 
 def balance_task_size(max_records: int, remaining_count: int, min_count: int) -> int:
@@ -78,16 +65,16 @@ class MinimumSize:
         self.is_waiting = False
         self._backlog.changed.notify_waiters()
 
-    def is_blocking(self, hot_queue: Sized) -> bool:
+    def is_blocking(self, hot_queue: RecordQueue) -> bool:
         """Whether the trainer waits although the session holds records for it."""
-        return self.is_waiting and 0 < measure_queue(hot_queue) < self.required_count
+        return self.is_waiting and 0 < hot_queue.measure_size() < self.required_count
 
-    def is_last_remainder(self, hot_queue: Sized) -> bool:
+    def is_last_remainder(self, hot_queue: RecordQueue) -> bool:
         return self.is_blocking(hot_queue) and not self._has_unclaimed_records()
 
-    def delays_freed_claims(self, hot_queue: Sized) -> bool:
+    def delays_freed_claims(self, hot_queue: RecordQueue) -> bool:
         freed_count = self._backlog.total_counts[Stage.FREED]
-        is_insufficient = freed_count and measure_queue(hot_queue) + freed_count < self.required_count
+        is_insufficient = freed_count and hot_queue.measure_size() + freed_count < self.required_count
         if not (self.is_waiting and is_insufficient and self._watcher.record_count):
             if self._claim_timer:
                 self._claim_timer.cancel()
@@ -99,7 +86,7 @@ class MinimumSize:
         return not self._is_claim_due
 
     async def schedule_release(
-        self, hot_queue: Sized, claims: ShardCalls, is_paused: Callable[[], bool]
+        self, hot_queue: RecordQueue, claims: ShardCalls, is_paused: Callable[[], bool]
     ) -> None:
         """Run once per session. Set `is_release_due` if it holds too few records for the whole timeout.
 
@@ -112,11 +99,11 @@ class MinimumSize:
             return self.is_blocking(hot_queue) and is_refused and not is_paused()
 
         def has_changed() -> bool:
-            return measure_queue(hot_queue) != held_count or not self.is_waiting
+            return hot_queue.measure_size() != held_count or not self.is_waiting
 
         while not self.is_release_due:
             await changed.wait_until(may_deadlock)
-            held_count = measure_queue(hot_queue)
+            held_count = hot_queue.measure_size()
             is_unchanged = self._release_count and held_count == self._released_record_count
             index = min(self._timeout_index + 1, len(_RELEASE_TIMEOUTS_SECONDS) - 1) if is_unchanged else 0
             timeout_seconds = _RELEASE_TIMEOUTS_SECONDS[index]
@@ -134,9 +121,9 @@ class MinimumSize:
         self._released_record_count, self._timeout_index = held_count, index
         changed.notify_waiters()
 
-    def _rank_queue(self, hot_queue: Sized) -> float:
+    def _rank_queue(self, hot_queue: RecordQueue) -> float:
         """Return a random value in [0, 1) that grows with the held fraction of the minimum."""
-        held_fraction = measure_queue(hot_queue) / self.required_count
+        held_fraction = hot_queue.measure_size() / self.required_count
         return (1 - _JITTER_FRACTION) * held_fraction + _JITTER_FRACTION * self._random.random()
 
     def _allow_claims(self) -> None:

@@ -21,7 +21,7 @@ _PARTIAL_REQUESTS_PER_SECOND = 2.0
 _PARTIAL_REQUEST_BURST_PER_SHARD = 2
 _TAGS_PER_STALL_TIMEOUT = 4096  # A large request waits for its disk reads, which is no outage.
 _OVERLOAD_MEMORY_SECONDS = 30.0  # Outlasts a change of leaders, which empties the queues.
-_FIRST_REQUEST_TAG_COUNT = 4000  # It needs no credit, so training starts however many members are joining.
+FIRST_REQUEST_TAG_COUNT = 4000  # It needs no credit, so training starts however many members are joining.
 _SLACK_SECONDS = 5.0  # Of all requests but the one that a trainer short of records waits for.
 
 
@@ -83,10 +83,10 @@ class Registrar:
     def _pop_first_entries(self, shard: int) -> Entries:
         backlog, settings = self._backlog, self._settings
         entries = backlog.pop_entries(Stage.UNREGISTERED, shard, settings.register_tag_count)
-        if len(entries) > _FIRST_REQUEST_TAG_COUNT:
+        if len(entries) > FIRST_REQUEST_TAG_COUNT:
             entries = entries.take(entries["tag"][:, 1].astype(np.uint32).argsort())  # Tags are pseudorandom.
-            backlog.append_entries(Stage.UNREGISTERED, shard, entries[_FIRST_REQUEST_TAG_COUNT:])
-        return entries[:_FIRST_REQUEST_TAG_COUNT]
+            backlog.append_entries(Stage.UNREGISTERED, shard, entries[FIRST_REQUEST_TAG_COUNT:])
+        return entries[:FIRST_REQUEST_TAG_COUNT]
 
     def _is_short_of_records(self) -> bool:
         counts = self._backlog.total_counts

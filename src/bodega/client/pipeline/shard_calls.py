@@ -18,6 +18,7 @@ class ShardCall:
     tag_count: int  # The initial number of entries. A claim may add their duplicates.
     stall_timer: asyncio.TimerHandle = dataclasses.field(init=False)
     is_stalled: bool = False
+    is_answered: bool = False  # Or given up.
 
 
 class ShardCalls:
@@ -44,6 +45,7 @@ class ShardCalls:
 
     def remove_call(self, call: ShardCall) -> None:
         call.stall_timer.cancel()
+        call.is_answered = True
         self.calls.remove(call)
         if call.is_stalled:
             self.stalled_call_counts[call.shard] -= 1

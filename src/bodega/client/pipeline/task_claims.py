@@ -34,10 +34,10 @@ class TaskClaims:
     """`on_recovery` is called when a new session holds the task's records."""
 
     def __init__(
-        self, update_id: str, claimer: Claimer, manifest: RunManifest, on_recovery: Callable[[], None]
+        self, records: TaskRecords, claimer: Claimer, manifest: RunManifest, on_recovery: Callable[[], None]
     ) -> None:
         self.claimer = claimer
-        self.records = TaskRecords(update_id, claimer.session.report_progress)
+        self.records = records
         self.is_verdict_pending = False
         self.is_lost = False  # Its session has ended, and no other will hold its records for it.
         self.is_finished = False
@@ -93,7 +93,7 @@ class TaskClaims:
     async def recover_claims(self, claimer: Claimer) -> None:
         if self.is_finished or not self._is_progressing():
             return
-        task_indexes, entries, unhanded_entries = self.records.remove_claimed_entries()
+        positions, entries, unhanded_entries = self.records.remove_claimed_entries()
         handed_indexes = np.concatenate([group["record_index"] for group in self.records.split_entries()])
         self._declined_record_indexes = np.setdiff1d(handed_indexes, entries["record_index"])
         self.claimer.return_entries(unhanded_entries)
@@ -102,7 +102,7 @@ class TaskClaims:
             is_won = await _claim_all_entries(claimer.session, entries, self._manifest.shard_count)
             if is_won and not self.is_finished and not claimer.session.has_ended:
                 claimer.adopt_entries(entries)
-                self.records.set_offsets(task_indexes, entries["offset"])
+                self.records.set_offsets(positions, entries["offset"])
                 self.claimer, self._owns_entries = claimer, True
                 logger.info("the new session holds the task's %d records again", len(entries))
                 self.records.report_progress = claimer.session.report_progress

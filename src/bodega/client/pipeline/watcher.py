@@ -38,7 +38,7 @@ class ClaimWatcher:
         self._router = router
         self._backlog = backlog
         self._watcher_id = router.runtime.random.getrandbits(52)
-        self._contested = ContestedRecords(backlog)
+        self.contested = ContestedRecords(backlog)
         self._poll_number = 0
         self._full_poll_number = 0  # Of the last poll that was not incremental.
         self._watched_ids: dict[int, set[int]] = {}  # By shard: what the next poll's changes are relative to.
@@ -54,12 +54,12 @@ class ClaimWatcher:
     @property
     def record_count(self) -> int:
         """The number of contested records."""
-        return self._contested.record_count
+        return self.contested.record_count
 
     def add_entries(
         self, shard: int, entries: Entries, claim_ids: npt.NDArray[np.uint64], ledger_position: int
     ) -> None:
-        if self._contested.add_entries(shard, entries, claim_ids, ledger_position):
+        if self.contested.add_entries(shard, entries, claim_ids, ledger_position):
             self._mark_poll_stale()
 
     def set_client_idle(self, is_idle: bool) -> None:
@@ -111,7 +111,7 @@ class ClaimWatcher:
         self._is_poll_stale = False
         self._poll_number += 1
         previous_ids, self._watched_ids, remaining_count = self._watched_ids, {}, MAX_WATCHED_CLAIMS
-        for shard, contested_ids in self._contested.iter_claim_ids():
+        for shard, contested_ids in self.contested.iter_claim_ids():
             if claim_ids := sorted(contested_ids)[:remaining_count]:
                 self._watched_ids[shard] = set(claim_ids)
                 remaining_count -= len(claim_ids)
@@ -142,12 +142,12 @@ class ClaimWatcher:
             self.demand_time = asyncio.get_running_loop().time()
             self._backlog.changed.notify_waiters()
         for shard, claim_ids in notices.ended_claim_ids.items():
-            self._contested.requeue_claims(shard, claim_ids)
+            self.contested.requeue_claims(shard, claim_ids)
         if request.wake_on_done:
-            self._contested.requeue_outdated_claims(notices.reduced_claims)
+            self.contested.requeue_outdated_claims(notices.reduced_claims)
         if sum(map(len, watched_ids.values())) == MAX_WATCHED_CLAIMS:
-            for shard, contested_ids in self._contested.iter_claim_ids():
-                self._contested.requeue_claims(shard, set(contested_ids) - watched_ids.get(shard, set()))
+            for shard, contested_ids in self.contested.iter_claim_ids():
+                self.contested.requeue_claims(shard, set(contested_ids) - watched_ids.get(shard, set()))
         await self._search_backlog(notices)
 
     def _record_freed_tags(self, shard: int, freed: FreedTags) -> None:

@@ -164,10 +164,10 @@ class Batch:
 
     @property
     def record_indexes(self) -> list[int]:
-        """Each record's index in the source, from 0."""
+        """Each record's index in the source, from 0. A segment has that of its document."""
         self._record_read()
         self._records.has_read_record_indexes = True
-        return self._records.get_record_indexes(self.task_indexes).tolist()  # type: ignore[no-any-return]
+        return self._records.get_source_indexes(self.task_indexes).tolist()  # type: ignore[no-any-return]
 
     @property
     def learning_rate(self) -> float | None:
@@ -216,7 +216,8 @@ class EntryGroups(NamedTuple):
 class TaskRecords:
     """The synchronous client uses it without the loop. Only a recovery (task_claims.py) runs concurrently.
 
-    `report_progress` is called when records become trained or declined.
+    `report_progress` is called when records become trained or declined. A task index numbers a *row*. Counts
+    that are not named after rows count tags, of which a row has several in a run of passages.
     """
 
     def __init__(self, update_id: str, report_progress: Callable[[], None]) -> None:
@@ -268,6 +269,14 @@ class TaskRecords:
         return len(self._marks)
 
     @property
+    def taken_row_count(self) -> int:
+        return self.taken_count
+
+    @property
+    def handed_row_count(self) -> int:
+        return len(self._marks)
+
+    @property
     def buffered_count(self) -> int:
         return self._chunk_indexes.stop - len(self._marks)
 
@@ -279,6 +288,18 @@ class TaskRecords:
     def declined_count(self) -> int:
         return self._marks.count(Mark.DECLINED)
 
+    @property
+    def trained_document_count(self) -> int:
+        """The records of the source from which the update has any text."""
+        return self.trained_count
+
+    def measure_task(self) -> int:
+        """Return the size of the handed and undeclined records, in the unit of `min_update_records`."""
+        return self.handed_count - self.declined_count
+
+    def measure_update(self) -> int:
+        return self.trained_count
+
     def append_entries(self, entries: Entries) -> None:
         self._entries += entries.tobytes()
 
@@ -286,25 +307,32 @@ class TaskRecords:
         data = self._entries[task_indexes.start * ENTRY_BYTES : task_indexes.stop * ENTRY_BYTES]
         return decode_entries(data)["record_index"].astype(np.int64)
 
+    def get_source_indexes(self, task_indexes: range) -> npt.NDArray[np.int64]:
+        return self.get_record_indexes(task_indexes)
+
+    def _list_entry_marks(self) -> npt.NDArray[np.uint8]:
+        """Return the mark of each entry that has been handed out."""
+        return np.frombuffer(bytes(self._marks), np.uint8)
+
     def set_chunk(self, task_indexes: range, chunk: RecordBatch) -> None:
         self._chunk, self._chunk_indexes = chunk, task_indexes
 
     def remove_claimed_entries(self) -> tuple[npt.NDArray[np.intp], Entries, Entries]:
         """Forget all offsets, and drop the records that have not been handed out.
 
-        Return the task indexes and entries of the undeclined records that remain, and the dropped entries.
+        Return the positions and entries of the undeclined records that remain, and the dropped entries.
         """
         with self._cut_lock:  # The trainer's thread may have checked the lease before a pause.
-            handed_count = self.handed_count
-            self._chunk, self._chunk_indexes = None, range(handed_count, handed_count)
+            handed_count, row_count = self.handed_count, self.handed_row_count
+            self._chunk, self._chunk_indexes = None, range(row_count, row_count)
         entries = decode_entries(self._entries[:])
-        task_indexes = np.flatnonzero(np.frombuffer(bytes(self._marks), np.uint8) != Mark.DECLINED.value)
+        positions = np.flatnonzero(self._list_entry_marks() != Mark.DECLINED.value)
         self._entries = self._entries[: handed_count * ENTRY_BYTES]
         self.set_offsets(np.arange(handed_count), UNCLAIMED_OFFSET)
-        return task_indexes, entries.take(task_indexes), entries[handed_count:]
+        return positions, entries.take(positions), entries[handed_count:]
 
-    def set_offsets(self, task_indexes: npt.NDArray[np.intp], offsets: npt.NDArray[Any] | int) -> None:
-        decode_entries(self._entries)["offset"][task_indexes] = offsets
+    def set_offsets(self, positions: npt.NDArray[np.intp], offsets: npt.NDArray[Any] | int) -> None:
+        decode_entries(self._entries)["offset"][positions] = offsets
 
     def is_acceptable(self) -> bool:
         """Whether the task's session holds every record that the delta contains, and each is there whole."""
@@ -524,8 +552,8 @@ class TaskRecords:
         self._check_markable()
         indexes = _convert_task_indexes(task_indexes)
         for index in indexes:
-            if not 0 <= index < self.handed_count:
-                raise InputError(f"task index {index} is not among the {self.handed_count} records yielded")
+            if not 0 <= index < len(self._marks):
+                raise InputError(f"task index {index} is not among the {len(self._marks)} records yielded")
             if mark == Mark.DECLINED and self._marks[index] == Mark.PARTLY_TRAINED:
                 raise InputError(f"cannot decline task index {index}: the delta has some of its windows")
         if mark in _TRAINING_MARKS and (declined := set(filter(self.is_declined, indexes))):
@@ -544,7 +572,7 @@ class TaskRecords:
 
     def split_entries(self) -> EntryGroups:
         entries = decode_entries(self._entries[:])
-        marks = np.frombuffer(self._marks.ljust(len(entries), b"\0"), np.uint8)
+        marks = np.frombuffer(self._list_entry_marks().tobytes().ljust(len(entries), b"\0"), np.uint8)
         is_trained = (marks == Mark.TRAINED.value) | (marks == Mark.FINISHED.value)
         is_declined = marks == Mark.DECLINED.value
         return EntryGroups(*map(entries.compress, (is_trained, is_declined, ~(is_trained | is_declined))))

@@ -20,6 +20,11 @@ class RangeBudget:
         self._range_bytes = 0
 
     @property
+    def max_record_count(self) -> int:
+        """This many records fit in an empty task, even if no two offsets are consecutive."""
+        return (_MAX_CLAIMS_BYTES - _SHARD_BYTES * self._shard_count) // _RANGE_BYTES
+
+    @property
     def remaining_record_count(self) -> int:
         """This many more records fit, even if each is on a new shard."""
         used_bytes = self._range_bytes + _SHARD_BYTES * len(self._shards)

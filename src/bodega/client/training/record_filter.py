@@ -8,7 +8,7 @@ from typing import Any, TypeAlias
 import numpy as np
 import numpy.typing as npt
 
-from bodega.client.corpus import Corpus
+from bodega.client.corpus import RecordBatch
 from bodega.client.pipeline.record_queue import Entries
 from bodega.protocol.errors import InputError
 from bodega.protocol.tags import TagArray
@@ -34,12 +34,14 @@ def _convert_result(result: object) -> bool:
 
 
 async def match_records(
-    corpus: Corpus, record_filter: RecordFilter, record_indexes: range
+    read_records: Callable[[npt.NDArray[np.int64]], RecordBatch],
+    record_filter: RecordFilter,
+    record_indexes: range,
 ) -> npt.NDArray[np.bool_]:
     """Return whether `record_filter` keeps each record. It runs on a worker thread."""
 
     def match_chunk(chunk: range) -> list[bool]:
-        rows = corpus.read_records(np.arange(chunk.start, chunk.stop)).rows
+        rows = read_records(np.arange(chunk.start, chunk.stop)).rows
         # A generator turns the filter's StopIteration, which a future cannot carry, into RuntimeError.
         return list(_convert_result(record_filter(row)) for row in rows)  # noqa: C400
 

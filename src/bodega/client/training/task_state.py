@@ -2,22 +2,22 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
-import numpy.typing as npt
 
-from bodega.client.corpus import WouldBlockError
+from bodega.client.corpus import RecordBatch, WouldBlockError
 from bodega.client.models.model_copy import Model
 from bodega.client.pipeline.backlog import split_by_shard
 from bodega.client.pipeline.claimer import Claimer
 from bodega.client.pipeline.engine import Engine
-from bodega.client.pipeline.minimum_size import measure_task, measure_update
 from bodega.client.pipeline.record_queue import Entries
 from bodega.client.pipeline.task_claims import TaskClaims
 from bodega.client.session import Session
-from bodega.client.training.batch import Batch
+from bodega.client.training.batch import Batch, TaskRecords
 from bodega.client.training.range_budget import RangeBudget
 from bodega.client.training.rebase import rebase_update
 from bodega.client.training.step_counter import count_process_steps
@@ -73,9 +73,11 @@ class TaskState:
         max_seconds: float | None = None,
     ) -> None:
         self.update_id = update_id
-        self._claims = TaskClaims(update_id, claimer, engine.manifest, self._resume_task)
+        self._engine = engine
+        self.max_records = max_records
+        self.records = self._create_records(claimer)
+        self._claims = TaskClaims(self.records, claimer, engine.manifest, self._resume_task)
         self._first_session = claimer.session
-        self.records = self._claims.records
         self.manifest = engine.manifest
         self.field_paths = engine.field_paths
         self.loop_delays = engine.loop_delays
@@ -83,8 +85,6 @@ class TaskState:
         self.records.learning_rate = engine.directives.current.learning_rate
         self.is_stopped = False
         self.time_limit = TimeLimit(max_seconds, asyncio.get_running_loop().time)
-        self._engine = engine
-        self.max_records = max_records
         self._range_budget = RangeBudget(engine.shard_count)
         self._expected_count = expected_count
         self._initial_step_count = initial_step_count
@@ -108,6 +108,9 @@ class TaskState:
         )
         if self.manifest.aggregation == Aggregation.MEAN:
             self._report_growth()
+
+    def _create_records(self, claimer: Claimer) -> TaskRecords:
+        return TaskRecords(self.update_id, claimer.session.report_progress)
 
     @property
     def session(self) -> Session:
@@ -218,13 +221,13 @@ class TaskState:
         """Whether withheld renewals or grants have ended the task below its size and the member's minimum."""
         engine, records = self._engine, self.records
         required_count = min(self.max_records, engine.settings.min_update_records)
-        if engine.is_stopping or self._claims.is_lost or not 0 < measure_update(records) < required_count:
+        if engine.is_stopping or self._claims.is_lost or not 0 < records.measure_update() < required_count:
             return False
-        is_finished = self._has_ended_batches and measure_update(records) == measure_task(records)
+        is_finished = self._has_ended_batches and records.measure_update() == records.measure_task()
         if self._is_interrupted and not is_finished:
             return True
         has_run_out = self._is_exhausted and records.handed_count == records.taken_count
-        if not has_run_out or measure_task(records) >= required_count:
+        if not has_run_out or records.measure_task() >= required_count:
             return False
         has_more_records = bool(self._claims.claimer.hot_queue) or engine.has_unclaimed_records()
         return has_more_records or engine.settings.decline_remainder
@@ -330,21 +333,17 @@ class TaskState:
             self._expected_count = min(self.max_records, _DEMAND_GROWTH_FACTOR * required_count)
             engine.set_demand(self._expected_count)
         chunk_count = max(min(engine.read_record_count, self._expected_count) // batch_size, 1) * batch_size
-        chunk_stop = min(records.handed_count + chunk_count, self.max_records)
-        batch_stop = min(records.handed_count + batch_size, self.max_records)
+        chunk_stop = min(records.handed_row_count + chunk_count, self.max_records)
+        batch_stop = min(records.handed_row_count + batch_size, self.max_records)
 
         def has_ended() -> bool:
             return claimer.session.has_ended or self.is_over()
 
-        if records.taken_count < chunk_stop and self._claims.replace_declined_rows():
+        if records.taken_row_count < chunk_stop and self._claims.replace_declined_rows():
             self._is_exhausted = False
-        while records.taken_count < chunk_stop and not self._is_exhausted and not has_ended():
-            if not (max_count := self._range_budget.remaining_record_count):
-                return
-            entries = claimer.take_entries(min(max_count, chunk_stop - records.taken_count))
-            self._range_budget.add_entries(entries)
-            records.append_entries(entries)
-            if records.taken_count >= batch_stop:
+        while records.taken_row_count < chunk_stop and not self._is_exhausted and not has_ended():
+            is_full = self._take_rows(claimer, chunk_stop - records.taken_row_count)
+            if is_full or records.taken_row_count >= batch_stop:
                 return
             claimer.is_batch_incomplete = True
             try:
@@ -357,21 +356,35 @@ class TaskState:
                 claimer.is_batch_incomplete = False
             self._is_exhausted = not hot_queue and not claimer.session.has_ended
 
+    def _take_rows(self, claimer: Claimer, max_row_count: int) -> bool:
+        """Return whether the task can hold no further row."""
+        if max_count := self._range_budget.remaining_record_count:
+            entries = claimer.take_entries(min(max_count, max_row_count))
+            self._range_budget.add_entries(entries)
+            self.records.append_entries(entries)
+        return not max_count
+
+    def _prepare_read(self, task_indexes: range) -> Callable[[], RecordBatch]:
+        """Return a function for another thread, since a recovery may meanwhile drop these rows."""
+        return functools.partial(
+            self._engine.corpus.read_records, self.records.get_record_indexes(task_indexes)
+        )
+
     async def _read_records(self, session: Session, batch_size: int) -> None:
         engine, records = self._engine, self.records
-        unread_count = records.taken_count - records.handed_count
+        unread_count = records.taken_row_count - records.handed_row_count
         if unread_count > batch_size and records.taken_count < self.max_records:
             unread_count -= unread_count % batch_size  # The rest starts the next chunk.
         if unread_count <= records.buffered_count or session.has_ended or self.is_over():
             return
-        task_indexes = range(records.handed_count, records.handed_count + unread_count)
+        task_indexes = range(records.handed_row_count, records.handed_row_count + unread_count)
 
-        def read_chunk(record_indexes: npt.NDArray[Any]) -> tuple[Any, int]:
-            chunk = engine.corpus.read_records(record_indexes)
+        def read_chunk(read_rows: Callable[[], RecordBatch]) -> tuple[RecordBatch, int]:
+            chunk = read_rows()
             return chunk, sum(map(len, chunk.texts))
 
         try:
-            chunk, character_count = await run_in_thread(read_chunk, records.get_record_indexes(task_indexes))
+            chunk, character_count = await run_in_thread(read_chunk, self._prepare_read(task_indexes))
         except Exception as error:  # The session holds records that it cannot train.
             engine.record_failure(error)
             await engine.close()
@@ -486,7 +499,7 @@ class TaskState:
                     self._compute_work(),
                     slack_seconds,
                     rebased_version,
-                    self.records.metrics.encode_metrics(len(trained))
+                    self.records.metrics.encode_metrics(self.records.trained_document_count)
                     if engine.settings.report_metrics
                     else None,
                     self.records.learning_rate or 0.0,

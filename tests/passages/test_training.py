@@ -1,0 +1,224 @@
+"""Clients of a run of passages on a simulated cluster."""
+
+import asyncio
+import collections
+import contextlib
+import itertools
+import random
+import textwrap
+
+import pytest
+
+from bodega import Texts
+from bodega.protocol.shard_messages import ClaimTags
+from tests.client.simulated import LEASE_SECONDS, simulate
+from tests.passages.corpora import compute_tags, list_passages, open_passage_corpus
+from tests.passages.texts import create_documents, create_sentence
+
+PLANTED = create_sentence(random.Random(100))
+
+
+@pytest.fixture
+def open_corpus(tmp_path):
+    numbers = itertools.count()
+    with contextlib.ExitStack() as corpora:
+
+        def open_documents(documents):
+            source = Texts(documents) if isinstance(documents[0], str) else documents
+            corpus = open_passage_corpus(source, tmp_path / f"corpus-{next(numbers)}")
+            return corpora.enter_context(contextlib.closing(corpus))
+
+        yield open_documents
+
+
+def list_identities(texts):
+    return [passage.identity.decode() for passage in list_passages(texts)]
+
+
+async def train_segments(harness, client, trained, max_records=400, step_seconds=0.05):
+    """Append the segments of each accepted update to `trained`. Every sentence here is a long one."""
+    async for task in client.iter_tasks(max_records):
+        segments = await harness.train_task(task, 4, step_seconds)
+        result = await task.submit(harness.compute_delta(list_identities(segments)))
+        if result.accepted:
+            assert result.record_count == len(list_identities(segments)) <= max_records
+            trained += segments
+
+
+async def check_trained_once(harness, segments, documents):
+    assert sorted(list_identities(segments)) == sorted(set(list_identities(documents)))
+    await harness.check_model(list_identities(documents))
+
+
+def compute_short_fraction(segments):
+    lengths = [len(segment.split()) for segment in segments]
+    return sum(length for length in lengths if length < 32) / sum(lengths)
+
+
+@pytest.mark.parametrize(("document_count", "max_sentence_count"), [(300, 20), (20, 400), (1, 1)])
+@simulate(shard_count=4)
+async def test_unshared_documents_arrive_whole(harness, open_corpus, document_count, max_sentence_count):
+    documents, segments = create_documents(0, document_count, 1, max_sentence_count), []
+    async with harness.create_client(open_corpus(documents)) as client:
+        await train_segments(harness, client, segments)
+        assert client.get_statistics().is_complete
+    assert sorted(segments) == sorted(documents)
+    await check_trained_once(harness, segments, documents)
+
+
+@simulate(shard_count=3)
+async def test_document_longer_than_a_task_arrives_in_long_pieces(harness, open_corpus):
+    documents, segments = create_documents(0, 1, 3000, 3000), []
+    async with harness.create_client(open_corpus(documents)) as client:
+        await train_segments(harness, client, segments)
+    assert len(segments) <= 16
+    assert "".join(sorted(segments, key=documents[0].index)) == documents[0]
+
+
+@simulate(shard_count=4)
+async def test_repeated_passage_is_trained_once_within_and_across_documents(harness, open_corpus):
+    halves = create_documents(0, 300, 3, 6)
+    documents = [
+        f"{a} {PLANTED} {b} {PLANTED.upper()}" for a, b in zip(halves[::2], halves[1::2], strict=True)
+    ]
+    documents += [textwrap.fill(document) for document in documents[:50]]
+    segments = []
+    async with harness.create_client(open_corpus(documents)) as client:
+        await train_segments(harness, client, segments)
+    await check_trained_once(harness, segments, documents)
+    assert compute_short_fraction(segments) < 0.01
+
+
+@pytest.mark.parametrize("kill_count", [0, 2])
+@pytest.mark.parametrize(("document_count", "sentence_count"), [(200, 30), (12, 500)])
+@simulate(shard_count=6)
+async def test_racing_mirrors_keep_documents_together(
+    harness, open_corpus, document_count, sentence_count, kill_count
+):
+    documents, segments = create_documents(0, document_count, sentence_count, sentence_count), []
+    editions = [
+        documents,
+        documents[::-1],
+        [textwrap.fill(text) for text in documents],
+        [t.upper() for t in documents],
+    ]
+    clients = [harness.create_client(open_corpus(edition)) for edition in editions]
+
+    async def run_victim(client):
+        await harness.train_task(await anext(client.iter_tasks(400)))
+        harness.disconnect(client)
+
+    async with contextlib.AsyncExitStack() as stack:
+        await asyncio.gather(*map(stack.enter_async_context, clients))
+        await asyncio.gather(
+            *map(run_victim, clients[:kill_count]),
+            *(train_segments(harness, client, segments, step_seconds=0.5) for client in clients[kill_count:]),
+        )
+        taken_over_count = sum(
+            client.get_statistics().taken_over_record_count for client in clients[kill_count:]
+        )
+        harness.reconnect_all()
+    await check_trained_once(harness, segments, documents)
+    print("SHORT", compute_short_fraction(segments), len(segments), harness.get_time())
+    assert compute_short_fraction(segments) < (0.1 if kill_count else 0.01)
+    assert taken_over_count >= 200 * kill_count
+
+
+@simulate(shard_count=3)
+async def test_declined_segment_passes_its_tags_to_their_other_occurrence(harness, open_corpus):
+    first, second = create_documents(0, 2, 5, 5)
+    rows = [{"text": f"{first} {PLANTED}", "id": 0}, {"text": f"{PLANTED} {second}", "id": 1}]
+    segments = []
+    async with harness.create_client(open_corpus(rows)) as client:
+        async for task in client.iter_tasks(100):
+            texts = []
+            async for batch in task.iter_batches(1):
+                assert batch.record_indexes == [batch.rows[0]["id"]]
+                if batch.rows[0]["id"] == 0:
+                    batch.mark_declined()
+                else:
+                    texts += batch.texts
+            await task.submit(harness.compute_delta(list_identities(texts)))
+            segments += texts
+        assert client.get_statistics().declined_record_count == 6
+    await check_trained_once(harness, segments, [rows[1]["text"]])
+
+
+@simulate(shard_count=3)
+async def test_untrained_segments_return_whole(harness, open_corpus):
+    documents, segments = create_documents(0, 30, 2, 9), []
+    async with harness.create_client(open_corpus(documents)) as client:
+        async for task in client.iter_tasks(1000):
+            texts = []
+            async for batch in task.iter_batches(4):
+                if texts:
+                    batch.mark_untrained()
+                else:
+                    texts = batch.texts
+            assert (await task.submit(harness.compute_delta(list_identities(texts)))).accepted
+            segments += texts
+    assert sorted(segments) == sorted(documents)
+    await harness.check_model(list_identities(documents))
+
+
+@simulate(shard_count=3)
+async def test_task_recovers_its_segments_after_a_lost_lease(harness, open_corpus):
+    documents, segments = create_documents(0, 40, 2, 9), []
+    async with harness.create_client(open_corpus(documents)) as client:
+        task = await anext(client.iter_tasks(1000))
+        async for batch in task.iter_batches(4):
+            segments += batch.texts
+            if len(segments) == 8:
+                harness.disconnect(client)
+                await asyncio.sleep(3 * LEASE_SECONDS)
+                harness.reconnect_all()
+        assert (await task.submit(harness.compute_delta(list_identities(segments)))).accepted
+        assert client.get_statistics().recovered_record_count > 0
+        await train_segments(harness, client, segments)
+    assert sorted(segments) == sorted(documents)
+    await harness.check_model(list_identities(documents))
+
+
+@simulate(shard_count=2)
+async def test_record_filter_gets_each_whole_document_once(harness, open_corpus, tmp_path):
+    documents = create_documents(0, 60, 100, 200)
+    for _ in range(2):  # The saved states of the second start divide the tags inside a document.
+        seen, segments = [], []
+
+        def keep_row(row, seen=seen):
+            seen.append(row["text"])
+            return row["text"] in documents[::20]
+
+        client = harness.create_client(
+            open_corpus(documents), record_filter=keep_row, state_directory=tmp_path
+        )
+        async with client:
+            await train_segments(harness, client, segments)
+        assert seen == documents
+    await harness.check_model(list_identities(documents[::20]))
+
+
+@simulate(shard_count=3)
+async def test_minimum_size_counts_documents_or_half_a_task(harness, open_corpus):
+    documents, updates = create_documents(0, 300, 20, 20), []
+    async with harness.create_client(open_corpus(documents), claim_tag_count=100) as client:
+        async for task in client.iter_tasks(3000):
+            updates.append(await harness.train_task(task, 500))
+            await task.submit(harness.compute_delta(list_identities(updates[-1])))
+    assert min(map(len, updates[:-1])) >= 75
+
+
+@simulate(shard_count=3)
+async def test_claims_mix_documents(harness, open_corpus):
+    documents = create_documents(0, 200, 20, 20)
+    tags = compute_tags(list_passages(documents))
+    document_indexes = {tag.tobytes(): index // 20 for index, tag in enumerate(tags)}
+    async with harness.create_client(open_corpus(documents)) as client:
+        await train_segments(harness, client, [], max_records=1000)
+    adjacent = collections.Counter()
+    for request in harness.list_requests(client, ClaimTags):
+        indexes = [
+            document_indexes[request.tags[start : start + 16]] for start in range(0, len(request.tags), 16)
+        ]
+        adjacent.update(first == second for first, second in itertools.pairwise(indexes))
+    assert adjacent[True] < 0.05 * adjacent.total()
