@@ -119,7 +119,6 @@ async def test_racing_mirrors_keep_documents_together(
         )
         harness.reconnect_all()
     await check_trained_once(harness, segments, documents)
-    print("SHORT", compute_short_fraction(segments), len(segments), harness.get_time())
     assert compute_short_fraction(segments) < (0.1 if kill_count else 0.01)
     assert taken_over_count >= 200 * kill_count
 

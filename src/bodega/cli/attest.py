@@ -46,7 +46,8 @@ def attest_records(
     """Write the cluster's signed statement of which records in DATA a version's updates contain.
 
     It shows that a record was in an accepted update, not that the member really trained it. Only equal
-    records match: an excerpt or an edited copy of an absent record may have been trained.
+    records match: an excerpt or an edited copy of an absent record may have been trained. In a run of
+    passages, each passage has its own tag and state.
     """
     loaded = load_credentials(credentials)
 

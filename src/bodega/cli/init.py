@@ -14,6 +14,7 @@ from bodega.client.recipe import Recipe, find_pinned_recipe
 from bodega.cluster.backup.successors import find_succession
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, check_empty, initialize_cluster
+from bodega.cluster.planning.granularity import Granularity
 from bodega.cluster.planning.machines import MachinesFile
 from bodega.protocol.encodings import DIFFERENCES, UPLOAD_OPTIONS, get_download_option, get_upload_option
 from bodega.protocol.errors import InputError
@@ -61,6 +62,12 @@ from bodega.runtime.config_file import read_config_file
     help="Which texts are one record: equal after NFC; also after unifying line endings and trimming both "
     "ends; also after collapsing white space (best for prose, wrong for programs). Fixed for the run.  "
     "[default: that of --previous-run, else lines]",
+)
+@click.option(
+    "--granularity",
+    type=click.Choice([granularity.value for granularity in Granularity]),
+    help="What is trained once: each whole record, or each passage of plain text, in whichever document it "
+    "occurs. Fixed for the run.  [default: that of --previous-run, else record]",
 )
 @click.option(
     "--tag-key", "tag_key_path", type=PATH, metavar="FILE", help="Reuse the key from `bodega key export`."

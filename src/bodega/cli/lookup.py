@@ -15,6 +15,8 @@ from bodega.cli.options import PATH, json_option
 from bodega.client.attestation_file import Attestation, verify_attestation
 from bodega.client.connection.outage_monitor import log_outages
 from bodega.client.opening import load_credentials, open_tagger
+from bodega.client.passages.edges import EDGE_NOTICE, find_edge_passages
+from bodega.client.passages.splitting import split_text
 from bodega.client.queries import look_up_tags
 from bodega.client.recipe import check_query_fields, create_source_options
 from bodega.client.sources.identity import InvalidRecordError, encode_row
@@ -76,6 +78,8 @@ def look_up_records(
 
     A TEXT is a whole record, compared after the run's normalization. `-` reads one from standard input as
     UTF-8. Nothing is registered or claimed. To check whole files, use `bodega overlap --list done`.
+
+    In a run of passages, each passage of a TEXT gets its own state.
     """
     if texts.count("-") > 1:
         raise click.UsageError("`-` may be given only once")
@@ -94,6 +98,9 @@ def look_up_records(
     except (UnicodeError, InvalidRecordError) as error:
         expected_form = "UTF-8 JSON" if is_structured or field_paths else "UTF-8"
         raise InputError(f"a TEXT is not a valid {expected_form} record: {error}") from error
+    if tag_manifest.has_passages:
+        _print_passage_states(member, records, [group[0] for group in groups], attestation, as_json)
+        return
     answers = iter(asyncio.run(_fetch_states(member, list(chain.from_iterable(groups)), attestation)))
     states = [min(islice(answers, len(group)), key=_STATE_ORDER.index) for group in groups]
     if field_paths:
@@ -103,7 +110,41 @@ def look_up_records(
         click.echo(json.dumps(rows))
         return
     for text, state in zip(records, states, strict=True):
-        click.echo(f"{state}\t{text[:_PREVIEW_LENGTH]!r}{'...' if len(text) > _PREVIEW_LENGTH else ''}")
+        click.echo(f"{state}\t{_format_preview(text)}")
+
+
+def _print_passage_states(
+    credentials: Credentials,
+    texts: list[str],
+    documents: list[bytes],
+    attestation: Attestation | None,
+    as_json: bool,
+) -> None:
+    groups = [split_text(document.decode()) for document in documents]
+    identities = [[passage.identity for passage in group] for group in groups]
+    answers = iter(
+        asyncio.run(_fetch_states(credentials, list(chain.from_iterable(identities)), attestation))
+    )
+    rows: list[dict[str, Any]] = []
+    for text, group, edges in zip(texts, groups, map(find_edge_passages, documents, identities), strict=True):
+        passages = [
+            {"text": passage.text, "state": next(answers), "depends_on_context": is_edge}
+            for passage, is_edge in zip(group, edges, strict=True)
+        ]
+        states = {passage["state"] for passage in passages}
+        rows.append(
+            {"text": text, "state": states.pop() if len(states) == 1 else "mixed", "passages": passages}
+        )
+    if as_json:
+        click.echo(json.dumps(rows))
+    for passage in () if as_json else chain.from_iterable(row["passages"] for row in rows):
+        note = "\t(has another tag inside a longer document)" if passage["depends_on_context"] else ""
+        click.echo(f"{passage['state']}\t{_format_preview(passage['text'])}{note}")
+    click.echo(EDGE_NOTICE, err=True)
+
+
+def _format_preview(text: str) -> str:
+    return f"{text[:_PREVIEW_LENGTH]!r}{'...' if len(text) > _PREVIEW_LENGTH else ''}"
 
 
 def _list_identities(

@@ -81,5 +81,7 @@ def _apply_decorators(command: CommandT, decorators: Sequence[Callable[..., Any]
 def print_fields(options: SourceOptions, tag_manifest: TagManifest) -> None:
     """A report with the wrong fields looks like any other."""
     print_progress(f"Records are selected by the fields {list(options.field_paths)}.")
-    if options.recipe and tag_manifest.identity_version >= TEMPLATE_VARIABLES_IDENTITY_VERSION:
+    if tag_manifest.has_passages:
+        print_progress("This run matches passages, so every count of records is one of passages.")
+    elif options.recipe and tag_manifest.identity_version >= TEMPLATE_VARIABLES_IDENTITY_VERSION:
         print_progress(f"A chat matches only chats that also have its values of {list(TEMPLATE_FIELDS)}.")

@@ -9,16 +9,17 @@ import numpy as np
 
 from bodega.cli.member_options import add_source_options, credentials_option, other_fields_option
 from bodega.cli.options import json_option
-from bodega.cli.record_listing import iter_listed_records, print_json_report, print_text_report
+from bodega.cli.record_listing import describe_unit, iter_listed_records, print_json_report, print_text_report
 from bodega.cli.tagging import open_tagged_corpus
 from bodega.client.opening import load_credentials
 from bodega.client.queries import register_tags
 from bodega.protocol.shard_messages import Sharing
-from bodega.protocol.tags import TAG_BYTES, decode_tags
+from bodega.protocol.tags import TAG_BYTES, TagArray, decode_tags
 
 _STATE_NAMES = {state.value: state.name.lower() for state in Sharing}
+_REPEATED = 255
 _SUMMARY_FORMAT = (
-    "{record_count:,} records ({distinct_record_count:,} distinct): {unique_record_count:,} unique, "
+    "{record_count:,} {unit} ({distinct_record_count:,} distinct): {unique_record_count:,} unique, "
     "{shared_record_count:,} shared, {done_record_count:,} done"
 )
 _SORTED_RECORD_COUNT = 2**20  # These are registered together, which hides their order from the registry.
@@ -35,10 +36,18 @@ _SORTED_RECORD_COUNT = 2**20  # These are registered together, which hides their
     type=click.Choice(list(_STATE_NAMES.values())),
     help="List the records in this state by file and line. May be repeated.",
 )
+@click.option(
+    "--show",
+    "shows_cuts",
+    is_flag=True,
+    help="In a run of passages, print the text that would be cut, and why: it is done, excluded, repeated "
+    "within DATA, or shared with a member that may win it.",
+)
 @json_option
 def report_overlap(
     credentials: Path,
     listed_states: tuple[str, ...],
+    shows_cuts: bool,
     as_json: bool,
     **source_options: Any,
 ) -> None:
@@ -48,13 +57,18 @@ def report_overlap(
     nothing. Records that repeat within DATA are counted each time.
     """
     member_credentials = load_credentials(credentials)
+    if shows_cuts and (listed_states or not member_credentials.manifest.tags.has_passages):
+        raise click.UsageError("--show needs a run with granularity passage, and replaces --list")
+    if shows_cuts:
+        listed_states = ("shared", "done", "excluded", "repeated")
 
     async def run_report() -> None:
-        states = bytearray()
+        states, shown_tags = bytearray(), bytearray()
         async with open_tagged_corpus(member_credentials, **source_options) as (member, windows):
             shard_count, pending_tags = member_credentials.manifest.shard_count, bytearray()
             async for tags in windows:
                 pending_tags += tags.tobytes()
+                shown_tags += tags.tobytes() if shows_cuts else b""
                 if len(pending_tags) >= _SORTED_RECORD_COUNT * TAG_BYTES:
                     states += (
                         await register_tags(member.router, shard_count, decode_tags(bytes(pending_tags)))
@@ -66,10 +80,14 @@ def report_overlap(
                 "distinct_record_count": await asyncio.to_thread(member.corpus.count_distinct_records),
                 **{f"{name}_record_count": states.count(value) for value, name in _STATE_NAMES.items()},
                 "invalid_record_count": member.corpus.invalid_record_count,
+                **describe_unit(member.corpus),
             }
+            listed = np.frombuffer(states, np.uint8)
+            if shows_cuts:
+                _mark_repetitions(listed, decode_tags(bytes(shown_tags)))
             records = (
                 iter_listed_records(
-                    member.corpus, np.frombuffer(states, np.uint8), _STATE_NAMES, listed_states
+                    member.corpus, listed, _STATE_NAMES | {_REPEATED: "repeated"}, listed_states
                 )
                 if listed_states
                 else None
@@ -81,3 +99,10 @@ def report_overlap(
                 print_text_report(_SUMMARY_FORMAT + suffix, counts, records)
 
     asyncio.run(run_report())
+
+
+def _mark_repetitions(states: np.typing.NDArray[np.uint8], tags: TagArray) -> None:
+    """Of a passage that is still open, one occurrence is trained. This shows the first one as that."""
+    is_repeated = np.isin(states, [Sharing.UNIQUE, Sharing.SHARED])
+    is_repeated[np.unique(tags.view(f"V{TAG_BYTES}"), return_index=True)[1]] = False
+    states[is_repeated] = _REPEATED

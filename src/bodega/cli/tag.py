@@ -9,6 +9,7 @@ import click
 
 from bodega.cli.member_options import add_source_options, credentials_option
 from bodega.cli.options import json_option
+from bodega.cli.record_listing import describe_unit
 from bodega.cli.tagging import open_tagged_corpus
 
 
@@ -35,11 +36,12 @@ def tag_records(credentials: Path, as_json: bool, **source_options: Any) -> None
                 "cached_record_count": member.corpus.cached_record_count,
                 "invalid_record_count": member.corpus.invalid_record_count,
                 "state_directory": str(member.state_directory),
+                **describe_unit(member.corpus),
             }
 
     summary = asyncio.run(fill_cache())
     text = (
-        "{record_count:,} records ({distinct_record_count:,} distinct) are tagged in {state_directory}; "
+        "{record_count:,} {unit} ({distinct_record_count:,} distinct) are tagged in {state_directory}; "
         "{cached_record_count:,} were cached already, and {invalid_record_count:,} invalid ones were skipped"
     )
-    click.echo(json.dumps(summary) if as_json else text.format(**summary))
+    click.echo(json.dumps(summary) if as_json else text.format(**{"unit": "records"} | summary))

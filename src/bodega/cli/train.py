@@ -232,6 +232,8 @@ def train_records(
 
         with watchdog, isolate_forked_processes():
             summary = asyncio.run(run_client())
+    if client.credentials.manifest.tags.has_passages:
+        summary["unit"] = "passages"
     click.echo(json.dumps(summary) if as_json else _format_summary(summary))
     if unconfirmed_count := summary["unconfirmed_update_count"]:
         click.echo(f"{unconfirmed_count} more updates got no verdict, and may have been accepted.", err=True)
@@ -365,7 +367,8 @@ def _format_summary(summary: dict[str, Any]) -> str:
     )
     invalid_count, declined_count = summary["invalid_record_count"], summary["declined_record_count"]
     return (
-        f"{summary['record_count']:,} records{distinct}: trained {summary['trained_record_count']:,} in "
+        f"{summary['record_count']:,} {summary.get('unit', 'records')}{distinct}: "
+        f"trained {summary['trained_record_count']:,} in "
         f"{summary['accepted_update_count']:,} updates, skipped {summary['skipped_record_count']:,} that "
         "were done already or duplicates"
         + (

@@ -13,6 +13,7 @@ import numpy as np
 from bodega.client.attestation_file import Attestation, AttestationFile, TagBatch, decode_attestation
 from bodega.client.connection.outage_monitor import log_outages
 from bodega.client.opening import MemberCorpus, PathArgument, load_credentials, open_member_corpus
+from bodega.client.passages.corpus import PassageCorpus
 from bodega.client.queries import ask_shards, run_query
 from bodega.client.recipe import check_query_fields, create_source_options
 from bodega.client.sources.source import Source
@@ -36,7 +37,7 @@ _AGGREGATION_WAIT_SECONDS = 20.0
 _MAX_ATTEMPT_COUNT = 3
 _MAPPING_CHUNK_RECORD_COUNT = 65_536
 _STATEMENT_START = rb'{"format_version":\d+,"signed":'
-_MAPPING_START = rb'{"file": ".*", "line": \d+, "tag": "[0-9a-f]{32}", "state": "\w+"}\n'
+_MAPPING_START = rb'{"file": ".*", "line": \d+, "tag": "[0-9a-f]{32}", "state": "\w+"(}\n|, "text": )'
 
 
 def attest_records(
@@ -111,6 +112,9 @@ async def write_attestation(
                     {"file": name, "line": line, "tag": tags[index].tobytes().hex(), "state": states[index]}
                     for index, (name, line) in zip(indexes.tolist(), locations, strict=True)
                 ]
+                if isinstance(member.corpus, PassageCorpus):
+                    for row, text in zip(rows, member.corpus.read_records(indexes).texts, strict=True):
+                        row["text"] = text
                 # Unlike msgspec, json escapes the surrogates of a file name that is not UTF-8.
                 file.write("".join(f"{json.dumps(row)}\n" for row in rows).encode())
     return attestation

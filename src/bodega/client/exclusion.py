@@ -12,7 +12,15 @@ import numpy.typing as npt
 
 from bodega.client.connection.outage_monitor import log_outages
 from bodega.client.connection.saved_topology import add_saved_addresses
-from bodega.client.opening import PathArgument, load_credentials, open_member_corpus, open_tagger
+from bodega.client.opening import (
+    MemberCorpus,
+    PathArgument,
+    load_credentials,
+    open_member_corpus,
+    open_tagger,
+)
+from bodega.client.passages.corpus import PassageCorpus
+from bodega.client.passages.edges import list_edge_indexes
 from bodega.client.queries import ask_shards, run_query
 from bodega.client.recipe import check_query_fields, create_source_options
 from bodega.client.sources.source import Source
@@ -25,6 +33,7 @@ from bodega.protocol.limits import MAX_CLAIM_TAGS
 from bodega.protocol.manifest import RunManifest
 from bodega.protocol.shard_messages import TagState
 from bodega.protocol.tags import TagArray, decode_tags, select_distinct_tags
+from bodega.runtime.executors import run_in_thread
 from bodega.runtime.tasks import unwrap_exception_group
 from bodega.transport.router import Router
 
@@ -47,6 +56,9 @@ class ExclusionReport:
     missing_record_count: int  # How many more records a waiting run expects from this member.
     is_awaited: bool  # The run trains nothing until this member passes `is_complete`.
     already_trained_indexes: list[int] = dataclasses.field(repr=False)  # In the source's order, from 0.
+    # In a run of passages, which all other fields then count: those that other documents may still train,
+    # because their tags depend on text outside their record.
+    unguaranteed_indexes: list[int] = dataclasses.field(default_factory=list, repr=False)
 
 
 def exclude_records(
@@ -83,7 +95,17 @@ async def exclude_records_async(
         contextlib.aclosing(member.corpus.iter_tags()) as windows,
         log_outages(member.router, member.tagger),
     ):
-        return await exclude_tags(member.router, manifest, windows, is_complete)
+        return await exclude_corpus(member, manifest, windows, is_complete)
+
+
+async def exclude_corpus(
+    member: MemberCorpus, manifest: RunManifest, windows: AsyncIterator[TagArray], is_complete: bool
+) -> ExclusionReport:
+    report = await exclude_tags(member.router, manifest, windows, is_complete)
+    if not isinstance(member.corpus, PassageCorpus):
+        return report
+    indexes = await run_in_thread(list_edge_indexes, member.corpus)
+    return dataclasses.replace(report, unguaranteed_indexes=indexes.tolist())
 
 
 async def complete_exclusions(credentials: Credentials) -> ExclusionReport:
@@ -109,8 +131,8 @@ async def exclude_tags(
     if new_count and used_count + new_count > policy.quota:
         raise QuotaExceededError(
             f"{new_count:,} new and {used_count:,} earlier exclusions exceed this member's quota of "
-            f"{policy.quota:,} records, so nothing was excluded; the operator sets the quota with "
-            "`bodega exclusions allow --quota`"
+            f"{policy.quota:,} {manifest.tags.unit_name}, so nothing was excluded; the operator sets the "
+            "quota with `bodega exclusions allow --quota`"
         )
     states = await _fetch_final_states(router, manifest, policy, tags)
     # Another process of this member may have added a list meanwhile.

@@ -51,9 +51,10 @@ async def run_fake_training(
         hooks.on_task_start(task)
         delta = create_fake_model()
         async for batch in task.iter_batches(batch_size):
+            texts = batch._list_tagged_texts()
             if delay_seconds_per_record:
-                await asyncio.sleep(delay_seconds_per_record * len(batch))
-            batch_delta = compute_fake_delta(client.credentials.fake_trainer_seed, batch.texts)
+                await asyncio.sleep(delay_seconds_per_record * len(texts))
+            batch_delta = compute_fake_delta(client.credentials.fake_trainer_seed, texts)
             delta[FAKE_TENSOR_NAME] += batch_delta[FAKE_TENSOR_NAME]
             hooks.on_batch(task, batch)
         if weights[FAKE_TENSOR_NAME].dtype.kind == "f":

@@ -26,6 +26,12 @@ from bodega.cluster.exclusions.inheritance import collect_directory_exclusions, 
 from bodega.cluster.ledger_settings import fetch_norm_limits, pull_ledger_settings
 from bodega.cluster.node_settings import collect_node_settings, inherit_node_settings
 from bodega.cluster.planning import machines as machine_model
+from bodega.cluster.planning.granularity import (
+    PASSAGE_SETTINGS,
+    Granularity,
+    check_passage_run,
+    choose_normalization,
+)
 from bodega.cluster.planning.initial_commands import plan_initial_commands
 from bodega.cluster.planning.initial_model import load_initial_model
 from bodega.cluster.planning.machines import Machine
@@ -60,6 +66,7 @@ from bodega.protocol.encodings import (
     replace_upload_option,
 )
 from bodega.protocol.errors import InputError, NotFoundError
+from bodega.protocol.features import PASSAGES
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.limits import MAX_SHARD_COUNT
 from bodega.protocol.manifest import (
@@ -111,6 +118,7 @@ class ClusterOptions:
     key_process_count: int | None = None  # Per key node. Default: 1, which uses every core.
     tag_scheme: TagScheme | None = None  # Default: that of the given key or manifest, else ristretto255.
     normalization: Normalization | None = None  # Default: that of the previous run, else lines.
+    granularity: Granularity | None = None  # Default: that of the previous run, else record.
     lease_seconds: float | None = None  # Default: 30.
     progress_timeout_seconds: float | None = None  # Default: one hour.
     model_path: Path | None = None  # Default: the fake trainer's model.
@@ -143,6 +151,9 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         options = _inherit_options(options, previous.plan)
     tags, tag_key = _choose_tag_key(options, previous_run)
     model_data, model_schema, model_metadata, model_norms = load_initial_model(options.model_path)
+    if tags.has_passages:
+        check_passage_run(model_metadata, options.cluster_version)
+        options = dataclasses.replace(options, settings=merge_settings(PASSAGE_SETTINGS, options.settings))
     is_key_shared = tags.scheme == TagScheme.SHARED_KEY
     topology, machines = plan_machines(
         options,
@@ -172,6 +183,7 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         initial_model_norm=model_norms.total,
         has_fixed_buffers=aggregation == Aggregation.MEAN,
         initial_cluster_version=options.cluster_version,
+        required_features=(PASSAGES,) if tags.has_passages else (),
     )
     if model_norms.total:
         fraction = model_norms.trimmed / model_norms.total
@@ -400,8 +412,7 @@ def _choose_tag_key(
     options: ClusterOptions, previous_run: ClusterDirectory | None
 ) -> tuple[TagManifest, bytes]:
     previous_tags = previous_run.read_config().plan.manifest.tags if previous_run else None
-    default_normalization = previous_tags.normalization if previous_tags else Normalization.LINES
-    normalization = Normalization(options.normalization or default_normalization)
+    normalization = choose_normalization(options.granularity, options.normalization, previous_tags)
     if options.tag_manifest_path:
         tags, tag_key = read_tag_manifest(options.tag_manifest_path, normalization), b""
         if tags.scheme == TagScheme.SHARED_KEY:

@@ -42,6 +42,8 @@ class RequiredFeatures:
                 raise InputError(
                     f"cannot enable {name}: it needs {features.ROTATED_UPLOADS} with {Encoding.ROTATED2}"
                 )
+        if name == features.PASSAGES and name not in self._initial_features:
+            raise InputError(f"{name} would change every tag; start a run with `init --granularity passage`")
         if name == features.DIFFERENCE_DOWNLOADS:
             _check_difference_downloads(self._manifest)
         if name not in self._initial_features:

@@ -14,12 +14,14 @@ ROTATED_UPLOADS = "rotated-uploads"
 SAMPLED_UPLOADS = "sampled-uploads"
 DIFFERENCE_DOWNLOADS = "difference-downloads"
 LEARNING_RATE_SCHEDULE = "learning-rate-schedule"
+PASSAGES = "passages"  # Fixed at `init`, together with the normalization of that name.
 # The features that this release's servers and its Python client implement. docs/protocol.md defines each.
 SUPPORTED_FEATURES: tuple[str, ...] = (
     ROTATED_UPLOADS,
     SAMPLED_UPLOADS,
     DIFFERENCE_DOWNLOADS,
     LEARNING_RATE_SCHEDULE,
+    PASSAGES,
 )
 
 ReleaseName: TypeAlias = Annotated[str, msgspec.Meta(max_length=64)]

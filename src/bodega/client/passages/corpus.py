@@ -37,6 +37,7 @@ class SegmentBatch:
     def __init__(self, source: RecordSource, entries: IndexEntries) -> None:
         self.texts = [""] * len(entries)
         self.rows: list[dict[str, Any]] = [{}] * len(entries)
+        self.identities: list[list[bytes]] = [[]] * len(entries)  # Of each segment's passages.
         self._source, self._entries = source, entries
 
     def check_records(self, selection: slice) -> None:
@@ -80,6 +81,7 @@ class PassageCorpus(CachedCorpus):
             for position in positions:
                 passages = range(offsets[position], offsets[position] + counts[position])
                 batch.texts[position] = text = document.get_text(passages)
+                batch.identities[position] = document.identities[passages.start : passages.stop]
                 batch.rows[position] = row.create_segment_row(text, passages)
         return batch
 

@@ -178,6 +178,13 @@ class Batch:
         """See `Task.add_loss`. The default `weight` is the number of records."""
         self._records.metrics.add_loss(loss, len(self) if weight is None else weight)
 
+    def _list_tagged_texts(self) -> list[str]:
+        """Return one text per tag: `texts`, or the identities of the segments' passages."""
+        texts, identities = self.texts, getattr(self._chunk, "identities", None)
+        return (
+            [item.decode() for row in identities[self._chunk_slice] for item in row] if identities else texts
+        )
+
     def _record_read(self) -> None:
         self.was_read = True
         self._records.steps.bind_context()
