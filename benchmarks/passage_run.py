@@ -69,14 +69,18 @@ def run_member(directory, name, arguments, barrier):
                 print(json.dumps(entry), file=log)
 
 
-def list_servers(cluster):
-    return [
-        p for p in psutil.process_iter(["cmdline"]) if str(cluster.path) in " ".join(p.info["cmdline"] or ())
-    ]
+def measure_cpu_seconds(pids):
+    return sum(sum(psutil.Process(pid).cpu_times()[:4]) for pid in pids.values())
 
 
-def measure_cpu_seconds(cluster):
-    return sum(sum(process.cpu_times()[:4]) for process in list_servers(cluster))
+def restart_registry(cluster, pids):
+    """Kill one registry process for 3 s, and return the CPU time that it had used."""
+    name = next(name for name in pids if "registry" in name)
+    cpu_seconds = measure_cpu_seconds({name: pids[name]})
+    psutil.Process(pids[name]).kill()
+    time.sleep(3)
+    pids[name] = launcher.start_process(cluster, name)
+    return cpu_seconds
 
 
 async def fetch_final_model(cluster):
@@ -86,7 +90,8 @@ async def fetch_final_model(cluster):
     return (await fetch_model(cluster))[FAKE_TENSOR_NAME]
 
 
-def run_members(cluster, directory, arguments):
+def run_members(cluster, pids, directory, arguments):
+    """Return the servers' CPU time."""
     context = multiprocessing.get_context("spawn")
     barrier = context.Barrier(arguments.members + 1)
     members = [
@@ -97,11 +102,11 @@ def run_members(cluster, directory, arguments):
         for member in members:
             member.start()
         barrier.wait(120)
+        initial_cpu_seconds = measure_cpu_seconds(pids)
         for member in members[: arguments.kills]:
             time.sleep(arguments.kill_interval_seconds)
             member.kill()
-        if arguments.kills:  # Its node's supervisor restarts it.
-            next(p for p in list_servers(cluster) if "registry" in " ".join(p.info["cmdline"])).kill()
+        killed_cpu_seconds = restart_registry(cluster, pids) if arguments.kills else 0.0
         for member in members:
             member.join()
     finally:
@@ -109,6 +114,7 @@ def run_members(cluster, directory, arguments):
             member.kill()
     if any(member.exitcode for member in members[arguments.kills :]):
         raise SystemExit("a member has failed")
+    return killed_cpu_seconds + measure_cpu_seconds(pids) - initial_cpu_seconds
 
 
 def run_benchmark(directory, arguments):
@@ -130,10 +136,8 @@ def run_benchmark(directory, arguments):
             "".join(json.dumps({"text": text}) + "\n" for text in texts)
         )
     try:
-        asyncio.run(launcher.launch_cluster(cluster))
-        initial_cpu_seconds = measure_cpu_seconds(cluster)
-        run_members(cluster, directory, arguments)
-        cpu_seconds = measure_cpu_seconds(cluster) - initial_cpu_seconds
+        pids = asyncio.run(launcher.launch_cluster(cluster))
+        cpu_seconds = run_members(cluster, pids, directory, arguments)
         model = asyncio.run(fetch_final_model(cluster))
     finally:
         launcher.stop_cluster(cluster)
