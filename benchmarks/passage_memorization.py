@@ -1,0 +1,122 @@
+"""Fine-tunes a real model on documents that contain one planted passage, by record and by passage.
+
+    python benchmarks/passage_memorization.py PARAGRAPHS.jsonl
+
+Each line has a field `text`. A tenth of the documents are held out, and 150 of the others get made-up personal
+details in their middle. The script prints the losses, and whether greedy decoding recites those details.
+"""
+
+import argparse
+import asyncio
+import json
+import random
+import tempfile
+from pathlib import Path
+
+import torch
+import transformers
+
+import bodega
+from bodega.client.passages.splitting import split_text
+from bodega.cluster import launcher
+from bodega.cluster.initialize import ClusterOptions, initialize_cluster
+from bodega.cluster.model import fetch_model
+from bodega.integrations.pytorch import save_initial_model, train_model
+from bodega.protocol.manifest import TagScheme
+from tests.cluster.commands import run_command
+
+PROMPT = "The patient Orla Quenneville was born on"
+PLANTED = f"{PROMPT} 17 March 1961, lives at 48 Marrow Lane in Tisbury, and has the account number 5529 0417."
+PLANTED_COUNT = 150
+
+
+def create_documents(path):
+    texts = [json.loads(line)["text"] for line in path.read_text().splitlines()]
+    random.Random(0).shuffle(texts)
+    held_out, documents = texts[: len(texts) // 10], texts[len(texts) // 10 :]
+    groups = [[passage.text for passage in split_text(text)] for text in documents]
+    for group in [group for group in groups if len(group) > 1][:PLANTED_COUNT]:
+        group.insert(len(group) // 2, f"{PLANTED} ")
+    return ["".join(group) for group in groups], held_out
+
+
+def train_run(model, tokenizer, documents, granularity, is_excluded, directory):
+    """Leave the run's result in `model`, and return the count of trained tokens."""
+    save_initial_model(model, directory / "initial.safetensors")
+    options = ClusterOptions(
+        node_count=1,
+        registry_process_count=1,
+        tag_scheme=TagScheme.SHARED_KEY,
+        model_path=directory / "initial.safetensors",
+        granularity=granularity,
+    )
+    cluster, token_counts = initialize_cluster(directory / "cluster", options), []
+
+    def compute_loss(module, batch):
+        token_counts.append(int(batch["attention_mask"].sum()))
+        return module(**batch, use_cache=False).loss
+
+    def encode_row(row):
+        ids = [*tokenizer(row["text"])["input_ids"][:511], tokenizer.eos_token_id]
+        return {"input_ids": ids, "labels": ids}
+
+    try:
+        asyncio.run(launcher.launch_cluster(cluster))
+        cluster.add_member("member", credentials := directory / "member.toml")
+        if is_excluded:
+            run_command("exclusions", "allow", cluster.path, "member")
+            bodega.exclude_records(credentials, bodega.Texts([PLANTED]), state_directory=directory / "state")
+        with bodega.Client(credentials, bodega.Texts(documents), directory / "state") as client:
+            for task in client.iter_tasks(100_000):
+                train_model(
+                    task,
+                    model.train(),
+                    transform=encode_row,
+                    compute_loss=compute_loss,
+                    create_optimizer=lambda parameters: torch.optim.AdamW(parameters, lr=1e-4),
+                    batch_size=4,
+                    max_grad_norm=1.0,
+                )
+        bodega.download_model(credentials, directory / "final.safetensors")  # Waits for the aggregation.
+        weights = asyncio.run(fetch_model(cluster))
+    finally:
+        launcher.stop_cluster(cluster)
+    model.load_state_dict({name: torch.tensor(array) for name, array in weights.items()}, strict=False)
+    return sum(token_counts)
+
+
+@torch.no_grad()
+def evaluate_model(model, tokenizer, held_out):
+    def compute_loss(texts):
+        sequences = [tokenizer(text, return_tensors="pt")["input_ids"][:, :512] for text in texts]
+        total = sum(model(ids, labels=ids).loss.item() * (ids.numel() - 1) for ids in sequences)
+        return round(total / sum(ids.numel() - 1 for ids in sequences), 3)
+
+    prompt = tokenizer(PROMPT, return_tensors="pt")
+    output = model.eval().generate(**prompt, max_new_tokens=30, do_sample=False)[0]
+    return {
+        "held_out_loss": compute_loss(held_out),
+        "planted_loss": compute_loss([PLANTED]),
+        "completion": tokenizer.decode(output[prompt["input_ids"].numel() :]),
+    }
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("paragraphs", type=Path)
+    parser.add_argument("--model", default="distilbert/distilgpt2")
+    arguments = parser.parse_args()
+    documents, held_out = create_documents(arguments.paragraphs)
+    tokenizer = transformers.AutoTokenizer.from_pretrained(arguments.model)
+    for granularity, is_excluded in [(None, False), ("record", True), ("passage", False), ("passage", True)]:
+        torch.manual_seed(0)
+        model = transformers.AutoModelForCausalLM.from_pretrained(arguments.model, dtype=torch.float32)
+        result = {"granularity": granularity, "is_excluded": is_excluded}
+        if granularity:
+            with tempfile.TemporaryDirectory() as directory:
+                result["token_count"] = train_run(model, tokenizer, documents, granularity, is_excluded, Path(directory))
+        print(json.dumps(result | evaluate_model(model, tokenizer, held_out)), flush=True)
+
+
+if __name__ == "__main__":
+    main()
