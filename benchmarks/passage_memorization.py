@@ -2,8 +2,8 @@
 
     python benchmarks/passage_memorization.py PARAGRAPHS.jsonl
 
-Each line has a field `text`. A tenth of the documents are held out, and 150 of the others get made-up personal
-details in their middle. The script prints the losses, and whether greedy decoding recites those details.
+Each line has a field `text`. A tenth of the documents are held out, and 150 others get made-up personal
+details in their middle. The script prints the losses, and what greedy decoding makes of their start.
 """
 
 import argparse
@@ -19,11 +19,11 @@ import transformers
 import bodega
 from bodega.client.passages.splitting import split_text
 from bodega.cluster import launcher
+from bodega.cluster.exclusions.policies import set_member_quota
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.model import fetch_model
 from bodega.integrations.pytorch import save_initial_model, train_model
 from bodega.protocol.manifest import TagScheme
-from tests.cluster.commands import run_command
 
 PROMPT = "The patient Orla Quenneville was born on"
 PLANTED = f"{PROMPT} 17 March 1961, lives at 48 Marrow Lane in Tisbury, and has the account number 5529 0417."
@@ -64,7 +64,7 @@ def train_run(model, tokenizer, documents, granularity, is_excluded, directory):
         asyncio.run(launcher.launch_cluster(cluster))
         cluster.add_member("member", credentials := directory / "member.toml")
         if is_excluded:
-            run_command("exclusions", "allow", cluster.path, "member")
+            asyncio.run(set_member_quota(cluster, "member", 10))
             bodega.exclude_records(credentials, bodega.Texts([PLANTED]), state_directory=directory / "state")
         with bodega.Client(credentials, bodega.Texts(documents), directory / "state") as client:
             for task in client.iter_tasks(100_000):
@@ -114,7 +114,9 @@ def main():
         result = {"granularity": granularity, "is_excluded": is_excluded}
         if granularity:
             with tempfile.TemporaryDirectory() as directory:
-                result["token_count"] = train_run(model, tokenizer, documents, granularity, is_excluded, Path(directory))
+                result["token_count"] = train_run(
+                    model, tokenizer, documents, granularity, is_excluded, Path(directory)
+                )
         print(json.dumps(result | evaluate_model(model, tokenizer, held_out)), flush=True)
 
 

@@ -64,11 +64,13 @@ def test_model_gets_each_passage_once(member, program_index):
             assert train_rows()["unit"] == "passages"
         else:
             exec(read_documented_code("python", program_index), {})
-    assert sorted(re.findall(r"\w+", " ".join(sequences))) == sorted(re.findall(r"\w+", " ".join([shared, *documents])))
+    assert sorted(re.findall(r"\w+", " ".join(sequences))) == sorted(
+        re.findall(r"\w+", " ".join([shared, *documents]))
+    )
 
 
 def test_recipe_cannot_shrink_an_update_to_one_short_document(member):
-    assert load_recipe("member.toml").recipe.records_per_update == 4000
+    assert load_recipe("member.toml").recipe.records_per_update == 2000
 
 
 def test_init_refuses_a_recipe_of_pairs(tmp_path):

@@ -198,13 +198,13 @@ async def test_record_filter_gets_each_whole_document_once(harness, open_corpus,
 
 
 @simulate(shard_count=3)
-async def test_minimum_size_counts_documents_or_half_a_task(harness, open_corpus):
+async def test_hundred_passages_are_below_the_minimum_size(harness, open_corpus):
     documents, updates = create_documents(0, 300, 20, 20), []
     async with harness.create_client(open_corpus(documents), claim_tag_count=100) as client:
         async for task in client.iter_tasks(3000):
             updates.append(await harness.train_task(task, 500))
             await task.submit(harness.compute_delta(list_identities(updates[-1])))
-    assert min(map(len, updates[:-1])) >= 75
+    assert min(map(len, updates[:-1])) >= 50  # Documents, of 20 passages each.
 
 
 @simulate(shard_count=3)
@@ -221,3 +221,16 @@ async def test_claims_mix_documents(harness, open_corpus):
         ]
         adjacent.update(first == second for first, second in itertools.pairwise(indexes))
     assert adjacent[True] < 0.05 * adjacent.total()
+
+
+@pytest.mark.parametrize("document_count", [30, 45, 60])
+@simulate(shard_count=4)
+async def test_mirrors_finish_a_remainder_that_none_can_train_alone(harness, open_corpus, document_count):
+    documents, segments = create_documents(0, document_count, 20, 40), []
+    clients = [harness.create_client(open_corpus(documents), claim_tag_count=50) for _ in range(4)]
+    async with contextlib.AsyncExitStack() as stack:
+        await asyncio.gather(*map(stack.enter_async_context, clients))
+        start_time = harness.get_time()
+        await asyncio.gather(*(train_segments(harness, client, segments, 4096) for client in clients))
+    await check_trained_once(harness, segments, documents)
+    assert harness.get_time() - start_time < 60

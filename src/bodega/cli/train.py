@@ -181,6 +181,7 @@ def train_records(
         if base_model_path and not pinned:
             raise click.UsageError("--base-model applies only to a run that has a recipe")
         trainer = load_function("--trainer", trainer_name, "weights", "batches") if trainer_name else None
+        has_passages = client.credentials.manifest.tags.has_passages
         min_count = min(min_update_records, records_per_update or min_update_records)
         recipe_trainer = (
             _create_recipe_trainer(
@@ -190,7 +191,7 @@ def train_records(
             else None
         )
         max_records = records_per_update or (
-            apply_minimum(pinned.recipe, min_count).records_per_update
+            apply_minimum(pinned.recipe, min_count, has_passages).records_per_update
             if pinned
             else max(DEFAULT_MAX_RECORDS, min_count)
         )
@@ -232,7 +233,7 @@ def train_records(
 
         with watchdog, isolate_forked_processes():
             summary = asyncio.run(run_client())
-    if client.credentials.manifest.tags.has_passages:
+    if has_passages:
         summary["unit"] = "passages"
     click.echo(json.dumps(summary) if as_json else _format_summary(summary))
     if unconfirmed_count := summary["unconfirmed_update_count"]:

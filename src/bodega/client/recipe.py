@@ -11,6 +11,7 @@ from typing import Annotated, Any, Literal, TypeAlias
 
 import msgspec
 
+from bodega.client.settings import PASSAGES_PER_RECORD
 from bodega.client.sources.options import DEFAULT_TEXT_FIELD, RecipeFields, SourceOptions
 from bodega.protocol.errors import InputError
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
@@ -99,8 +100,10 @@ def find_pinned_recipe(model_metadata: Mapping[str, str]) -> PinnedRecipe | None
         raise InputError(f"the run's recipe is invalid, or needs a newer bodega: {error}") from error
 
 
-def apply_minimum(recipe: Recipe, min_update_records: int) -> Recipe:
+def apply_minimum(recipe: Recipe, min_update_records: int, has_passages: bool = False) -> Recipe:
     """Programs pass `records_per_update` to `iter_tasks`, where it would count as the member's own choice."""
+    if has_passages:  # A task of passages may end when it is half full.
+        min_update_records = min(2 * PASSAGES_PER_RECORD * min_update_records, MAX_UPDATE_RECORDS)
     return msgspec.structs.replace(
         recipe, records_per_update=max(recipe.records_per_update, min_update_records)
     )

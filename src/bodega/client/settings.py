@@ -7,6 +7,9 @@ import msgspec
 from bodega.protocol.errors import InputError
 from bodega.protocol.limits import DEFAULT_MIN_RECORDS, MAX_CLAIM_TAGS, MAX_REGISTER_TAGS, MAX_UPDATE_RECORDS
 
+# In a run of passages, a document counts as one record towards the minimum, and so do this many passages.
+PASSAGES_PER_RECORD = 10
+
 
 class ClientSettings(msgspec.Struct, frozen=True, kw_only=True):
     # No server can shorten an update below this, or below `max_records` if that is smaller

@@ -9,7 +9,7 @@ import numpy.typing as npt
 from bodega.client.connection.history import HistoryVerifier
 from bodega.client.passages.documents import DocumentTable, IndexArray
 from bodega.client.passages.stretches import Stretches
-from bodega.client.pipeline.backlog import TAKEOVER_STAGES, UNASKED_STAGES, Backlog, Stage
+from bodega.client.pipeline.backlog import UNASKED_STAGES, Backlog, Stage
 from bodega.client.pipeline.indexed_queues import POSITION_BITS, IndexedQueues, QueuedBatch, QueueId
 from bodega.client.pipeline.key_index import KeyArray, KeyIndex
 from bodega.client.pipeline.record_queue import (
@@ -95,9 +95,11 @@ class PassageBacklog(Backlog):
         self._ready_passage = self._ready_document_start = 0  # The last look-up in `documents`.
         self._append_count = 0
 
-    def append_entries(self, stage: Stage, shard: int, entries: Entries) -> None:
+    def append_entries(
+        self, stage: Stage, shard: int, entries: Entries, expiry_time: float | None = None
+    ) -> None:
         self._append_count += stage in UNASKED_STAGES and len(entries) > 0
-        super().append_entries(stage, shard, entries)
+        super().append_entries(stage, shard, entries, expiry_time)
 
     def count_ready_regions(self, skips_stalled_shards: bool) -> int:
         """Return the number of leading regions whose documents have been registered on every shard."""
@@ -153,25 +155,28 @@ class PassageBacklog(Backlog):
                 self._add_count(stage, shard, -len(parts[-1]))
         return np.concatenate(parts)
 
-    def peek_takeover_entries(self, stage: Stage, shard: int, max_count: int) -> Entries:
-        entries = (queue := self._queues[stage][shard]).pop_entries(max_count)
+    def peek_freed_entries(self, shard: int, max_count: int) -> Entries:
+        entries = (queue := self._queues[Stage.FREED][shard]).pop_entries(max_count)
         queue.prepend_entries(entries)
         return entries
 
-    def remove_takeover_entries(
-        self, stretches: Stretches, is_skipped_shard: npt.NDArray[np.bool_]
-    ) -> Entries:
-        """Filter all waiting entries, without restarting their deadline."""
+    def remove_freed_entries(self, stretches: Stretches, is_skipped_shard: npt.NDArray[np.bool_]) -> Entries:
+        """Filter all freed entries. The others keep their order and their deadline."""
         parts = [decode_entries(b"")]
-        for stage in TAKEOVER_STAGES:
-            for shard in np.flatnonzero((self.counts[stage] > 0) & ~is_skipped_shard).tolist():
-                queue = self._queues[stage][shard]
-                for remaining_count in range(len(queue), 0, -_SCAN_ENTRY_COUNT):
+        for shard in np.flatnonzero((self.counts[Stage.FREED] > 0) & ~is_skipped_shard).tolist():
+            queue, cohort_counts = (
+                self._queues[Stage.FREED][shard],
+                self.expiry_times.list_cohort_counts(shard),
+            )
+            for cohort, cohort_count in enumerate(cohort_counts):
+                for remaining_count in range(cohort_count, 0, -_SCAN_ENTRY_COUNT):
                     entries = queue.pop_entries(min(remaining_count, _SCAN_ENTRY_COUNT))
                     is_removed = stretches.match_entries(entries)
                     queue.append_entries(entries.compress(~is_removed))
                     parts.append(entries.compress(is_removed))
-                    self._add_count(stage, shard, -len(parts[-1]))
+                    cohort_counts[cohort] -= len(parts[-1])
+                    self._add_count(Stage.FREED, shard, -len(parts[-1]))
+            self.expiry_times.replace_cohort_counts(shard, cohort_counts)
         return np.concatenate(parts)
 
 

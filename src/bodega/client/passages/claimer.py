@@ -17,10 +17,11 @@ import numpy.typing as npt
 from bodega.client.passages.backlog import REGION_LENGTH, PassageBacklog
 from bodega.client.passages.segment_queue import SegmentQueue, measure_passages
 from bodega.client.passages.stretches import Stretches, list_stretches, select_leaders
-from bodega.client.pipeline.backlog import TAKEOVER_STAGES, UNASKED_STAGES, Stage, sort_by_tag, split_by_shard
+from bodega.client.pipeline.backlog import UNASKED_STAGES, Stage, sort_by_tag, split_by_shard
 from bodega.client.pipeline.claimer import Choice, Claimer
 from bodega.client.pipeline.record_queue import Entries, decode_entries
 from bodega.client.pipeline.shard_calls import ShardCall
+from bodega.client.settings import PASSAGES_PER_RECORD
 from bodega.protocol.errors import SessionExpiredError
 from bodega.protocol.limits import MAX_CLAIM_TAGS
 from bodega.protocol.shard_messages import TagState
@@ -71,21 +72,19 @@ class PassageClaimer(Claimer):
     def list_held_shards(self) -> list[int]:
         return list(range(self._backlog.shard_count)) if self._rounds else super().list_held_shards()
 
-    def take_entries(self, max_count: int) -> Entries:
-        entries = self.hot_queue.pop_entries(max_count)
-        self._consumption.record_take(len(entries))
-        self._backlog.changed.notify_waiters()
-        return entries
+    def _sort_hot_queue(self, max_count: int) -> None:
+        """The queue orders its segments itself."""
 
-    def requeue_records(self, stage: Stage) -> None:
-        super().requeue_records(stage)
-        for claim_round in self._rounds:
-            self._backlog.distribute_entries(
-                Stage.FREED, np.concatenate([claim_round.unasked, *claim_round.won])
-            )
-            if claim_round.stage in TAKEOVER_STAGES:  # Their deadline must not start again.
-                self._backlog.waiting_times[Stage.FREED] = -math.inf
+    def exceeds_near_supply(self, record_count: int) -> bool:
+        min_count = min(PASSAGES_PER_RECORD * self._minimum_size.required_count, self.max_update_records // 2)
+        return self._share.exceeds_near_supply(record_count, self.max_update_records, min_count)
+
+    def requeue_records(self) -> None:
+        for claim_round in self._rounds:  # As for unanswered claims, the deadline must not start again.
+            entries = np.concatenate([claim_round.unasked, *claim_round.won])
+            self._backlog.distribute_entries(Stage.FREED, entries, -math.inf)
         self._rounds = []
+        super().requeue_records()
 
     def _has_running_round(self) -> bool:
         return any(not claim_round.is_deferred for claim_round in self._rounds)
@@ -105,7 +104,7 @@ class PassageClaimer(Claimer):
 
     def _find_shard_index(self, stage: Stage) -> int | None:
         order_index = super()._find_shard_index(stage)
-        if order_index is None or stage in TAKEOVER_STAGES:
+        if order_index is None or stage == Stage.FREED:
             return order_index
         return order_index if self._backlog.has_open_regions(stage, self._count_ready_regions()) else None
 
@@ -121,13 +120,18 @@ class PassageClaimer(Claimer):
     def _choose_claim(self) -> Choice | None:
         return None if self._has_running_round() else super()._choose_claim()
 
-    def _count_takeover_records(self, stage: Stage) -> float:
-        loop = asyncio.get_running_loop()
-        if (start_time := self._backlog.waiting_times[stage] + _GATHERING_SECONDS) > loop.time():
+    def _choose_takeover(self) -> Choice | None:
+        if (choice := super()._choose_takeover()) is None:
+            return None
+        loop, shard = asyncio.get_running_loop(), int(self._shard_order[choice.order_index])
+        start_time = float(self._backlog.expiry_times.oldest_times[shard]) + _GATHERING_SECONDS
+        if start_time > loop.time():
             self._gathering_timer = self._gathering_timer or loop.call_at(start_time, self._end_gathering)
-            return 0.0
-        count = super()._count_takeover_records(stage)
-        return max(count, self._lookahead_count) if self._is_starved() else count
+            return None
+        # Each round filters all freed passages, so it takes this client's whole share, of all shards.
+        share_count = self._share.count_claimable_records(shard, len(self.hot_queue))
+        needed_count = self._lookahead_count if self._is_starved() else 0
+        return choice._replace(win_count=max(choice.win_count, share_count, needed_count))
 
     def _end_gathering(self) -> None:
         self._gathering_timer = None
@@ -139,9 +143,9 @@ class PassageClaimer(Claimer):
 
     def _count_round_passages(self, choice: Choice) -> int:
         """A round makes a claim per shard, so it is as large as those claims would be, up to one task."""
-        is_takeover, tag_count = choice.stage in TAKEOVER_STAGES, self._count_claim_tags(choice)
-        if is_takeover:  # Each such round filters all waiting passages, so the rounds must be few.
-            return int(min(choice.win_count / max(self._takeover_win_ratio, 0.125), _MAX_ROUND_COUNT))
+        if choice.stage == Stage.FREED:
+            return int(min(choice.win_count, _MAX_ROUND_COUNT))
+        tag_count = self._count_claim_tags(choice)
         count = min(
             tag_count * self._backlog.shard_count, self.max_update_records / max(self._win_ratio, 0.25)
         )
@@ -193,9 +197,9 @@ class PassageClaimer(Claimer):
     async def _collect_entries(self, claim_round: _Round, choice: Choice) -> Stretches:
         """Move whole stretches from the backlog to `claim_round`."""
         backlog, stage, count = self._backlog, choice.stage, max(1, self._count_round_passages(choice))
-        task_size, is_takeover = self.max_update_records, stage in TAKEOVER_STAGES
+        task_size, is_takeover = self.max_update_records, stage == Stage.FREED
         if is_takeover:
-            seeds = backlog.peek_takeover_entries(stage, int(self._shard_order[choice.order_index]), count)
+            seeds = backlog.peek_freed_entries(int(self._shard_order[choice.order_index]), count)
         else:
             seeds = await backlog.draw_seeds(stage, self._count_ready_regions(), count // REGION_LENGTH + 1)
         stretches = list_stretches(backlog.documents, seeds, task_size)
@@ -219,7 +223,7 @@ class PassageClaimer(Claimer):
             parts.append(self._watcher.contested.remove_entries(stretches.match_entries))
         else:
             parts = [await backlog.remove_unasked_entries(stretches, UNASKED_STAGES)]
-        parts.append(backlog.remove_takeover_entries(stretches, self.calls.stalled_call_counts > 0))
+        parts.append(backlog.remove_freed_entries(stretches, self.calls.stalled_call_counts > 0))
         claim_round.unasked = np.concatenate(parts)
         return stretches
 

@@ -7,17 +7,22 @@ import numpy as np
 
 from bodega.client.passages.documents import DocumentTable, IndexArray
 from bodega.client.pipeline.record_queue import Entries, RecordQueue, decode_entries
+from bodega.client.settings import PASSAGES_PER_RECORD
 
 # New entries are merged with at most this many queued ones, since each merge sorts them all.
 _MAX_MERGED_COUNT = 2**18
 
 
 def measure_passages(document_count: int, passage_count: int, min_count: int, task_size: int) -> int:
-    """Return a size in the unit of `min_update_records`: documents, but half of a task always suffices.
+    """Return a size in the unit of `min_update_records`: documents, or their equivalent in passages.
 
-    A task of a few books can never have `min_count` documents, and ends early to keep a document whole.
+    Half of a task always suffices, because a task ends early to keep a document whole.
     """
-    return max(document_count, 2 * passage_count * min(min_count, task_size) // max(task_size, 1))
+    return max(
+        document_count,
+        passage_count // PASSAGES_PER_RECORD,
+        2 * passage_count * min(min_count, task_size) // max(task_size, 1),
+    )
 
 
 class SegmentQueue(RecordQueue):
@@ -40,12 +45,12 @@ class SegmentQueue(RecordQueue):
     def __len__(self) -> int:
         return self._count
 
-    def measure_size(self) -> int:
+    def measure_size(self, added_count: int = 0) -> int:
         if self._document_count is None:
             self._merge_additions()
             starts = self._entries["record_index"][self._lengths.cumsum() - self._lengths]
             self._document_count = len(np.unique(self._documents.find_documents(starts).document_indexes))
-        return self._measure(self._document_count, self._count)
+        return self._measure(self._document_count, self._count + added_count)
 
     def append_entries(self, entries: Entries) -> None:
         self._add_entries(entries, self._age)

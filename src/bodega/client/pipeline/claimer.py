@@ -135,12 +135,15 @@ class Claimer:
         self.has_started_task = True
         self._task_capacity, self._sorted_count = self.max_update_records, 0
 
-    def take_entries(self, max_count: int) -> Entries:
+    def _sort_hot_queue(self, max_count: int) -> None:
         if not self._settings.shuffle and self._sorted_count < max_count:
             # Sorting more than one task's records would let the sequence of updates reveal their order.
             entries = self.hot_queue.pop_entries(max(max_count, self._task_capacity))
             self.hot_queue.prepend_entries(self._restore_source_order(entries))
             self._sorted_count = len(entries)
+
+    def take_entries(self, max_count: int) -> Entries:
+        self._sort_hot_queue(max_count)
         entries = self.hot_queue.pop_entries(max_count)
         self._task_capacity -= len(entries)
         self._sorted_count -= len(entries)

@@ -38,6 +38,17 @@ class ExpiryTimes:
             cohorts[0].record_count -= record_count
         self.oldest_times[shard] = cohorts[0].time if cohorts else math.inf
 
+    def list_cohort_counts(self, shard: int) -> list[int]:
+        return [cohort.record_count for cohort in self._cohorts[shard]]
+
+    def replace_cohort_counts(self, shard: int, record_counts: list[int]) -> None:
+        """Call this after removing records from the middle of the queue."""
+        pairs = zip(self._cohorts[shard], record_counts, strict=True)
+        self._cohorts[shard] = collections.deque(
+            _Cohort(cohort.time, count) for cohort, count in pairs if count
+        )
+        self.remove_records(shard, 0)
+
     def count_oldest_records(self, shard: int, max_time: float) -> int:
         """Count the records of the first cohort, and of all others that were freed by `max_time`."""
         first, *others = self._cohorts[shard]

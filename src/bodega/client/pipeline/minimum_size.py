@@ -74,7 +74,7 @@ class MinimumSize:
 
     def delays_freed_claims(self, hot_queue: RecordQueue) -> bool:
         freed_count = self._backlog.total_counts[Stage.FREED]
-        is_insufficient = freed_count and hot_queue.measure_size() + freed_count < self.required_count
+        is_insufficient = freed_count and hot_queue.measure_size(freed_count) < self.required_count
         if not (self.is_waiting and is_insufficient and self._watcher.record_count):
             if self._claim_timer:
                 self._claim_timer.cancel()

@@ -115,9 +115,9 @@ class RecordQueue:
     def __len__(self) -> int:
         return (len(self._head) + len(self._tail)) // ENTRY_BYTES + len(self._blocks) * BLOCK_ENTRY_COUNT
 
-    def measure_size(self) -> int:
-        """Return the size of a hot queue in the unit of `min_update_records`."""
-        return len(self)
+    def measure_size(self, added_count: int = 0) -> int:
+        """Return the size of a hot queue with that many more entries, in the unit of `min_update_records`."""
+        return len(self) + added_count
 
     def append_entries(self, entries: Entries) -> None:
         self._tail += entries.tobytes()

@@ -53,8 +53,11 @@ def load_recipe(
     run has no recipe, or that the files are missing or differ from the operator's. The recipe's
     `records_per_update` is raised to `min_update_records`, which should equal that of the ClientSettings.
     """
-    loaded = load_pinned_recipe(load_credentials(credentials).manifest.model_metadata, base_model)
-    return loaded._replace(recipe=apply_minimum(loaded.recipe, min_update_records))
+    manifest = load_credentials(credentials).manifest
+    loaded = load_pinned_recipe(manifest.model_metadata, base_model)
+    return loaded._replace(
+        recipe=apply_minimum(loaded.recipe, min_update_records, manifest.tags.has_passages)
+    )
 
 
 def load_pinned_recipe(metadata: Mapping[str, str], base_model: PathArgument | None) -> LoadedRecipe:
