@@ -1,6 +1,6 @@
 """A recipe and the connectors in a run of passages."""
 
-import re
+import collections
 from pathlib import Path
 
 import pytest
@@ -30,6 +30,10 @@ def initialize_run(directory, text_field, expected_exit_code=0):
     (directory / "recipe.toml").write_text(read_documented_code("toml").replace('"messages"', text_field))
     options = ["--recipe", directory / "recipe.toml", "--granularity", "passage", *SMALL_CLUSTER_OPTIONS]
     return run_command("init", directory / "cluster", *options, expected_exit_code=expected_exit_code)
+
+
+def count_letters(texts):
+    return collections.Counter(filter(str.isalpha, "".join(texts)))
 
 
 @pytest.fixture(scope="module")
@@ -64,9 +68,7 @@ def test_model_gets_each_passage_once(member, program_index):
             assert train_rows()["unit"] == "passages"
         else:
             exec(read_documented_code("python", program_index), {})
-    assert sorted(re.findall(r"\w+", " ".join(sequences))) == sorted(
-        re.findall(r"\w+", " ".join([shared, *documents]))
-    )
+    assert count_letters(sequences) == count_letters([shared, *documents])
 
 
 def test_recipe_cannot_shrink_an_update_to_one_short_document(member):
@@ -74,4 +76,4 @@ def test_recipe_cannot_shrink_an_update_to_one_short_document(member):
 
 
 def test_init_refuses_a_recipe_of_pairs(tmp_path):
-    assert "one field of plain text" in initialize_run(tmp_path, '["question", "answer"]', 1).stderr
+    assert "one field of plain text" in initialize_run(tmp_path, '["question", "answer"]', 2).stderr

@@ -75,9 +75,13 @@ class PassageClaimer(Claimer):
     def _sort_hot_queue(self, max_count: int) -> None:
         """The queue orders its segments itself."""
 
+    @property
+    def min_passage_count(self) -> int:
+        """This many passages have the minimum size, even if they are of one document."""
+        return min(PASSAGES_PER_RECORD * self._minimum_size.required_count, -(-self.max_update_records // 2))
+
     def exceeds_near_supply(self, record_count: int) -> bool:
-        min_count = min(PASSAGES_PER_RECORD * self._minimum_size.required_count, self.max_update_records // 2)
-        return self._share.exceeds_near_supply(record_count, self.max_update_records, min_count)
+        return self._share.exceeds_near_supply(record_count, self.max_update_records, self.min_passage_count)
 
     def requeue_records(self) -> None:
         for claim_round in self._rounds:  # As for unanswered claims, the deadline must not start again.
@@ -165,6 +169,8 @@ class PassageClaimer(Claimer):
             is_undecided[numbers[is_leader]] = (states == TagState.DONE) | (states == TagState.EXCLUDED)
             is_lost[numbers[is_leader]] = states == TagState.CONTESTED
             slack_seconds = min(slack_seconds, _MAX_FOLLOWING_SLACK_SECONDS)
+            if 2 * np.count_nonzero(is_undecided) > len(states) > _MAX_LEADER_COUNT:
+                break  # The round is stale, and the next leaders would be done too.
         if (is_deferred := is_lost[stretches.find_stretches(claim_round.unasked)]).any():
             self._rounds.append(
                 deferred := _Round(claim_round.stage, claim_round.unasked.compress(is_deferred))

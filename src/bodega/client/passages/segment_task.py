@@ -104,6 +104,7 @@ class SegmentTaskState(TaskState):
 
     _engine: PassageEngine
     records: SegmentRecords
+    _is_full = False
 
     def _create_records(self, claimer: Claimer) -> SegmentRecords:
         min_count = self._engine.settings.min_update_records
@@ -116,19 +117,33 @@ class SegmentTaskState(TaskState):
         assert isinstance(claimer, PassageClaimer)
         records, queue = self.records, claimer.hot_queue
         task_size = min(self.max_records, self._range_budget.max_record_count)
+        if self._is_full:
+            return True
         if not records.taken_count:
             self._start_with_long_segment(claimer, task_size)
-        capacity = task_size - records.taken_count
-        lengths = queue.list_segment_lengths()[:max_row_count]
+        capacity, lengths = task_size - records.taken_count, queue.list_segment_lengths()
         ends = np.append(0, lengths.cumsum())
-        row_count = int(ends.searchsorted(capacity, "right")) - 1
-        if row_count:
+        fitting_count = int(ends.searchsorted(capacity, "right")) - 1
+        if fitting_count < len(lengths):
+            # A remainder below the minimum could be trained only after members have released their claims.
+            min_count = claimer.min_passage_count
+            shorter_count = int(ends.searchsorted(len(queue) - min_count, "right")) - 1
+            if 0 <= shorter_count < fitting_count and records.taken_count + ends[shorter_count] >= max(
+                min_count, 1
+            ):
+                fitting_count = shorter_count
+        if row_count := min(fitting_count, max_row_count):
             records.append_entries(claimer.take_entries(int(ends[row_count])))
-        if row_count < len(lengths) and records.taken_count < task_size:
+        self._is_full = row_count == fitting_count < len(lengths) or records.taken_count == task_size
+        if self._is_full and records.taken_count < task_size:
             required_count = min(self._engine.settings.min_update_records, self.max_records)
-            if lengths[row_count] > task_size or records.measure_rows(records.rows) < required_count:
+            if lengths[row_count] > task_size or records.measure_rows(records.rows) < max(required_count, 1):
                 records.append_entries(claimer.take_entries(task_size - records.taken_count))
-        return row_count < len(lengths) or records.taken_count == task_size
+        return self._is_full
+
+    def _resume_task(self) -> None:
+        self._is_full = False  # A recovery drops the rows that were not handed out.
+        super()._resume_task()
 
     def _start_with_long_segment(self, claimer: PassageClaimer, task_size: int) -> None:
         """Otherwise it would be cut, to bring a task of the few segments before it to the minimum size."""
