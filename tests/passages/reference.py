@@ -29,20 +29,25 @@ def fold_characters(text):
         if value >> characters.CLASS_SHIFT == characters.EXPANSION:
             start = (value & characters.CODE_POINT_MASK) + 1
             values += expansions[start : start + expansions[start - 1]].tolist()
-        else:
+        elif not (code_point == 0x0307 and values and values[-1] & characters.CODE_POINT_MASK == ord("i")):
             values.append(value)
     folded = "".join(chr(value & characters.CODE_POINT_MASK) for value in values)
     for match in reversed(list(re.finditer("\r+(?=\n)", folded))):
         del values[match.start() : match.end()]
     folded = re.sub("\r+\n", "\n", folded)
     classes = "".join(CLASS_SYMBOLS[value >> characters.CLASS_SHIFT] for value in values)
-    for match in re.finditer("[*#!]", folded):
+    for match in re.finditer("[*#!\xac-]", folded):
         index = match.start()
         before, after = "n" + classes[:index], classes[index + 1 : index + 2] or "n"
+        if match[0] == "\xac":
+            if before[-1] in "LM" and classes[index + 1 : index + 2] == "n":
+                classes, folded = (text[:index] + "-" + text[index + 1 :] for text in (classes, folded))
+            continue
         is_symbol = {
+            "-": before[-1] == "D" and after in " ,.",
             "!": folded[index + 1 : index + 2] == "=",
             "#": before[-1] in "LMD" or after in "LMD",
-            "*": (before[-1] in SIGNIFICANT and after in SIGNIFICANT)
+            "*": folded[index + 1 : index + 2] == "=" or (before[-1] in SIGNIFICANT and after in SIGNIFICANT)
             or (re.search(r"[LMDS)] +\Z", before) and after in " n"),
         }[match[0]]
         if is_symbol:
@@ -54,13 +59,22 @@ def classify_gap(text, start, end):
     gap, flags = text.classes[start:end], text.flags[start - 1] | text.flags[end]
     if "!" in gap or (flags & characters.IS_THAI and re.search("[ n]", gap)):
         return STRONG
+    has_space, following = re.search("[ n]", gap), text.folded[end]
+    is_footnote = not has_space and (
+        following in "\u2020\u2021"
+        or (text.classes[end] == "D" and (not following.isascii() or text.classes[start - 1] in "LM"))
+    )
     stops = [
         index
         for index, symbol in enumerate(gap)
-        if symbol == "." and "," not in gap[index:] and (index + 1 < len(gap) or flags & characters.IS_WIDE)
+        if symbol == "."
+        and "," not in gap[index:]
+        and (index + 1 < len(gap) or flags & characters.IS_WIDE or is_footnote)
     ]
+    if not stops:
+        return WEAK if ":" in text.folded[start:end] and (has_space or flags & characters.IS_WIDE) else None
     if stops != [0] or gap.startswith(".."):
-        return STRONG if stops else None
+        return STRONG
     word_start = re.search(r"[LMDS](\.?[LMDS])*\Z", text.classes[:start]).start()
     indexes = [index for index in range(word_start, start) if text.classes[index] != "."]
     word = "".join(text.folded[index] for index in indexes)
@@ -94,6 +108,26 @@ def has_number_sign(text, line):
     return text.folded[index] == "#" and text.classes[index] == "p"
 
 
+def find_label(text, start, end):
+    """Return the index after the sentence's label, and the kind of that end."""
+    before = re.search(r"[LMDS][^LMDS n]*\Z", text.classes[:start])
+    is_attached = before and not text.flags[before.start()] & characters.IS_WIDE
+    for gap in re.compile("[^LMDS]*[ n][^LMDS]*(?=[LMDS])").finditer(text.classes, start, end):
+        label, last = re.sub("[^LMDS]", "", text.classes[start : gap.start()]), gap.start() - 1
+        following, has_text = text.classes[gap.end()], re.search("[LD]", label)
+        if "L" in label and len(label) > 4:
+            return None
+        if is_attached and "L" not in label:
+            return gap.end(), STRONG
+        is_pictograph = text.folded[last] >= "\u2500" and not text.flags[last] & characters.IS_CURRENCY
+        is_bullet = not has_text and (following == "L" or is_pictograph or text.folded[last] == ">")
+        if following in "LMD" and (is_bullet or (gap[0][0] == ")" and text.folded[gap.start()] != "'")):
+            return gap.end(), WEAK
+        if has_text:
+            return None
+    return None
+
+
 def find_ends(text):
     """Return the kind of each end, by the index of the significant character after it."""
     ends = {}
@@ -123,17 +157,16 @@ def find_ends(text):
     first = len(re.match("[^LMDS]*", text.classes)[0])
     ends.pop(first, None)
     for start, end in itertools.pairwise([first, *sorted(ends), len(text.classes)]):
-        label = re.match("([^L]*[MDS])([^LMDS]*)L", text.classes[start:end])
-        if label and re.search(r"\)" if "D" in label[1] else "[ n]", label[2]):
-            ends[start + label.end(2)] = WEAK
+        while label := find_label(text, start, end):
+            start, ends[label[0]] = label
     return ends
 
 
 def fold_gap(text, start, end, is_sentence_start):
     gap, following = text.classes[start:end], text.classes[end]
-    if following not in "DS" or not gap:
+    if not gap or (following not in "DS" and (is_sentence_start or text.classes[start - 1] != "S")):
         return ""
-    if not is_sentence_start and text.classes[start - 1] in "DS":
+    if not is_sentence_start and text.classes[start - 1] in "DS" and following in "DS":
         are_digits = text.classes[start - 1] == following == "D"
         kept = ""
         for index in range(start, end):
@@ -145,10 +178,8 @@ def fold_gap(text, start, end, is_sentence_start):
     follows_wide = end > 1 and text.flags[end - 2] & characters.IS_WIDE
     has_point = following == "D" and gap.endswith(".") and not gap.endswith("..") and not follows_wide
     has_sign = gap[: len(gap) - has_point].endswith("-") if is_sentence_start else "-" in gap
-    return (
-        "-" * bool(has_sign and (following == "D" or text.flags[end] & characters.IS_CURRENCY))
-        + "." * has_point
-    )
+    has_bracket = not is_sentence_start and following == "D" and gap[-1] == "(" and text.folded[end - 1] != "'"
+    return "(" * has_bracket + "-" * has_sign + "." * has_point
 
 
 class Unit(NamedTuple):

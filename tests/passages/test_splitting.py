@@ -27,6 +27,11 @@ FRAGMENTS = [
         "word ",
         "a longer run of plain words ",
         "\n# ",
+        "\xac\n",
+        "\u2020",
+        "i\u0307",
+        "(a) ",
+        "> ",
         " * ",
         "-\n",
     ],
@@ -166,13 +171,42 @@ def test_an_edit_changes_only_nearby_passages(seed, has_punctuation):
             "A very long title that is underlined like this one\n====\n",
         ],
         *["# A Markdown heading that is longer than the sentence which follows it on the next line\n"],
-        *["1. ", "12) ", "[3] ", "- ", "* ", "• ", "> ", "Great! 😀 ", "\ufeff", "  “"],
+        *[
+            "1. ",
+            "12) ",
+            "(a) ",
+            "iv) ",
+            "1) (b) ",
+            "It is as follows:\n",
+            "Note: ",
+            "The end.¹ ",
+            "The end.12 ",
+            "The end.† ",
+            "“Why?”3 ",
+            "[3] ",
+            "- ",
+            "* ",
+            "• ",
+            "> ",
+            "Great! 😀 ",
+            "\ufeff",
+            "  “",
+        ],
     ],
 )
 def test_long_sentence_has_one_identity_wherever_it_stands(language, prefix):
     (identity,) = list_identities(sentence := SENTENCES[language])
     for suffix in ("", " Yes.", "\n\nA heading", f"\n{sentence[:-1]}x."):
         assert identity in list_identities(prefix + sentence + suffix)
+
+
+@pytest.mark.parametrize("prefix", ["[3] ", "(", "> ", "■ ", "- ", "The end.² ", "a) "])
+@pytest.mark.parametrize("suffix", ["", "¹ Next", "12 Next", "[1] Next"])
+def test_sentence_that_starts_with_a_number_keeps_its_identity(prefix, suffix):
+    (identity,) = list_identities(
+        sentence := "42 patients of the clinic were treated in the same way last year."
+    )
+    assert identity in list_identities(prefix + sentence + suffix)
 
 
 def test_cuts_of_a_long_sentence_are_the_published_ones():
@@ -206,6 +240,9 @@ def test_parts_of_a_sentence_with_abbreviations_depend_only_on_that_sentence():
         ["-5", "−5", "–5", "－５", "-٥"],
         ["1990-1995", "1990–1995", "1990--1995", "1990 - 1995", "1990-\n1995"],
         ["Mr. Roe", "Mr Roe"],
+        ["İzmir ılık", "izmir ILIK", "İzmir ılık".lower()],
+        ["international", "inter¬\nnational"],
+        ["a 12-year term", "a 12-\nyear term", "a 12 year term"],
         ["5%", "5 %", "５％"],
         ["كتاب", "كتـــاب", "ﻛﺘﺎﺏ"],
     ],
@@ -233,6 +270,12 @@ def test_different_facts_have_different_identities():
             "a ≠ b",
             "a&b",
             "a@b",
+            "x = -y",
+            "x = y",
+            "x -= 2", "x *= 2",
+            "x = 2",
+            "35-",
+            "(35)",
         ],
         *[
             "C",

@@ -33,7 +33,7 @@ SPACE, LINE_BREAK, FULL_STOP, TERMINATOR, COMMA, DASH, OPENING, CLOSING, PUNCTUA
 # In the table only: the low bits index `expansions`, which has the count of characters and then those.
 EXPANSION = 13
 
-_TABLE_DIGEST = "e3572923f09492cf"
+_TABLE_DIGEST = "f4de08910fbbda38"
 _FOLDED_DECOMPOSITION_TAGS = frozenset(
     f"<{name}>"
     for name in "compat wide narrow small vertical noBreak initial medial final isolated".split()  # noqa: SIM905
@@ -55,6 +55,8 @@ _COMPATIBILITY_IDEOGRAPHS = range(0x2F800, 0x2FA1E)
 
 _REPLACEMENTS = {
     "\u2029": "\n\n",
+    "\u0130": "i",  # This and the following are the Turkish counterparts of i and I.
+    "\u0131": "i",
     "\u060c": ",",
     "\u061b": ";",
     "\u066a": "%",

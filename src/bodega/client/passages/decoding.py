@@ -7,10 +7,14 @@ from bodega.client.passages.characters import (
     CLASS_SHIFT,
     CLOSING,
     CODE_POINT_MASK,
+    COMMA,
+    DASH,
     DIGIT,
     EXPANSION,
+    FULL_STOP,
     IS_WIDE,
     LINE_BREAK,
+    MARK,
     SPACE,
     SYMBOL,
     Characters,
@@ -20,6 +24,8 @@ from bodega.runtime.kernel_compiler import compile_inner_kernel, compile_kernel
 
 _CARRIAGE_RETURN, _LINE_FEED = (LINE_BREAK << CLASS_SHIFT | code_point for code_point in b"\r\n")
 _ASTERISK, _NUMBER_SIGN, _EXCLAMATION_MARK, _EQUALS_SIGN = b"*#!="
+_APOSTROPHE, _HYPHEN, _SMALL_I = b"'-i"
+_NOT_SIGN, _DOT_ABOVE = 0xAC, 0x0307
 
 
 @compile_inner_kernel
@@ -48,6 +54,12 @@ def is_white_space(character: int) -> bool:
 
 
 @compile_inner_kernel
+def is_bracket(character: int, character_class: int) -> bool:
+    """`character_class` is OPENING or CLOSING. Quotation marks do not count, since their style varies."""
+    return get_class(character) == character_class and get_code_point(character) != _APOSTROPHE
+
+
+@compile_inner_kernel
 def skip_gap(characters: Characters, index: int) -> int:
     """Return the index of the first significant character from `index`, or `len(characters)`."""
     while index < len(characters) and not is_significant(characters[index]):
@@ -56,10 +68,22 @@ def skip_gap(characters: Characters, index: int) -> int:
 
 
 @compile_inner_kernel
+def find_gap_start(characters: Characters, index: int) -> int:
+    while index and not is_significant(characters[index - 1]):
+        index -= 1
+    return index
+
+
+@compile_inner_kernel
 def has_class(characters: Characters, start: int, end: int, character_class: int) -> bool:
     while start < end and get_class(characters[start]) != character_class:
         start += 1
     return start < end
+
+
+@compile_inner_kernel
+def has_white_space(characters: Characters, start: int, end: int) -> bool:
+    return has_class(characters, start, end, SPACE) or has_class(characters, start, end, LINE_BREAK)
 
 
 @compile_kernel
@@ -100,6 +124,8 @@ def _decode_text(
                 output[count], offsets[count] = expansions[index], start
                 count += 1
             continue
+        if code_point == _DOT_ABOVE and count and get_code_point(output[count - 1]) == _SMALL_I:
+            continue
         while character == _LINE_FEED and count and output[count - 1] == _CARRIAGE_RETURN:
             count -= 1
             start = offsets[count]
@@ -110,15 +136,17 @@ def _decode_text(
 
 @compile_inner_kernel
 def _is_operator(characters: Characters, index: int) -> bool:
-    """Return whether the `*`, `#` or `!` at `index` is a symbol, as in `a * b`, `C#` and `!=`."""
+    """Return whether the character at `index` is a symbol, as in `a * b`, `C#`, `!=` and `500-.`"""
     code_point = get_code_point(characters[index])
     previous = characters[index - 1] if index else _LINE_FEED
     following = characters[index + 1] if index + 1 < len(characters) else _LINE_FEED
     if code_point == _EXCLAMATION_MARK:
         return get_code_point(following) == _EQUALS_SIGN
+    if code_point == _HYPHEN:
+        return get_class(previous) == DIGIT and get_class(following) in (SPACE, COMMA, FULL_STOP)
     if code_point == _NUMBER_SIGN:
         return min(get_class(previous), get_class(following)) <= DIGIT
-    if is_significant(previous) and is_significant(following):
+    if get_code_point(following) == _EQUALS_SIGN or (is_significant(previous) and is_significant(following)):
         return True
     start = index
     while start and get_class(characters[start - 1]) == SPACE:
@@ -141,7 +169,11 @@ def decode_characters(
     characters = characters[:count]
     for index in range(count):
         code_point = get_code_point(characters[index])
-        is_ambiguous = code_point in (_ASTERISK, _NUMBER_SIGN, _EXCLAMATION_MARK)
+        if code_point == _NOT_SIGN and 0 < index < count - 1:  # OCR reads a hyphen at a line's end as this.
+            if get_class(characters[index - 1]) <= MARK and get_class(characters[index + 1]) == LINE_BREAK:
+                characters[index] = DASH << CLASS_SHIFT | _HYPHEN
+            continue
+        is_ambiguous = code_point in (_ASTERISK, _NUMBER_SIGN, _EXCLAMATION_MARK, _HYPHEN)
         if is_ambiguous and _is_operator(characters, index):
             characters[index] = SYMBOL << CLASS_SHIFT | code_point
     return characters, offsets[:count]

@@ -8,19 +8,22 @@ from bodega.client.passages.characters import (
     DASH,
     DIGIT,
     FULL_STOP,
-    IS_CURRENCY,
     IS_UNSPACED,
     IS_WIDE,
     LETTER,
+    OPENING,
+    SYMBOL,
     Characters,
     Indexes,
 )
 from bodega.client.passages.decoding import (
     decode_characters,
+    find_gap_start,
     get_class,
     get_code_point,
     get_length,
     has_class,
+    is_bracket,
     is_significant,
     is_white_space,
     skip_gap,
@@ -38,7 +41,7 @@ CONTEXT_SEPARATOR = 0x1F  # Folded text has no control characters.
 IDENTITY_TERMINATOR = 0xFF  # UTF-8 never has this byte.
 
 _FNV_OFFSET_BASIS, _FNV_PRIME = 0x811C9DC5, 0x01000193
-_SPACE, _HYPHEN, _APOSTROPHE, _FULL_STOP = b" -'."
+_SPACE, _HYPHEN, _APOSTROPHE, _FULL_STOP, _PARENTHESIS = b" -'.("
 
 
 @compile_inner_kernel
@@ -47,7 +50,7 @@ def _fold_gap(
 ) -> int:
     """Append the characters of the gap that belong to a number or a formula. Return the new `count`."""
     following = characters[end]
-    if not is_sentence_start and get_class(characters[start - 1]) >= DIGIT:
+    if not is_sentence_start and min(get_class(characters[start - 1]), get_class(following)) >= DIGIT:
         are_digits = get_class(characters[start - 1]) == get_class(following) == DIGIT
         initial_count = count
         for index in range(start, end):
@@ -70,7 +73,10 @@ def _fold_gap(
         and get_class(characters[end - 1]) == FULL_STOP
         and not (end > 1 and (get_class(characters[end - 2]) == FULL_STOP or characters[end - 2] & IS_WIDE))
     )
-    if get_class(following) == DIGIT or following & IS_CURRENCY:
+    if not is_sentence_start and get_class(following) == DIGIT and is_bracket(characters[end - 1], OPENING):
+        folded[count] = _PARENTHESIS  # In accounts, this makes the number negative.
+        count += 1
+    if get_class(following) >= DIGIT or not is_sentence_start:
         # At the start of a sentence, a dash before a space is a bullet.
         sign_start = max(start, end - 1 - has_point) if is_sentence_start else start
         if has_class(characters, sign_start, end, DASH):
@@ -95,38 +101,32 @@ def _fold_characters(
     `origins` gets the index in `characters` of each folded character, or of the significant one after it.
     """
     first = skip_gap(characters, 0)
-    sentence_starts[0], sentence_count, count, gap_start = 0, 1, 0, 0
+    sentence_starts[0], sentence_count, count, last_class = 0, 1, 0, LETTER
     for index in range(len(characters)):
         character = characters[index]
         # Bitwise operators avoid a mispredicted branch at every space between two words.
-        is_number = (get_class(character) >= DIGIT) & is_significant(character) & (gap_start < index)
-        if is_number | (ends[index] != 0):
+        is_formula = is_significant(character) & ((get_class(character) >= DIGIT) | (last_class == SYMBOL))
+        if is_formula | (ends[index] != 0):
             if ends[index]:
                 sentence_starts[sentence_count] = count
                 sentence_count += 1
-            if is_number:
+            gap_start = find_gap_start(characters, index)
+            if is_formula and gap_start < index:
                 gap_count = count
                 count = _fold_gap(characters, gap_start, index, index == first or ends[index], folded, count)
                 origins[gap_count:count] = index
         folded[np.uint32(count)], origins[np.uint32(count)] = character, index
         count += is_significant(character)
-        gap_start = index + 1 if is_significant(character) else gap_start
+        last_class += (get_class(character) - last_class) * is_significant(character)
     sentence_starts[sentence_count] = count
     return count
-
-
-@compile_inner_kernel
-def _find_gap_start(characters: Characters, index: int) -> int:
-    while index and not is_significant(characters[index - 1]):
-        index -= 1
-    return index
 
 
 @compile_inner_kernel
 def _is_word_start(characters: Characters, index: int) -> bool:
     if characters[index] & IS_UNSPACED:
         return True
-    start, space_count = _find_gap_start(characters, index), 0
+    start, space_count = find_gap_start(characters, index), 0
     for position in range(start, index):
         space_count += is_white_space(characters[position])
     if get_class(characters[index]) == LETTER:
@@ -260,7 +260,7 @@ def split_documents(
             passage_offsets[passage_count] = 0
             if passage:
                 origin = origins[start]
-                gap_start = _find_gap_start(characters, origin)
+                gap_start = find_gap_start(characters, origin)
                 boundary = find_boundary(characters, gap_start, origin, ends[origin] == LINE_END)
                 passage_offsets[passage_count] = offsets[boundary]
             passage_count += 1

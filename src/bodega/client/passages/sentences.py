@@ -13,6 +13,7 @@ from bodega.client.passages.characters import (
     DASH,
     DIGIT,
     FULL_STOP,
+    IS_CURRENCY,
     IS_THAI,
     IS_UNSPACED,
     IS_WIDE,
@@ -29,9 +30,11 @@ from bodega.client.passages.characters import (
     Indexes,
 )
 from bodega.client.passages.decoding import (
+    find_gap_start,
     get_class,
     get_code_point,
-    has_class,
+    has_white_space,
+    is_bracket,
     is_significant,
     is_white_space,
     list_nonzero_indexes,
@@ -50,11 +53,13 @@ ABBREVIATIONS = (
     *("dr", "ms", "st", "jr", "sr", "sra", "rev", "hon", "gen", "col", "capt", "lt", "sgt", "gov", "sen"),
     *("mt", "ave", "rd", "inc", "ltd", "co", "corp", "no", "nr", "fig", "vol", "pp", "al", "ca", "us", "tel"),
 )
+MAX_LABEL_LENGTH = 4  # Of one with letters, such as "(viii)".
 
 _MAX_WORD_LENGTH = 7
 _NON_FINAL_KEYS = np.array([int.from_bytes(word.encode()) for word in NON_FINAL_WORDS])
 _ABBREVIATION_KEYS = np.array([int.from_bytes(word.encode()) for word in ABBREVIATIONS])
-_NUMBER_SIGN = ord("#")
+_NUMBER_SIGN, _COLON, _GREATER_THAN_SIGN = b"#:>"
+_DAGGER, _DOUBLE_DAGGER, _FIRST_PICTOGRAPH = 0x2020, 0x2021, 0x2500
 
 
 @compile_inner_kernel
@@ -93,18 +98,26 @@ def _classify_full_stop(characters: Characters, stop_index: int) -> int:
 @compile_inner_kernel
 def _classify_gap(characters: Characters, start: int, end: int) -> int:
     neighbour_flags = characters[start - 1] | characters[end]
-    last_stop_index = -1
+    following, last_stop_index, has_colon = get_code_point(characters[end]), -1, False
+    is_footnote = following in (_DAGGER, _DOUBLE_DAGGER) or (
+        get_class(characters[end]) == DIGIT and (following > 0x7F or get_class(characters[start - 1]) <= MARK)
+    )
+    is_footnote = is_footnote and not has_white_space(characters, start, end)
     for index in range(start, end):
         character_class = get_class(characters[index])
         if character_class == TERMINATOR or (neighbour_flags & IS_THAI and is_white_space(characters[index])):
             return STRONG_END
         if character_class == COMMA:
             last_stop_index = -1
-        elif character_class == FULL_STOP and (index + 1 < end or neighbour_flags & IS_WIDE):
+            has_colon |= get_code_point(characters[index]) == _COLON
+        elif character_class == FULL_STOP and (index + 1 < end or neighbour_flags & IS_WIDE or is_footnote):
             last_stop_index = index
     if last_stop_index == start and get_class(characters[start + 1]) != FULL_STOP:
         return _classify_full_stop(characters, start)
-    return STRONG_END if last_stop_index >= 0 else NO_END
+    if last_stop_index >= 0:
+        return STRONG_END
+    is_introduction = has_colon and (neighbour_flags & IS_WIDE or has_white_space(characters, start, end))
+    return WEAK_END if is_introduction else NO_END
 
 
 @compile_inner_kernel
@@ -200,23 +213,35 @@ def _mark_line_ends(characters: Characters, ends: npt.NDArray[np.uint8]) -> None
 
 
 @compile_inner_kernel
-def _mark_label(characters: Characters, ends: npt.NDArray[np.uint8], sentence_start: int) -> None:
-    """End a sentence that so far is a label: only symbols, or a number before a closing bracket."""
-    index, has_digit = sentence_start, False
-    while index < len(characters) and get_class(characters[index]) in (MARK, DIGIT, SYMBOL):
-        has_digit |= get_class(characters[index]) == DIGIT
+def _mark_label(characters: Characters, ends: npt.NDArray[np.uint8], sentence_start: int) -> int:
+    """End a sentence after a footnote mark, bullet or item number. Return the next one's start, or 0."""
+    gap_start = find_gap_start(characters, sentence_start)
+    is_attached = gap_start > 0 and not (
+        has_white_space(characters, gap_start, sentence_start) or characters[gap_start - 1] & IS_WIDE
+    )
+    index, length, has_letter, has_digit = sentence_start, 0, False, False
+    while index < len(characters) and not (has_letter and length > MAX_LABEL_LENGTH):
+        last = characters[index]
+        length += 1
+        has_letter |= get_class(last) == LETTER
+        has_digit |= get_class(last) == DIGIT
         start, index = index + 1, skip_gap(characters, index + 1)
-        if index == len(characters) or ends[index]:
-            return
-        if get_class(characters[index]) == LETTER:
-            if has_digit:
-                is_label = has_class(characters, start, index, CLOSING)
-            else:
-                is_label = has_class(characters, start, index, SPACE) or has_class(
-                    characters, start, index, LINE_BREAK
-                )
-            if is_label:
-                ends[index] = WEAK_END
+        if index == len(characters) or ends[index] or (has_letter and length > MAX_LABEL_LENGTH):
+            break
+        if not has_white_space(characters, start, index):
+            continue
+        following_class = get_class(characters[index])
+        is_pictograph = get_code_point(last) >= _FIRST_PICTOGRAPH and not last & IS_CURRENCY
+        is_bullet = not (has_letter or has_digit) and (
+            following_class == LETTER or is_pictograph or get_code_point(last) == _GREATER_THAN_SIGN
+        )
+        if is_attached and not has_letter:
+            ends[index] = STRONG_END
+        elif following_class <= DIGIT and (is_bullet or is_bracket(characters[start], CLOSING)):
+            ends[index] = WEAK_END
+        if ends[index] or has_letter or has_digit:
+            return index if ends[index] else 0
+    return 0
 
 
 @compile_kernel
@@ -242,10 +267,12 @@ def find_sentence_ends(characters: Characters) -> npt.NDArray[np.uint8]:
         if end < len(characters):
             ends[end] = _classify_gap(characters, start, end)
     _mark_line_ends(characters, ends)
-    ends[first] = NO_END
-    _mark_label(characters, ends, first)
+    ends[first] = STRONG_END
     for index in list_nonzero_indexes(ends):
-        _mark_label(characters, ends, index)
+        start = _mark_label(characters, ends, index)
+        while start:
+            start = _mark_label(characters, ends, start)
+    ends[first] = NO_END
     return ends
 
 
@@ -258,7 +285,7 @@ def find_boundary(characters: Characters, start: int, end: int, is_line_end: boo
             index -= 1
         return index
     # Opening marks and dashes go with the next passage, and so does other punctuation that touches it.
-    touches_next = has_class(characters, start, end, SPACE) or has_class(characters, start, end, LINE_BREAK)
+    touches_next = has_white_space(characters, start, end)
     for position in range(end - 1, start - 1, -1):
         character_class = get_class(characters[position])
         if is_white_space(characters[position]):
