@@ -79,6 +79,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Record sources](record-sources.md)
 - [What is one record](record-identity.md)
 - [Splitting documents into passages, and their identity](passage-identity.md)
+- [Claiming passages, and keeping documents together](passage-claims.md)
 - [The client's cost per record, without the OPRF](client-record-cost.md)
 - [What the README's loop waits for](trainer-round-trips.md)
 - [Flower: who accepts an update](integrations-flower.md)

@@ -14,15 +14,25 @@ Giving two facts one identity loses text for good. Where a rule had to choose, i
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | Where does a sentence end? | At every terminator and nearly every full stop before a gap | A full abbreviation list, or a following capital. A false end divides a sentence equally in every document and costs one tag. A missed end, as in "Elm Dr. Her number is", changes the next sentence's tag, and an excluded sentence is then trained without any sign. Only eleven words that end no sentence suppress an end. |
-| Short sentences | A tag each, whose identity is extended to 40 letters with the neighbouring text | One tag per run of short ones makes fewer tags (120 characters per tag on the seven editions, against 84), but a run has no bound, so its boundaries are not local, and a lone "Thank you." is cut from every book. |
+| Short sentences | A tag each, whose identity is extended to 40 letters with the neighbouring text | One tag per run of short ones makes fewer tags (120 characters per tag on the seven editions, against 84 before colons ended sentences), but a run has no bound, so its boundaries are not local, and a lone "Thank you." is cut from every book. |
 | Which neighbour? | The preceding text, but the following text after an abbreviation | Always the preceding text: "Dr." and "Jane Q." then depend on whatever precedes the sentence. The abbreviation list only selects a direction, so its errors cannot merge sentences. |
 | A heading without a blank line | A line is a heading if the next word would have fitted on it, with a margin of a quarter | Treating every line break as a space merges each heading of web text with the next sentence. Measuring the whole next line splits a wrapped sentence that is pasted into an unwrapped paragraph, so the line is measured only to its sentence's end. |
 | Letter case | Read in one rule: a small letter after a line with a capital continues the sentence | No case at all was the first version. It took any short first line for a heading, as in text with one clause per line. The cost is that such ragged text can split differently once it is all in one case. |
 | Thai and Lao | White space ends a sentence | See below. |
 | No punctuation | Above 512 letters, cut at word starts whose hash is a local minimum | A hash below a threshold, with a minimum length, makes each cut depend on the previous one. Cuts inside words would ignore white space completely, but hand the trainer half words. |
 | Folding | Compatibility decomposition without superscripts, fractions and font variants | NFKC turns 10² into 102, and 1½ into 11/2. |
-| Punctuation | Dropped, except between digits and symbols, and a sign or point before a number | Dropping all of it merges 3.5 with 35, and (1+2)/3 with 1+2/3. `-x` and `x` still merge, because a dash before a letter is also hyphenation. |
+| Punctuation | Dropped, except between digits and symbols, and a sign or point before a number | Dropping all of it merges 3.5 with 35, and (1+2)/3 with 1+2/3. `-x` and `x` after a word still merge, because a dash before a letter is also hyphenation. |
 | Case folding | Python's, without the capitals that Unicode 16 added, and a digest of the whole table that every client checks | `unicodedata2` has no case folding, and Python's own table differs between versions. |
+
+### What a second review changed
+
+| Case | Change |
+|---|---|
+| `S.¹ Next`, `S.12 Next`, `S.† Next` had no end, so an excluded sentence was trained from any annotated edition | A full stop before a footnote mark ends a sentence, and the mark is a passage of its own. |
+| `as follows:` and `(a)` became parts of the next sentence | A colon is a weak end, and labels may have letters. Ending only at a colon that ends a line would depend on the wrapping. This lowered the repeated text from 5.4% to 4.4% on the seven editions, for 12% more tags, and 62% more on copyright files. |
+| `x = -y` equalled `x = y`, `(500)` equalled `500`, and `500-` too | Those marks are kept. `BBB-` and `12'` cannot be told from hyphenation and quotation. |
+| `İzmir` differed from `izmir` | The four Turkish forms of i are one letter. |
+| Double-spaced text matches under 6% of the same text with single spacing | Unchanged. Continuing over a blank line before a small letter would make the one reliable boundary depend on case, and still miss each line that starts with a name. |
 
 ### Thai
 
@@ -47,4 +57,4 @@ Nanoseconds of CPU time per byte of the seven editions, on a shared machine:
 | First version | 2.2 | 10.3 | 20.6 |
 | Gaps found by a vectorized loop; loops over slices from index 0, which spares Numba's test for negative indexes | 2.4 | 2.5 | 9.3 |
 
-The two changes were measured only together. The table takes 0.26 s to build, once per process. [performance/tagging.md](../docs/performance/tagging.md#passages) has the current results.
+The two changes were measured only together. With the rules of the second review, everything took 16 ns while the machine was overloaded. The table takes 0.26 s to build, once per process. [performance/tagging.md](../docs/performance/tagging.md#passages) has the current results.
