@@ -45,6 +45,7 @@ class _Round:
     asked_count: int = 0
     done_count: int = 0
     is_deferred: bool = False
+    has_freed_entries: bool = False
 
 
 class PassageClaimer(Claimer):
@@ -230,6 +231,7 @@ class PassageClaimer(Claimer):
         else:
             parts = [await backlog.remove_unasked_entries(stretches, UNASKED_STAGES)]
         parts.append(backlog.remove_freed_entries(stretches, self.calls.stalled_call_counts > 0))
+        claim_round.has_freed_entries = is_takeover or len(parts[-1]) > 0
         claim_round.unasked = np.concatenate(parts)
         return stretches
 
@@ -275,7 +277,7 @@ class PassageClaimer(Claimer):
     ) -> None:
         # Disk reads are never skipped, since an unread passage would cut its document.
         with contextlib.suppress(SessionExpiredError):
-            is_freed = call.stage == Stage.FREED
+            is_freed = claim_round.has_freed_entries or claim_round.is_deferred
             outcome = await self.session.claim(
                 call.shard, call.entries["tag"], slack_seconds=slack_seconds, report_takeovers=is_freed
             )
