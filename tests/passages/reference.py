@@ -47,7 +47,8 @@ def fold_characters(text):
             "-": before[-1] == "D" and after in " ,.",
             "!": folded[index + 1 : index + 2] == "=",
             "#": before[-1] in "LMD" or after in "LMD",
-            "*": folded[index + 1 : index + 2] == "=" or (before[-1] in SIGNIFICANT and after in SIGNIFICANT)
+            "*": folded[index + 1 : index + 2] == "="
+            or (before[-1] in SIGNIFICANT and after in SIGNIFICANT)
             or (re.search(r"[LMDS)] +\Z", before) and after in " n"),
         }[match[0]]
         if is_symbol:
@@ -178,7 +179,9 @@ def fold_gap(text, start, end, is_sentence_start):
     follows_wide = end > 1 and text.flags[end - 2] & characters.IS_WIDE
     has_point = following == "D" and gap.endswith(".") and not gap.endswith("..") and not follows_wide
     has_sign = gap[: len(gap) - has_point].endswith("-") if is_sentence_start else "-" in gap
-    has_bracket = not is_sentence_start and following == "D" and gap[-1] == "(" and text.folded[end - 1] != "'"
+    has_bracket = (
+        not is_sentence_start and following == "D" and gap[-1] == "(" and text.folded[end - 1] != "'"
+    )
     return "(" * has_bracket + "-" * has_sign + "." * has_point
 
 

@@ -10,8 +10,12 @@ import textwrap
 import pytest
 
 from bodega import Texts
+from bodega.protocol.errors import InputError
+from bodega.protocol.ledger_messages import EnableFeature
 from bodega.protocol.shard_messages import ClaimTags
+from bodega.protocol.tags import compute_shards
 from tests.client.simulated import LEASE_SECONDS, simulate
+from tests.client.test_pipeline import is_request_to_shard
 from tests.passages.corpora import compute_tags, list_passages, open_passage_corpus
 from tests.passages.texts import create_documents, create_sentence
 
@@ -234,3 +238,35 @@ async def test_mirrors_finish_a_remainder_that_none_can_train_alone(harness, ope
         await asyncio.gather(*(train_segments(harness, client, segments, 4096) for client in clients))
     await check_trained_once(harness, segments, documents)
     assert harness.get_time() - start_time < 60
+
+
+@pytest.mark.parametrize("is_registered", [False, True])
+@simulate(shard_count=4, lease_seconds=30.0)
+async def test_unreachable_shard_delays_only_its_own_passages(harness, open_corpus, is_registered):
+    documents, segments = create_documents(0, 100, 20, 20), []
+    reachable_count = (compute_shards(compute_tags(list_passages(documents)), 4) != 2).sum()
+
+    def drop_requests(source, destination, frame):
+        return source != client.member.name or not is_request_to_shard(frame, 2)
+
+    client = harness.create_client(open_corpus(documents), min_update_records=1)
+    if not is_registered:
+        harness.cluster.network.filter_frame = drop_requests
+    async with client:
+        await harness.wait_until(
+            lambda: not is_registered or client.get_statistics().unique_record_count == 2000
+        )
+        harness.cluster.network.filter_frame = drop_requests
+        training = asyncio.create_task(train_segments(harness, client, segments, step_seconds=0.0))
+        await harness.wait_until(
+            lambda: client.get_statistics().trained_record_count == reachable_count, 15.0
+        )
+        harness.reconnect_all()
+        await training
+    await check_trained_once(harness, segments, documents)
+
+
+@simulate()
+async def test_feature_cannot_be_enabled_in_a_run_of_records(harness):
+    with pytest.raises(InputError, match="would change every tag"):
+        await harness.cluster.router.call_leader(EnableFeature("passages"))
