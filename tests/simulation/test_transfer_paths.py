@@ -263,3 +263,41 @@ def test_each_read_of_a_batch_has_its_own_outcome(monkeypatch):
 
     batches = use_batches(monkeypatch)
     check_scenario(scenario, SHAPE)
+
+
+@pytest.mark.parametrize(
+    ("fault", "max_seconds"), [("none", 1), ("firewall", 1), ("cut", 7), ("dead gateway", 2)]
+)
+def test_a_joiner_reads_from_the_receipt_store_if_it_reaches_that_gateway(monkeypatch, fault, max_seconds):
+    async def scenario(cluster, member):
+        location = (await publish_version(cluster, member)).weight_locations[0]
+        data, processes = await download_blob(cluster.router, *location), cluster.router.topology.processes
+        holder = processes[location.receipt_stores[0]]
+        node = next(
+            process.node
+            for process in map(processes.get, cluster.router.topology.active_stores)
+            if process.zone == holder.zone and process is not holder
+        )
+        member = create_member_at(cluster, node)
+        reader, chunks = BlobReader(member.router), []
+        reader.direct_keys = {location.key}
+        if fault == "firewall":
+            cluster.network.blocked_links |= {
+                (member.name, other) for other in cluster.nodes if other != node
+            }
+        async with asyncio.timeout(max_seconds):
+            async for chunk in reader.iter_chunks([ByteRange(location, 0, len(data))]):
+                chunks.append(bytes(chunk.data))
+                if len(chunks) == 20 and fault == "cut":
+                    cluster.network.blocked_links |= {(member.name, holder.node), (holder.node, member.name)}
+                elif len(chunks) == 20 and fault == "dead gateway":
+                    cluster.servers[f"{holder.node}-gateway"].kill()
+        assert b"".join(chunks) == data
+        filled_fraction = sum_transfer_bytes(cluster)["cache_fill_bytes_within_zone_total"] / len(data)
+        if fault != "cut":  # A hedged read then continues at another receipt store.
+            assert filled_fraction < 0.1 if fault == "none" else filled_fraction > 0.4
+        await member.router.close()
+
+    use_small_chunks(monkeypatch, 8)
+    monkeypatch.setattr(channels, "MIN_PAYLOAD_BYTES", 1)
+    check_scenario(scenario, SHAPE)

@@ -131,6 +131,7 @@ class BlobReader:
 
         A server counts the bytes under `purpose`, or with None as replicas.
         """
+        self.direct_keys: set[BlobKey] = set()  # A member reads these from their receipt stores.
         self._purpose = purpose
         self._node = node
         self._uses_http_cache = uses_http_cache
@@ -242,7 +243,9 @@ class BlobReader:
             absent_stores = {self._sources.excluded_store}
             errors: dict[str, BodegaError] = {}  # Of the stores that may have the blob.
             gateway_store = None if self._get_http_cache() else self._sources.find_gateway_store(name)
-            for store in self._sources.iter_stores(location, [*sources, gateway_store]):
+            is_direct = gateway_store and location.key in self.direct_keys
+            direct_store = self._sources.find_direct_store(location) if is_direct else None
+            for store in self._sources.iter_stores(location, [*sources, direct_store, gateway_store]):
                 try:
                     source, chunk = await self._request_chunk(store, byte_range, store == gateway_store)
                 except NotFoundError:
@@ -250,7 +253,7 @@ class BlobReader:
                 except RetryableError as error:
                     errors[store] = error
                 else:
-                    sources[:] = [] if source == gateway_store else [source]
+                    sources[:] = [] if source in (direct_store, gateway_store) else [source]
                     self._record_bytes(name, source, len(chunk.data))
                     return chunk
             await self._router.refresh_topology()

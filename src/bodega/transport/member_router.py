@@ -268,7 +268,7 @@ class MemberRouter(Router):
             if not probe.cancelled() and (error := probe.exception()) and channel.receive_time < now:
                 channel.close(OutcomeUnknownError(str(error)))
 
-        is_replaced = channel.hop.name != self.gateways.current.name
+        is_replaced = not channel.is_direct and channel.hop.name != self.gateways.current.name
         activity_time = max(due_time, channel.receive_time, channel.transfer_due_time)
         silent_seconds = now - self.health.local_delay_seconds - activity_time
         is_silent = silent_seconds >= _BULK_SILENCE_SECONDS

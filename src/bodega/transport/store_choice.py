@@ -94,6 +94,27 @@ class ReadSources:
         stores = [store for store in stores if self._is_usable(store)]
         return stores[zlib.crc32(blob_name.encode()) % len(stores)] if stores else None
 
+    def find_direct_store(self, location: BlobLocation) -> str | None:
+        """Return the nearest receipt store, if a member reaches it through the gateway on that store's node.
+
+        For a blob that few members read, a fill would send the bytes twice and gain no hit.
+        """
+        router = self._router
+        if not isinstance(router, MemberRouter):
+            return None
+        if not (stores := rank_by_distance(router, filter(self._is_usable, location.receipt_stores))):
+            return None
+        store = router.topology.processes[stores[0]]
+        for link in router.gateways.links:
+            if link.process.node == store.node and not (
+                link.is_balanced or router.health.is_suspect(link.name)
+            ):
+                is_direct = link is router.gateways.current or router.bulk_channels.connect_directly(
+                    store, link.process
+                )
+                return store.name if is_direct else None
+        return None
+
     def iter_stores(
         self, location: BlobLocation, preferred_stores: Iterable[str | None] = ()
     ) -> Iterator[str]:

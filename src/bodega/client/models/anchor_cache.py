@@ -33,6 +33,7 @@ logger = logging.getLogger(__name__)
 ByteWriter: TypeAlias = Callable[[memoryview, int], object]  # Gets bytes and their offset, in any thread.
 
 _CONCURRENT_SLICE_COUNT = 3  # One arrives while worker threads decode the others.
+_MIN_DIRECT_BYTES = 64 * 2**20  # A smaller anchor fits every store's cache, and is not worth connections.
 _MIN_POLL_SECONDS = 2.0
 _MAX_POLL_SECONDS = 300.0
 _POLL_GROWTH_FACTOR = 1.5
@@ -146,6 +147,9 @@ class AnchorCache:
                 for byte_range in (*plan.list_ranges(), *differences[index : index + 1])
             ]
             reader.set_held_blobs(byte_range.location for byte_range in ranges)
+            wholes = [plan.whole for plan in plans if plan.steps is None]
+            if sum(whole.stop for whole in wholes) >= _MIN_DIRECT_BYTES:
+                reader.direct_keys = {whole.location.key for whole in wholes}
             tasks: collections.deque[asyncio.Task[None]] = collections.deque()
             try:
                 async with contextlib.aclosing(reader.iter_chunks(ranges)) as chunks:

@@ -36,6 +36,7 @@ TRANSFER_TYPES = frozenset({ReadChunk, ReadRange, ReadBlobs, UploadChunk, Replic
 
 _MAX_CONNECT_WAIT_SECONDS = 5.0  # Then calls use TLS until the connection is open.
 _TLS_SECONDS_AFTER_SLOW_READ = 120.0
+_DIRECT_RETRY_SECONDS = 60.0
 _MIN_BACKOFF_SECONDS, _MAX_BACKOFF_SECONDS = 2.0, 600.0
 _MIN_BACKOFF_SECONDS_AFTER_HANDSHAKE = 30.0  # Each such failure can cost the calls their timeout.
 
@@ -68,6 +69,7 @@ class _Router(Protocol):
 class BulkChannel(Channel):
     def __init__(self, network: Network, store: ProcessInfo, hop: ProcessInfo, target: BulkTarget) -> None:
         self.hop = hop  # The store itself, or the gateway that relays.
+        self.is_direct = False  # `hop` is the gateway on the store's node, whichever the member uses.
         self.read_batcher: ReadBatcher | None = None  # If its ticket allows batches.
         self.handshake_ended = asyncio.Event()
         self.probe: asyncio.Future[Any] | None = None  # A member's last ping of the store, over TLS.
@@ -94,6 +96,7 @@ class _StoreState:
     # wait because a chunk on the new connection could overtake an earlier one on the TLS connection.
     waiting_calls: dict[asyncio.Future[Any], Callable[[], asyncio.Future[Any]]] | None = None
     retry_time: float = -math.inf
+    direct_retry_time: float = -math.inf
     slow_read_time: float = -math.inf
     backoff_seconds: float = _MIN_BACKOFF_SECONDS
 
@@ -132,14 +135,27 @@ class BulkChannels:
         if channel and channel.read_batcher and _is_batchable(channel, request, timeout_seconds):
             return channel.read_batcher.start_read(cast(ReadChunk | ReadRange, request))
         if not (channel or state.is_opening) and loop.time() >= state.retry_time:
-            state.channel, state.is_opening, state.waiting_calls = None, True, {}
-            opening = self._router.start_background_task(self._open_channel(store, state, timeout_seconds))
-            opening.add_done_callback(lambda _: self._finish_opening(state))
+            state.waiting_calls = {}
+            self._start_opening(store, state, timeout_seconds)
         send_request = functools.partial(self._send_request, store, request, timeout_seconds, slack_seconds)
         if state.waiting_calls is None:
             return send_request()
         state.waiting_calls[result := loop.create_future()] = send_request
         return result
+
+    def connect_directly(self, store: ProcessInfo, gateway: ProcessInfo) -> bool:
+        """Tell whether reads reach `store` through `gateway`, which is on its node. If not, try to open that.
+
+        Nothing waits for the attempt, because a member's firewall may pass only one gateway's address.
+        """
+        state, now = self._states.setdefault(store.name, _StoreState()), asyncio.get_running_loop().time()
+        if (channel := self._find_channel(store)) and channel.is_direct:
+            return now >= state.slow_read_time + _TLS_SECONDS_AFTER_SLOW_READ
+        is_due = now >= max(state.retry_time, state.direct_retry_time)
+        if is_due and not (state.is_opening or (channel and channel.has_calls)):
+            state.direct_retry_time = now + _DIRECT_RETRY_SECONDS
+            self._start_opening(store, state, CALL_TIMEOUT_SECONDS, gateway)
+        return False
 
     def record_slow_read(self, store: str) -> None:
         """Send the next reads over TLS, if `store` has a slow transfer on its bulk connection.
@@ -177,9 +193,9 @@ class BulkChannels:
 
     def _find_channel(self, store: ProcessInfo) -> BulkChannel | None:
         channel = self._states[store.name].channel
-        if channel is None or channel.transport is None or channel.hop != self._router.get_first_hop(store):
+        if channel is None or channel.transport is None:
             return None
-        return channel
+        return channel if channel.is_direct or channel.hop == self._router.get_first_hop(store) else None
 
     def _send_request(
         self, store: ProcessInfo, request: Request[Any], timeout_seconds: float, slack_seconds: float
@@ -191,7 +207,22 @@ class BulkChannels:
             call.add_done_callback(functools.partial(self._record_transfer, channel, request))
         return call
 
-    async def _open_channel(self, store: ProcessInfo, state: _StoreState, timeout_seconds: float) -> None:
+    def _start_opening(
+        self,
+        store: ProcessInfo,
+        state: _StoreState,
+        timeout_seconds: float,
+        direct_hop: ProcessInfo | None = None,
+    ) -> None:
+        state.channel, state.is_opening = None, True
+        opening = self._router.start_background_task(
+            self._open_channel(store, state, timeout_seconds, direct_hop)
+        )
+        opening.add_done_callback(lambda _: self._finish_opening(state))
+
+    async def _open_channel(
+        self, store: ProcessInfo, state: _StoreState, timeout_seconds: float, direct_hop: ProcessInfo | None
+    ) -> None:
         router = self._router
         try:
             ticket = await router.start_tls_call(store.name, IssueBulkTicket(), timeout_seconds, 0.0)
@@ -203,9 +234,10 @@ class BulkChannels:
             self._postpone_opening(store, state, str(error))
             return
         self._close_replaced_channels()
-        hop = router.get_first_hop(store)
+        hop = direct_hop or router.get_first_hop(store)
         target = BulkTarget(**msgspec.structs.asdict(hop), ticket=ticket)
         state.channel = channel = BulkChannel(router.runtime.network, store, hop, target)
+        channel.is_direct = direct_hop is not None
         self._channels.append(channel)
         if ticket.allows_batches:
             channel.read_batcher = ReadBatcher(
