@@ -2,15 +2,19 @@
 
 import asyncio
 import collections
+from unittest import mock
 
 import msgspec
 import pytest
 
+from bodega.aggregation import slice_worker
+from bodega.aggregation.fold_metrics import FoldMetrics
 from bodega.aggregation.slice_worker import SliceWorker
 from bodega.protocol import slices
 from bodega.protocol.ledger_messages import GetLedgerSummary, GetModelVersion
 from bodega.protocol.manifest import Aggregation
 from bodega.simulation.deterministic.cluster import ClusterShape
+from bodega.simulation.deterministic.faults import choose_shape, run_random_scenario
 from bodega.simulation.deterministic.processes import ClientProfile
 from bodega.simulation.deterministic.runner import run_scenario
 
@@ -151,3 +155,12 @@ def test_idle_aggregators_take_over_the_remaining_slices_of_a_slow_owner(monkeyp
 
     assert run_scenario(run_training, 0, msgspec.structs.replace(SHAPE, aggregator_count=2)).failures == []
     assert slice_counts == {True: 1, False: 7}  # Each owns four.
+
+
+@pytest.mark.parametrize("seed", [1, 5])
+def test_random_faults_during_early_folds(monkeypatch, seed):
+    monkeypatch.setattr("bodega.ledger.version_schedule.count_updates_per_version", lambda _: 4)
+    monkeypatch.setattr("bodega.aggregation.slice_worker.FoldMetrics", mock.Mock(return_value=FoldMetrics()))
+    shape = msgspec.structs.replace(choose_shape(seed), aggregation=Aggregation.MEAN, aggregator_count=3)
+    assert run_scenario(run_random_scenario, seed, shape).failures == []
+    assert slice_worker.FoldMetrics.return_value.early_addition_count > 0
