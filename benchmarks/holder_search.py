@@ -43,7 +43,9 @@ async def measure_call(tag_count, call):
 async def measure_reads(directory, tag_count):
     index, generator = await open_index(directory), np.random.default_rng(0)
     ranges = (range(start, tag_count)[:ARRAY_TAG_COUNT] for start in range(0, tag_count, ARRAY_TAG_COUNT))
-    await index.preload_tags((compute_tags(np.arange(r.start, r.stop, dtype=np.uint64), 1) for r in ranges), 1)
+    await index.preload_tags(
+        (compute_tags(np.arange(r.start, r.stop, dtype=np.uint64), 1) for r in ranges), 1
+    )
     await index.enable_lookups()
     while await index._store.load_filters():
         pass

@@ -6,7 +6,8 @@ import shutil
 
 import pytest
 
-from bodega.client.pipeline import record_states
+from bodega.client.pipeline import engine, record_states
+from bodega.protocol.identity import Peer, Role
 from bodega.protocol.shard_messages import ClaimTags, RegisterTags
 from bodega.protocol.tags import TAG_BYTES
 from bodega.runtime.checked_file import encode_checked_value, read_checked_file
@@ -118,6 +119,14 @@ async def test_states_are_ignored_after_a_restore(harness, tmp_path):
     assert len(trained_texts) == 150
     await harness.check_model(texts)
     harness.cluster.scheduler.failures.clear()  # The simulator reports that committed entries were replaced.
+
+
+@simulate()
+async def test_member_that_was_added_again_under_its_name_registers_again(harness, tmp_path, monkeypatch):
+    await run_member(harness, texts := create_texts(500), tmp_path, max_task_count=1)
+    monkeypatch.setattr(engine, "read_peer", lambda identity: Peer(Role.MEMBER, "operator", 10**12 + 7))
+    assert (await run_member(harness, texts, tmp_path, max_task_count=1))[1] == len(texts)
+    assert (await run_member(harness, texts, tmp_path, max_task_count=1))[1] == 0
 
 
 def test_states_of_another_run_are_ignored(tmp_path):

@@ -49,6 +49,7 @@ from bodega.protocol.manifest import Aggregation
 from bodega.protocol.tags import TagArray, decode_tags
 from bodega.runtime.tasks import cancel_tasks, list_leaf_errors
 from bodega.tagging.tagger import Tagger
+from bodega.transport.certificates import read_peer
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import bind_to_run
 
@@ -99,7 +100,8 @@ class Engine:
         owner = (self.manifest.run_id, credentials.name)
         self._states = None
         if state_directory is not None:
-            self._states = RecordStates(state_directory, router.runtime.disk, owner, self.history)
+            number = read_peer(credentials.tls).member_number
+            self._states = RecordStates(state_directory, router.runtime.disk, owner, number, self.history)
         store = BlockStore(state_directory, settings.max_queue_memory_bytes)
         self._backlog, self._registrar = self._create_backlog(store)
         self.changed = self._backlog.changed

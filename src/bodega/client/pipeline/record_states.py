@@ -59,15 +59,28 @@ class _SavedStates(msgspec.Struct):
     low_bits: bytes
     high_bits: bytes
     is_done_final: bool = False  # Release 0.4.0 also saved excluded records as DONE.
+    member_number: int | None = None  # Release 0.6.0 did not save it.
 
 
 class RecordStates:
-    """`owner` is the run id and the member's name."""
+    """`owner` is the run id and the member's name.
 
-    def __init__(self, directory: Path, disk: Disk, owner: tuple[str, str], history: HistoryVerifier) -> None:
+    A member that was revoked and added again has another `member_number`. It must register its records
+    again, because shards send the notices of freed tags to that number.
+    """
+
+    def __init__(
+        self,
+        directory: Path,
+        disk: Disk,
+        owner: tuple[str, str],
+        member_number: int,
+        history: HistoryVerifier,
+    ) -> None:
         self._path = directory / FILE_NAME
         self._disk = disk
         self._owner = owner
+        self._member_number = member_number
         self._history = history
         # Both also cover loaded blocks whose tags have not arrived yet, which a save must keep.
         self._blocks: list[_Block] = []
@@ -86,7 +99,7 @@ class RecordStates:
         except (BodegaError, OSError) as error:
             logger.warning("asking about all records again: %s", error)
             return
-        if saved.owner != self._owner:
+        if saved.owner != self._owner or saved.member_number not in (None, self._member_number):
             return
         if await self._history.adopt_marks(saved.marks):
             self._states, self._blocks = await run_in_thread(_unpack_states, saved), saved.blocks
@@ -132,7 +145,15 @@ class RecordStates:
 
         def write_states() -> None:
             low_bits, high_bits = (np.packbits(states & mask).tobytes() for mask in (1, 2))
-            saved = _SavedStates(self._owner, marks, blocks, low_bits, high_bits, is_done_final=True)
+            saved = _SavedStates(
+                self._owner,
+                marks,
+                blocks,
+                low_bits,
+                high_bits,
+                is_done_final=True,
+                member_number=self._member_number,
+            )
             write_checked_file(self._disk, path, saved, FORMAT_VERSION)
 
         try:
