@@ -47,6 +47,12 @@ And demand names a session, so it does not outlive a release. The signal does no
 
 Declined records are given back on demand too, which [the earlier design](declined-records.md) could not do.
 
+## Clients that claim everything
+
+A model testing the design beside members of 0.6.0 found two regressions. An idle old member signalled demand, took all 17,800 records that a member 20 times as fast released, and kept them: about 900 s instead of 51.
+And at an expiry it took nearly everything while the new one still waited for its target to grow. A poll now states `claims_shares`. Without that it signals no demand, and its gateway holds an expiry back for the 5 s of the schedule.
+That costs a run of such clients 5 s per takeover. An idle member of 0.6.0 also repeats its claims every 8 s, so it can still win a lot by chance.
+
 ## Waiting
 
 The repeated claims had one purpose: a record may be done long before the rest of its claim, whose end is all that a waiter was told. A budget of 100 records per second would have hidden the cost.

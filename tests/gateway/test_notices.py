@@ -38,6 +38,7 @@ class ScriptedGateway:
     async def start_poll(
         self, claim_ids, watcher_id=1, wake_on_done=False, freed_positions=b"", member_number=1, **fields
     ):
+        fields = {"claims_shares": True} | fields
         request = WatchRecords(
             watcher_id, encode_claims(claim_ids), wake_on_done, freed_positions, 25.0, **fields
         )
@@ -228,7 +229,9 @@ def test_watcher_that_has_missed_its_turn_does_not_wait_behind_all_others(cause)
 
 def test_a_shard_may_be_listed_twice():
     async def run_scenario(gateway):
-        request = WatchRecords(1, encode_claims([7]) + encode_claims([8]), False, b"", 25.0)
+        request = WatchRecords(
+            1, encode_claims([7]) + encode_claims([8]), False, b"", 25.0, claims_shares=True
+        )
         poll = asyncio.create_task(gateway.notices.watch_records(Peer(Role.MEMBER, "", 1), request))
         await asyncio.sleep(0.001)
         gateway.report_ended_claims(expired_ids=[7])
@@ -266,3 +269,29 @@ def test_idle_watcher_demands_its_claims_and_only_the_sessions_member_is_told():
         assert not gateway.notices.list_surplus_sessions()
 
     run_with_gateway(run_scenario)
+
+
+@pytest.mark.parametrize("is_contested", [True, False])
+def test_client_that_would_keep_all_freed_records_is_notified_last(is_contested):
+    async def scenario(gateway):
+        arguments = {"claim_ids": [7]} if is_contested else {"claim_ids": [], "freed_positions": bytes(8)}
+        greedy = await gateway.start_poll(**arguments, member_number=1, claims_shares=False)
+        sharing = await gateway.start_poll(**arguments, member_number=2)
+        gateway.notices.record_events(0, None, ShardEvents(0, 1, 0, [7], []))
+        await asyncio.sleep(4.9)
+        assert (greedy.done(), sharing.done()) == (False, True)
+        reply = await asyncio.wait_for(greedy, 1)
+        assert reply.ended_claim_ids if is_contested else reply.freed_tags
+
+    run_with_gateway(scenario)
+
+
+@pytest.mark.parametrize("claims_shares", [True, False])
+def test_only_a_client_that_claims_shares_signals_demand(claims_shares):
+    async def scenario(gateway):
+        poll = await gateway.start_poll([7], wake_on_done=True, claims_shares=claims_shares)
+        await asyncio.sleep(2)
+        assert bool(gateway.notices.create_cursors([0])[0].demanded_claim_ids) == claims_shares
+        await cancel_tasks([poll])
+
+    run_with_gateway(scenario)

@@ -182,7 +182,7 @@ async def _measure_stale_mirror(options: BenchOptions) -> Figures:
     """A member that is 80 ms away has queued records that a fast mirror trains during its first task."""
     figures = Figures()
     groups = [
-        _Group(1, task_seconds=1.0, submit_delay_seconds=40.0, round_trip_seconds=0.08),
+        _Group(1, task_seconds=4.0, submit_delay_seconds=36.0, round_trip_seconds=0.08),
         _Group(1, 300_000.0, task_seconds=1.0, join_seconds=5.0),
     ]
     async with _run_groups(options, 3_000_000, groups, figures) as mirrors:

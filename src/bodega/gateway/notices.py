@@ -9,7 +9,6 @@ import asyncio
 import collections
 import dataclasses
 import math
-from collections.abc import Iterable
 
 import numpy as np
 
@@ -56,6 +55,8 @@ class _Watcher:
     reported_ids: dict[int, set[int]] = dataclasses.field(default_factory=dict)  # Those of the last reply.
     reads_freed_tags: bool = False
     wake_on_done: bool = False
+    claims_shares: bool = False
+    is_turn_deferred: bool = False  # Until the others have claimed their shares.
     has_expired_claim: bool = False  # Set when its stage has come, as is the next.
     has_due_hints: bool = False
     sharing_hints: bytes = b""
@@ -139,20 +140,34 @@ class Notices:
     def record_events(self, shard: int, cursor: ShardCursor | None, events: ShardEvents) -> None:
         self._claims[shard].advance_cursor(cursor, events)
         for claim_id in events.done_claim_ids:
-            for watcher in self._end_claim(shard, claim_id):
+            for watcher in self._claims[shard].get_watchers(claim_id):
+                watcher.ended_ids.setdefault(shard, set()).add(claim_id)
                 if watcher.has_notices():
                     watcher.changed.notify_waiters()
-        for claim_id in events.expired_claim_ids:
-            for index, watcher in enumerate(self._end_claim(shard, claim_id)):
-                # One watcher is enough to take a claim over, so each claim's first goes to the queue's front.
-                self._expiry_wakeups.add_item(watcher, is_first=not index)
+        if events.expired_claim_ids:
+            self._end_expired_claims(shard, events.expired_claim_ids, True)
+            self._loop.call_later(
+                limits.SHARE_SECONDS, self._end_expired_claims, shard, events.expired_claim_ids, False
+            )
         if events.sharing_hints:
             self._unsorted_hints.append(events.sharing_hints)
             self._hint_signal.notify_waiters()
         if self._freed_pages.record_stop_position(shard, events.freed_position):
-            self._freed_tag_wakeups.add_items(
-                w for watchers in self._watchers.values() for w in watchers.values() if w.reads_freed_tags
+            for watchers in self._watchers.values():
+                for watcher in watchers.values():
+                    if watcher.reads_freed_tags:
+                        self._queue_freed_tag_turn(watcher)
+
+    def _end_expired_claims(self, shard: int, claim_ids: list[int], claims_shares: bool) -> None:
+        """Notify the watchers whose polls have this value of `claims_shares`."""
+        for claim_id in claim_ids:
+            watchers = (
+                w for w in self._claims[shard].get_watchers(claim_id) if w.claims_shares == claims_shares
             )
+            for index, watcher in enumerate(watchers):
+                watcher.ended_ids.setdefault(shard, set()).add(claim_id)
+                # One watcher is enough to take a claim over, so each claim's first goes to the queue's front.
+                self._expiry_wakeups.add_item(watcher, is_first=not index)
 
     async def watch_records(self, peer: Peer, request: WatchRecords) -> RecordNotices:
         self._validate_request(request)
@@ -188,10 +203,12 @@ class Notices:
                 watcher.has_expired_claim = True
         watcher.reported_ids = {}
         watcher.wake_on_done, watcher.reads_freed_tags = request.wake_on_done, bool(request.freed_positions)
+        watcher.claims_shares = request.claims_shares
         watcher.poll_end_time = self._loop.time() + request.wait_seconds
         if request.wake_on_done and watcher.claim_counts:
             self._idle_poll_end_time = max(self._idle_poll_end_time, watcher.poll_end_time)
-            self._idle_watchers[watcher] = None
+            if request.claims_shares:
+                self._idle_watchers[watcher] = None
         self._set_surplus_session(watcher, request.surplus_session_id)
         if watcher.reads_freed_tags:
             watcher.freed_cursor.acknowledge_positions(request.freed_positions)
@@ -222,7 +239,18 @@ class Notices:
         if not watcher.reads_freed_tags:
             watcher.freed_cursor.end_turn()
         elif self._freed_pages.needs_turn(watcher.freed_cursor):
+            self._queue_freed_tag_turn(watcher)
+
+    def _queue_freed_tag_turn(self, watcher: _Watcher) -> None:
+        def end_deferral() -> None:
+            watcher.is_turn_deferred = False
             self._freed_tag_wakeups.add_item(watcher)
+
+        if watcher.claims_shares:
+            self._freed_tag_wakeups.add_item(watcher)
+        elif not watcher.is_turn_deferred:
+            watcher.is_turn_deferred = True
+            self._loop.call_later(limits.SHARE_SECONDS, end_deferral)
 
     def _start_freed_tag_turn(self, watcher: _Watcher) -> None:
         if watcher.reads_freed_tags:
@@ -338,12 +366,6 @@ class Notices:
         self._total_claim_count += added_count
         if claim_count := watcher.claim_counts.pop(shard, 0) + added_count:
             watcher.claim_counts[shard] = claim_count
-
-    def _end_claim(self, shard: int, claim_id: int) -> Iterable[_Watcher]:
-        watchers = self._claims[shard].get_watchers(claim_id)
-        for watcher in watchers:
-            watcher.ended_ids.setdefault(shard, set()).add(claim_id)
-        return watchers
 
     def _is_incomplete(self) -> bool:
         shard_count = len(self._claims)

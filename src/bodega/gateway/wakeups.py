@@ -3,7 +3,7 @@
 import asyncio
 import collections
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import Generic, TypeVar
 
 from bodega.runtime.waiting import ChangeSignal
@@ -35,10 +35,6 @@ class StagedWakeups(Generic[ItemT]):
         self._queue[item] = None
         if is_first:
             self._queue.move_to_end(item, last=False)
-        self._signal.notify_waiters()
-
-    def add_items(self, items: Iterable[ItemT]) -> None:
-        self._queue.update(dict.fromkeys(items))
         self._signal.notify_waiters()
 
     async def run(self) -> None:

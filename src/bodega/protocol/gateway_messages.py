@@ -45,6 +45,9 @@ class WatchRecords(Request[RecordNotices]):
     # these and with `claims`.
     removed_claims: ClaimIds | None = None
     surplus_session_id: Count = 0  # A session of the member that would give claims back on demand, or 0.
+    # The client claims only its share of freed records, and gives a surplus back. Any other client would keep
+    # all of them, so it signals no demand, and is notified of an expiry once the shares are taken.
+    claims_shares: bool = False
 
 
 class ShardCursor(msgspec.Struct, array_like=True):

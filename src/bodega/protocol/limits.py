@@ -14,6 +14,7 @@ DOWNLOAD_TIMEOUT_SECONDS = 30.0  # A superseded model version is kept for this l
 MAX_SHARD_COUNT = 4096
 MAX_CLAIM_TAGS = 16_384
 MAX_REGISTER_TAGS = 16_384
+SHARE_SECONDS = 5.0  # After an expiry, holders divide the freed records for this long.
 MAX_WATCHED_CLAIMS = 65_536
 MAX_FREED_FINGERPRINTS = 65_536  # Per reply.
 MAX_BLINDED_ELEMENTS = 16_384

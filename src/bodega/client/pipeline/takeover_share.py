@@ -10,6 +10,7 @@ import math
 
 from bodega.client.pipeline.backlog import Backlog, Stage
 from bodega.client.pipeline.training_pace import TrainingPace
+from bodega.protocol.limits import SHARE_SECONDS
 
 # A member claims its near supply at once, and never gives it back. That is the largest of a time, a part of a
 # task, since a release delays the next by an upload, and a multiple of the minimum size of an update, which
@@ -20,7 +21,6 @@ _NEAR_SUPPLY_MINIMUM_FACTOR = 3
 
 _FIRST_SUPPLY_SECONDS = 5.0
 _GROWTH_FACTOR_PER_SECOND = 5.0  # The target is over 4 hours at the deadline.
-_DEADLINE_SECONDS = 5.0
 _STEP_SECONDS = 0.1
 # Unique records count as supply up to this fraction of the target, so that idle holders get most freed ones.
 # Shared records do not count, because they may be done.
@@ -47,7 +47,7 @@ class TakeoverShare:
 
     def count_due_records(self, shard: int) -> int:
         """Return how many of the shard's first freed records have the same target."""
-        return self._backlog.expiry_times.count_oldest_records(shard, self._loop.time() - _DEADLINE_SECONDS)
+        return self._backlog.expiry_times.count_oldest_records(shard, self._loop.time() - SHARE_SECONDS)
 
     def count_claimable_records(self, shard: int, claimed_count: int) -> float:
         """Return how many of the shard's oldest freed records may be claimed now. It may be infinite.
@@ -55,7 +55,7 @@ class TakeoverShare:
         `claimed_count` is the number of records in the hot queue and in unanswered claims.
         """
         age_seconds = self._loop.time() - float(self._backlog.expiry_times.oldest_times[shard])
-        if age_seconds >= _DEADLINE_SECONDS:
+        if age_seconds >= SHARE_SECONDS:
             return math.inf
         # Whole steps keep the claims few: a target that grew continuously would allow one after each answer.
         age_seconds = max(0.0, age_seconds) // _STEP_SECONDS * _STEP_SECONDS
@@ -69,7 +69,7 @@ class TakeoverShare:
         backlog = self._backlog
 
         def is_growing() -> bool:
-            end_time = backlog.expiry_times.newest_time + _DEADLINE_SECONDS
+            end_time = backlog.expiry_times.newest_time + SHARE_SECONDS
             return bool(backlog.total_counts[Stage.FREED]) and self._loop.time() <= end_time
 
         while True:

@@ -126,6 +126,7 @@ class ClaimWatcher:
             self._poll_number,
             _encode_difference(previous_ids, self._watched_ids) if previous_ids else None,
             self._surplus_session_id,
+            claims_shares=True,
         )
 
     async def _poll_gateway(self, request: WatchRecords, watched_ids: dict[int, set[int]]) -> None:
