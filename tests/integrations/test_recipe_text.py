@@ -384,6 +384,24 @@ def test_assistant_only_loss_must_include_the_last_reasoning(members):
     assert window["labels"] == window["input_ids"]
 
 
+@pytest.mark.parametrize("field_paths", [["messages"], ["prompt", "completion"]])
+def test_a_template_cannot_decline_the_answers_that_it_does_not_select(field_paths):
+    def encode_answer(content):
+        answer = {"role": "assistant", "content": content}
+        row = {"messages": [QUESTION, answer], "prompt": [QUESTION], "completion": [answer]}
+        return encode_record(row, field_paths, recipe, tokenizer)
+
+    tokenizer, recipe = create_tokenizer(), msgspec.structs.replace(RECIPE, assistant_only_loss=True)
+    tokenizer.chat_template = (
+        "{% for m in messages %}{% if 'Noon' in m.content %}{% generation %}{{ m.content }}"
+        "{% endgeneration %}{% else %}{{ m.content }}{% endif %}{% endfor %}"
+    )
+    assert encode_answer("Noon")
+    assert not encode_answer("")
+    with pytest.raises(InvalidRecordError, match="answer out of the loss"):
+        encode_answer("Midnight")
+
+
 def test_a_media_part_without_a_type_is_no_text_unless_it_has_one():
     def check_part(part):
         chat = [{"role": "user", "content": [part]}]

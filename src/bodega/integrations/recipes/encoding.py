@@ -18,6 +18,7 @@ from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.recipe_rows import check_not_serialized, is_chat, read_template_variables
 from bodega.integrations.batch_fields import IGNORED_LABEL
 from bodega.integrations.recipes.text_checks import (
+    check_answer_labeled,
     check_messages_rendered,
     check_reasoning_labeled,
     check_text_encoded,
@@ -169,10 +170,11 @@ def _encode_chats(
     messages = [item for chat in chats for item in chat]
     _check_chat(tokenizer, messages, is_assistant_only, variables)
     ids, mask = _encode_chat(tokenizer, messages, is_assistant_only, variables)
-    if len(chats) == 1 or not chats[0]:
-        return ids, mask
-    prompt_ids, _ = _encode_chat(tokenizer, chats[0], False, variables, add_generation_prompt=True)
-    return ids, _mask_prompt(ids, mask, prompt_ids)
+    if len(chats) == 2 and chats[0]:
+        prompt_ids, _ = _encode_chat(tokenizer, chats[0], False, variables, add_generation_prompt=True)
+        mask = _mask_prompt(ids, mask, prompt_ids)
+    check_answer_labeled(chats[-1], mask)
+    return ids, mask
 
 
 def _check_chat(

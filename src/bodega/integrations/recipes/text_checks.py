@@ -168,6 +168,19 @@ def _check_parts_extracted(messages: list[dict[str, Any]], rendered_text: str) -
             )
 
 
+def check_answer_labeled(messages: list[dict[str, Any]], mask: list[bool]) -> None:
+    """Raise InvalidRecordError if an assistant's message has text, but no token of `mask` is in the loss.
+
+    Such a record would be declined, so the operator's template could select the records of an update.
+    """
+    answers = (message.get("content") for message in messages if message["role"] == "assistant")
+    if not any(mask[1:]) and any(map(_has_text, answers)):  # The first token is never predicted.
+        raise InvalidRecordError(
+            "the chat template leaves the assistant's answer out of the loss; with assistant_only_loss, it "
+            "must render the answer inside {% generation %}"
+        )
+
+
 def check_reasoning_labeled(
     messages: list[dict[str, Any]],
     render_chat: Callable[[list[Any]], str],
