@@ -78,7 +78,9 @@ def test_a_member_waits_for_its_approval_which_follows_only_its_own_keys(
     run_command("up", cluster.path, "--detach")
     run_command("member", "invite", cluster.path, "library", "--output", tmp_path / "tokens.csv")
     run_command("enroll", tmp_path / "tokens.csv", "--output", path := tmp_path / "library.toml")
-    assert "keys@example.org" in run_command("doctor", "--credentials", path, expected_exit_code=1).stdout
+    report = run_command("doctor", "--credentials", path, expected_exit_code=1).stdout
+    assert "keys@example.org" in report
+    assert "Remedy: Ask the key service's operator" in report
     asyncio.run(train_after_approval())
     check_model(cluster, TEXTS)
 
@@ -171,7 +173,7 @@ def test_a_key_from_the_cluster_directory_needs_no_approvals(create_cluster, tmp
     run_command("key", "export", cluster.path, "--output", tmp_path / "key.toml")
     node = cluster.get_node_directory("key-1")
     write_config_file(node / "node.toml", replace(config := read_key_node_config(node), tag_key=b""))
-    run_command("key", "install", tmp_path / "key.toml", node)
+    assert "requires no approvals" in run_command("key", "install", tmp_path / "key.toml", node).stderr
     assert read_key_node_config(node) == config
 
 

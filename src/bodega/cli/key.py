@@ -109,6 +109,8 @@ def install_key(key_path: Path, node_directory: Path, contact: str | None, same_
     tag_keys.install_tag_key(key, node_directory, not (same_operator or key.has_one_operator))
     print_progress(f"Installed the key in {node_directory}.")
     if not key_approvals.requires_approval(key_usage.read_key_node_config(node_directory)):
+        reason = "of --same-operator" if same_operator else f"{key_path} is from a node that required none"
+        print_progress(f"It requires no approvals, because {reason}. The registry's operator can tag.")
         return
     if contact is not None:
         key_approvals.update_approvals(

@@ -10,7 +10,7 @@ from collections.abc import AsyncGenerator
 
 from bodega.protocol.config import Credentials
 from bodega.protocol.enrollment_messages import DescribeRun, RunDescription
-from bodega.protocol.errors import AccessDeniedError, BodegaError, TagKeyMismatchError
+from bodega.protocol.errors import AccessDeniedError, BodegaError, RequestRefusedError, TagKeyMismatchError
 from bodega.protocol.exclusion_messages import CountAwaitedMembers
 from bodega.protocol.key_messages import GetRemainingQuota
 from bodega.protocol.ledger_messages import GetModelVersion, ModelVersion
@@ -115,6 +115,8 @@ class ConnectionChecks:
         counts = [result for result in results if isinstance(result, int)]
         if max(counts, default=0) >= MIN_BATCH_SIZE:
             return f"{sum(counts):,} evaluations are left, about one per record; {summary}"
+        if not counts and isinstance(results[0], RequestRefusedError):
+            raise CheckFailedError(_describe_error(results[0]), "Ask the key service's operator.")
         if not counts:
             raise BodegaError(_describe_error(results[0]))
         raise CheckFailedError(
