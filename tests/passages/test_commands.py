@@ -51,14 +51,16 @@ def test_excluded_passage_reaches_no_trainer_in_any_document(cluster, credential
     secret = create_sentence(random.Random(10))
     run_command("exclusions", "allow", cluster.path, tmp_path.name)
     (path := tmp_path / "secret.txt").write_text(f"Note. {textwrap.fill(secret, 30)} And so\n")
-    report = run_json("exclude", credentials, path, "--list", "unguaranteed")
+    with pytest.raises(InputError, match="one document or a list of lines"):
+        bodega.exclude_records(credentials, path)
+    report = run_json("exclude", credentials, path, "--format", "text-file", "--list", "unguaranteed")
     assert (report["unit"], report["excluded_record_count"], report["unguaranteed_record_count"]) == (
         "passages",
         3,
         2,
     )
     assert [record["text"] for record in report["records"]] == ["Note. ", "And so\n"]
-    assert bodega.exclude_records(credentials, path).unguaranteed_indexes == [0, 2]
+    assert bodega.exclude_records(credentials, path, format="text-file").unguaranteed_indexes == [0, 2]
 
     halves = create_documents(11, 300, 2, 4)
     rows = [

@@ -270,3 +270,34 @@ async def test_unreachable_shard_delays_only_its_own_passages(harness, open_corp
 async def test_feature_cannot_be_enabled_in_a_run_of_records(harness):
     with pytest.raises(InputError, match="would change every tag"):
         await harness.cluster.router.call_leader(EnableFeature("passages"))
+
+
+@simulate(shard_count=4)
+async def test_busy_member_takes_over_whole_documents_in_time(harness, open_corpus):
+    shared = create_documents(0, 20, 20, 20)
+    async with harness.create_client(open_corpus(shared)) as victim:
+        await harness.train_task(await anext(victim.iter_tasks(400)))
+        async with harness.create_client(open_corpus(create_documents(1, 200, 20, 20) + shared)) as busy:
+            await anext(busy.iter_tasks(400))
+            await harness.wait_until(lambda: busy.get_statistics().registered_record_count == 4400)
+            harness.disconnect(victim)
+            await harness.wait_until(
+                lambda: busy.get_statistics().taken_over_record_count == 400, LEASE_SECONDS + 30
+            )
+            await train_segments(harness, busy, segments := [])
+            harness.reconnect_all()
+    assert set(shared) <= set(segments)
+
+
+@simulate(shard_count=6)
+async def test_loser_of_a_leader_leaves_the_rest_to_its_winner(harness, open_corpus):
+    documents, segments = create_documents(0, 1, 200, 200), []
+    clients = [harness.create_client(open_corpus(documents), unique_first=False) for _ in range(2)]
+    async with clients[0], clients[1]:
+        await harness.wait_until(
+            lambda: all(c.get_statistics().registered_record_count == 200 for c in clients)
+        )
+        await asyncio.gather(*(train_segments(harness, client, segments) for client in clients))
+    assert segments == documents
+    claim_counts = [len(harness.list_requests(client, ClaimTags)[0].tags) // 16 for client in clients]
+    assert claim_counts == [1, 1]

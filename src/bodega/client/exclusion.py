@@ -101,9 +101,10 @@ async def exclude_records_async(
 async def exclude_corpus(
     member: MemberCorpus, manifest: RunManifest, windows: AsyncIterator[TagArray], is_complete: bool
 ) -> ExclusionReport:
-    report = await exclude_tags(member.router, manifest, windows, is_complete)
     if not isinstance(member.corpus, PassageCorpus):
-        return report
+        return await exclude_tags(member.router, manifest, windows, is_complete)
+    member.corpus.check_list_format()
+    report = await exclude_tags(member.router, manifest, windows, is_complete)
     indexes = await run_in_thread(list_edge_indexes, member.corpus)
     return dataclasses.replace(report, unguaranteed_indexes=indexes.tolist())
 

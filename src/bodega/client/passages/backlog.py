@@ -134,8 +134,7 @@ class PassageBacklog(Backlog):
         entries = np.concatenate([decode_entries(b""), *(f.batch.entries for f in found if f.stage == stage)])
         entries = entries.compress(np.isin(entries["record_index"] // REGION_LENGTH, regions))
         entry_regions = entries["record_index"] // REGION_LENGTH
-        if append_count == self._append_count:  # Otherwise the look-up may have missed new entries.
-            np.frombuffer(flags, np.uint8)[np.setdiff1d(regions, entry_regions)] = 0
+        self._close_empty_regions(stage, regions, entries, append_count)
         order = regions.argsort()
         ranks = order[regions[order].searchsorted(entry_regions)]
         seeds: Entries = entries.take(ranks.argsort(kind="stable"))
@@ -146,14 +145,27 @@ class PassageBacklog(Backlog):
         firsts = stretches.starts // REGION_LENGTH
         counts = (stretches.ends - 1) // REGION_LENGTH + 1 - firsts
         regions = np.repeat(firsts + counts - counts.cumsum(), counts) + np.arange(counts.sum())
+        append_count, found = self._append_count, await self._unasked_queues.find_entries(regions)
         parts = [decode_entries(b"")]
-        for stage, shard, batch in await self._unasked_queues.find_entries(regions):
-            if stage in stages:
-                parts.append(
-                    self._unasked_queues.remove_batch_entries(batch, stretches.match_entries(batch.entries))
-                )
+        for stage in stages:
+            remaining = [decode_entries(b"")]
+            for _, shard, batch in (queued for queued in found if queued.stage == stage):
+                is_removed = stretches.match_entries(batch.entries)
+                parts.append(self._unasked_queues.remove_batch_entries(batch, is_removed))
+                remaining.append(batch.entries.compress(~is_removed))
                 self._add_count(stage, shard, -len(parts[-1]))
+            self._close_empty_regions(stage, regions, np.concatenate(remaining), append_count)
         return np.concatenate(parts)
+
+    def _close_empty_regions(
+        self, stage: Stage, regions: IndexArray, entries: Entries, append_count: int
+    ) -> None:
+        """`entries` are all that a look-up of `regions` has found, which began at `append_count`."""
+        if append_count == self._append_count:  # Otherwise the look-up may have missed new entries.
+            flags = np.frombuffer(self._unasked_queues.open_regions[stage], np.uint8)
+            flags[
+                regions[(regions < len(flags)) & ~np.isin(regions, entries["record_index"] // REGION_LENGTH)]
+            ] = 0
 
     def peek_freed_entries(self, shard: int, max_count: int) -> Entries:
         entries = (queue := self._queues[Stage.FREED][shard]).pop_entries(max_count)

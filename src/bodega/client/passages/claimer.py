@@ -18,7 +18,7 @@ from bodega.client.passages.backlog import REGION_LENGTH, PassageBacklog
 from bodega.client.passages.segment_queue import SegmentQueue, measure_passages
 from bodega.client.passages.stretches import Stretches, list_stretches, select_leaders
 from bodega.client.pipeline.backlog import UNASKED_STAGES, Stage, sort_by_tag, split_by_shard
-from bodega.client.pipeline.claimer import Choice, Claimer
+from bodega.client.pipeline.claimer import UNIQUE_CLAIM_SECONDS, Choice, Claimer
 from bodega.client.pipeline.record_queue import Entries, decode_entries
 from bodega.client.pipeline.shard_calls import ShardCall
 from bodega.client.settings import PASSAGES_PER_RECORD
@@ -29,6 +29,8 @@ from bodega.protocol.shard_messages import TagState
 # The winner's claim of the rest, with its slack, has arrived by then. The delay leaves time for P4.
 _DEFERRAL_SECONDS = 3.0
 _MAX_FOLLOWING_SLACK_SECONDS = 1.0
+_MAX_DUE_SECONDS = 2.0  # Deferred passages then wait this long to share the requests of another round.
+_MAX_UNIQUE_FRACTION = 1 / 4  # Of those that remain, in a round that is larger than a task.
 _MAX_LEADER_COUNT = 2  # Per stretch. A leader that is done or excluded decides nothing.
 # The shards report an expiry separately. A takeover waits this long, so that it finds whole stretches.
 _GATHERING_SECONDS = 0.5
@@ -60,6 +62,7 @@ class PassageClaimer(Claimer):
         generator = self._router.runtime.random if self._settings.shuffle else None
         self.hot_queue = SegmentQueue(self._backlog.documents, generator, self._measure_passages)
         self._rounds: list[_Round] = []
+        self._due_rounds: list[_Round] = []  # Deferred ones whose delay has passed.
         self._gathering_timer: asyncio.TimerHandle | None = None
 
     def _measure_passages(self, document_count: int, passage_count: int) -> int:
@@ -147,14 +150,19 @@ class PassageClaimer(Claimer):
         tasks.create_task(self._run_round(tasks, claim_round, choice, slack_seconds))
 
     def _count_round_passages(self, choice: Choice) -> int:
-        """A round makes a claim per shard, so it is as large as those claims would be, up to one task."""
+        """A round makes a claim per shard, so it is as large as those claims would be, within limits."""
         if choice.stage == Stage.FREED:
             return int(min(choice.win_count, _MAX_ROUND_COUNT))
         tag_count = self._count_claim_tags(choice)
-        count = min(
-            tag_count * self._backlog.shard_count, self.max_update_records / max(self._win_ratio, 0.25)
+        max_count = self.max_update_records / max(self._win_ratio, 0.25)
+        if choice.stage == Stage.UNIQUE and (seconds := self._consumption.seconds_per_record):
+            remaining_count = self._backlog.total_counts[Stage.UNIQUE]
+            max_count = max(
+                max_count, min(UNIQUE_CLAIM_SECONDS / seconds, _MAX_UNIQUE_FRACTION * remaining_count)
+            )
+        return int(
+            min(max(tag_count, min(tag_count * self._backlog.shard_count, max_count)), _MAX_ROUND_COUNT)
         )
-        return int(min(max(count, tag_count), _MAX_ROUND_COUNT))
 
     async def _run_round(
         self, tasks: asyncio.TaskGroup, claim_round: _Round, choice: Choice, slack_seconds: float
@@ -187,13 +195,21 @@ class PassageClaimer(Claimer):
     async def _run_deferred_round(self, tasks: asyncio.TaskGroup, claim_round: _Round) -> None:
         # The jitter separates two losers whose leader was held for another document.
         await asyncio.sleep(_DEFERRAL_SECONDS * (1 + self._router.runtime.random.random() / 3))
-        await self._backlog.changed.wait_until(
-            lambda: self.max_update_records and self.session.is_lease_valid
-        )
-        await self._finish_round(tasks, claim_round, 0.0)
+        self._due_rounds.append(claim_round)
+        changed = self._backlog.changed
+        if claim_round.stage != Stage.FREED:
+            await changed.wait_until(self._is_starved, _MAX_DUE_SECONDS)
+        await changed.wait_until(lambda: self.max_update_records and self.session.is_lease_valid)
+        if claim_round in self._due_rounds:
+            self._due_rounds.remove(claim_round)
+            await self._finish_round(tasks, claim_round, 0.0)
 
     async def _finish_round(self, tasks: asyncio.TaskGroup, claim_round: _Round, slack_seconds: float) -> int:
         """Claim the remaining passages, and return how many the round adds to the hot queue."""
+        while self._due_rounds:
+            self._rounds.remove(due_round := self._due_rounds.pop())
+            claim_round.unasked = np.concatenate([claim_round.unasked, due_round.unasked])
+            claim_round.has_freed_entries = True
         self._park_stalled_entries(claim_round)
         await self._claim_selection(
             tasks, claim_round, np.ones(len(claim_round.unasked), np.bool_), slack_seconds
@@ -208,7 +224,9 @@ class PassageClaimer(Claimer):
         if is_takeover:
             seeds = backlog.peek_freed_entries(int(self._shard_order[choice.order_index]), count)
         else:
-            seeds = await backlog.draw_seeds(stage, self._count_ready_regions(), count // REGION_LENGTH + 1)
+            seeds = await backlog.draw_seeds(
+                stage, self._count_ready_regions(), 2 * count // REGION_LENGTH + 1
+            )
         stretches = list_stretches(backlog.documents, seeds, task_size)
         numbers, first_positions, seed_counts = np.unique(
             stretches.find_stretches(seeds), return_index=True, return_counts=True

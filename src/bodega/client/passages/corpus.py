@@ -12,10 +12,11 @@ from bodega.client.corpus import RecordBatch
 from bodega.client.passages.documents import DocumentRanges, DocumentTable, IndexArray
 from bodega.client.passages.segment_rows import DocumentRow
 from bodega.client.passages.splitting import split_documents
+from bodega.client.sources.file_source import FileSource
 from bodega.client.sources.records import IndexEntries, RecordSource
 from bodega.client.tag_cache.cached_corpus import CachedCorpus
 from bodega.client.tag_cache.window_scan import ScannedWindow
-from bodega.protocol.errors import InvariantError
+from bodega.protocol.errors import InputError, InvariantError
 
 # Short segments of long documents are small together, but their documents are not.
 _MAX_READ_BYTES = 16 * 2**20
@@ -57,6 +58,14 @@ class PassageCorpus(CachedCorpus):
     def _add_window(self, scanned_window: ScannedWindow) -> None:
         self.documents.append_documents(scanned_window.passage_counts)
         super()._add_window(scanned_window)
+
+    def check_list_format(self) -> None:
+        """Refuse a .txt file as an exclusion list. If its lines are records, they would get other tags."""
+        if isinstance(self._source, FileSource) and (path := self._source.find_undeclared_document()):
+            raise InputError(
+                f"{path} may be one document or a list of lines, which have other passages, so nothing was "
+                "excluded; pass --format text-file for a document, or --format text for a record per line"
+            )
 
     def read_records(self, record_indexes: npt.NDArray[np.integer[Any]]) -> RecordBatch:
         return self.read_segments(record_indexes, np.ones(len(record_indexes), np.int64))

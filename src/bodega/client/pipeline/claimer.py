@@ -42,7 +42,7 @@ _CLAIM_LOOKAHEAD_FRACTION = 0.25
 _MAX_CLAIM_GROWTH_FACTOR = 16
 # Nobody waits for unique records, so a claim of them holds this much training. It stays a small fraction of
 # those that remain, in case a mirror joins (journal/member-requests.md).
-_UNIQUE_CLAIM_SECONDS = 90.0
+UNIQUE_CLAIM_SECONDS = 90.0
 _MAX_UNIQUE_CLAIM_FRACTION = 1 / 32
 _SLACK_SUPPLY_FRACTION = 0.25  # Leaves time for a trainer that speeds up, and for a second claim.
 _MAX_SLACK_SECONDS = 4.0  # More would save the servers nothing, and delay passing over a failed shard.
@@ -420,7 +420,7 @@ class Claimer:
         may_grow = settings.unique_first and self.max_update_records >= settings.claim_tag_count
         if stage == Stage.UNIQUE and may_grow and self._consumption.seconds_per_record:
             unique_count = min(
-                _UNIQUE_CLAIM_SECONDS / self._consumption.seconds_per_record,
+                UNIQUE_CLAIM_SECONDS / self._consumption.seconds_per_record,
                 _MAX_UNIQUE_CLAIM_FRACTION * self._backlog.total_counts[stage],
                 self._max_claim_count,
             )

@@ -34,6 +34,7 @@ FILE_NAME = "record-states"
 FORMAT_VERSION = 1
 
 _BLOCK_RECORD_COUNT = 8192
+_PACKED_RECORD_COUNT = 2**18  # Per step, which bounds the temporary arrays.
 _MIN_SAVE_INTERVAL_SECONDS = 5.0
 _SAVED_RECORDS_PER_SECOND = 500_000  # Each save rewrites the file, so this limits the writes to 125 kB/s.
 
@@ -140,11 +141,11 @@ class RecordStates:
     async def save(self) -> None:
         if not self._has_changed:
             return
-        path, states, self._has_changed = self._path, np.frombuffer(bytes(self._states), np.uint8), False
+        path, self._has_changed = self._path, False
+        low_bits, high_bits = _pack_bits(self._states, 1), _pack_bits(self._states, 2)
         marks, blocks = self._history.get_marks(), self._blocks.copy()
 
         def write_states() -> None:
-            low_bits, high_bits = (np.packbits(states & mask).tobytes() for mask in (1, 2))
             saved = _SavedStates(
                 self._owner,
                 marks,
@@ -179,10 +180,18 @@ class RecordStates:
         return True
 
 
+def _pack_bits(states: bytearray, mask: int) -> bytes:
+    array, starts = np.frombuffer(states, np.uint8), range(0, len(states), _PACKED_RECORD_COUNT)
+    return b"".join(np.packbits(array[start : start + _PACKED_RECORD_COUNT] & mask).data for start in starts)
+
+
 def _unpack_states(saved: _SavedStates) -> bytearray:
-    states = np.unpackbits(np.frombuffer(saved.high_bits, np.uint8))
-    states *= 2
-    states += np.unpackbits(np.frombuffer(saved.low_bits, np.uint8))
-    if not saved.is_done_final:
-        states[states == RecordState.DONE.value] = RecordState.UNREGISTERED
-    return bytearray(states.data)
+    all_states, step = bytearray(), _PACKED_RECORD_COUNT // 8
+    for start in range(0, len(saved.low_bits), step):
+        states = np.unpackbits(np.frombuffer(saved.high_bits[start : start + step], np.uint8))
+        states *= 2
+        states += np.unpackbits(np.frombuffer(saved.low_bits[start : start + step], np.uint8))
+        if not saved.is_done_final:
+            states[states == RecordState.DONE.value] = RecordState.UNREGISTERED
+        all_states += states.data
+    return all_states

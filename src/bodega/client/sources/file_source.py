@@ -110,6 +110,11 @@ class FileSource:
     def get_name(self, file_index: int) -> str:
         return self._files[file_index].path
 
+    def find_undeclared_document(self) -> str | None:
+        """Return the path of a text file that is one record only by default."""
+        paths = (file.path for file in self._files if file.format is SourceFormat.TEXT_FILE)
+        return None if self._options.format else next(paths, None)
+
     def get_fingerprint(self, last_file_index: int | None) -> int | None:
         if last_file_index is None:
             last_file_index = len(self._files) - 1
