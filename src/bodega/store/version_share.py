@@ -23,7 +23,8 @@ def compute_version_share(topology: Topology, node: str) -> float:
 
 
 def _compute_node_share(topology: Topology, nodes: set[str]) -> float:
-    quorum_size, minority_count = topology.blob_quorum_size, (len(topology.replicas[LEDGER_GROUP]) - 1) // 2
+    quorum_size, voter_count = topology.blob_quorum_size, len(topology.replicas.get(LEDGER_GROUP, ()))
+    minority_count = max(0, voter_count - 1) // 2
     zone_sizes = sorted(collections.Counter(topology.node_zones[node] for node in nodes).values())
     survivor_count = max(1, len(nodes) - max(minority_count, zone_sizes[-1] * topology.requires_two_zones))
     # Each way to lack a quorum: the most copies of a slice on the full nodes, and the fewest such nodes.
