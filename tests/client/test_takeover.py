@@ -105,7 +105,7 @@ async def test_taken_over_records_are_claimed_again_after_a_lost_lease(harness):
             await anext(survivor.iter_tasks(100))
         await harness.wait_until(lambda: survivor.get_statistics().taken_over_record_count == 300, 30)
         # Only renewals are lost, so the client reads the freed tags before it learns of its own expiry.
-        session = survivor._engine._claimer.session
+        session = survivor._engine._sessions.claimer.session
         harness.cluster.network.filter_frame = lambda source, destination, frame: b"RenewSession" not in frame
         await asyncio.sleep(4 * LEASE_SECONDS)
         harness.reconnect_all()

@@ -228,7 +228,7 @@ class AsyncClient:
             async with self._resources_lock:
                 self._engine = engine = await self._create_engine(self._resources)
                 self._resources.push_async_callback(engine.close)
-                engine.excluded_entries = self._excluded_entries
+                engine.loader.excluded_entries = self._excluded_entries
                 engine.deadline_time = self._deadline_time
                 engine.start()
                 if self._deadline_time is not None:
@@ -303,10 +303,10 @@ class AsyncClient:
                 max_records = min(max_records, self._timed_record_count)
             expected_count = self._task.predict_next_count(max_records)
             self._task = None
-        if engine.unproductive_task_count >= _MAX_UNPRODUCTIVE_TASK_COUNT:
+        if (task_count := engine.progress.unproductive_task_count) >= _MAX_UNPRODUCTIVE_TASK_COUNT:
             engine.record_failure(
                 InputError(
-                    f"the last {engine.unproductive_task_count} tasks trained and declined no record, or "
+                    f"the last {task_count} tasks trained and declined no record, or "
                     "were abandoned or failed in submit, so the run would never end; leave out records "
                     "with the client's record_filter, or decline them with mark_declined"
                 )
@@ -338,7 +338,7 @@ class AsyncClient:
             self._thread.loop.call_soon_threadsafe(engine.request_stop)
 
     def _is_blocked_by_outage(self) -> bool:
-        return self._engine is not None and self._engine.is_blocked_by_outage
+        return self._engine is not None and self._engine.calls.is_blocked_by_outage
 
     async def download_model(
         self, output_path: PathArgument, *, allow_incomplete: bool = False

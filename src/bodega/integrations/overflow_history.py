@@ -40,7 +40,7 @@ def write_overflows(task: Task, task_indexes: Iterable[int], overflow: Overflow 
 
 def follows_untrained_task(task: Task) -> bool:
     """Return whether the client's previous task has neither trained nor declined a record."""
-    return task._state._engine.unproductive_task_count > 0
+    return task._state._engine.progress.unproductive_task_count > 0
 
 
 def _list_record_indexes(task: Task) -> list[int]:

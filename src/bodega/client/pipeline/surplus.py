@@ -67,7 +67,8 @@ class Surplus:
 
     def _is_short(self) -> bool:
         if not self._pace.has_running_task:
-            return self._minimum_size.is_waiting
+            hot_count = len(self._claimer.hot_queue)  # A trainer may also wait for a verdict.
+            return self._minimum_size.is_waiting and not self._claimer.exceeds_near_supply(hot_count)
         supply_count = len(self._claimer.hot_queue) + self._pace.count_unmarked_records()
         return supply_count < _DEMAND_SUPPLY_SECONDS * self._pace.estimate_records_per_second()
 

@@ -210,7 +210,7 @@ class TaskState:
             self._is_encoded = False
             self._engine.models.record_submission(self._compute_size())
             self._engine.models.is_upload_overlapped = change.may_change
-            self._submission = self._engine.start_submission(self._submit_change(change))
+            self._submission = self._engine.calls.start_submission(self._submit_change(change))
         submission = self._submission
         await self._engine.changed.wait_until(lambda: self._is_encoded or submission.done())
         if submission.done():
@@ -243,7 +243,7 @@ class TaskState:
 
     async def _wait_unless_stopped(self, task: asyncio.Task[Any], outage_seconds: float) -> bool:
         """Return whether `task` has finished. It is not cancelled."""
-        timeout = asyncio.create_task(self._engine.wait_for_stop_in_outage(outage_seconds))
+        timeout = asyncio.create_task(self._engine.calls.wait_for_stop_in_outage(outage_seconds))
         try:
             await asyncio.wait([task, timeout], return_when=asyncio.FIRST_COMPLETED)
         finally:
@@ -291,7 +291,7 @@ class TaskState:
     def _resume_task(self) -> None:
         self._is_exhausted = False
         previous_count, self._recovered_count = self._recovered_count, self.records.trained_count
-        self._engine.recovered_record_count += self._recovered_count - previous_count
+        self._engine.progress.recovered_record_count += self._recovered_count - previous_count
         self._engine.report_task(self.session, self.update_id, self._task_number, self.max_records)
 
     def _report_growth(self) -> None:
@@ -425,10 +425,10 @@ class TaskState:
         if refusal and (change.may_change or self._is_abandoned):
             self._engine.record_failure(refusal)  # The trainer would otherwise repeat it for ever.
         if verdict.accepted:
-            self._engine.unproductive_task_count = 0
+            self._engine.progress.unproductive_task_count = 0
             self._claims.finish_task(is_accepted=True)
         else:
-            self._engine.rejected_update_count += 1
+            self._engine.progress.rejected_update_count += 1
             self._claims.is_lost = True
             if self._engine.is_running:  # Otherwise the shutdown closes the session, and opens no other.
                 await self.session.close()  # Only a new session can tell which of these records are done.
@@ -543,9 +543,9 @@ class TaskState:
         """Queue the records again, declined ones apart."""
         if self._engine.is_running:
             if self.records.declined_count:
-                self._engine.unproductive_task_count = 0
+                self._engine.progress.unproductive_task_count = 0
             elif not (self.session.has_ended or self._is_below_minimum):
-                self._engine.unproductive_task_count += 1
+                self._engine.progress.unproductive_task_count += 1
             self._engine.report_task(self.session, self.update_id, self._task_number, 0)
-            self._engine.discarded_record_count += self.records.trained_count
+            self._engine.progress.discarded_record_count += self.records.trained_count
             self._claims.finish_task(is_accepted=False)
