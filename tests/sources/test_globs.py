@@ -57,6 +57,14 @@ def test_an_unreadable_directory_is_an_error(tmp_path, monkeypatch, pattern):
         list(iter_texts(tmp_path / pattern))
 
 
+@pytest.mark.parametrize("pattern", ["", "**/*.txt", "*/*.txt", "*"])
+def test_lost_and_found_is_ignored_only_if_it_is_unreadable(tmp_path, monkeypatch, pattern):
+    write_tree(tmp_path, {"a/1.txt": b"a", "lost+found/1.txt": b"b"})
+    assert list(iter_texts(tmp_path / pattern)) == ["a", "b"]
+    monkeypatch.setattr(os, "access", lambda path, mode: not str(path).endswith("lost+found"))
+    assert list(iter_texts(tmp_path / pattern)) == ["a"]
+
+
 @pytest.mark.parametrize(
     "metadata",
     [

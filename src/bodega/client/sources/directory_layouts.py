@@ -214,6 +214,9 @@ def select_data_names(
 ) -> list[str]:
     """Return the `names` that are data. `is_whole` is False if a glob selects among them."""
     _check_table_log(directory, names)
+    # The root of a volume has this directory, which only root may read. A readable one may be the member's.
+    if "lost+found" in names and not os.access(os.path.join(directory, "lost+found"), os.R_OK):
+        names = [name for name in names if name != "lost+found"]
 
     if "bagit.txt" in names and "data" in names:  # RFC 8493. The other files describe the bag.
         return ["data"]
