@@ -23,7 +23,8 @@ NEWEST_PYTHON ?= python3.14
 # Newer versions of Python change which file system errors are raised, and how child processes start.
 NEWEST_TESTS ?= tests/runtime tests/raft/test_log.py tests/raft/test_reopening.py tests/raft/test_snapshots.py \
 	tests/raft/test_storage.py tests/ledger/test_database_errors.py tests/ledger/test_segments.py \
-	tests/store/test_blob_files.py tests/store/test_read_errors.py tests/client/test_stopping.py
+	tests/store/test_blob_files.py tests/store/test_read_errors.py tests/client/test_stopping.py \
+	tests/passages/test_splitting.py
 
 .PHONY: benchmark demo mutation test test-core test-extras test-independent test-independent-sum test-independent-mean \
 	test-latest test-lowest test-newest test-upgrade lint environment extra-environments

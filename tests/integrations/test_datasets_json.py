@@ -84,8 +84,14 @@ def test_float32_behind_a_wrapper_is_refused(wrap_dataset, text_field):
         read_identities(wrap_dataset(dataset), text_field=text_field)
 
 
-def test_computed_numbers_are_accepted():
-    values = [0.7, 2**-20, 1e300 / 3, *np.random.default_rng(0).standard_normal(20_000).tolist()]
+def test_computed_numbers_and_explicit_casts_are_accepted():
+    values = [
+        np.float64(np.float32(3.8)),
+        0.7,
+        2**-20,
+        1e300 / 3,
+        *np.random.default_rng(0).standard_normal(20_000).tolist(),
+    ]
     assert read_identities([{"text": {"values": values, "note": "0.7000000000000001"}}])
 
 

@@ -32,7 +32,7 @@ def iter_changed_numbers(value: Any) -> Iterator[tuple[float, float]]:
     if isinstance(value, Mapping | list | tuple):
         for item in value.values() if isinstance(value, Mapping) else value:
             yield from iter_changed_numbers(item)
-    elif isinstance(value, float) and abs(value) < 1e38:
+    elif type(value) is float and abs(value) < 1e38:  # A `numpy.float64` is the member's own cast.
         parse_json = sys.modules["pandas"].io.json.ujson_loads  # `datasets` imports and uses it.
         original = float(f"{value:.{_MAX_JSON_DIGITS}g}")
         if original != value and parse_json(repr(original)) == value:

@@ -156,7 +156,8 @@ class SequenceSource:
                 f"{self.get_name(0)}:{line}: the number {number!r} is what the `datasets` library makes of "
                 f"{original!r} in a JSON or float32 column, so the record would not match its copies. Pass "
                 "the Dataset itself, with `map` or `select` instead of a transform or a copy. If the number "
-                "is intended, or these rows have already been trained in the run, write them as JSON Lines"
+                "is intended, or these rows have already been trained in the run, cast it to numpy.float64 "
+                "or write the rows as JSON Lines"
             )
 
     def _validate_rows(
