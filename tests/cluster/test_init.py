@@ -14,6 +14,7 @@ from bodega.cluster import initialize
 from bodega.cluster.access.roster import Member, Roster
 from bodega.cluster.access.tag_keys import TagKeyFile, TagManifestFile, find_tag_key
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.operations.nodes import describe_unused_capacity
 from bodega.cluster.planning.ports import reserve_port_range
 from bodega.protocol.config import Credentials, NodeConfig
 from bodega.protocol.identity import get_registrant_value
@@ -85,6 +86,7 @@ def test_a_shared_key_is_only_in_credentials(create_cluster, tmp_path):
     [
         (["--nodes", 0], "node_count=0"),
         (["--shards", -1], "shard_count=-1"),
+        (["--shards", 1200], "the limit is 512"),
         (["--lease-seconds", 0], "lease_seconds=0"),
         (["--lease-seconds", 0.001], "lease_seconds=0.001"),
         (["--progress-timeout-seconds", 1e300], "progress_timeout_seconds=1e+300"),
@@ -284,3 +286,10 @@ def test_the_tag_key_is_exported_from_a_key_node_that_has_moved(tmp_path):
         assert message in run_command("key", "export", directory, *output, expected_exit_code=1).stderr
     run_command("key", "export", machines_path / "key-1", *output)
     assert (tmp_path / "key").read_text() == (tmp_path / "expected").read_text()
+
+
+def test_unused_capacity_is_reported_only_with_fewer_shards_than_registries(create_cluster):
+    topology = create_cluster(node_count=3, registry_process_count=1, shard_count=3).read_topology()
+    assert describe_unused_capacity(topology) is None
+    del topology.replicas["shard-2"]
+    assert describe_unused_capacity(topology).startswith("1 of 3 registry processes")

@@ -18,7 +18,8 @@ def test_old_credentials_and_tokens_follow_moved_machines(start_new_cluster, tmp
     cluster.add_member("library", path)
     token = invite_members(cluster, "archive")["archive"]
     with Client(path, Texts(["first"]), state_directory) as client:
-        run_command("node", "add", cluster.path, "--count", 3)
+        result = run_command("node", "add", cluster.path, "--count", 3)
+        assert "will lead no shard" in result.stdout + result.stderr
         run_command("node", "remove", cluster.path, "server-1", "server-2", "server-3")
         run_command("refresh", "--credentials", shutil.copy(path, tmp_path / "copy.toml"))
         run_command("enroll", token, "--output", tmp_path / "archive.toml")

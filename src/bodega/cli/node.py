@@ -56,7 +56,11 @@ def add_nodes(
         if node_count or machines_file.settings or not machines_file.machines:
             raise InputError(f"{machines_path} must list machines and no settings, and replaces --count")
         machines = machines_file.machines
-    asyncio.run(_start_nodes(cluster, asyncio.run(nodes.add_nodes(cluster, machines)), timeout_seconds))
+    processes = asyncio.run(nodes.add_nodes(cluster, machines))
+    has_registry = any(process.role == ProcessRole.REGISTRY for process in processes)
+    if has_registry and (warning := nodes.describe_unused_capacity(cluster.read_topology())):
+        print_progress(warning)
+    asyncio.run(_start_nodes(cluster, processes, timeout_seconds))
 
 
 @manage_nodes.command("remove")

@@ -26,6 +26,7 @@ from bodega.cluster.planning.machines import Machine
 from bodega.cluster.planning.ports import reserve_port_range
 from bodega.node import layout, topology_changes
 from bodega.node.blob_copies import count_blob_copies, count_version_copies
+from bodega.node.placement import count_shard_processes
 from bodega.node.status_poll import StatusPoll
 from bodega.node.supervisor import list_started_processes, terminate_node_processes
 from bodega.node.topology_restore import is_topology_lost
@@ -96,6 +97,23 @@ async def add_nodes(cluster: ClusterDirectory, machines: list[Machine]) -> list[
         if ProcessRole.KEY_SERVICE in machine.roles:
             inherit_peer_usage(cluster, cluster.get_node_directory(machine.name), [m.name for m in machines])
     return processes
+
+
+def describe_unused_capacity(topology: Topology) -> str | None:
+    """Return a warning if the shards are too few for every registry process to lead one."""
+    registries = [
+        topology.processes[name]
+        for name in topology.get_process_names(ProcessRole.REGISTRY)
+        if name not in topology.retiring_processes
+    ]
+    shard_count, process_count = len(topology.replicas) - 1, count_shard_processes(registries)
+    if shard_count >= process_count:
+        return None
+    return (
+        f"{process_count - shard_count} of {process_count} registry processes will lead no shard and answer "
+        f"no claims, because the run's shard count is fixed at {shard_count}. "
+        "Give the next run a larger `--shards`."
+    )
 
 
 async def retire_nodes(cluster: ClusterDirectory, nodes: Collection[str]) -> None:

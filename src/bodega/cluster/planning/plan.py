@@ -1,5 +1,6 @@
 """Builds a cluster's topology and each party's configuration. No I/O, so the simulator uses it too."""
 
+import collections
 from typing import Any
 
 import msgspec
@@ -23,6 +24,9 @@ from bodega.protocol.run_settings import (
 from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole, Topology, format_shard_group
 
 OPERATOR = Peer(Role.OPERATOR, "operator")
+
+# The elections of more shards keep a process too busy to finish them (journal/shard-count.md).
+MAX_SHARDS_PER_PROCESS = 512
 
 
 class ClusterPlan(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -69,6 +73,12 @@ def place_groups(processes: list[ProcessInfo], shard_count: int | None) -> Topol
     registries = [process for process in processes if process.role == ProcessRole.REGISTRY]
     groups = [LEDGER_GROUP, *map(format_shard_group, range(shard_count or count_shard_processes(registries)))]
     replicas = place_replicas({group: [] for group in groups}, registries)
+    replica_counts = collections.Counter(name for group in groups[1:] for name in replicas[group])
+    if (replica_count := max(replica_counts.values())) > MAX_SHARDS_PER_PROCESS:
+        raise InputError(
+            f"with {shard_count=}, a registry process would hold {replica_count} shards, and the limit is "
+            f"{MAX_SHARDS_PER_PROCESS}; choose fewer shards or more registry processes"
+        )
     return Topology(1, {process.name: process for process in processes}, replicas)
 
 
