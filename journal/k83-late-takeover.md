@@ -1,5 +1,7 @@
 # K83: Takeover missed 30 s after an overflow or a change of leader
 
+[Notices to holders](notices-to-holders.md) have removed the overflow, and with it the filter and the open case below.
+
 The overflow was a documented limit, which a model that checked recorded histories reproduced: after 3 million claims expired on one shard, a third of a survivor's records stayed unclaimed.
 A model testing the client found that takeover took 48 s after a change of leader.
 

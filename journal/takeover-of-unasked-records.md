@@ -1,5 +1,7 @@
 # Taking over records that nobody has asked for
 
+[Notices to holders](notices-to-holders.md) have replaced this design, except for tags whose holders are unknown.
+
 **Problem.** P4 promises that a freed tag in a live client's cold queue is held within 30 s. A client watched only the claims that
 had answered it *contested*, but most of its cold queue is shared records that it has not asked for. The independent check's
 `cold-queue` scenario found such a record unclaimed 35 s after the expiry. A shard cannot wake the right client, because `holders`
