@@ -30,10 +30,32 @@ The first version required 100 documents or half of a task, 2,048 passages. With
 
 The first guess, that the units were the cause, was wrong. The cause was the remainder itself: a task ended wherever its last document fitted, so a quarter of the members were left with too little.
 
+## Results
+
+`benchmarks/passage_run.py`, with four mirrors and ten server processes on two shared cores. Every run's model had each passage once.
+
+| Words in segments of under 32 words, with two members and a registry process killed | With leaders | Without |
+|---|---|---|
+| 2,000 documents of about 50 sentences | 0.02% in two runs, 0.03% in a third | 2.5% |
+| 40 documents of about 2,500 | 0 in two runs | 0 |
+| 300 documents of about 50 | 0 | 0 |
+
+On loopback, two members rarely claim one document within the same round trip, so most of the gain comes from claiming whole documents, and leaders add little. A longer round trip widens that window; that was not measured.
+The worst case seen was 3.4%, in the simulator, with 12 documents and two members cut off.
+
+| Without kills | Records | Passages, first version | Passages, now |
+|---|---|---|---|
+| Servers' CPU per tag, µs, without tagging | 38, 46, 38 | 67, 71, 76 | 59, 52, 51 |
+| Trainers' idle time | 11%, 15%, 10% | 11%, 10%, 10% | 13%, 10%, 9% |
+| Claims in the simulator: mirrors; no overlap | 308; 88 | 1,749; 398 | 1,098; 233 |
+
+Two changes between those versions were measured only together. A round was half its intended size, because it drew regions that earlier rounds had emptied. And each deferred stretch had its own requests; it now shares those of the next round.
+
 ## What remains
 
-- **Updates of 500,000 scattered tags.** An acceptance has 8 bytes per range and must fit a frame of 2 MiB, so a task is limited to about 260,000 passages. A bitmap per shard would need 1 bit per offset, in the request, the ledger's log and the feed, from cluster version 6.
-- **The servers' cost.** A round costs a request per shard, about three more for its leaders, and another per shard if it defers. Sending the next round's leaders and the due deferred passages with the current round's requests would leave one per shard. With hundreds of shards a round needs to be that many times larger, which was not tried.
+- **Updates of 500,000 scattered tags.** An acceptance has 8 bytes per range and must fit a frame of 2 MiB, so a task of wholly scattered offsets ends at about 260,000 passages. Whole rounds have consecutive offsets, which cost 4 bytes each in the worst case. A bitmap per shard would need 1 bit per offset, in the request, the ledger's log and the feed, from cluster version 6.
+- **The servers' cost.** A round costs a request per shard, and about three more for its leaders. Sending the next round's leaders with the current round's requests would leave one per shard. With hundreds of shards a round needs to be that many times larger, which was not tried.
+- **A member with 200 million passages.** Its tag cache is measured at that size, and the whole client only at [less](../docs/performance/tagging.md#passages). The pipeline keeps a Python object per 128 queued entries and a byte of state per entry, so it is probably near 1 GiB.
 - **Declined boilerplate.** A declined segment's tags go to their next occurrence, one at a time. Records skip rows that are identical to a declined one; segments would need the same comparison.
 - **The history checker, the simulator's seeds and the independent check** have no workload of passages. The tests of `tests/passages` use the simulated cluster and the fake trainer's sum instead.
 - **`status`, the dashboard and `exclusions list`** still say "records" for counts of passages.

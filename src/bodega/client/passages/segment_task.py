@@ -14,6 +14,7 @@ from bodega.client.passages.segment_queue import measure_passages
 from bodega.client.pipeline.claimer import Claimer
 from bodega.client.pipeline.record_queue import Entries
 from bodega.client.training.batch import Mark, TaskRecords
+from bodega.client.training.range_budget import count_fitting_entries
 from bodega.client.training.task_state import TaskState
 
 _TRAINED_MARKS = (Mark.TRAINED, Mark.FINISHED)
@@ -105,6 +106,7 @@ class SegmentTaskState(TaskState):
     _engine: PassageEngine
     records: SegmentRecords
     _is_full = False
+    _max_entry_count = 0  # A task of this many passages is known to fit in one request for acceptance.
 
     def _create_records(self, claimer: Claimer) -> SegmentRecords:
         min_count = self._engine.settings.min_update_records
@@ -116,24 +118,21 @@ class SegmentTaskState(TaskState):
     def _take_rows(self, claimer: Claimer, max_row_count: int) -> bool:
         assert isinstance(claimer, PassageClaimer)
         records, queue = self.records, claimer.hot_queue
-        task_size = min(self.max_records, self._range_budget.max_record_count)
         if self._is_full:
             return True
+        if self._max_entry_count < min(self.max_records, records.taken_count + len(queue)):
+            entries = np.concatenate(records.split_entries())
+            self._max_entry_count = len(entries) + count_fitting_entries(entries, self._engine.shard_count)
+        task_size = min(self.max_records, self._max_entry_count)
         if not records.taken_count:
             self._start_with_long_segment(claimer, task_size)
-        capacity, lengths = task_size - records.taken_count, queue.list_segment_lengths()
+        lengths = queue.list_segment_lengths()
         ends = np.append(0, lengths.cumsum())
-        fitting_count = int(ends.searchsorted(capacity, "right")) - 1
-        if fitting_count < len(lengths):
-            # A remainder below the minimum could be trained only after members have released their claims.
-            min_count = claimer.min_passage_count
-            shorter_count = int(ends.searchsorted(len(queue) - min_count, "right")) - 1
-            if 0 <= shorter_count < fitting_count and records.taken_count + ends[shorter_count] >= max(
-                min_count, 1
-            ):
-                fitting_count = shorter_count
+        fitting_count = self._count_fitting_segments(ends, task_size, claimer.min_passage_count)
         if row_count := min(fitting_count, max_row_count):
             records.append_entries(claimer.take_entries(int(ends[row_count])))
+        if row_count and task_size < self.max_records:
+            return False  # Their offsets were mostly consecutive, so more will fit.
         self._is_full = row_count == fitting_count < len(lengths) or records.taken_count == task_size
         if self._is_full and records.taken_count < task_size:
             required_count = min(self._engine.settings.min_update_records, self.max_records)
@@ -141,8 +140,17 @@ class SegmentTaskState(TaskState):
                 records.append_entries(claimer.take_entries(task_size - records.taken_count))
         return self._is_full
 
+    def _count_fitting_segments(self, ends: IndexArray, task_size: int, min_count: int) -> int:
+        """Leave no remainder below `min_count`, which could be trained only after members release claims."""
+        taken_count = self.records.taken_count
+        count, shorter_count = ends.searchsorted([task_size - taken_count, ends[-1] - min_count], "right") - 1
+        is_shorter = 0 <= shorter_count < count < len(ends) - 1
+        return int(
+            shorter_count if is_shorter and taken_count + ends[shorter_count] >= max(min_count, 1) else count
+        )
+
     def _resume_task(self) -> None:
-        self._is_full = False  # A recovery drops the rows that were not handed out.
+        self._is_full, self._max_entry_count = False, 0  # A recovery drops rows, and changes the offsets.
         super()._resume_task()
 
     def _start_with_long_segment(self, claimer: PassageClaimer, task_size: int) -> None:

@@ -20,11 +20,6 @@ class RangeBudget:
         self._range_bytes = 0
 
     @property
-    def max_record_count(self) -> int:
-        """This many records fit in an empty task, even if no two offsets are consecutive."""
-        return (_MAX_CLAIMS_BYTES - _SHARD_BYTES * self._shard_count) // _RANGE_BYTES
-
-    @property
     def remaining_record_count(self) -> int:
         """This many more records fit, even if each is on a new shard."""
         used_bytes = self._range_bytes + _SHARD_BYTES * len(self._shards)
@@ -36,3 +31,12 @@ class RangeBudget:
         run_count = len(entries) - int(np.count_nonzero(is_consecutive))
         self._range_bytes += _RANGE_BYTES * (len(entries) + run_count) // 2
         self._shards.update(np.unique(shards).tolist())
+
+
+def count_fitting_entries(entries: Entries, shard_count: int) -> int:
+    """Return how many entries with any offsets fit beside `entries`, which may be in any order."""
+    budget = RangeBudget(shard_count)
+    budget.add_entries(
+        entries.take(np.lexsort((entries["offset"], compute_shards(entries["tag"], shard_count))))
+    )
+    return (_MAX_CLAIMS_BYTES - _SHARD_BYTES * shard_count - budget._range_bytes) // _RANGE_BYTES
