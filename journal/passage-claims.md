@@ -51,11 +51,13 @@ The worst case seen was 3.4%, in the simulator, with 12 documents and two member
 
 Two changes between those versions were measured only together. A round was half its intended size, because it drew regions that earlier rounds had emptied. And each deferred stretch had its own requests; it now shares those of the next round.
 
+A takeover first claimed its share without the limit to the records that are due. One overdue passage then made a slow mirror claim all freed ones, and a job with a slow and a fast mirror took 86 s instead of 47; records need 39.
+
 ## What remains
 
 - **Updates of 500,000 scattered tags.** An acceptance has 8 bytes per range and must fit a frame of 2 MiB, so a task of wholly scattered offsets ends at about 260,000 passages. Whole rounds have consecutive offsets, which cost 4 bytes each in the worst case. A bitmap per shard would need 1 bit per offset, in the request, the ledger's log and the feed, from cluster version 6.
 - **The servers' cost.** A round costs a request per shard, and about three more for its leaders. Sending the next round's leaders with the current round's requests would leave one per shard. With hundreds of shards a round needs to be that many times larger, which was not tried.
-- **A member with 200 million passages.** Its tag cache is measured at that size, and the whole client only at [less](../docs/performance/tagging.md#passages). The pipeline keeps a Python object per 128 queued entries and a byte of state per entry, so it is probably near 1 GiB.
+- **A member with 200 million passages.** Its tag cache is measured at that size, and the whole client only at [less](../docs/performance/tagging.md#passages). The pipeline keeps a Python object per 128 queued entries and a byte of state per entry, and its peak grew by 8 bytes per passage between 40 and 60 million. So it probably misses 1 GiB. Blocks in NumPy arrays, and states of two bits, would remove most of that.
 - **Declined boilerplate.** A declined segment's tags go to their next occurrence, one at a time. Records skip rows that are identical to a declined one; segments would need the same comparison.
 - **The history checker, the simulator's seeds and the independent check** have no workload of passages. The tests of `tests/passages` use the simulated cluster and the fake trainer's sum instead.
 - **`status`, the dashboard and `exclusions list`** still say "records" for counts of passages.

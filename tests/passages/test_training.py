@@ -7,9 +7,11 @@ import itertools
 import random
 import textwrap
 
+import numpy as np
 import pytest
 
 from bodega import Texts
+from bodega.client.pipeline.backlog import Stage
 from bodega.client.training import range_budget
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import EnableFeature
@@ -315,3 +317,18 @@ async def test_task_grows_until_its_ranges_could_fill_a_request(harness, open_co
     assert 1500 < len(entries) <= 2000  # Without consecutive offsets, 1,000 would fit.
     even_count = int((entries["offset"] % 2 == 0).sum())  # Each would be a range of its own.
     assert 8 * even_count <= max_bytes
+
+
+@simulate(shard_count=4)
+async def test_one_overdue_passage_does_not_make_a_slow_member_claim_all_freed_ones(harness, open_corpus):
+    async with harness.create_client(open_corpus(create_documents(0, 300, 20, 20))) as client:
+        training = asyncio.create_task(train_segments(harness, client, [], step_seconds=4.0))
+        await harness.wait_until(lambda: client.get_statistics().trained_record_count, 60)
+        backlog = client._engine._backlog
+        groups = [backlog.pop_entries(Stage.UNIQUE, shard, 6000) for shard in range(4)]
+        backlog.append_entries(Stage.FREED, 0, groups[0][:1], harness.get_time() - 60)
+        backlog.distribute_entries(Stage.FREED, np.concatenate(groups)[1:])
+        await asyncio.sleep(0.4)
+        assert backlog.total_counts[Stage.FREED] > 3000
+        await harness.wait_until(lambda: not backlog.total_counts[Stage.FREED], 10)
+        training.cancel()

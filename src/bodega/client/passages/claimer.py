@@ -21,6 +21,7 @@ from bodega.client.pipeline.backlog import UNASKED_STAGES, Stage, sort_by_tag, s
 from bodega.client.pipeline.claimer import UNIQUE_CLAIM_SECONDS, Choice, Claimer
 from bodega.client.pipeline.record_queue import Entries, decode_entries
 from bodega.client.pipeline.shard_calls import ShardCall
+from bodega.protocol.limits import SHARE_SECONDS
 from bodega.client.settings import PASSAGES_PER_RECORD
 from bodega.protocol.errors import SessionExpiredError
 from bodega.protocol.limits import MAX_CLAIM_TAGS
@@ -88,9 +89,12 @@ class PassageClaimer(Claimer):
         return self._share.exceeds_near_supply(record_count, self.max_update_records, self.min_passage_count)
 
     def requeue_records(self) -> None:
-        for claim_round in self._rounds:  # As for unanswered claims, the deadline must not start again.
+        for claim_round in self._rounds:
             entries = np.concatenate([claim_round.unasked, *claim_round.won])
-            self._backlog.distribute_entries(Stage.FREED, entries, -math.inf)
+            expiry_time = (
+                -math.inf if claim_round.stage == Stage.FREED else None
+            )  # A deadline must not restart.
+            self._backlog.distribute_entries(Stage.FREED, entries, expiry_time)
         self._rounds = []
         super().requeue_records()
 
@@ -139,7 +143,12 @@ class PassageClaimer(Claimer):
         # Each round filters all freed passages, so it takes this client's whole share, of all shards.
         share_count = self._share.count_claimable_records(shard, len(self.hot_queue))
         needed_count = self._lookahead_count if self._is_starved() else 0
-        return choice._replace(win_count=max(choice.win_count, share_count, needed_count))
+        times, max_time = self._backlog.expiry_times, max(start_time, loop.time() - SHARE_SECONDS)
+        shards = np.flatnonzero(times.oldest_times <= max_time).tolist()
+        due_count = sum(times.count_oldest_records(other, max_time) for other in shards)
+        return choice._replace(
+            win_count=max(choice.win_count, min(max(share_count, needed_count), due_count))
+        )
 
     def _end_gathering(self) -> None:
         self._gathering_timer = None
