@@ -21,10 +21,9 @@ from bodega.client.pipeline.backlog import UNASKED_STAGES, Stage, sort_by_tag, s
 from bodega.client.pipeline.claimer import UNIQUE_CLAIM_SECONDS, Choice, Claimer
 from bodega.client.pipeline.record_queue import Entries, decode_entries
 from bodega.client.pipeline.shard_calls import ShardCall
-from bodega.protocol.limits import SHARE_SECONDS
 from bodega.client.settings import PASSAGES_PER_RECORD
 from bodega.protocol.errors import SessionExpiredError
-from bodega.protocol.limits import MAX_CLAIM_TAGS
+from bodega.protocol.limits import MAX_CLAIM_TAGS, SHARE_SECONDS
 from bodega.protocol.shard_messages import TagState
 
 # The winner's claim of the rest, with its slack, has arrived by then. The delay leaves time for P4.
