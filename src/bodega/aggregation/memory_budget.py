@@ -24,7 +24,10 @@ class MemoryBudget(NamedTuple):
 def choose_default_bytes(topology: Topology, process_name: str) -> int:
     if process_name not in topology.processes:
         return MIN_DEFAULT_BYTES
-    has_registries = topology.count_host_processes(process_name, ProcessRole.REGISTRY)
+    processes, registries = topology.processes, topology.get_process_names(ProcessRole.REGISTRY)
+    has_registries = processes[process_name].machine_host in {
+        processes[name].machine_host for name in registries
+    }
     fraction = _FRACTION_BESIDE_REGISTRIES if has_registries else _FRACTION_WITHOUT_REGISTRIES
     process_count = topology.count_host_processes(process_name, ProcessRole.AGGREGATOR)
     return max(MIN_DEFAULT_BYTES, int(fraction * read_memory_limit() / process_count))
