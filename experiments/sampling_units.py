@@ -3,7 +3,7 @@
 It takes the arguments of benchmarks/aggregation_quality/encodings_quality.py, whose directory must be on
 PYTHONPATH. A variant is `UNIT-DIVISOR-OFFSETS/DOWNLOAD`, such as `256-16-assigned/exact`. UNIT is a number of
 consecutive values, which are then encoded with 2 bits, or `rotated` for single rotated coordinates with one
-bit. OFFSETS is `assigned`, in the order of acceptance, or `random`. The variant `exact/exact` is the baseline.
+bit. OFFSETS is `assigned`, in the order of acceptance, or `random`. `exact/exact` is the baseline.
 """
 
 import encodings_quality

@@ -21,6 +21,9 @@ The expected coefficients come from the history checker's replay, which shares n
 `sqrt(updates / values)`: about 2% for 4,000 updates of two bits, against 100% for a missing one. Correlating the model itself would add the other updates' windows to that noise,
 so the expected sum is subtracted first.
 
+A [sample](sampled-uploads.md) of 1/32 raises that noise to about 26%, so one missing update no longer stands out. The benchmark then also records each upload's seed and offset, encodes a window of each slice again,
+and compares the weighted sum value by value, up to F32 rounding. The windows have at least four groups of blocks, so every update is in each. They cover 2³¹ values over all updates, and the correlation still covers the rest.
+
 ## Bytes and links
 
 Bytes are the kernel's TCP counters of each member's sockets, so they include TLS, claims and renewals. A limited link is a relay in the load process, which needs no root.

@@ -98,6 +98,8 @@ def test_adjacent_tensors_have_the_right_norms_and_error(encoding):
 def test_only_large_mean_runs_are_encoded_by_default():
     small, large = ({"a": TensorSpec("F32", [count])} for count in (2**18, 2**18 + 1))
     assert choose_encodings(large, Aggregation.MEAN, None, None) == ("sampled", "differences")
+    adapter = {f"{name}.lora_A.weight": spec for name, spec in large.items()}
+    assert choose_encodings(adapter, Aggregation.MEAN, None, None) == ("rotated2", "differences")
     assert choose_encodings(large, Aggregation.MEAN, "exact", None) == ("exact", "differences")
     assert choose_encodings(small, Aggregation.MEAN, None, None) == ("exact", "exact")
     assert choose_encodings(large, Aggregation.SUM, None, None) == ("exact", "exact")

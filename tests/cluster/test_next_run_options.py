@@ -74,3 +74,10 @@ def test_the_next_run_keeps_the_encodings_of_enabled_features(create_cluster, mo
         first.save_enabled_feature(name)
     run_command("init", tmp_path / "next", "--previous-run", first.path, "--model", model_path)
     assert ClusterDirectory(tmp_path / "next").read_config().plan.manifest.required_features == features
+
+
+def test_a_lora_run_does_not_inherit_sampled_uploads(create_manifests, model_path, tmp_path):
+    adapter = {"layer.lora_A.weight": np.ones((16, 2**15), np.float32)}
+    save_file(adapter, adapter_path := tmp_path / "adapter.safetensors")
+    manifests = create_manifests(f"--model {model_path}", f"--model {adapter_path}")
+    assert list(map(get_upload_option, manifests)) == ["sampled", "rotated2"]

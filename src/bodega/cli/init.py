@@ -132,7 +132,7 @@ from bodega.runtime.config_file import read_config_file
     "--upload-encoding",
     type=click.Choice(UPLOAD_OPTIONS),
     help="Of the large tensors of members' updates.  "
-    "[default: sampled for mean with a model over 1 MiB, else exact]",
+    "[default: for mean with a model over 1 MiB sampled, or rotated2 with LoRA; else exact]",
 )
 @click.option(
     "--download-encoding",

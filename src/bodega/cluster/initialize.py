@@ -59,6 +59,7 @@ from bodega.protocol.buffers import BufferList
 from bodega.protocol.config import remove_retired_settings
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.encodings import (
+    SAMPLED,
     choose_encodings,
     get_download_option,
     get_upload_option,
@@ -398,9 +399,11 @@ def _inherit_options(options: ClusterOptions, previous: ClusterPlan) -> ClusterO
     if (options.model_path is None) == (previous.model_schema.keys() == {FAKE_TENSOR_NAME}):
         values["aggregation"] = manifest.aggregation
     if (options.aggregation or values.get("aggregation")) == manifest.aggregation == Aggregation.MEAN:
+        upload_option = get_upload_option(manifest, previous.enabled_features)
         values |= {
             "work_unit": manifest.work_unit,
-            "upload_encoding": get_upload_option(manifest, previous.enabled_features),
+            # The default samples only the models that allow it.
+            "upload_encoding": None if upload_option == SAMPLED else upload_option,
             "download_encoding": get_download_option(manifest, previous.enabled_features),
         }
     values = {name: value for name, value in values.items() if getattr(options, name) is None}

@@ -71,7 +71,7 @@ def choose_version_bit_count(
     """Return the bits per value of the difference of the version that adds `updates`.
 
     A large collective's links are its limit, so it gets one bit (journal/sampled-uploads.md). LoRA does not,
-    because a round changes its matrices by much of their size. Members of release 0.6.0, which lack
+    because its loss is more sensitive to noise. Members of release 0.6.0, which lack
     SAMPLED_UPLOADS, would take a change of the bit count for progress when they rebase an update.
     """
     shares = [update.weight.nominal_share for update in updates if update.weight]

@@ -17,7 +17,7 @@ from bodega.protocol.buffers import BufferList
 from bodega.protocol.errors import InputError
 from bodega.protocol.features import DIFFERENCE_DOWNLOADS, ROTATED_UPLOADS, SAMPLED_UPLOADS
 from bodega.protocol.manifest import Aggregation, Encoding, RunManifest, TensorSpec
-from bodega.protocol.model_metadata import list_buffer_names
+from bodega.protocol.model_metadata import has_lora_tensors, list_buffer_names
 from bodega.protocol.quantization import count_blocks
 from bodega.protocol.rotated_blocks import ROTATED_BLOCK_ELEMENTS
 from bodega.protocol.tensors import count_tensor_bytes, get_dtype, view_bytes
@@ -45,7 +45,9 @@ def choose_encodings(
 ) -> tuple[str, str]:
     """Fill in the defaults of a new run (journal/update-encodings.md), and check the operator's choice."""
     is_lossy = aggregation == Aggregation.MEAN and count_tensor_bytes(schema) > _MAX_EXACT_MODEL_BYTES
-    upload = upload or (SAMPLED if is_lossy else Encoding.EXACT)
+    # Samples of LoRA updates exceed the limit on the loss (journal/sampled-uploads.md).
+    lossy_upload = Encoding.ROTATED2 if has_lora_tensors(schema) else SAMPLED
+    upload = upload or (lossy_upload if is_lossy else Encoding.EXACT)
     download = download or (DIFFERENCES if is_lossy else Encoding.EXACT)
     if upload not in UPLOAD_OPTIONS:
         raise InputError(f"--upload-encoding is {upload!r}, expected one of {', '.join(UPLOAD_OPTIONS)}")
