@@ -34,3 +34,6 @@ Extrapolated to the brief's 50 million, a restart with its cache loads in about 
 **No small fix exists.** This is from reading the code. `_read_tags` already loads without waiting for registration or training, so there is no wait to remove.
 Searching the cached keys for freed fingerprints first would need the same read and the same derivation of every tag. A saved index by fingerprint avoids that, but `_add_tags` applies the saved states, the exclusions and the record filter in source order, and each would need random access.
 Neither helps the client without a cache, which is the case that was measured above 30 s.
+
+**Claiming before loading was rejected.** Since notices go to a tag's holders, a shard could send whole tags, and a restarted client could claim them unread. That would meet P4's letter, but no record would be trained sooner:
+training needs the record, which the 63 s above are spent finding. The client would meanwhile keep it from mirrors that can train it, which is the [hoarding](moving-claims.md) that the checker now rejects. A tag with unknown holders would also be revealed whole to everyone.

@@ -33,3 +33,14 @@ If the whole cluster completes no overdue renewal for 1.5 s while its gateways s
 
 **The original case fails again.** On f8dabe73, with servers and 4,000 sessions on four cores, 8 of 10 runs never had all sessions open before the gateways were killed. So did all 7 runs of 0.5.0. Most shared the machine with other load.
 One run of each release logged why: 21 sessions had expired, and 206 with 0.5.0. The two runs that reached the kill lost 61 and 485 leases. Neither loss was traced, and no run of 0.5.0 got that far, so a regression is not ruled out.
+
+**Why no deferral closes it.** The ledger sees only that an overdue renewal has arrived. A member that was queued and one whose own link was down look the same, and a field in the renewal would not separate them, since both have been retrying.
+The open test needs a deferral of over 3 s. `LedgerClock` was run alone, 300 times per cell, with 4,000 members whose links each fail for just under a lease at random times. The delay of a dead member's expiry, in seconds, as median and 99th percentile:
+
+| Such a failure per member | Today's deferral of 1.5 s | 4.5 s |
+|---|---|---|
+| Once a day | 0.1; 1.4 | 0.1; 5.2 |
+| Every 4 hours | 0.1; 2.9 | 3.2; 25 |
+| Every hour | 1.7; 11 | 94; 757 |
+
+So a longer deferral would trade a rare lost lease, whose task is usually [recovered](task-recovery.md), for takeovers that are minutes late on poor links. Only a gateway can see its own queue. The losses on one oversubscribed core are still not traced.
