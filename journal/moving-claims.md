@@ -67,6 +67,22 @@ one such probe in six sees none of them, and the next 16 full claims would win 5
 A member's own duplicates are sent once per request. Once they are an eighth of its wins, each claim also pulls its duplicates out of the backlog through the [index](takeover-index.md).
 That search is not made while the source loads, since it would sort the newest keys each time.
 
+## Measured
+
+The loads ran at the same time on separate cores of an otherwise idle 32-core machine, three times. All but `stale` were driven by a script with the same members as the scenario's, and `waiters` had 2,000 training bystanders too. No answer was wrong.
+The figures of 0.6.0 in the first table are single runs on a shared machine; its `slow` and `equal` mostly sleep.
+
+| Load | Three runs | What is left to the limit |
+|---|---|---|
+| `slow` | 183.8, 183.1, 184.6 s, with one release | The fast member waits for the end of the slow one's task. |
+| `equal` | 144.8, 145.9, 140.0 s, with 6, 13 and 4 new sessions | The fullest member held 2,900 to 3,500 records where the mean is 2,000, and a last claim is 20 s of training. |
+| `waiters` | 1.3 cores while they wait, bystanders included | Finding all 100 million tags contested once took over 8 cores for about a minute. |
+| `stale` | 0.79, 0.79, 0.77 million/s | A trace showed 2 million/s during the sweep. The rest was its start: that member's claims of 50 tags were too small a sample, and each waited for the batch interval. |
+
+**Costs.** Every holder now sees every freed tag, and asks about it, where the later ones used to find the list empty. In `equal` that made 26-30 MB of fingerprints instead of 1, although all claims together had 15-16 million tags instead of 21.
+With 50 clients in one process on half of a core, that burst outlasted the 5 s, so the first clients to finish took up to 9,600 records, and `equal` took 171 and 195 s. The search now compares whole blocks when a mirror's
+claims expire, which was not enough there. A shard that sent each of many holders only a part of the list would remove the burst; it was not built.
+
 ## The checker
 
 The simulator rejects a history in which a client without claims waits for a tag for over 45 s, while the holder submits over three updates without it.
