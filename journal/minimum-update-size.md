@@ -44,6 +44,20 @@ A wrong guess: that only contested records can form a cycle. A member at its quo
 A member's last few records wait for the tasks that hold its contested ones, so a run can end later by one small task. Four mirrors of 900 records ended 2.1 s apart instead of under 1 s, at 10 ms per record.
 A waiting member closes its session after 5 to 10 s, then after four times as long each, up to every 320 to 640 s.
 
+The cost is far larger if the remainders overlap only in part (K830). A member must hold all of its remainder at once, so members that share any record finish in different rounds of releases, of 5 to 10 s each.
+Each member below has 10 own records and a random sample of a pool, and trains 20 records/s. Virtual seconds until all have finished, with 4 shards and one seed:
+
+| Members; sample; pool | 30; 400; 3,000 | 30; 60; 1,000 | 30; 60; 300 | 12; 90; 300 |
+|---|---|---|---|---|
+| No minimum | 13 | 4 | 3 | 5 |
+| **Rank by the held count** | 233 | 96 | 107 | 58 |
+| Rank by the held fraction of the member's own remainder | 248 | No result | 247 | 69 |
+| The same, with the freed records counted as held | No result | 284 | 155 | 56 |
+| Timeouts of 2 to 22 s, by the square of the held count's rank | 255 | No result | No result | 72 |
+
+"No result" is a run that exceeded 300 virtual or 100 real seconds. With the first load on a real cluster of three cores, 9 of the 30 members had ended after 280 s, and all after 26 s without the minimum.
+No other ranking helped. Training a part of a remainder would end the rounds, but would let a server divide it into several small updates.
+
 ## What remains
 
 A registry that answers "done" for all other records fakes a last remainder, once per start of the client. `decline_remainder` prevents that. It is off by default because it leaves up to 99 records of every member untrained, against P3.

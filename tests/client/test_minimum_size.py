@@ -1,6 +1,7 @@
 """No server can make an update smaller than the member's minimum, and waiting members do not deadlock."""
 
 import asyncio
+import random
 
 import pytest
 
@@ -72,6 +73,24 @@ async def test_members_that_hold_each_others_records_finish(harness, member_coun
     await asyncio.gather(*map(train_and_close, clients))
     assert sum(client.get_statistics().session_count for client in clients) > member_count
     await harness.check_model([text for corpus in corpora for text in corpus.texts])
+
+
+@pytest.mark.parametrize(
+    "min_count",
+    [1, pytest.param(100, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K830"))],
+)
+@simulate(shard_count=4)
+async def test_members_with_overlapping_remainders_finish_within_30_seconds(harness, min_count):
+    generator, shared, loop = random.Random(5), create_texts(300), asyncio.get_running_loop()
+    corpora = [generator.sample(shared, 90) + create_texts(10, f"member {index}") for index in range(12)]
+
+    async def train_and_close(texts):
+        async with harness.create_client(texts, min_update_records=min_count) as client:
+            await harness.train_all(client, 256, batch_size=10, step_seconds=0.5)
+
+    start_time = loop.time()
+    await asyncio.gather(*map(train_and_close, corpora))
+    assert loop.time() - start_time < 30
 
 
 @simulate()
