@@ -7,8 +7,10 @@ import psutil
 import pytest
 from safetensors.numpy import save_file
 
+from bodega.client.models.model_files import map_file
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.planning.initial_model import load_initial_model
+from bodega.codec.trimmed_norm import estimate_trimmed_norm
 from bodega.protocol import buffers
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.manifest import TensorSpec
@@ -44,3 +46,11 @@ def test_a_large_schema_is_compressed(tmp_path):
     assert "layers.1024" not in cluster.config_path.read_text()
     shapes = {name: tuple(spec.shape) for name, spec in cluster.read_config().plan.model_schema.items()}
     assert shapes == {name: tensor.shape for name, tensor in tensors.items()}
+
+
+def test_sampling_the_norm_of_a_mapped_model_leaves_little_of_it_resident(tmp_path):
+    (path := tmp_path / "model").write_bytes(bytes(2**25))
+    tensors = list(np.frombuffer(map_file(path), np.float32).reshape(8, -1))
+    assert estimate_trimmed_norm(tensors) == 0
+    (mapping,) = (mapping for mapping in psutil.Process().memory_maps() if mapping.path == str(path))
+    assert mapping.rss < 2**23

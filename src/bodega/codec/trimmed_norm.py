@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from bodega.codec.deltas import decode_delta
-from bodega.protocol.buffers import BlobData
+from bodega.protocol.buffers import BlobData, unmap_pages
 from bodega.protocol.tensors import FLOAT_DTYPE_NAMES, Tensors, describe_tensors, parse_header, view_tensors
 
 _MIN_SAMPLE_SIZE, _MAX_SAMPLE_SIZE = 64, 2**14  # Per tensor.
@@ -51,6 +51,7 @@ def _sample_histogram(tensor: NDArray[Any], sample_size: int) -> tuple[NDArray[A
     sample = tensor
     if tensor.size > sample_size:
         sample = tensor.flat[np.random.default_rng(0).integers(tensor.size, size=sample_size)]
+        unmap_pages([tensor])  # The kernel maps the neighbours of each page too, so nearly all are resident.
     values, sample_counts = np.unique(sample.astype(np.float64), return_counts=True)
     is_constant = (sample_counts > 1) & ~np.isin(-values, values)
     counts = sample_counts * (tensor.size / sample.size)

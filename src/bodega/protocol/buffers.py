@@ -51,9 +51,14 @@ class BufferList:
                 yielded_parts.append(piece)
                 yielded_byte_count += len(piece)
                 if yielded_byte_count >= _MAX_MAPPED_BYTES:
-                    for mapping in set(filter(None, map(_find_read_only_mapping, yielded_parts))):
-                        mapping.madvise(mmap.MADV_DONTNEED)
+                    unmap_pages(yielded_parts)
                     yielded_parts, yielded_byte_count = [], 0
+
+
+def unmap_pages(buffers: Iterable[object]) -> None:
+    """Release the resident pages of each read-only file that one of `buffers` maps."""
+    for mapping in set(filter(None, map(_find_read_only_mapping, buffers))):
+        mapping.madvise(mmap.MADV_DONTNEED)
 
 
 def _find_read_only_mapping(owner: object) -> mmap.mmap | None:
