@@ -14,7 +14,7 @@ update, uploads the result and returns the receipts. One compare-and-swap publis
 | Option | Verdict |
 |---|---|
 | Fixed slices per aggregator, each reporting to the ledger | Rejected on paper. The ledger would have to store the proposed range and partial results, and a dead owner would need a lease. |
-| **Stateless calls, with affinity and work stealing** | Chosen. No new replicated state. A slice whose aggregator fails, or takes three times as long as the slowest finished one, is computed again. |
+| **Stateless calls, with affinity and work stealing** | Chosen; the slices later got [owners](slice-owners.md). No new replicated state. A slice whose aggregator fails, or takes three times as long as the slowest finished one, is computed again. |
 
 A standby now asks its peers whether one is active and making progress, so a takeover takes about 2 s at any size. Only the first
 aggregator by name starts active; otherwise six processes would each compute version 1.

@@ -1,6 +1,6 @@
 # Exact weights only at checkpoints
 
-**Built, measured and removed.** Every published version has exact weights. The design is in `experiments/model_checkpoints.patch`.
+**Built, measured and removed;** [a second design](#the-second-design) is a prototype. Every published version has exact weights. The design is in `experiments/model_checkpoints.patch`.
 
 **Problem.** With 16 members a version holds two updates of 0.27 bytes per parameter. It wrote 12 bytes of weights, round sum and momentum to two stores, although tasks read only its difference of 0.4 bytes.
 
@@ -51,3 +51,40 @@ With checkpoints, a lone member of 124 million parameters waited 3.4-4.5 s with 
 
 With 32 cores, the default scenario took 11.6-12.7 CPU-ms before checkpoints and 11.7-12.1 with them, in three alternating runs that counted no third copies.
 After their removal, and with third copies counted, it takes 13.8-14.0, and downloads have grown from 0.68-0.69 to 0.72-0.74 B per parameter. That growth had [a cause in the benchmark](aggregator-and-member-cost.md#the-whole-cycle). [Round states](round-state.md) later made versions smaller.
+
+## The second design
+
+**Not in the product.** With sampled uploads, the copies of versions are 10 to 13 bytes between servers per uploaded byte, from 16 to 1,024 sessions. [Folds are now reproducible](slice-owners.md#the-arithmetic-stays), so checkpoints can return under one invariant: **every published version that is retained can be reproduced, bit for bit, from durable copies alone.**
+
+- A *logged* version publishes the digests of its weights, and stores only its anchor, step and difference. Attestations therefore name the same digests as today.
+- A *checkpoint* is an ordinary stored version, so no blob gets a new format. One follows after 31 logged versions, once the log's updates have as many bytes as a version, if an owner cannot keep its slices, and on demand.
+- The newest version lists the last two *segments*: a checkpoint and the cuts after it. Their blobs are among its own, and the stores keep the updates after the older checkpoint. Repair, audit and node removal need only that number.
+- An aggregator without a slice replays the segment, cut by cut, and compares the result with the published digest.
+
+| Event | Handling |
+|---|---|
+| The version before a bad update is needed | The operator replays any version of the two segments from the stores. |
+| Every aggregator is dead | The same replay needs none. |
+| An export, exact download or backup | It makes a checkpoint due, which may have no new update. |
+| A store restarts or loses a copy | The ledger makes a checkpoint due. An update that a version contains cannot be skipped. |
+| An update is skipped while a version is computed | The ledger refuses a logged version whose range has a skipped update, because a replay would omit what an owner may have added. |
+
+A prototype of about 300 lines does this. It passed tests of the first, second and fourth row, of an exact download and of killed owners, and 48 seeds of random faults, in which 624 replayed slices matched their digests.
+
+| | Stored versions | Prototype |
+|---|---|---|
+| A member alone, 168 million parameters, 32 idle cores, 18 tasks in three alternating runs: wait between tasks, median (range) | 2.8 s (2.2-5.8) | 1.9 s (1.7-3.2) |
+| There: seconds for the aggregators' versions, per run | 12.4-15.9 | 6.2-9.4 |
+| 16 members, 20 million parameters, three busy cores, one run each: bytes of versions per uploaded byte | 9.8 | 5.0 |
+| There: updates per version; server CPU-ms per million parameters | 5.5; 12.1 | 2.6; 12.1 |
+
+We expected 8 CPU-ms. Versions came twice as often instead, updates lived long enough to get their third copy, and every round still stores an anchor of 2 bytes per parameter. A member alone ends a round with each update, so anchors are three quarters of what it still writes.
+An anchor follows from an earlier one and its steps, so most could be logged too, but members that join would have to ask for the stored one.
+
+Before the design can enter the product, it needs:
+
+- `model export` and `model list` to use the replay. Only a function does, so with every aggregator dead an export still fails.
+- The invariant checked after every step of the simulator, under lost disks, changes of topology and restores. Backups are untested.
+- A report when a segment has lost an update, and the segment's removal from the log. Otherwise repair and the audit would keep looking for it.
+- Checkpoints staggered by slice, a bound on a slow replay that does not exclude the replaying owner, and a checkpoint before each upgrade. Any later change of the arithmetic must keep the old one for replays.
+- The deletion of the last segment's updates when a run ends. Updates reveal more about records than a model does.

@@ -24,3 +24,41 @@ Without it, an aggregator that takes over would [derive the sum](round-state.md)
 So the sum is still derived at each version. The bits depend on the updates and on the versions' cuts, which the ledger logs, and on nothing else: a total receives its updates in ledger order, one rounded product and one rounded sum each, wherever a batch ends.
 Deriving the sum, removing the lookahead, the outer step and the new lookahead are now one kernel, which only reads the base version. That takes a version's arithmetic from 2.7-3.2 to 1.5-1.7 CPU-ms per million parameters, and an early fold needs only its total.
 3,600 versions of random schedules, with every float type, buffers, integers, saturation, skips and changes of beta, have the same bits as in 0.6.0.
+
+## Memory
+
+The budget was a constant 2 GiB. It is now a sixth of the machine, which the registries' two thirds and the stores' eighth leave: 16 GiB on a recommended server. A ninth of 8 billion F32 parameters takes 16.0 GB with its totals, so all but a few slices stay in memory there.
+The cache counts the buffers that its arrays retain, and not the arrays: a view of a small tensor's sum had kept a slice's whole total uncounted. A full cache evicts nothing, because versions visit the slices cyclically.
+
+| One aggregator | Budget, MiB | Peak resident size |
+|---|---|---|
+| 64 million parameters in slices of 8 MiB | 1,812 | 1,023 |
+| 67 million in slices of 64 MiB, as a model of 8 billion has, without a cache | 2,048 | 1,198 |
+
+So the allowances are generous. Slices of 16-bit weights were not measured.
+
+Each aggregator's node kept a copy of the initial model for ever, and up to four slices each hashed all of it. It is now hashed once, and deleted when version 0 exists. `init` had the whole model resident, because sampling its norm touched nearly every page: 497 MiB for 100 million parameters. It now unmaps each tensor afterwards, and takes 243.
+
+## Result
+
+One aggregator and one store on three busy cores, with 80 million parameters and 16 sessions, one run each:
+
+| | Before | After |
+|---|---|---|
+| Bytes that folds read, per uploaded byte | 2.13 | 0.99 |
+| Updates per version | 6.7 | 5.5 |
+| Aggregator's CPU-ms per million parameters of an update; of a version | 3.16; 21.0 | 3.03; 16.7 |
+
+As with round states, a saturated aggregator spends its gain on more versions. With 16 members a version is due as soon as the previous one is published, so nothing is folded early.
+With 256 sessions and 20 million parameters, 83% of the additions preceded their version, and no slice was loaded.
+With 16 sessions and 20 million, whose slices the old cache held too, the aggregator went from 3.5-3.6 to 2.7 CPU-ms and all servers from 13.7-14.3 to 12.1, together with batched reads. The goal is 8, and the stores alone take 7.6.
+
+**Not measured:** how much sooner a version is published with early folds. We tried 168 million parameters and 512 sessions on one otherwise idle 32-core machine, and five of six runs exceeded their 110 s. In the other, without early folds, a slice spent 84% of its time storing and 11% waiting for updates: all stores and members shared one disk.
+The question needs separate machines, where the waiting was 62%.
+
+A member alone with 168 million parameters waits 2.2 to 5.8 s between tasks on that machine, with a median of 2.8 s over 18 tasks in three runs. Its slices spend 54 to 81% of their time storing. [Checkpoints](model-checkpoints.md#the-second-design) address that.
+
+## Moving a slow owner's slices
+
+Only the active aggregator knows the owners, and a slice's state is a cache. So a move is one more input of `assign_owners`, such as a capacity per name from `bodega_slice_STAGE_seconds_total`. The next `PrepareSlices` makes the old owner drop the slice and the new one load it, before a version is due.
+That is not built. Today the slices that others take from a slow owner return to it for the next version, and each costs two loads.
