@@ -332,3 +332,18 @@ async def test_one_overdue_passage_does_not_make_a_slow_member_claim_all_freed_o
         assert backlog.total_counts[Stage.FREED] > 3000
         await harness.wait_until(lambda: not backlog.total_counts[Stage.FREED], 10)
         training.cancel()
+
+
+@simulate(shard_count=4)
+async def test_new_member_takes_over_enough_passages_to_start_its_first_task(harness, open_corpus):
+    documents = create_documents(0, 200, 30, 30)
+    async with (
+        harness.create_client(open_corpus(documents)) as holder,
+        harness.create_client(open_corpus(documents)) as client,
+    ):
+        await harness.train_task(await anext(holder.iter_tasks(6000)), 200)
+        waiting = asyncio.ensure_future(anext(client.iter_tasks(2000)))
+        await harness.wait_until(lambda: client.get_statistics().contested_record_count == 6000, 30)
+        await holder.close()
+        # At 5 s, a slow holder with a measured rate would have claimed all that are left.
+        assert await asyncio.wait_for(waiting, 3)

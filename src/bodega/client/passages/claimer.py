@@ -80,12 +80,9 @@ class PassageClaimer(Claimer):
         """The queue orders its segments itself."""
 
     @property
-    def min_passage_count(self) -> int:
+    def min_entry_count(self) -> int:
         """This many passages have the minimum size, even if they are of one document."""
         return min(PASSAGES_PER_RECORD * self._minimum_size.required_count, -(-self.max_update_records // 2))
-
-    def exceeds_near_supply(self, record_count: int) -> bool:
-        return self._share.exceeds_near_supply(record_count, self.max_update_records, self.min_passage_count)
 
     def requeue_records(self) -> None:
         for claim_round in self._rounds:

@@ -128,7 +128,7 @@ class SegmentTaskState(TaskState):
             self._start_with_long_segment(claimer, task_size)
         lengths = queue.list_segment_lengths()
         ends = np.append(0, lengths.cumsum())
-        fitting_count = self._count_fitting_segments(ends, task_size, claimer.min_passage_count)
+        fitting_count = self._count_fitting_segments(ends, task_size, claimer.min_entry_count)
         if row_count := min(fitting_count, max_row_count):
             records.append_entries(claimer.take_entries(int(ends[row_count])))
         if row_count and task_size < self.max_records:

@@ -126,10 +126,14 @@ class Claimer:
         shards = {shard for shard, offsets in enumerate(self._offset_filters) if offsets.has_held_offsets}
         return sorted(shards | {call.shard for call in self.calls.calls})
 
+    @property
+    def min_entry_count(self) -> int:
+        """This many entries of the hot queue have the minimum size of a task."""
+        return self._minimum_size.required_count
+
     def exceeds_near_supply(self, record_count: int) -> bool:
         """Whether the trainer will not train this many records soon."""
-        min_count = self._minimum_size.required_count
-        return self._share.exceeds_near_supply(record_count, self.max_update_records, min_count)
+        return self._share.exceeds_near_supply(record_count, self.max_update_records, self.min_entry_count)
 
     def start_task(self) -> None:
         self.has_started_task = True
@@ -345,7 +349,7 @@ class Claimer:
             return None
         if not self.exceeds_near_supply(freed_count + in_flight_count + self._recent_takeover_count):
             return Choice(Stage.FREED, order_index, freed_count)  # A delay would let all holders race.
-        min_count: float = max(1, self._minimum_size.required_count)
+        min_count: float = max(1, self.min_entry_count)
         if self.is_batch_incomplete or not self._share.has_rate:
             min_count = max(min_count, self._lookahead_count)
         win_count = min(max(win_count, min_count - claimed_count), self._share.count_due_records(shard))
