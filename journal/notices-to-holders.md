@@ -87,6 +87,7 @@ A member that is revoked and added again has a new number. Its saved record stat
 | 50 holders, 49 alive | 90,000 | 7.7 s | 196 | 36 |
 | 301 holders, 300 alive | 18,000 | 6.2 s | 1,199 | 114 |
 | 200 dead holders, and a thirtieth also a live one | 90,000 | 3.1 s | 0.13 | 0.03 |
+| 300 dead holders, which makes them unknown | 9,000 | 3.1 s | 1,184, or 4 per survivor | 0.03 |
 
 The leader keeps 8 B per freed tag and holder. Beyond 33 million of those per shard, the tags with the most holders count as unknown, but never those with up to 17.
 The worst case remains a tag with unknown holders that are all dead: every survivor downloads it, as in 0.6.0.
