@@ -19,6 +19,17 @@ a dead member does not ask.
 | Registry; gateway CPU-s | 333-341; 231-238 | 86-97; 24-31 |
 
 The load's 20 cores may have limited 0.6.0 as well, although they drop foreign fingerprints with a bitmap before a client searches them.
+Those runs predate the rule that a busy member leaves a surplus to others for 5 s.
+
+At a tenth of that size, with that rule, on four cores of a busy host, one run each:
+
+| Load | Longest takeover |
+|---|---|
+| A server is killed at the first expiry | 3.1 s |
+| 200 victims with 90,000 claims each, and direct reads of an index of 84 million entries; the searches read 934 MB | 2.7 s |
+| 100 members, all of 0.6.0; gateways defer their notices by those 5 s. They got only their own 60 kB. | 6.7 s |
+
+With 2,000 members and 67 shards on those four cores, before the two changes of [the last section](#what-remains-is-the-claims), the longest took 33 s: servers and load together need more cores than that.
 
 ## Where the holders are stored
 
@@ -73,7 +84,8 @@ and a circular scan that tags can join.
 A gateway wakes its members in stages of 1, 8 and then at least 32, half a second apart, and sends one request per shard for a whole stage. The reply has each member's fingerprints, less the tags that have been claimed meanwhile.
 0.6.0 already had a field for tags that go to one member, and members see the same messages as before. So members of 0.6.0 get the same gain, and gateways and shards of both releases work together.
 
-The list of freed tags no longer overflows. A freed tag takes the 16 B that it took in its claim, and stays for at least a minute. That deleted the Bloom filter, its download and the client's lookups, and with them K83.
+The list of freed tags no longer overflows. A freed tag takes the 16 B that it took in its claim, and stays for at least a minute. That deleted the Bloom filter, its download and the client's lookups, and with them K83:
+`benchmarks/large_takeover.py` took over beside a Python trainer in 2.7 s after 2 million claims had expired on each shard (one run), where it had taken 26 to 35 s.
 
 A member that is revoked and added again has a new number. Its saved record states would have kept it from registering, and so from getting notices; they now include the number.
 

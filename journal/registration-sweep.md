@@ -61,3 +61,8 @@ to 0.16 per tag, and the busier disk kept the scheduler throttling. The wait is 
 - The runs are too short for large merges, which share the disk. By calculation the logs, flushes and merges write about 160 B per tag, or 200 MB/s per server.
 - The done index, 0.9% of the entries, was probably in the page cache. Sweeps of it, and sweeps through the page cache, ran only in tests.
 - The gain needs a crowd. With 400 members joining 80 billion tags, hits are 24 kB apart, and most reads stay separate.
+
+## A stall that did not recur
+
+One run of three large joins against an index on disk, with a server killed meanwhile, had stalled once for 14 s. It was repeated once with 90 million tags on disk instead of 150, on four cores.
+The 27 million tags joined in 45 s, without a pause between samples 5 s apart, also across the kill, and no trainer waited longer than 1.7 s. So the stall's cause is still unknown.
