@@ -12,7 +12,7 @@ from bodega.cluster.planning.plan import OPERATOR
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import NotFoundError
 from bodega.protocol.store_messages import ReadChunk
-from bodega.store import read_timeout
+from bodega.store import collector, read_timeout
 from bodega.store.blob_storage import BlobStorage
 from bodega.transport.blobs import download_blob
 from tests.store.store_cluster import LARGE_ELEMENT_COUNT, both_sizes, run_scenario
@@ -179,6 +179,32 @@ def test_operator_reads_a_recent_blob_from_the_disk(tmp_path):
             await cluster.create_router(OPERATOR).call_process(store, ReadChunk(*key, 0))
 
     run_scenario(tmp_path, scenario, collection_interval_seconds=5.0)
+
+
+def test_a_list_of_blobs_from_before_a_topology_change_does_not_show_a_store_as_caught_up(
+    tmp_path, monkeypatch
+):
+    async def scenario(cluster):
+        cluster.change_topology(retiring_stores=["store-0"])
+        await wait_until(lambda: cluster.get_metric("store-0", "has_caught_up"))
+        service, call_ledger, replies = cluster.services["store-0"], collector.call_ledger, asyncio.Queue()
+
+        async def delay_reply(router, request):
+            reply = await call_ledger(router, request)
+            if router is service._collector._router:
+                replies.put_nowait(is_released := asyncio.Event())
+                await is_released.wait()
+            return reply
+
+        monkeypatch.setattr(collector, "call_ledger", delay_reply)
+        is_released = await replies.get()
+        await cluster.submit_update("a")
+        cluster.change_topology(retiring_stores=["store-2"])
+        is_released.set()
+        await replies.get()  # The next pass has begun.
+        assert not cluster.get_metric("store-0", "has_caught_up")
+
+    run_scenario(tmp_path, scenario)
 
 
 def test_added_store_has_not_caught_up_until_it_has_its_copies(tmp_path):

@@ -54,6 +54,7 @@ class Collector:
         self.download_names: set[str] = set()  # Of large models, from this store since the last pass.
         self.has_refused_update = False  # Since the last pass, for a limit that a version would relieve.
         self.pass_count = 0
+        self.listed_topology_digest = 0  # Of the topology at the start of the last finished pass.
         self.deleted_blob_count = 0
         self.pass_finished = ChangeSignal()
         self._context = context
@@ -147,7 +148,7 @@ class Collector:
         download_names, self.download_names = sorted(self.download_names), set()
         has_refused_update, self.has_refused_update = self.has_refused_update, False
         self._contact_deadline = asyncio.get_running_loop().time() + _CONTACT_TIMEOUT_SECONDS
-        incarnation = self.incarnation
+        incarnation, topology_digest = self.incarnation, self._router.topology.digest
         retention = await call_ledger(
             self._router,
             GetBlobRetention(
@@ -186,7 +187,7 @@ class Collector:
             self.collected_update_number = min(
                 [aggregated_number, *(info.collected_update_number for info in infos)]
             )
-        self._reported_incarnation = incarnation
+        self._reported_incarnation, self.listed_topology_digest = incarnation, topology_digest
         self.pass_count += 1
         self.pass_finished.notify_waiters()
         self._collect_expired_sessions(retention.expired_session_ids)

@@ -81,7 +81,7 @@ class Repairer:
             locations = self._find_missing_blobs(is_first_pass=not pass_count)
             pass_count = collector.pass_count
             incarnation = collector.incarnation if collector.is_incarnation_reported else b""
-            state = incarnation, self._router.topology.digest
+            state = incarnation, collector.listed_topology_digest
             locations = await self._remove_postponed_copies(locations)
             due_count = len(locations) + _MAX_RETAINED_BLOBS_PER_PASS
             locations += self._iter_missing_retained_blobs()
