@@ -15,10 +15,14 @@ import numpy as np
 
 MIN_VALUE_COUNT = 32  # Fewer values may equal an earlier state by chance, as after clamping or rounding.
 _MAX_BLOCK_COUNT = 4096  # Per tensor. Each block's sum has its own multiplier, so positions matter.
+# The temporary memory of one batch. A CPU gains from its cache, and an accelerator from fewer launches.
+_MAX_CPU_BATCH_BYTES = 2**21
+_MAX_ACCELERATOR_BATCH_BYTES = 2**25
 _MAX_KNOWN_STATE_COUNT = 2**14
 _MAX_UNREAD_LOG_COUNT = 8
 
 State: TypeAlias = tuple[int, ...]  # One checksum per parameter.
+_Layout: TypeAlias = tuple[Any, Any, Any]  # A tensor's shape, dtype and device.
 
 _lock = threading.Lock()
 _known_states: collections.OrderedDict[int, None] = collections.OrderedDict()  # Hashes, of all attempts.
@@ -36,21 +40,58 @@ def has_checksum(tensor: Any) -> bool:
 
 
 def compute_checksums(tensors: Iterable[Any]) -> Any:
-    """Return one int64 per tensor, on the device of the first. Each must satisfy `has_checksum`."""
-    torch, checksums = sys.modules["torch"], []
-    for tensor in tensors:
-        bits = tensor.detach().reshape(-1).view(getattr(torch, f"int{8 * tensor.element_size()}"))
-        if len(bits) > _MAX_BLOCK_COUNT:
-            block_length = 1 << (len(bits) // _MAX_BLOCK_COUNT).bit_length()
-            tail = bits[len(bits) // block_length * block_length :]
-            # The sums wrap around. A wider dtype would copy the tensor.
-            bits = bits[: len(bits) - len(tail)].view(-1, block_length).sum(1, dtype=bits.dtype)
-            if len(tail):
-                bits = torch.cat([bits, tail.sum(0, keepdim=True, dtype=bits.dtype)])
-        checksums.append((bits * _get_multipliers(bits.device)[: len(bits)]).sum())
-    if not checksums:
+    """Return one int64 per tensor, on the device of the first. Each must satisfy `has_checksum`.
+
+    Small tensors of one shape, dtype and device share their operator calls (journal/batched-checksums.md).
+    A tensor's checksum does not depend on the other tensors.
+    """
+    torch, tensors = sys.modules["torch"], list(tensors)
+    if not tensors:
         return torch.zeros(0, dtype=torch.int64)
-    return torch.stack([checksum.to(checksums[0].device) for checksum in checksums])
+    with torch.no_grad():
+        if len(tensors) == 1:
+            return _compute_batch_checksums(tensors)
+        batches, result_indices = _plan_batches(
+            tuple((tensor.shape, tensor.dtype, tensor.device) for tensor in tensors)
+        )
+        checksums = [_compute_batch_checksums([tensors[index] for index in batch]) for batch in batches]
+        return torch.cat([part.to(result_indices.device) for part in checksums])[result_indices]
+
+
+@functools.lru_cache(maxsize=16)  # Copying the indices to a device synchronizes with it.
+def _plan_batches(layouts: tuple[_Layout, ...]) -> tuple[list[list[int]], Any]:
+    """Return the indices of each batch's tensors, and each tensor's index in the concatenated batches."""
+    groups = collections.defaultdict[_Layout, list[int]](list)
+    for index, layout in enumerate(layouts):
+        groups[layout].append(index)
+    batches: list[list[int]] = []
+    for (shape, dtype, device), indices in groups.items():
+        # A tensor needs its copy, and per block a sum, its conversion to int64 and an int64 product.
+        byte_count = shape.numel() * dtype.itemsize + 24 * min(shape.numel(), _MAX_BLOCK_COUNT)
+        max_byte_count = _MAX_CPU_BATCH_BYTES if device.type == "cpu" else _MAX_ACCELERATOR_BATCH_BYTES
+        batch_size = max(1, max_byte_count // max(1, byte_count))
+        batches += (indices[start : start + batch_size] for start in range(0, len(indices), batch_size))
+    result_indices = np.argsort(np.concatenate(batches))
+    return batches, sys.modules["torch"].from_numpy(result_indices).to(layouts[0][2])
+
+
+def _compute_batch_checksums(tensors: Sequence[Any]) -> Any:
+    """All `tensors` have one shape, dtype and device. A single contiguous tensor is not copied."""
+    torch, values = sys.modules["torch"], tensors[0]
+    value_count = values.numel()
+    if len(tensors) > 1:
+        # Unlike `stack`, `cat` creates no view per tensor. With `out`, autocast does not apply.
+        values = (torch.cat if values.ndim else torch.stack)(tensors, out=values.new_empty(0))
+    bits = values.reshape(len(tensors), value_count).view(getattr(torch, f"int{8 * values.element_size()}"))
+    if value_count > _MAX_BLOCK_COUNT:
+        block_length = 1 << (value_count // _MAX_BLOCK_COUNT).bit_length()
+        tail_start = value_count // block_length * block_length
+        # The sums wrap around. A wider dtype would copy the tensor.
+        sums = bits[:, :tail_start].unflatten(1, (-1, block_length)).sum(2, dtype=bits.dtype)
+        if tail_start < value_count:
+            sums = torch.cat([sums, bits[:, tail_start:].sum(1, keepdim=True, dtype=bits.dtype)], 1)
+        bits = sums
+    return (bits * _get_multipliers(bits.device)[: bits.shape[1]]).sum(1)
 
 
 @functools.cache
