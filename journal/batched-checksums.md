@@ -20,3 +20,7 @@ A batch has at most 2 MiB of temporary tensors on a CPU. A tensor too large to s
 On a CPU only small tensors gain: for larger ones the copy costs what the calls did, and batches beyond the cache lose. Limits of 1 and 4 MiB were close to 2 MiB.
 An accelerator gets 32 MiB, for 94 instead of 2,690 calls per step with the 8B adapter; that limit is an estimate. The small adapter still needs up to 4,096 int64 products per tensor. Fewer blocks would detect fewer permutations.
 One flat buffer was not built: it needs either a whole copy, or parameters that are views of it, which `.to()` and FSDP2 replace.
+
+## The packing check
+
+Its probe rows made a compiled model or layer build a graph that the training never uses. It now runs under `torch.compiler.set_stance("force_eager")`, and builds none.

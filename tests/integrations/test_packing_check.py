@@ -313,3 +313,24 @@ def test_hooks_may_enable_the_cache_for_a_validation_and_restore_it_after_traini
         fit_packed_task(directory, module, num_sanity_val_steps=sanity_step_count)
         assert cache_settings == [True] * sanity_step_count + [False, True]
         assert module.model.config.use_cache
+
+
+@pytest.mark.parametrize("compiles_layers", [False, True])
+@pytest.mark.parametrize("model_type", ["gpt2", "bloom"])
+def test_check_of_a_compiled_model_compiles_no_graph(model_type, compiles_layers, caplog):
+    torch.compiler.reset()
+    model, graphs = create_model(model_type), []
+
+    def record_graph(graph, example_inputs):
+        graphs.append(graph)
+        return graph
+
+    for module in model.transformer.h if compiles_layers else [model]:
+        module.compile(backend=record_graph)
+    refusal = pytest.raises(bodega.InputError, match="does not support packing")
+    with refusal if model_type == "bloom" else nullcontext():
+        check_model(model)
+    assert not graphs
+    assert "cannot check" not in caplog.text
+    model(input_ids=torch.tensor([[3, 4, 5]]), use_cache=False)
+    assert graphs

@@ -102,6 +102,8 @@ def _measure_relative_effect(model: Any, collate_items: Collator, row_count: int
     with (
         _use_evaluation_mode(model),
         torch.no_grad(),
+        # A compiled module would build a graph for the probe, and then a dynamic one for the training.
+        torch.compiler.set_stance("force_eager"),
         torch.autocast(device.type, torch.bfloat16) if needs_half_precision else contextlib.nullcontext(),
     ):
         output = compute_output(_IDS, _IDS)
