@@ -24,3 +24,21 @@ One flat buffer was not built: it needs either a whole copy, or parameters that 
 ## The packing check
 
 Its probe rows made a compiled model or layer build a graph that the training never uses. It now runs under `torch.compiler.set_stance("force_eager")`, and builds none.
+
+## Recipes
+
+**Problem.** A recipe padded each micro-batch of four sequences to the longest, so over 40% of the token slots were padding.
+
+**Change.** Each micro-batch is packed by itself, into the row count with the fewest slots whose rows fit `sequence_length`. Its loss and gradient are those of the padded batch, apart from rounding and dropout.
+The planner's `pack_length` would fill more slots, but it counts rows, so it would change `optimizer.batch_size`, which the run's recipe fixes in sequences.
+Only 14 tested model types are packed, because the packing check accepts some hybrid models ([K673](k673-hybrid-model-passes-packing-check.md)), which a default must not.
+
+| Sequence lengths, at most 1,024 | Filled slots, padded | Packed | Seconds, padded | Packed |
+|---|---|---|---|---|
+| Paragraphs of *Alice's Adventures in Wonderland* (Project Gutenberg), mean 54 | 52% | 100% | 2.68, 2.76, 2.94 | 1.75, 1.78, 1.87 |
+| Log-normal, mean 187 | 56% | 97% | 4.84, 4.71, 4.61 | 3.29, 3.25, 3.13 |
+| Log-normal, mean 467 | 59% | 86% | 6.84, 6.91, 7.10 | 4.32, 4.59, 4.79 |
+
+The slots are of 880 to 2,000 sequences. The seconds are of the forward and backward passes of the first 24, 12 and 6 micro-batches, in one layer of SmolLM2-135M's width with LoRA.
+
+**Remaining.** Long sequences would pack better across a step's micro-batches. Attention is computed over a whole row, so a much narrower model gains less.

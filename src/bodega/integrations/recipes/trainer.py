@@ -10,9 +10,9 @@ import torch
 
 from bodega.client.statistics import StepStatistics
 from bodega.client.task import Task
-from bodega.integrations.collation import PaddingCollator
 from bodega.integrations.recipes.encoding import RecordEncoder
 from bodega.integrations.recipes.loading import LoadedRecipe
+from bodega.integrations.recipes.packing import create_collator
 from bodega.integrations.recipes.sample_losses import has_loss_risen, measure_losses, select_sample
 from bodega.integrations.task_account import get_records
 from bodega.integrations.task_dataset import TaskDataset
@@ -37,6 +37,9 @@ class RecipeTrainer:
         self.statistics: StepStatistics | None = None  # Replaced as a whole, since another thread reads it.
         self._model = model.to(self.device)
         self._sequence_count = 0  # Of the running task.
+        self._collate_items = create_collator(
+            self._model, self._recipe.sequence_length, self._tokenizer.pad_token_id
+        )
         if self._recipe.gradient_checkpointing:
             model.activation_checkpointing_enable()
         self._encode_row = RecordEncoder(self._recipe, self._tokenizer, skip_invalid)
@@ -62,7 +65,7 @@ class RecipeTrainer:
                 split_row=self._encode_row,
                 batch_size=self._batch_size,
                 accumulation_steps=self._recipe.optimizer.batch_size // self._batch_size,
-                collate_fn=PaddingCollator(self._tokenizer.pad_token_id),
+                collate_fn=self._collate_items,
                 max_grad_norm=self._recipe.optimizer.max_grad_norm,
                 autocast_dtype=torch.bfloat16 if has_bfloat16 else None,
                 after_step=record_step,
