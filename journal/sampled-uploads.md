@@ -65,6 +65,11 @@ Tasks of two steps on Pythia are chaotic: with 256 members, merely rounding the 
 **LoRA fails the limit, in one case even with a divisor of 2, and is therefore not sampled by default.** I did not find the cause. One guess is that a block is a large part of one of its matrices, which would favor smaller units.
 A large LoRA run may well tolerate a *U* of 512 or more. That needs thousands of members to test, and was not run.
 
+With 2% of the weights frozen, nearly every block is masked and has one bit. The defaults then gave +0.0023, +0.0011 and +0.0015 on the transformer with 256 members.
+
+One of 256 members lowers the loss on its own language by 0.18 on the smaller Pythia, compared with a run in which its deltas are zero. The defaults lost 0.03 of that, and BF16 uploads alone 0.02.
+On the whole Pythia-14M they gained 0.04. The transformer does not learn that language at all, so its figures say little.
+
 The divisor comes from the tasks that run now and the sizes of recent updates. A first draft ran the weight rule on a copy of its state, which let any member spend the leader's time in proportion to the number of members.
 The running tasks also give the end of a run without a rule of its own: as they finish, the divisor falls to 1, although the shares stay small.
 
@@ -103,6 +108,17 @@ CPU-ms per million parameters of the model, from one run of `benchmarks/sample_c
 | The fold's limit in cycles | 0.17 | 0.043 | 0.011 | 0.005 |
 
 At a divisor of 32 no two updates of a batch share a block, so memory is the limit: 0.25 MB read and written per million parameters, or 0.017 ms at an assumed 15 GB/s per core. With slices of 2 million values, the fold took 0.022 and 0.042.
+
+`bodega bench --scenario model --active-members 16 --rounds 0.2 --duration 10`, with 4,000 sessions and all processes on three cores of a busy machine. These are single runs of one commit, and neither has the end of a round:
+
+| | `rotated2` | `sampled` |
+|---|---|---|
+| Bytes per parameter up; down | 0.268; 0.657 | 0.010; 0.455 |
+| CPU-ms per million parameters: stores; aggregators; gateways | 2.78; 0.87; 0.86 | 1.32; 0.44; 1.05 |
+| Their sum with the key service, against a goal of 1.5 | 4.5 | 2.8 |
+
+The download probably exceeds 0.41 because version 0 has 3 bits, and there were only four later versions. A whole round with `--sessions 2100 --parameters 4000000 --active-members 12` had 0.011 up and 0.407 down.
+Downloads are now 98% of the members' bytes, so they and the versions are what remains to be made cheaper.
 
 A member still encodes every block, at 1.1 ms per million parameters, and holds 0.27 bytes per parameter until the verdict. At 8 billion that is 9 s and 2.1 GB.
 A blocking `submit` still has the weights, so it could encode only the sample; that is not built.
