@@ -148,7 +148,7 @@ def train_member(result_directory, credentials_path, corpus_path):
         "clock_samples": [(float(sample_time), totals) for sample_time, totals in clock.samples],
         "cpu_seconds": sum(resource.getrusage(resource.RUSAGE_SELF)[:2]),
         "trained_record_count": statistics.trained_record_count,
-        "fault_count": statistics.rejected_update_count + statistics.session_count - 1,
+        "fault_count": statistics.rejected_update_count + statistics.lost_session_count,
     }
     (result_directory / f"{corpus_path.stem}.result").write_bytes(msgspec.json.encode(result))
 

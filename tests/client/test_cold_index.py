@@ -5,6 +5,7 @@ import asyncio
 import numpy as np
 import pytest
 
+from bodega.client.pipeline.done_sweep import DoneSweep
 from bodega.index.manifest import IndexKind
 from bodega.index.page_cache import ResidencySampler
 from bodega.protocol.shard_messages import ClaimTags, RegisterTags
@@ -21,9 +22,13 @@ def cold_page_cache(monkeypatch):
     monkeypatch.setattr(ResidencySampler, "find_uncached", lambda _, extents: np.arange(len(extents)))
 
 
+@pytest.mark.parametrize("has_shortcuts", [True, False])
 @pytest.mark.parametrize("unique_first", [True, False])
 @simulate(settings=SETTINGS)
-async def test_unread_records_are_trained_once(harness, unique_first):
+async def test_unread_records_are_trained_once(harness, monkeypatch, unique_first, has_shortcuts):
+    if not has_shortcuts:  # Hints and the sweep keep done records out of the claims that skip disk reads.
+        monkeypatch.setattr("bodega.client.pipeline.watcher._MIN_HINTED_FRACTION", 2.0)
+        monkeypatch.setattr(DoneSweep, "record_claim", lambda *_: None)
     texts = create_texts(3000)
     async with harness.create_client(texts[1000:] + texts[2500:], unique_first=unique_first) as client:
         await harness.wait_until(lambda: client.get_statistics().registered_record_count == 2500)
@@ -35,7 +40,7 @@ async def test_unread_records_are_trained_once(harness, unique_first):
         {tag.tobytes() for c in claims if c.skip_disk_reads == flag for tag in decode_tags(c.tags)}
         for flag in (True, False)
     )
-    assert len(first_tags & later_tags) > 500
+    assert len(first_tags & later_tags) > (0 if has_shortcuts else 500)
     await harness.check_model(texts)
 
 

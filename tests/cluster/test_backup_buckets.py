@@ -25,6 +25,11 @@ def test_prefix_that_a_url_parser_would_change_is_refused(prefix):
     BackupStorage("s3://bucket/v1.2/.hidden/a..b/seed=7")
 
 
+def test_server_address_in_place_of_a_bucket_is_refused():
+    with pytest.raises(InputError, match=r"'storage:9000' cannot have a port.*AWS_ENDPOINT_URL"):
+        BackupStorage("s3://storage:9000/bucket")
+
+
 def test_server_that_ignores_conditional_writes_is_refused_before_an_overwrite(files):
     files["run/point"], files.is_conditional = b"first", False
     with pytest.raises(InputError, match="ignores conditional writes"):

@@ -179,7 +179,7 @@ class OutageWorker:
         """Return the wins since the previous call, and the totals."""
         log = msgspec.structs.replace(self._log)
         self._log.wins = []
-        log.lost_lease_count = sum(client.get_statistics().session_count - 1 for client in self._clients)
+        log.lost_lease_count = sum(client.get_statistics().lost_session_count for client in self._clients)
         return log
 
     async def _start_victim(self, index: int, credentials: Credentials) -> None:

@@ -104,6 +104,11 @@ class BackupStorage:
                 f"{location!r} has {syntax[0]!r}, which is not part of a URL's prefix, so another location "
                 "would share it; remove it. Releases up to 0.6.0 ignored `#` or `?` and the text after it"
             )
+        if "://" in location and ":" in (bucket := location.split("/")[2].rpartition("@")[2]):
+            raise InputError(
+                f"the bucket's name {bucket!r} cannot have a port; "
+                "give a server's address in a variable such as AWS_ENDPOINT_URL"
+            )
         self._directory = None if "://" in location else Path(location)
         self.location = location.rstrip("/")
         self._stores: dict[bool, Any] = {}  # By whether it serves downloads.
