@@ -6,6 +6,7 @@ import time
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from bodega.cli.status import _format_status
 from bodega.cluster.health.diagnosis import Diagnosis
@@ -74,6 +75,16 @@ def test_removal_is_advised_only_for_a_minority_of_servers(create_cluster, slow_
         problem for problem in diagnosis.list_problems(None, None) if "slow disk" in problem.description
     ]
     assert ["node remove" in problem.action for problem in problems] == expected_removals
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K804: only new machines are checked")
+def test_two_spellings_of_a_zone_are_reported(create_cluster):
+    cluster = create_cluster(shard_count=1)
+    topology, zones = cluster.read_topology(), {"server-1": "north", "server-2": "North"}
+    processes = {name: replace(p, zone=zones.get(p.node, "south")) for name, p in topology.processes.items()}
+    topology = replace(topology, processes=processes)
+    problems = Diagnosis(cluster, topology, build_poll(topology), processes).list_problems(None, None)
+    assert any("North" in problem.description for problem in problems)
 
 
 def test_retransmissions_are_no_reason_to_remove_a_server(create_cluster):
