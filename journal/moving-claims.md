@@ -77,7 +77,7 @@ The figures of 0.6.0 in the first table are single runs on a shared machine; its
 | `slow` | 183.8, 183.1, 184.6 s, with one release | The fast member waits for the end of the slow one's task. |
 | `equal` | 144.8, 145.9, 140.0 s, with 6, 13 and 4 new sessions | The fullest member held 2,900 to 3,500 records where the mean is 2,000, and a last claim is 20 s of training. |
 | `waiters` | 1.3 cores while they wait, bystanders included | Finding all 100 million tags contested once took over 8 cores for about a minute. |
-| `stale` | 0.79, 0.79, 0.77 million/s | A trace showed 2 million/s during the sweep. The rest was its start: that member's claims of 50 tags were too small a sample, and each waited for the batch interval. |
+| `stale` | 0.79, 0.79, 0.77 million/s | A trace showed 2 million/s during the sweep. The rest was its start: that member's claims of 50 tags were too small a sample, and probably waited for the batch interval. With tasks of 200 records, as the scenario now has, one run on three busy cores gave 1.07 million/s. |
 
 **Costs.** Every holder now sees every freed tag, and asks about it, where the later ones used to find the list empty. In `equal` that made 26-30 MB of fingerprints instead of 1, although all claims together had 15-16 million tags instead of 21.
 With 50 clients in one process on half of a core, that burst outlasted the 5 s, so the first clients to finish took up to 9,600 records, and `equal` took 171 and 195 s. The search now compares whole blocks when a mirror's
