@@ -309,3 +309,10 @@ def test_another_character_table_is_refused(monkeypatch):
     monkeypatch.setattr(characters, "_LATER_CAPITALS", {"A"})
     with pytest.raises(TagKeyMismatchError, match="character table of passages"):
         characters.load_character_table.__wrapped__()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K831: the mark looks like punctuation")
+@pytest.mark.parametrize("values", [("BBB-", "BBB"), ("12'", '12"')])
+def test_trailing_mark_that_changes_a_fact_changes_the_identity(values):
+    first, second = (f"The surveyor's report gives {value} for the northern building." for value in values)
+    assert list_identities(first) != list_identities(second)
