@@ -21,7 +21,20 @@ a dead member does not ask.
 The load's 20 cores may have limited 0.6.0 as well, although they drop foreign fingerprints with a bitmap before a client searches them.
 Those runs predate the rule that a busy member leaves a surplus to others for 5 s.
 
-At a tenth of that size, with that rule, on four cores of a busy host, one run each:
+With that rule, 12 load cores instead of 20, and another benchmark on the remaining 8, one run each:
+
+| Load | Longest takeover | Goal | Fingerprints | Registry CPU-s |
+|---|---|---|---|---|
+| The same | 14.2 s | 15 s | 2.4 MB | 114 |
+| `--kill-server`, at the first expiry | 14.2 s | 30 s | 2.5 MB | 113 |
+| `--records 90000 --set index.direct_reads=true --set shard.memory_bytes=8000000000`: 180 million freed tags, and 5.7 GB read from an index of about 250 million entries | 29.5 s | 30 s | 2.5 MB | 250 |
+
+The last has no margin, with an index far smaller than the target's. Its registries used 250 CPU-s on the 12 server cores, so CPU time and not the disk seems to be its limit; it was not profiled.
+
+That other benchmark frees 30 million shared tags, of which six survivors have 5,000 each, on six server cores. In three runs in turn, 0.6.0 took 35.3, 17.5 and 38.0 s and sent 326 to 718 MB, and this design took 6.6, 6.3 and 7.2 s and sent 120 kB.
+Only 0.6.0's runs shared the machine with the loads above, on separate cores.
+
+At a tenth of the size, with that rule, on four cores of a busy host, one run each:
 
 | Load | Longest takeover |
 |---|---|
