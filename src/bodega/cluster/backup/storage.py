@@ -209,7 +209,7 @@ class BackupStorage:
                 return self._put_object(name, io.BytesIO(data), "create")
             except FileExistsError:
                 with contextlib.suppress(FileNotFoundError), self._open_store() as store:
-                    store.head(name)
+                    store.get(name)
                     raise
         raise ConnectionError(
             f"{self.location}: each attempt to create {name} conflicted with another request"
