@@ -30,12 +30,20 @@ def roll_back_directory(cluster, path, image_path, keeps_marks):
     run_command("up", cluster.path, "--detach")
     yield
     launcher.stop_cluster(cluster)
-    shutil.rmtree(path)
-    if not keeps_marks:  # A reboot deletes them.
+    # The directories stay, because any registry that starts on this host deletes the marks of missing ones.
+    for item in sorted(path.rglob("*"), reverse=True):
+        if not item.is_dir():
+            item.unlink()
+        elif not (image_path / item.relative_to(path)).is_dir():
+            item.rmdir()
+    if keeps_marks:
+        delete_orphaned_pages()
+    else:  # A reboot deletes them.
         moved_path = cluster.path.rename(image_path.with_name("moved"))
         delete_orphaned_pages()
         moved_path.rename(cluster.path)
-    image_path.rename(path)
+    shutil.copytree(image_path, path, dirs_exist_ok=True)
+    shutil.rmtree(image_path)
 
 
 def get_shard_path(cluster):
