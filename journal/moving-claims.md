@@ -79,6 +79,14 @@ The figures of 0.6.0 in the first table are single runs on a shared machine; its
 | `waiters` | 1.3 cores while they wait, bystanders included | Finding all 100 million tags contested once took over 8 cores for about a minute. |
 | `stale` | 0.79, 0.79, 0.77 million/s | A trace showed 2 million/s during the sweep. The rest was its start: that member's claims of 50 tags were too small a sample, and probably waited for the batch interval. With tasks of 200 records, as the scenario now has, one run on three busy cores gave 1.07 million/s. |
 
+Shorter loads then ran alternately with 0.6.0, three times each, with a lease of 6 s. That machine's host was contended, so its CPU figures are rough.
+
+| Load | 0.6.0 | Now |
+|---|---|---|
+| `slow` with 7,000 records and a fast member of 400 records/s; the limit is 30 s | No result within 115 s | 36.3, 32.3, 33.4 s |
+| `stale` with 1.5 million records: the trainer's longest wait | At least 37, 44 and 45 s; unfinished after 65 s | 0.4, 0.4, 0.3 s; finished after 21 s |
+| 500 waiters: server cores in the last 9 s of 44 | 3.1, 3.4, 3.4 | 3.1, 2.7, 0.9. In the first two runs they were still making their first claims. |
+
 **Costs.** Every holder now sees every freed tag, and asks about it, where the later ones used to find the list empty. In `equal` that made 26-30 MB of fingerprints instead of 1, although all claims together had 15-16 million tags instead of 21.
 With 50 clients in one process on half of a core, that burst outlasted the 5 s, so the first clients to finish took up to 9,600 records, and `equal` took 171 and 195 s. The search now compares whole blocks when a mirror's
 claims expire, which was not enough there. A shard that sent each of many holders only a part of the list would remove the burst; it was not built.
