@@ -22,3 +22,31 @@ This is one run of 0.6.0 (ba731284) at the second target's load: 168 million par
 | Why the last were last | Slower machines. 92% of the slowest uploads overlapped a fold. |
 
 The servers mostly wait for their links, so the first steps send each byte once, and then fewer bytes.
+
+## After sampled uploads, slice owners and local downloads
+
+**This is not the full size.** It is `bodega bench --scenario model --duration 20` at cf8432f5, on one otherwise idle machine of 32 cores: 12 million parameters, 4,000 sessions, and 64 production clients that "train" for 0.25 s.
+The first two columns have three alternating runs on three nodes. The last is one run on another such machine, with `--nodes 9 --zones 3 --shards 9`. No check failed.
+
+| | 0.6.0 | Now | Now, nine nodes |
+|---|---|---|---|
+| A round of 4,000 updates | 58-69 s | 40-42 s | 26 s |
+| The limit: the measured CPU time of servers and members, over 32 cores | 40-44 s | 30-32 s | 16 s |
+| The same for the servers alone | 15-17 s | 5.5-5.8 s | 4.1 s |
+| CPU-ms per million parameters: stores; gateways; aggregators; registries (medians) | 6.2; 0.6; 2.6; 1.0 | 1.8; 0.5; 0.5; 1.0 | 1.2; 0.4; 0.3; 0.9 |
+| The same for members | 16-18 | 17 | 7.8 |
+| A member's wait per task, mean | 0.63-0.80 s | 0.37-0.39 s | 0.15 s |
+| Claims' p99 | 75-93 ms | 45-47 ms | 25 ms |
+| Publishing a version | | 0.21-0.23 s | 0.16 s |
+| A slice's time: waiting; adding; encoding; storing | | | 28%; 20%; 7%; 45% |
+| Bytes per parameter up; down | 0.268; 0.657 | 0.010; 0.407 | 0.010; 0.407 |
+| Bytes per parameter between servers | About 1.2 on nine nodes | 0.09 | 0.075: versions 0.040, replicas 0.017, relayed uploads 0.008, folds 0.007, cache fills 0.004 |
+
+The benchmark reports no percentiles of transfers, so this table has no tail.
+
+**The bottleneck has moved.** The members' CPU time is now three to four times the servers', and did not fall: a member still encodes every block, and then sends a thirty-second. Downloads are 98% of the members' bytes, and the stores that send them have two thirds of the model's CPU time.
+Stored versions are over half of the bytes between servers.
+
+**168 million parameters cannot be measured on one machine.** With 24 clients and nine nodes on one disk, the cores waited for I/O 60 to 90% of the time, while that disk wrote at least 600 MB/s. Only 92 updates were accepted, a task waited 18 s, claims' p99 was 2.9 s,
+and the shards found no ledger leader for a moment. No answer was wrong. We infer that most writes were the members' local copies of the model, but did not attribute them.
+The open question needs separate machines: do these gains hold between sites, with a disk for each server?
