@@ -89,7 +89,7 @@ A store's limit on pending updates had used the unsampled size as a lower bound,
 A step of 2 bits and a version of one bit are 0.41 bytes per parameter. Every decoder could already read them. With 32 members of the transformer, versions of 3, 2 and 1 bits gave +0.0003, +0.0006 and +0.0012.
 A step of one bit with a version of 2 bits gave +0.0011 for the same bytes, but members fetch the step while they train and wait for the version, so the version got the one bit.
 
-Only runs with about 100 tasks or more use it. LoRA keeps 3 bits: one passed above, but fewer bits raised its loss in [small runs](rotated-blocks.md#quality), and an earlier probe with one bit had reached +0.048.
+Only runs with about 100 tasks or more use it: a version must hold six updates or more, with a mean share of at most 1%. At first the share alone decided. The independent check then found errors of 50 to 64% of the distance from the anchor in a run of five uneven members, in versions that held only a small member's update. LoRA keeps 3 bits: one passed above, but fewer bits raised its loss in [small runs](rotated-blocks.md#quality), and an earlier probe with one bit had reached +0.048.
 A tensor with a zero keeps 2 bits, for its mask.
 
 The bit count can change between two versions, and a rebase would take the difference of their errors in a constant tensor for progress. Skipping every unchanged weight would have undone [K447](k447-long-and-pending-updates.md).

@@ -160,6 +160,7 @@ def new_sampled_run(monkeypatch):
     )
     monkeypatch.setattr(cluster, "ClusterOptions", lambda **options: create_options(**options | encodings))
     monkeypatch.setattr(differences, "_MAX_COARSE_SHARE", 0.1)
+    monkeypatch.setattr(differences, "_MIN_COARSE_UPDATE_COUNT", 1)
 
 
 @pytest.mark.usefixtures("new_sampled_run")

@@ -165,10 +165,11 @@ def test_only_a_tensor_with_zeros_gets_a_second_bit_to_mask_them(dtype_name, zer
     ("name", "features", "shares", "expected_count"),
     [
         ("weight", [SAMPLED_UPLOADS], [0.001] * 9 + [0.05], 1),
-        ("weight", [SAMPLED_UPLOADS], [0.02], 3),
+        ("weight", [SAMPLED_UPLOADS], [0.02] * 9, 3),
+        ("weight", [SAMPLED_UPLOADS], [0.008, 0.006], 3),  # Two small members of a small run.
         ("weight", [SAMPLED_UPLOADS], [], 3),
-        ("weight", [], [0.001], 3),
-        ("lora_A.weight", [SAMPLED_UPLOADS], [0.001], 3),
+        ("weight", [], [0.001] * 9, 3),
+        ("lora_A.weight", [SAMPLED_UPLOADS], [0.001] * 9, 3),
     ],
 )
 def test_only_full_models_of_large_collectives_get_one_bit(name, features, shares, expected_count):

@@ -40,6 +40,8 @@ VERSION_BIT_COUNT = 3  # Of the difference between an anchor and a version.
 
 _COARSE_VERSION_BIT_COUNT = 1
 _MAX_COARSE_SHARE = 0.01
+# A version holds a sixteenth of the running tasks' updates. A small share alone may be a small member's.
+_MIN_COARSE_UPDATE_COUNT = 6
 _MIN_MASKED_BIT_COUNT = 2
 _ANCHOR_HEADER = struct.Struct("<Q")
 _SEED_BYTES = 8
@@ -75,7 +77,7 @@ def choose_version_bit_count(
     SAMPLED_UPLOADS, would take a change of the bit count for progress when they rebase an update.
     """
     shares = [update.weight.nominal_share for update in updates if update.weight]
-    is_large = bool(shares) and statistics.fmean(shares) <= _MAX_COARSE_SHARE
+    is_large = len(shares) >= _MIN_COARSE_UPDATE_COUNT and statistics.fmean(shares) <= _MAX_COARSE_SHARE
     is_coarse = is_large and SAMPLED_UPLOADS in manifest.required_features and not has_lora_tensors(schema)
     return _COARSE_VERSION_BIT_COUNT if is_coarse else VERSION_BIT_COUNT
 
