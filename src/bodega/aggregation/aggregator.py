@@ -267,7 +267,9 @@ class Aggregator:
 
         async def fold_slices(action: AnchorAction | None) -> list[FoldedSlice]:
             return await self._scheduler.fold_slices(
-                base, updates, action, self._list_peers(), lambda: self._expect_progress(slice_seconds)
+                FoldSlice(base, updates, 0, action),
+                self._list_peers(),
+                lambda: self._expect_progress(slice_seconds),
             )
 
         slices = await fold_slices(action := self._choose_anchor_action(base, updates))

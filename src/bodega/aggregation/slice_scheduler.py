@@ -10,9 +10,11 @@ import logging
 import math
 from collections.abc import Callable
 
+import msgspec
+
 from bodega.aggregation.slice_owners import assign_owners
 from bodega.aggregation.slice_worker import SliceWorker
-from bodega.protocol.aggregator_messages import AnchorAction, FoldedSlice, FoldSlice, PrepareSlices
+from bodega.protocol.aggregator_messages import FoldedSlice, FoldSlice, PrepareSlices
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from bodega.runtime.tasks import cancel_futures
@@ -50,17 +52,12 @@ class SliceScheduler:
                 self._router.start_background_task(self._send_preparation(name, request))
 
     async def fold_slices(
-        self,
-        base: ModelVersion | None,
-        updates: list[AcceptedUpdate],
-        anchor_action: AnchorAction | None,
-        peers: list[str],
-        on_progress: Callable[[], None],
+        self, first_request: FoldSlice, peers: list[str], on_progress: Callable[[], None]
     ) -> list[FoldedSlice]:
-        """Raise the errors of this process's own worker."""
+        """Send `first_request` with each slice index. Raise the errors of this process's own worker."""
         slice_count = len(self._worker.layout.slices)
         if slice_count == 1:
-            return [await self._worker.fold_slice(FoldSlice(base, updates, 0, anchor_action))]
+            return [await self._worker.fold_slice(first_request)]
         loop = asyncio.get_running_loop()
         names, version_start_time = self._list_usable_names(peers), loop.time()
         unassigned_indexes = list(range(slice_count))
@@ -81,7 +78,7 @@ class SliceScheduler:
                 index = unassigned_indexes[-1]
             if index is not None:
                 unassigned_indexes.remove(index)
-                request = FoldSlice(base, updates, index, anchor_action)
+                request = msgspec.structs.replace(first_request, slice_index=index)
                 calls[self._start_call(name, request)] = name, index, loop.time()
 
         def exclude_peer(name: str, reason: object) -> None:
