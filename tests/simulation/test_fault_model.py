@@ -12,9 +12,11 @@ from bodega.ledger.clock import LedgerClock
 from bodega.protocol.topology import ProcessRole
 from bodega.raft.consensus.leader import Leader
 from bodega.simulation.deterministic.cluster import SMALL_SETTINGS, ClusterShape
+from bodega.simulation.deterministic.disk import DiskThrottle, FaultyDisk
 from bodega.simulation.deterministic.outages import OutageDetector, record_outages
 from bodega.simulation.deterministic.runner import run_scenario
 from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler
+from bodega.simulation.deterministic.shared_link import SharedLink
 from bodega.simulation.processes import servers
 from bodega.simulation.workload import Event
 from tests.simulation.scripting import ScriptedMember, create_texts, start_client, start_servers
@@ -30,6 +32,31 @@ def test_callbacks_of_one_loop_run_in_order_and_one_at_a_time():
     first.call_soon(finished.set_result, None)
     scheduler.run_until_done(finished)
     assert calls == [("a", 0.0), ("c", 0.0), ("b", 1.0), ("d", 2.0)]
+
+
+def test_connections_share_a_link_equally():
+    scheduler, end_times = Scheduler(random.Random(0)), {}
+    link, finished = SharedLink(scheduler, lambda: 100.0), ProcessLoop(scheduler, "test").create_future()
+    for connection, segment_count in (("long", 30), ("short", 10)):
+        for _ in range(segment_count):
+            link.queue_segment(connection, 100, lambda key=connection: end_times.update({key: scheduler.now}))
+    link.queue_segment("long", 0, lambda: finished.set_result(None))
+    scheduler.run_until_done(finished)
+    assert end_times == {"short": pytest.approx(20, abs=1), "long": 40}
+
+
+def test_processes_share_a_throttled_disk(tmp_path):
+    scheduler, disk = Scheduler(random.Random(0)), FaultyDisk()
+    disk.throttle = DiskThrottle(bytes_per_second=100, operations_per_second=0.5)
+    first, second = ProcessLoop(scheduler, "first"), ProcessLoop(scheduler, "second")
+    with open(tmp_path / "file", "wb") as file:
+        writes = [
+            first.run_in_executor(None, disk.write_at, file.fileno(), bytes(1000), 0),
+            second.run_in_executor(None, disk.sync_file, file.fileno()),
+        ]
+        for write in writes:
+            scheduler.run_until_done(write)
+    assert scheduler.now == pytest.approx(10 + 2, abs=0.5)
 
 
 @pytest.mark.parametrize(("failed_node_count", "is_violation"), [(1, True), (2, False)])

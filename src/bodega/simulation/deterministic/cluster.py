@@ -43,7 +43,7 @@ from bodega.protocol.versions import CLUSTER_VERSION_6, LATEST_CLUSTER_VERSION
 from bodega.raft.interface import StateMachine
 from bodega.runtime.disk import Disk
 from bodega.runtime.environment import Runtime
-from bodega.simulation.deterministic.disk import FaultyDisk
+from bodega.simulation.deterministic.disk import DiskThrottle, FaultyDisk
 from bodega.simulation.deterministic.network import Endpoint, NetworkConditions, VirtualNetwork
 from bodega.simulation.deterministic.processes import (
     ClientProfile,
@@ -188,6 +188,11 @@ class SimulatedCluster:
     def get_node_servers(self, node: str) -> list[SimulatedServer]:
         return [server for server in self.servers.values() if server.peer.name == node]
 
+    def throttle_disk(self, node: str, throttle: DiskThrottle | None) -> None:
+        """The processes of `node` share `throttle` until they restart."""
+        for server in self.get_node_servers(node):
+            server.disk.throttle = throttle
+
     def find_leader(self, group: str) -> SimulatedServer | None:
         """Return the running leader with the highest term."""
         terms = {}
@@ -219,6 +224,10 @@ class SimulatedCluster:
         """Heal the network and the disks, resume every process and start every server."""
         self.network.blocked_links.clear()
         self.network.packet_loss.clear()
+        self.network.link_packet_loss.clear()
+        self.network.queueing_seconds.clear()
+        for node in self.nodes:
+            self.network.bytes_per_second.pop(node, None)
         self.network.conditions = NetworkConditions()
         self.network.filter_frame = lambda source, destination, frame: True
         for server in self.servers.values():

@@ -10,12 +10,15 @@ Other faults: a full disk, one failed sync, and `damage_file`.
 Not modelled:
 - Content that bypasses `Disk`, and truncation, are durable at once. So are SQLite's files and their names.
 - A failed sync does not drop the dirty pages, as Linux does.
+- The duration of reads.
 - Read errors, misdirected or lost synced writes, and a write that damages the rest of its sector.
 - A full disk refuses only the growth of a file, not a new directory entry.
 """
 
 import asyncio
+import dataclasses
 import errno
+import math
 import os
 import random
 from collections.abc import Callable
@@ -38,12 +41,27 @@ class _UnsyncedWrite(NamedTuple):
     old_file_size: int
 
 
+@dataclasses.dataclass
+class DiskThrottle:
+    """The limits of a disk that several processes share. Writes and syncs are served in arrival order."""
+
+    bytes_per_second: float = math.inf
+    operations_per_second: float = math.inf
+    busy_end: float = 0.0  # In scheduler time.
+
+    def charge_operation(self, byte_count: int) -> None:
+        seconds = max(byte_count / self.bytes_per_second, 1 / self.operations_per_second)
+        loop = cast(ProcessLoop, asyncio.get_running_loop())
+        self.busy_end = loop.occupy_shared_disk(seconds, self.busy_end)
+
+
 class FaultyDisk(Disk):
     def __init__(self, destroys_torn_sectors: bool = True) -> None:
         """The packed Raft log of a cluster below version 6 does not survive `destroys_torn_sectors`."""
         self._destroys_torn_sectors = destroys_torn_sectors
         self.is_full = False
         self.sync_seconds = 0.0  # Each sync occupies the disk this long, and delays its worker thread.
+        self.throttle: DiskThrottle | None = None
         self.fails_next_sync = False
         # Called with the file's path before each write and sync. It may crash the process there.
         self.observe_operation: Callable[[str], None] | None = None
@@ -64,6 +82,8 @@ class FaultyDisk(Disk):
         status, byte_count = os.fstat(descriptor), memoryview(data).nbytes
         if self.is_full and offset + byte_count > status.st_size:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        if self.throttle is not None:
+            self.throttle.charge_operation(byte_count)
         with open(_get_descriptor_path(descriptor), "rb") as file:
             old_content = os.pread(file.fileno(), byte_count, offset).ljust(byte_count, b"\0")
         self._unsynced_writes.setdefault(status.st_ino, []).append(
@@ -88,7 +108,9 @@ class FaultyDisk(Disk):
         return self._wait_for_sync()
 
     def _wait_for_sync(self) -> float:
-        if not self.sync_seconds:
+        if self.throttle is not None:
+            self.throttle.charge_operation(0)
+        elif not self.sync_seconds:
             return 0.0
         return cast(ProcessLoop, asyncio.get_running_loop()).occupy_disk(self.sync_seconds)
 

@@ -4,6 +4,8 @@ import asyncio
 import collections
 import dataclasses
 import errno
+import functools
+import math
 from collections.abc import Callable, Iterable
 from typing import Any, cast
 
@@ -13,11 +15,13 @@ from bodega.protocol.identity import LedgerKeys, Peer, Role
 from bodega.protocol.topology import ProcessInfo
 from bodega.runtime.network import TCP_INFO, Listener, ProtocolFactory
 from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler
+from bodega.simulation.deterministic.shared_link import SharedLink
 from bodega.transport.bulk.tickets import TicketTable
 from bodega.transport.framing import HEADER, FrameKind
 
 _LINK_POLL_SECONDS = 0.2
 _RETRANSMISSION_SECONDS = 0.2  # Linux's minimum. It doubles with each loss of the same segment.
+_SEGMENT_BYTES = 2**16  # A larger frame crosses a rate-limited link in parts, so its receiver sees progress.
 
 
 @dataclasses.dataclass
@@ -38,8 +42,11 @@ class VirtualNetwork:
         self.blocked_links: set[tuple[str, str]] = set()  # (source, destination) by certificate name.
         # By certificate name: the fraction of its packets that are lost, and that TCP then sends again.
         self.packet_loss: dict[str, float] = {}
+        self.link_packet_loss: dict[tuple[str, str], float] = {}  # The same by (source, destination).
         self.bytes_per_second: dict[str, float] = {}  # By certificate name, in each direction.
-        self.transfer_end_times: dict[tuple[str, bool], float] = {}  # By name and by whether it sends.
+        self.shared_links: dict[tuple[str, bool], SharedLink] = {}  # By name and by whether it sends.
+        # By certificate name: the queueing delay of a saturated link, in each direction.
+        self.queueing_seconds: dict[str, float] = {}
         # Sees (source, destination, frame), and drops the frame by returning False.
         self.filter_frame: Callable[[str, str, bytes], bool] = lambda source, destination, frame: True
         self.observe_duplicate: Callable[[bytes], None] = lambda frame: None
@@ -49,14 +56,18 @@ class VirtualNetwork:
     def draw_latency(self) -> float:
         return self.scheduler.random.expovariate(1 / self.conditions.mean_latency_seconds)
 
-    def queue_transfer(self, source: str, destination: str, byte_count: int) -> float:
-        """Return how long a frame waits for and occupies the slow links at its two ends."""
-        end_time = self.scheduler.now
-        for key in ((source, True), (destination, False)):
-            if rate := self.bytes_per_second.get(key[0]):
-                end_time = max(end_time, self.transfer_end_times.get(key, 0.0)) + byte_count / rate
-                self.transfer_end_times[key] = end_time
-        return end_time - self.scheduler.now
+    def list_shared_links(self, source: str, destination: str) -> list[SharedLink]:
+        """Return the links at the two ends that are rate-limited, or have been and may still have a queue."""
+        links = []
+        for key in ((source, True), (destination, False)) if source != destination else ():
+            if key[0] in self.bytes_per_second and key not in self.shared_links:
+                self.shared_links[key] = SharedLink(self.scheduler, functools.partial(self._get_rate, key[0]))
+            if key in self.shared_links:
+                links.append(self.shared_links[key])
+        return links
+
+    def _get_rate(self, name: str) -> float:
+        return self.bytes_per_second.get(name, math.inf)
 
     def draw_fault(self, name: str, probability: float) -> bool:
         is_drawn = bool(probability) and self.scheduler.random.random() < probability
@@ -173,6 +184,20 @@ class Endpoint:
             transport.shut_down(notifies_remote=not is_silent)
 
 
+class _Segment(bytes):
+    """A part of a frame. Faults apply only to whole frames, so a relay passes it on unchanged."""
+
+    is_last = False
+
+
+def _split_frame(frame: bytes) -> list[bytes]:
+    if len(frame) <= _SEGMENT_BYTES:
+        return [frame]
+    segments = [_Segment(frame[i : i + _SEGMENT_BYTES]) for i in range(0, len(frame), _SEGMENT_BYTES)]
+    segments[-1].is_last = True
+    return list(segments)
+
+
 class _RelaySide(asyncio.Protocol):
     """One of the two connections between which a gateway relays a bulk connection."""
 
@@ -199,6 +224,7 @@ class _Transport(asyncio.Transport):
         self.bulk_peer: Peer | None = None
         self._network = endpoint.network
         self._last_arrival_time = 0.0
+        self._has_incomplete_frame = False
         self._resent_count = self._sent_count = 0
         endpoint.transports[self] = None
 
@@ -221,6 +247,9 @@ class _Transport(asyncio.Transport):
 
     def write(self, data: Any) -> None:
         network, conditions = self._network, self._network.conditions
+        if isinstance(data, _Segment):
+            self._send_frame(data)
+            return
         frame = bytes(data)
         link = (self.endpoint.peer.name, self.remote.endpoint.peer.name)
         if self.is_closing() or link in network.blocked_links or not network.filter_frame(*link, frame):
@@ -230,7 +259,7 @@ class _Transport(asyncio.Transport):
         elif network.draw_fault("frame reordered", conditions.reorder_probability):
             self._send_late(frame)
         elif not network.draw_fault("frame lost", conditions.loss_probability):
-            self._send_in_order(self.remote.receive_frame, frame, network.queue_transfer(*link, len(frame)))
+            self._send_frame(frame)
             is_request = HEADER.unpack_from(frame)[2] == FrameKind.REQUEST
             if not is_request and network.draw_fault("frame duplicated", conditions.duplicate_probability):
                 network.observe_duplicate(frame)
@@ -251,23 +280,42 @@ class _Transport(asyncio.Transport):
     def receive_frame(self, frame: bytes) -> None:
         if self.is_closing():
             self._send_reset()
-        else:
+        elif isinstance(frame, _Segment) or not self._has_incomplete_frame:  # Otherwise a late frame is lost.
+            self._has_incomplete_frame = isinstance(frame, _Segment) and not frame.is_last
             self.endpoint.loop.charge_frame(len(frame))
             self.protocol.data_received(frame)
 
     def _send_reset(self) -> None:
         if (self.endpoint.peer.name, self.remote.endpoint.peer.name) not in self._network.blocked_links:
-            self._send_in_order(self.remote.shut_down, False)
+            self._cross_links(self._list_shared_links(), 0, self.remote.shut_down, False)
 
-    def _send_in_order(
-        self, callback: Callable[[Any], None], argument: object, transfer_seconds: float = 0.0
+    def _list_shared_links(self) -> list[SharedLink]:
+        return self._network.list_shared_links(self.endpoint.peer.name, self.remote.endpoint.peer.name)
+
+    def _send_frame(self, frame: bytes) -> None:
+        links = self._list_shared_links()
+        for segment in _split_frame(frame) if links else [frame]:
+            self._cross_links(links, len(segment), self.remote.receive_frame, segment)
+
+    def _cross_links(
+        self, links: list[SharedLink], byte_count: int, callback: Callable[[Any], None], argument: object
     ) -> None:
-        arrival_time = self._network.scheduler.now + transfer_seconds + self._network.draw_latency()
+        if links:
+            on_sent = functools.partial(self._cross_links, links[1:], byte_count, callback, argument)
+            links[0].queue_segment(self, byte_count, on_sent)
+        else:
+            self._send_in_order(callback, argument)
+
+    def _send_in_order(self, callback: Callable[[Any], None], argument: object) -> None:
+        network = self._network
+        arrival_time = network.scheduler.now + network.draw_latency()
         if Role.MEMBER in (self.endpoint.peer.role, self.remote.endpoint.peer.role):
             arrival_time += self._network.conditions.member_delay_seconds
-        source, loss_count = self.endpoint.peer.name, 0
-        if source != self.remote.endpoint.peer.name:
-            while self._network.draw_fault("packet lost", self._network.packet_loss.get(source, 0.0)):
+        source, destination, loss_count = self.endpoint.peer.name, self.remote.endpoint.peer.name, 0
+        if source != destination:
+            arrival_time += sum(network.queueing_seconds.get(name, 0.0) for name in (source, destination))
+            loss = network.link_packet_loss.get((source, destination)) or network.packet_loss.get(source, 0.0)
+            while network.draw_fault("packet lost", loss):
                 arrival_time += _RETRANSMISSION_SECONDS * 2**loss_count
                 loss_count += 1
         self._resent_count += loss_count

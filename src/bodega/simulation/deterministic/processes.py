@@ -128,7 +128,7 @@ class SimulatedServer(SimulatedProcess):
 
     def clear_disk_faults(self) -> None:
         self.disk.is_full = self.disk.fails_next_sync = False
-        self.disk.sync_seconds = 0.0
+        self.disk.sync_seconds, self.disk.throttle = 0.0, None
         self.disk.observe_operation = None
 
     @property

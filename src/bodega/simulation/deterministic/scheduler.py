@@ -143,6 +143,12 @@ class ProcessLoop(asyncio.BaseEventLoop):
         self._disk_busy_end = max(self._disk_busy_end, self._scheduler.now) + seconds
         return self._disk_busy_end - self._scheduler.now
 
+    def occupy_shared_disk(self, seconds: float, busy_end: float) -> float:
+        """Like `occupy_disk`, if other processes occupy the disk until `busy_end`. Return its new value."""
+        self._disk_busy_end = max(self._disk_busy_end, busy_end)
+        self.occupy_disk(seconds)
+        return self._disk_busy_end
+
     def call_at_scheduler_time(self, time: float, callback: Callable[..., object], *args: Any) -> None:
         self._scheduler.schedule_handle(time, self, asyncio.Handle(callback, args, self))
 
