@@ -21,10 +21,27 @@ class FoldMetrics:
         self.stored_slice_count = 0
         # Slices of updates that were added before a version was due, and after.
         self.early_addition_count = self.late_addition_count = 0
+        self._due_slice_count = 0
+        self._due_start_time = self._due_seconds = 0.0
+
+    @contextlib.contextmanager
+    def measure_due_slice(self) -> Iterator[None]:
+        """Measure the wall time during which a due version waits for any slice of this aggregator."""
+        loop = asyncio.get_running_loop()
+        if not self._due_slice_count:
+            self._due_start_time = loop.time()
+        self._due_slice_count += 1
+        try:
+            yield
+        finally:
+            self._due_slice_count -= 1
+            if not self._due_slice_count:
+                self._due_seconds += loop.time() - self._due_start_time
 
     def get_metrics(self) -> dict[str, float]:
         return {
             **{f"slice_{stage}_seconds_total": seconds for stage, seconds in self.stage_seconds.items()},
+            "due_fold_seconds_total": self._due_seconds,
             "loaded_slices_total": self.load_count,
             "stored_slices_total": self.stored_slice_count,
             "early_additions_total": self.early_addition_count,

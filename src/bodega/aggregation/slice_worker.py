@@ -101,6 +101,10 @@ class SliceWorker:
             self._start_early_folds()
 
     async def fold_slice(self, request: FoldSlice) -> FoldedSlice:
+        with self._metrics.measure_due_slice():
+            return await self._fold_due_slice(request)
+
+    async def _fold_due_slice(self, request: FoldSlice) -> FoldedSlice:
         base, index = request.base, request.slice_index
         current_base.set(base)
         self._set_base(base)
