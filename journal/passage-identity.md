@@ -30,9 +30,23 @@ Giving two facts one identity loses text for good. Where a rule had to choose, i
 |---|---|
 | `S.¹ Next`, `S.12 Next`, `S.† Next` had no end, so an excluded sentence was trained from any annotated edition | A full stop before a footnote mark ends a sentence, and the mark is a passage of its own. |
 | `as follows:` and `(a)` became parts of the next sentence | A colon is a weak end, and labels may have letters. Ending only at a colon that ends a line would depend on the wrapping. This lowered the repeated text from 5.4% to 4.4% on the seven editions, for 12% more tags, and 62% more on copyright files. |
-| `x = -y` equalled `x = y`, `(500)` equalled `500`, and `500-` too | Those marks are kept. `BBB-` and `12'` cannot be told from hyphenation and quotation. |
+| `x = -y` equalled `x = y`, `(500)` equalled `500`, and `500-` too | Those marks are kept. |
 | `İzmir` differed from `izmir` | The four Turkish forms of i are one letter. |
 | Double-spaced text matches under 6% of the same text with single spacing | Unchanged. Continuing over a blank line before a small letter would make the one reliable boundary depend on case, and still miss each line that starts with a name. |
+
+### Signs after letters, and feet and inches (K831)
+
+`BBB-` equalled `BBB`, and `12'` equalled `12"` and `12`, so one of two such sentences was never trained.
+
+| Option | Result |
+|---|---|
+| Keep every hyphen before white space | Rejected. Text from PDF files has `inter- national` wherever a line ended, so many sentences would match no other copy. |
+| Keep it after a capital | Rejected. The identity would depend on case, and on whether a line ends there. |
+| Keep it where no hyphenation can stand: before a comma, full stop or bracket, and after a word such as `A`, `BB` or `O`, at which no typesetter divides | Chosen. The table now tells long dashes from short ones, so that `Mr. B—,` still equals `Mr. B--,`. `HIV- adults` still equals `HIV adults`, and `a-going` no longer equals `agoing`. |
+| Read a mark after a digit as a quotation mark if one is open | Rejected. The opening mark can stand in another sentence. |
+| Always read it as a prime, except in `1990's` | Chosen. A quotation that ends with a digit matches only copies with the same kind of marks, single or double. |
+
+The repeated text that is trained stayed at 4.4% on the seven editions and on the copyright files. On a busy machine, splitting went from 87-94 to 61-79 MB/s in two alternating runs.
 
 ### Thai
 

@@ -36,15 +36,28 @@ def fold_characters(text):
         del values[match.start() : match.end()]
     folded = re.sub("\r+\n", "\n", folded)
     classes = "".join(CLASS_SYMBOLS[value >> characters.CLASS_SHIFT] for value in values)
-    for match in re.finditer("[*#!\xac-]", folded):
+    for match in re.finditer("[*#!\xac'\"\u2014-]", folded):
         index = match.start()
         before, after = "n" + classes[:index], classes[index + 1 : index + 2] or "n"
+        following = folded[index + 1 : index + 2]
         if match[0] == "\xac":
             if before[-1] in "LM" and classes[index + 1 : index + 2] == "n":
                 classes, folded = (text[:index] + "-" + text[index + 1 :] for text in (classes, folded))
             continue
+        is_prime = before[-1] == "D" and (match[0] == '"' or following != "s")
+        prime = "\u2033" if match[0] == '"' or following == "'" else "\u2032"
+        quote = prime if is_prime else "'"
+        written = {"'": quote, '"': quote, "\u2014": "-"}.get(match[0], match[0])
+        folded = folded[:index] + written + folded[index + 1 :]
+        word = folded[len(before.rstrip(SIGNIFICANT)) - 1 : index]
+        is_number_sign = before[-1] == "D" and after in " ,."
         is_symbol = {
-            "-": before[-1] == "D" and after in " ,.",
+            "'": is_prime,
+            '"': is_prime,
+            "\u2014": is_number_sign,
+            "-": is_number_sign
+            or (before[-1] in "LM" and (after in ",." or (after == ")" and following not in "'\"")))
+            or (after != "-" and re.fullmatch(r"([abcdfo])\1{0,2}", word)),
             "!": folded[index + 1 : index + 2] == "=",
             "#": before[-1] in "LMD" or after in "LMD",
             "*": folded[index + 1 : index + 2] == "="

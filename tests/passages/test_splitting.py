@@ -34,6 +34,8 @@ FRAGMENTS = [
         "> ",
         " * ",
         "-\n",
+        " bb-",
+        "s",
     ],
 ]
 SENTENCES = {
@@ -119,7 +121,8 @@ def test_wrapping_case_and_hyphenation_change_no_identity(seed):
     expected = list_identities(text)
     for width in (15, 40, 72, 200):
         wrapped = "\n\n".join(textwrap.fill(paragraph, width) for paragraph in paragraphs)
-        hyphenated = re.sub(r" (\w{3})(\w{3,})\n(\w+) ", r" \1-\n\2 \3 ", wrapped) if width > 15 else wrapped
+        pattern = r" (?!([abcdfo])\1\1)(\w{3})(\w{3,})\n(\w+) "  # The hyphen of `ccc-` is a sign.
+        hyphenated = re.sub(pattern, r" \2-\n\3 \4 ", wrapped) if width > 15 else wrapped
         for variant in (wrapped, wrapped.replace("\n", "\r\n"), textwrap.indent(wrapped, "   "), hyphenated):
             assert list_identities(variant) == expected
     ragged = re.sub(" (?=[a-z])", lambda _: generator.choice("      \n"), text)
@@ -243,6 +246,11 @@ def test_parts_of_a_sentence_with_abbreviations_depend_only_on_that_sentence():
         ["İzmir ılık", "izmir ILIK", "İzmir ılık".lower()],
         ["international", "inter¬\nnational"],
         ["a 12-year term", "a 12-\nyear term", "a 12 year term"],
+        ["BBB- and", "bbb−\nand", "BBB– and"],
+        ["Mr. B—, who", "Mr. B--, who", "Mr. B —, who"],
+        ["12'", "12’", "12′"],
+        ['12"', "12”", "12″", "12''"],
+        ["the 1990's", "the 1990’s", "the 1990s"],
         ["5%", "5 %", "５％"],
         ["كتاب", "كتـــاب", "ﻛﺘﺎﺏ"],
     ],
@@ -311,8 +319,10 @@ def test_another_character_table_is_refused(monkeypatch):
         characters.load_character_table.__wrapped__()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K831: the mark looks like punctuation")
-@pytest.mark.parametrize("values", [("BBB-", "BBB"), ("12'", '12"')])
+@pytest.mark.parametrize(
+    "values",
+    [("BBB-", "BBB"), ("O-", "O"), ("HIV-,", "HIV,"), ("(Cl-)", "(Cl)"), ("12'", '12"'), ("12'", "12")],
+)
 def test_trailing_mark_that_changes_a_fact_changes_the_identity(values):
     first, second = (f"The surveyor's report gives {value} for the northern building." for value in values)
     assert list_identities(first) != list_identities(second)

@@ -33,7 +33,7 @@ SPACE, LINE_BREAK, FULL_STOP, TERMINATOR, COMMA, DASH, OPENING, CLOSING, PUNCTUA
 # In the table only: the low bits index `expansions`, which has the count of characters and then those.
 EXPANSION = 13
 
-_TABLE_DIGEST = "f4de08910fbbda38"
+_TABLE_DIGEST = "25dcdcbd2d4c1164"
 _FOLDED_DECOMPOSITION_TAGS = frozenset(
     f"<{name}>"
     for name in "compat wide narrow small vertical noBreak initial medial final isolated".split()  # noqa: SIM905
@@ -67,9 +67,12 @@ _REPLACEMENTS = {
     "\u00b4": "'",
     "\u02bc": "'",
     "`": "'",
-    '"': "'",
+    "\u2033": "\u2033",  # A double prime stays one symbol, as which a double quotation mark can be read.
 }
-_CORNER_BRACKETS_AND_LOW_QUOTES = "\u201a\u201e\u2e42\u300c\u300d\u300e\u300f\u301d\u301e\u301f"
+# These two groups differ from "'" and "-" only in the table, until decoding.py has read their neighbours.
+_DOUBLE_QUOTES = '"\u00ab\u00bb\u201c\u201d\u201e\u201f\u2e42\u300c\u300d\u301d\u301e\u301f'
+_LONG_DASHES = "\u2014\u2015\u2e3a\u2e3b"
+_OTHER_QUOTES = "\u201a\u300e\u300f"
 _MINUS_SIGN = "\u2212"
 _CLASSES_BY_CHARACTER = {
     **dict.fromkeys(WHITE_SPACE, SPACE),
@@ -82,7 +85,9 @@ _CLASSES_BY_CHARACTER = {
     ),
     **dict.fromkeys(",;:", COMMA),
     **dict.fromkeys("\u00a1\u00bf", OPENING),
-    **dict.fromkeys(f"%&/@\\\u00a7\u00b6\u0609\u060a\u2020\u2021\u2030\u2031\u2032{_MINUS_SIGN}", SYMBOL),
+    **dict.fromkeys(
+        f"%&/@\\\u00a7\u00b6\u0609\u060a\u2020\u2021\u2030\u2031\u2032\u2033{_MINUS_SIGN}", SYMBOL
+    ),
 }
 _CLASSES_BY_CATEGORY = {
     **dict.fromkeys(["Mn", "Mc", "Me"], MARK),
@@ -128,8 +133,10 @@ def _encode_character(text: str) -> int:
     elif character_class == LETTER and any(code_point in block for block in _UNSPACED_RANGES):
         flags |= IS_UNSPACED
     elif character_class == DASH or text == _MINUS_SIGN:
-        code_point = ord("-")
-    elif category in ("Pi", "Pf") or text in _CORNER_BRACKETS_AND_LOW_QUOTES:
+        code_point = ord("\u2014" if text in _LONG_DASHES else "-")
+    elif text in _DOUBLE_QUOTES:
+        code_point = ord('"')
+    elif category in ("Pi", "Pf") or text in _OTHER_QUOTES:
         code_point = ord("'")
     return character_class << CLASS_SHIFT | flags | code_point
 

@@ -24,8 +24,10 @@ from bodega.runtime.kernel_compiler import compile_inner_kernel, compile_kernel
 
 _CARRIAGE_RETURN, _LINE_FEED = (LINE_BREAK << CLASS_SHIFT | code_point for code_point in b"\r\n")
 _ASTERISK, _NUMBER_SIGN, _EXCLAMATION_MARK, _EQUALS_SIGN = b"*#!="
-_APOSTROPHE, _HYPHEN, _SMALL_I = b"'-i"
-_NOT_SIGN, _DOT_ABOVE = 0xAC, 0x0307
+_APOSTROPHE, _DOUBLE_QUOTE, _HYPHEN, _SMALL_I, _SMALL_S = b"'\"-is"
+_NOT_SIGN, _DOT_ABOVE, _LONG_DASH, _PRIME, _DOUBLE_PRIME = 0xAC, 0x0307, 0x2014, 0x2032, 0x2033
+_GRADE_LETTERS = tuple(b"abcdfo")
+_MAX_GRADE_LENGTH = 3
 
 
 @compile_inner_kernel
@@ -56,7 +58,8 @@ def is_white_space(character: int) -> bool:
 @compile_inner_kernel
 def is_bracket(character: int, character_class: int) -> bool:
     """`character_class` is OPENING or CLOSING. Quotation marks do not count, since their style varies."""
-    return get_class(character) == character_class and get_code_point(character) != _APOSTROPHE
+    is_quote = get_code_point(character) in (_APOSTROPHE, _DOUBLE_QUOTE)
+    return get_class(character) == character_class and not is_quote
 
 
 @compile_inner_kernel
@@ -135,14 +138,38 @@ def _decode_text(
 
 
 @compile_inner_kernel
+def _follows_grade(characters: Characters, index: int) -> bool:
+    """Return whether the word before `index` repeats one of `_GRADE_LETTERS`, as `B` and `AAA` do."""
+    letter, start = get_code_point(characters[index - 1]), index - 1
+    while start and index - start < _MAX_GRADE_LENGTH and get_code_point(characters[start - 1]) == letter:
+        start -= 1
+    return letter in _GRADE_LETTERS and not (start and is_significant(characters[start - 1]))
+
+
+@compile_inner_kernel
+def _get_quote(characters: Characters, index: int) -> int:
+    """Return the character for the quotation mark at `index`: a prime in `12'` and `12"`, else `'`."""
+    character: int = characters[index]
+    if not index or get_class(characters[index - 1]) != DIGIT:
+        return get_class(character) << CLASS_SHIFT | _APOSTROPHE
+    following = get_code_point(characters[index + 1]) if index + 1 < len(characters) else 0
+    if get_code_point(character) == _DOUBLE_QUOTE or following == _APOSTROPHE:
+        return SYMBOL << CLASS_SHIFT | _DOUBLE_PRIME
+    return character if following == _SMALL_S else SYMBOL << CLASS_SHIFT | _PRIME
+
+
+@compile_inner_kernel
 def _is_operator(characters: Characters, index: int) -> bool:
-    """Return whether the character at `index` is a symbol, as in `a * b`, `C#`, `!=` and `500-.`"""
+    """Return whether the character at `index` is a symbol, as in `a * b`, `C#`, `!=` and `BBB-`."""
     code_point = get_code_point(characters[index])
     previous = characters[index - 1] if index else _LINE_FEED
     following = characters[index + 1] if index + 1 < len(characters) else _LINE_FEED
     if code_point == _EXCLAMATION_MARK:
         return get_code_point(following) == _EQUALS_SIGN
-    if code_point == _HYPHEN:
+    if code_point == _HYPHEN and get_class(previous) <= MARK:
+        is_trailing = get_class(following) in (COMMA, FULL_STOP) or is_bracket(following, CLOSING)
+        return is_trailing or (get_class(following) != DASH and _follows_grade(characters, index))
+    if code_point in (_HYPHEN, _LONG_DASH):
         return get_class(previous) == DIGIT and get_class(following) in (SPACE, COMMA, FULL_STOP)
     if code_point == _NUMBER_SIGN:
         return min(get_class(previous), get_class(following)) <= DIGIT
@@ -173,7 +200,11 @@ def decode_characters(
             if get_class(characters[index - 1]) <= MARK and get_class(characters[index + 1]) == LINE_BREAK:
                 characters[index] = DASH << CLASS_SHIFT | _HYPHEN
             continue
-        is_ambiguous = code_point in (_ASTERISK, _NUMBER_SIGN, _EXCLAMATION_MARK, _HYPHEN)
-        if is_ambiguous and _is_operator(characters, index):
-            characters[index] = SYMBOL << CLASS_SHIFT | code_point
+        if code_point in (_APOSTROPHE, _DOUBLE_QUOTE):
+            characters[index] = _get_quote(characters, index)
+        elif code_point in (_ASTERISK, _NUMBER_SIGN, _EXCLAMATION_MARK, _HYPHEN, _LONG_DASH):
+            character_class = SYMBOL if _is_operator(characters, index) else get_class(characters[index])
+            characters[index] = character_class << CLASS_SHIFT | (
+                _HYPHEN if code_point == _LONG_DASH else code_point
+            )
     return characters, offsets[:count]
