@@ -59,11 +59,11 @@ async def run_model(options: BenchOptions) -> dict[str, object]:
             figures, logs = await _measure_members(testbed, options, directory)
             logger.info("checking the records and the model")
             violations = await find_violations(testbed, [log.records for log in logs])
-            violations |= await _check_model(testbed, model, logs)
+            violations |= await check_model(testbed, model, logs)
     return {"violation_count": sum(violations.values()), "violations": violations, **figures}
 
 
-async def _check_model(testbed: Testbed, model: StandInModel, logs: list[ModelLog]) -> dict[str, int]:
+async def check_model(testbed: Testbed, model: StandInModel, logs: list[ModelLog]) -> dict[str, int]:
     updates, versions = await list_updates(testbed.router, 0, 2**31), await list_versions(testbed.router)
     weights = await fetch_model(testbed.cluster)
     encodings = {digest: encoding for log in logs for digest, encoding in log.encodings.items()}
@@ -86,13 +86,15 @@ async def list_versions(router: Router) -> list[ModelVersion]:
     return versions
 
 
-def _plan_workers(testbed: Testbed, options: BenchOptions, directory: str) -> list[ModelConfig]:
+def plan_workers(
+    testbed: Testbed, options: BenchOptions, directory: str, killed_fraction: float = _KILLED_FRACTION
+) -> list[ModelConfig]:
     member_count, generator = get_session_count(options), random.Random(options.seed)
     active_count = min(options.model.active_member_count, member_count)
     slots = [
         MemberSlot({number: member}) for number, member in enumerate(testbed.create_members(active_count))
     ]
-    for index, member in enumerate(testbed.create_members(round(_KILLED_FRACTION * active_count))):
+    for index, member in enumerate(testbed.create_members(round(killed_fraction * active_count))):
         slots[index].credentials[active_count + index] = member
         slots[index].kill_seconds = generator.uniform(0, options.duration_seconds / 2)
     passive_members = testbed.create_members(member_count - active_count)
@@ -110,7 +112,7 @@ def _plan_workers(testbed: Testbed, options: BenchOptions, directory: str) -> li
 async def _measure_members(
     testbed: Testbed, options: BenchOptions, directory: str
 ) -> tuple[dict[str, object], list[ModelLog]]:
-    configs = _plan_workers(testbed, options, directory)
+    configs = plan_workers(testbed, options, directory)
     logger.info("connecting %d members", get_session_count(options))
     async with start_workers(ModelWorker, configs, options.choose_client_cpus()) as workers:
         probe_seconds = min(options.duration_seconds, _MAX_PROBE_SECONDS)
@@ -129,7 +131,7 @@ async def _measure_members(
         logs = await asyncio.gather(
             *(worker.call_method(ModelWorker.finish_measurement) for worker in workers)
         )
-        last_version = await _wait_for_aggregation(testbed)
+        last_version = await wait_for_aggregation(testbed)
         seconds, end_cpu_seconds = time.monotonic() - start_time, testbed.read_cpu_seconds()
         metrics = await testbed.sum_metrics() - start_metrics
     update_count = last_version.last_update_number - first_state.accepted_count
@@ -221,7 +223,7 @@ async def _wait_for_updates(testbed: Testbed, update_count: int, options: BenchO
         await asyncio.sleep(1.0)
 
 
-async def _wait_for_aggregation(testbed: Testbed) -> ModelVersion:
+async def wait_for_aggregation(testbed: Testbed) -> ModelVersion:
     update_count = (await testbed.router.call_leader(GetAggregationState())).accepted_count
     while True:
         version = await testbed.router.call_leader(GetModelVersion(update_count, MAX_WAIT_SECONDS))

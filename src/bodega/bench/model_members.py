@@ -67,6 +67,9 @@ class ModelLog(msgspec.Struct):
     cycles: list[Cycle] = []  # Those that ended during the measurement.
     cpu_seconds: float = 0.0
     encodings: dict[bytes, SentEncoding] = {}  # Of every upload, by digest.
+    # Monotonic start and end times: from `submit` to the verdict, and from there to the next loaded model.
+    uploads: list[tuple[float, float]] = []
+    downloads: list[tuple[float, float]] = []
 
 
 class _Trainer:
@@ -90,9 +93,11 @@ class _Trainer:
 
     async def run(self) -> None:
         worker, previous_totals, training_seconds = self._worker, None, 0.0
+        request_time = time.monotonic()
         async with self.client, asyncio.TaskGroup() as submissions:
             async for task in self.client.iter_tasks(self._options.model.records_per_task):
                 await task.load_model()
+                worker.log.downloads.append((request_time, time.monotonic()))
                 task_model = self.client._get_engine().models.model
                 start_time, sent_count, received_count = totals = (time.monotonic(), *self.link.count_bytes())
                 if previous_totals and worker.measurement_started.is_set():
@@ -112,6 +117,7 @@ class _Trainer:
                     await self._record_verdict(task.submit(delta))
                 if worker.config.passive_members:
                     discard_downloads(self.client._get_engine().models, task_model)
+                request_time = time.monotonic()
         worker.log.records.lost_lease_count += self.client.get_statistics().lost_session_count
 
     async def _train_task(self, task: AsyncTask) -> None:
@@ -129,10 +135,12 @@ class _Trainer:
         self._worker.log.encodings[digest] = SentEncoding(header.rotation_seed, header.sampling)
 
     async def _record_verdict(self, submission: Awaitable[SubmitResult]) -> None:
+        start_time = time.monotonic()
         if not (result := await submission).accepted:
             raise BodegaError(f"update {result.update_id} was rejected: {result.rejection}")
         if self._worker.log.records.record_ids[result.update_id]:
             self._worker.log.records.accepted_update_ids.append(result.update_id)
+        self._worker.log.uploads.append((start_time, time.monotonic()))
         self.submitted_count += 1
 
 

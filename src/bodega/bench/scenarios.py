@@ -12,6 +12,7 @@ from bodega.bench.mirrors import run_mirrors
 from bodega.bench.model import run_model
 from bodega.bench.options import BenchOptions
 from bodega.bench.outage import run_outage
+from bodega.bench.slow_server import run_slow_server
 from bodega.bench.steady import run_steady
 from bodega.bench.stranded import measure_stranded
 from bodega.bench.testbed import Testbed, start_testbed
@@ -37,4 +38,5 @@ SCENARIOS: dict[str, Callable[[BenchOptions], Coroutine[Any, Any, Figures]]] = {
     "failover": run_failover,
     "outage": run_outage,
     "model": run_model,
+    "slow-server": run_slow_server,
 }

@@ -14,6 +14,7 @@ from pathlib import Path
 import msgspec
 import psutil
 
+from bodega.bench.isolated_hosts import IsolatedHosts
 from bodega.bench.options import BenchOptions
 from bodega.bench.preload import preload_cluster
 from bodega.cluster import launcher
@@ -126,6 +127,7 @@ async def start_testbed(
     options: BenchOptions,
     flush_when_idle: bool = True,
     model_path: Path | None = None,
+    hosts: IsolatedHosts | None = None,
 ) -> AsyncIterator[Testbed]:
     """Yield a serving cluster; afterwards stop it and delete its files."""
     shard_settings = {
@@ -146,16 +148,22 @@ async def start_testbed(
         settings={**options.settings, "shard": shard_settings},
     )
     if (zone_count := options.zone_count or 1) > 1:
+        machines = _plan_zones(cluster_options, zone_count)
         cluster_options = dataclasses.replace(
-            cluster_options, machines=_plan_zones(cluster_options, zone_count)
+            cluster_options, machines=hosts.assign_hosts(machines) if hosts else machines
         )
-    with tempfile.TemporaryDirectory(prefix="bodega-bench-", dir=options.directory) as directory:
+    with (
+        tempfile.TemporaryDirectory(prefix="bodega-bench-", dir=options.directory) as directory,
+        contextlib.ExitStack() as mounts,
+    ):
         cluster = initialize_cluster(Path(directory), cluster_options)
+        if hosts:
+            mounts.enter_context(hosts.mount_disks(cluster))
         if options.preload_count:
             await preload_cluster(cluster, options)
         try:
             logger.info("starting a cluster in %s", directory)
-            pids = await launcher.launch_cluster(cluster, cpus=options.server_cpus)
+            pids = await (hosts or launcher).launch_cluster(cluster, cpus=options.server_cpus)
             async with cluster.connect_as_operator() as router:
                 testbed = Testbed(cluster, router, pids)
                 if (filesystem_type := testbed.get_filesystem_type()) in ("tmpfs", "ramfs"):

@@ -9,6 +9,7 @@ from bodega.bench.crowd import CROWD_SHAPES
 from bodega.bench.mirrors import MIRROR_LOADS
 from bodega.bench.options import BenchOptions, ModelOptions, OutageOptions, parse_cpu_list
 from bodega.bench.scenarios import SCENARIOS
+from bodega.bench.slow_server import PATTERNS, SLOWDOWNS, VICTIMS
 from bodega.cli.options import enable_progress_log, json_option, print_json
 from bodega.cli.signals import run_until_signalled
 from bodega.client.settings import ClientSettings
@@ -202,6 +203,17 @@ def _parse_settings(
 )
 @click.option(
     "--kill-server", "kills_server", is_flag=True, help="Outage: kill a server at the first expiry."
+)
+@click.option(
+    "--case",
+    "cases",
+    multiple=True,
+    metavar="SLOWDOWN[:VICTIM[:PATTERN]]",
+    help=f"Slow server: {', '.join(SLOWDOWNS)}; {', '.join(VICTIMS)}; {', '.join(PATTERNS)}. Each lasts for "
+    "--duration. The scenario needs root.",
+)
+@click.option(
+    "--name-prefix", default=_DEFAULTS.name_prefix, help="Slow server: of its network namespaces and cgroups."
 )
 @click.option("--seed", type=click.IntRange(0), default=_DEFAULTS.seed)
 @json_option
