@@ -44,7 +44,9 @@ A wrong guess: that only contested records can form a cycle. A member at its quo
 A member's last few records wait for the tasks that hold its contested ones, so a run can end later by one small task. Four mirrors of 900 records ended 2.1 s apart instead of under 1 s, at 10 ms per record.
 A waiting member closes its session after 5 to 10 s, then after four times as long each, up to every 320 to 640 s.
 
-The cost is far larger if the remainders overlap only in part (K830). A member must hold all of its remainder at once, so members that share any record finish in different rounds of releases, of 5 to 10 s each.
+## Overlapping remainders (K830)
+
+The cost was far larger if the remainders overlapped only in part. A member had to hold all of its remainder at once, so members that shared any record finished in different rounds of releases, of 5 to 10 s each.
 Each member below has 10 own records and a random sample of a pool, and trains 20 records/s. Virtual seconds until all have finished, with 4 shards and one seed:
 
 | Members; sample; pool | 30; 400; 3,000 | 30; 60; 1,000 | 30; 60; 300 | 12; 90; 300 |
@@ -56,9 +58,40 @@ Each member below has 10 own records and a random sample of a pool, and trains 2
 | Timeouts of 2 to 22 s, by the square of the held count's rank | 255 | No result | No result | 72 |
 
 "No result" is a run that exceeded 300 virtual or 100 real seconds. With the first load on a real cluster of three cores, 9 of the 30 members had ended after 280 s, and all after 26 s without the minimum.
-No other ranking helped. Training a part of a remainder would end the rounds, but would let a server divide it into several small updates.
+
+No ranking can help. If a small update may be sent only when nothing is contested, two members that share a record cannot send theirs in the same round, and 30 members that overlap pairwise need 30 rounds.
+Training in parallel and ordering only the submissions would keep that rule, but a round would still take an upload, which for a large model is longer than a small task. It was not built.
+
+Waiting also buys less than it seems to. A contested record is normally trained by its holder, so the wait does not enlarge the update: the members that came last were left with their own 10 records.
+It matters only against a server that parks a member's records in another session, and that server can already answer "done" for them.
+So the rule now has one exception, the **partial remainder**, with four conditions that keep it weaker than that lie:
+
+| Condition | Excludes |
+|---|---|
+| Every other record was answered as contested. | A pause, a quota or an unanswered claim |
+| Another member signals [demand](moving-claims.md) for this session's claims. | A holder that merely takes long. Every member of a cycle is in demand, and a member outside of one can wait. |
+| It exceeds a fraction of the minimum, or of the whole remainder. | An update of one record out of many |
+| Once per start. Afterwards the member claims a few freed records only at the deadline. | Dividing a corpus into small updates; a second small update from another member's release |
+
+`python -m benchmarks.overlapping_remainders`, in virtual seconds until all have finished. The last two loads have no own records. One seed, and for the fourth load five to eight:
+
+| Members; sample; pool | 30; 400; 3,000 | 30; 60; 1,000 | 30; 60; 300 | 12; 90; 300 | 30; 60; 300 | 30; 60; 60, with its updates |
+|---|---|---|---|---|---|---|
+| No minimum | 11 | 4 | 4 | 6 | 3 | 3: four of 13 to 18 |
+| Half, at the release's timeout | 85 | 56 | 60 | 47 | 41 | 13: one of 60 |
+| Half, as soon as demand arrives | 33 | 22 | 38 | 28-33 | 41 | 13: one of 60 |
+| A third | 21 | 19 | 34 | 21-40 | 44 | 13: one of 60 |
+| A quarter | 20 | 17 | 24 | 22, one seed | 32 | 17: four of 13 to 18 |
+| Half of the remainder, or a quarter of the minimum | 20 | 22 | 32 | 28-43 | 41 | 13: one of 60 |
+| **Half, and a quarter after a release** | 29 | 22 | 28 | 24-29 | 34 | 13: one of 60 |
+
+A quarter from the start is fastest, but divides the remainder of true mirrors, which a release would have kept whole. With a third, and with the mixed rule, up to five members also sent a second update of one or two records; the chosen rule had none in these runs.
+Five other release timeouts, from 1 s up, changed nothing beyond the spread between seeds. A notice that tells done claims from expired ones, so that the former skip the claim's delay, gained up to 6 s and lost up to 5; it was removed.
+What remains is two or three release timeouts, with 12 members as with 30.
+
+With `decline_remainder` there is no partial remainder. Such a member declines its records as soon as the contested ones could not complete its minimum either.
 
 ## What remains
 
-A registry that answers "done" for all other records fakes a last remainder, once per start of the client. `decline_remainder` prevents that. It is off by default because it leaves up to 99 records of every member untrained, against P3.
+A registry that answers "done" for all other records fakes a last remainder, once per start of the client, and one that fakes a mutual wait gets a partial remainder before it. `decline_remainder` prevents both. It is off by default because it leaves up to 99 records of every member untrained, against P3.
 How well a guess can be confirmed from an update of 100 records has not been measured (K445).

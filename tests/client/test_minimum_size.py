@@ -1,6 +1,7 @@
 """No server can make an update smaller than the member's minimum, and waiting members do not deadlock."""
 
 import asyncio
+import contextlib
 import random
 
 import pytest
@@ -55,9 +56,14 @@ async def test_slow_supply_does_not_shorten_tasks(harness):
     await harness.check_model(texts)
 
 
-@pytest.mark.parametrize(("member_count", "unique_count"), [(2, 0), (2, 20), (12, 0), (12, 20)])
+@pytest.mark.parametrize(
+    ("member_count", "unique_count", "needs_release"),
+    [(2, 0, True), (2, 20, False), (12, 0, True), (12, 20, True)],
+)
 @simulate(shard_count=8)
-async def test_members_that_hold_each_others_records_finish(harness, member_count, unique_count):
+async def test_members_that_hold_each_others_records_finish(
+    harness, member_count, unique_count, needs_release
+):
     shared = create_texts(60)
     corpora = []
     for index in range(member_count):  # Each member claims its own part before it has tagged the others.
@@ -71,26 +77,85 @@ async def test_members_that_hold_each_others_records_finish(harness, member_coun
             await harness.train_all(client, 1000)
 
     await asyncio.gather(*map(train_and_close, clients))
-    assert sum(client.get_statistics().session_count for client in clients) > member_count
+    session_count = sum(client.get_statistics().session_count for client in clients)
+    assert (session_count > member_count) == needs_release
     await harness.check_model([text for corpus in corpora for text in corpus.texts])
 
 
 @pytest.mark.parametrize(
-    "min_count",
-    [1, pytest.param(100, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K830"))],
+    "settings", [{"min_update_records": 1}, {"min_update_records": 100}, {"decline_remainder": True}], ids=str
 )
 @simulate(shard_count=4)
-async def test_members_with_overlapping_remainders_finish_within_30_seconds(harness, min_count):
+async def test_members_with_overlapping_remainders_finish_within_30_seconds(harness, settings):
     generator, shared, loop = random.Random(5), create_texts(300), asyncio.get_running_loop()
     corpora = [generator.sample(shared, 90) + create_texts(10, f"member {index}") for index in range(12)]
 
     async def train_and_close(texts):
-        async with harness.create_client(texts, min_update_records=min_count) as client:
+        async with harness.create_client(texts, **settings) as client:
             await harness.train_all(client, 256, batch_size=10, step_seconds=0.5)
 
     start_time = loop.time()
     await asyncio.gather(*map(train_and_close, corpora))
     assert loop.time() - start_time < 30
+
+
+@contextlib.asynccontextmanager
+async def demand_records(harness, texts):
+    """Wait for the claims on `texts` with a client that wins none, since it also ignores their release."""
+    async with harness.create_client(texts) as waiter:
+        waiting = asyncio.create_task(anext(waiter.iter_tasks(1000), None))
+        await harness.wait_until(lambda: waiter.get_statistics().contested_record_count == len(texts))
+        waiter._engine._watcher.contested.requeue_claims = lambda shard, claim_ids: None
+        yield
+        waiting.cancel()
+
+
+@pytest.mark.parametrize(
+    ("held_count", "contested_count", "is_demanded", "settings", "expected_count"),
+    [
+        (60, 90, True, {}, 60),
+        (26, 90, True, {}, 26),
+        (6, 4, True, {}, 6),
+        (99, 1, False, {}, 0),
+        (25, 90, True, {}, 0),
+        (1, 3, True, {}, 0),
+        (60, 90, True, {"decline_remainder": True}, 0),
+    ],
+)
+@simulate()
+async def test_partial_remainder_needs_demand_and_a_large_fraction(
+    harness, held_count, contested_count, is_demanded, settings, expected_count
+):
+    texts = create_texts(held_count + contested_count)
+    holder, _ = await hold_records(harness, texts[held_count:])
+    async with holder, harness.create_client(texts, **settings) as client:
+        training = asyncio.create_task(harness.train_all(client, 1000))
+        for _ in range(3):  # The client's releases change the claims that a waiter must watch.
+            await harness.wait_until(lambda: client.get_statistics().hot_record_count == held_count)
+            async with demand_records(harness, texts[:1]) if is_demanded else contextlib.nullcontext():
+                await asyncio.sleep(15)
+            if client.get_statistics().trained_record_count:
+                break
+        assert client.get_statistics().trained_record_count == expected_count
+        training.cancel()
+
+
+@simulate()
+async def test_partial_remainder_is_trained_once_and_its_contested_records_are_taken_over(harness):
+    texts = create_texts(150)
+    holders = [(await hold_records(harness, part))[0] for part in (texts[60:140], texts[140:])]
+    async with harness.create_client(texts) as client:
+        training = asyncio.create_task(harness.train_all(client, 1000))
+        await harness.wait_until(lambda: client.get_statistics().hot_record_count == 60)
+        async with demand_records(harness, texts[:1]):
+            await harness.wait_until(lambda: client.get_statistics().trained_record_count == 60)
+        await holders[0].close()
+        await harness.wait_until(lambda: client.get_statistics().hot_record_count == 80)
+        async with demand_records(harness, texts[60:61]):
+            await asyncio.sleep(30)
+        await holders[1].close()
+        assert list(map(len, await training)) == [60, 90]
+    await harness.check_model(texts)
 
 
 @simulate()

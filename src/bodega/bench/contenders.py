@@ -112,7 +112,7 @@ class _Contender(Session):
         settings = msgspec.structs.replace(options.client, unique_first=False)
         self._backlog.is_shared_claimable = True  # Unread tags are queued as shared.
         self._watcher = ClaimWatcher(self.router, self._backlog, uses_sharing_hints=False)
-        minimum_size = MinimumSize(0, self._backlog, self._watcher, self.router.runtime.random, lambda: True)
+        minimum_size = MinimumSize(0, self._backlog, self._watcher, self.router.runtime.random, lambda: 1)
         self._claimer = Claimer(
             self, self.router, self._backlog, self._watcher, settings, minimum_size, TrainingPace()
         )

@@ -86,6 +86,7 @@ class Claimer:
 
         self.max_update_records = 0  # Nothing is claimed while this is 0.
         self.has_started_task = False
+        self.partial_remainder_count = 0  # Of the latest task; see `MinimumSize.start_task`.
         self.is_batch_incomplete = False  # The trainer has taken records, but waits for more.
         self.hot_queue = RecordQueue(backlog.store)
         self.held_record_count = 0  # In the hot queue, in a task or in a submission.
@@ -137,6 +138,7 @@ class Claimer:
 
     def start_task(self) -> None:
         self.has_started_task = True
+        self.partial_remainder_count = self._minimum_size.start_task(self.hot_queue)
         self._task_capacity, self._sorted_count = self.max_update_records, 0
 
     def _sort_hot_queue(self, max_count: int) -> None:

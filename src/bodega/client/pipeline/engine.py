@@ -6,6 +6,7 @@ import contextlib
 import functools
 import itertools
 import logging
+import math
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -105,7 +106,8 @@ class Engine(Lifecycle):
             self._backlog,
             self._watcher,
             router.runtime.random,
-            self.has_unclaimed_records,
+            self.count_unclaimed_records,
+            settings.decline_remainder,
         )
         self._pace = TrainingPace()
         self._sessions = SessionRunner(
@@ -173,10 +175,12 @@ class Engine(Lifecycle):
             self._sessions.claimer and self._sessions.claimer.is_progressing()
         )
 
-    def has_unclaimed_records(self) -> bool:
-        """Whether a record is still being tagged, or is unsettled and in neither the hot queue nor a task."""
+    def count_unclaimed_records(self) -> float:
+        """Count the unsettled records in neither the hot queue nor a task. It is infinite during tagging."""
+        if self._backlog.is_tagging:
+            return math.inf
         hot_count = len(self._sessions.claimer.hot_queue) if self._sessions.claimer else 0
-        return self._backlog.is_tagging or self.progress.count_records_outside_tasks() > hot_count
+        return max(0, self.progress.count_records_outside_tasks() - hot_count)
 
     def choose_task_size(self, max_records: int) -> int:
         if self._backlog.is_tagging:
@@ -284,7 +288,7 @@ class Engine(Lifecycle):
 
     def _has_enough_records(self, claimer: Claimer) -> bool:
         """With `decline_remainder`, this declines a last remainder once no verdict can enlarge it."""
-        if not self._minimum_size.is_last_remainder(claimer.hot_queue):
+        if not self._minimum_size.is_remainder_due(claimer.hot_queue, claimer.session.session_id):
             return bool(claimer.hot_queue) and not self._minimum_size.is_blocking(claimer.hot_queue)
         if self.settings.decline_remainder and not self.progress.list_open_tasks():
             logger.warning("declining the last %d records, too few for an update", len(claimer.hot_queue))

@@ -3,7 +3,10 @@
 A task starts only once the hot queue has the minimum, or all that remains. Members that wait for this may
 each hold what the others wait for. So a waiting member closes its session after a timeout, and claims freed
 records that cannot complete its minimum after a delay. Both favour the member that holds the most, which
-therefore collects the shared records. Neither causes a submission, so a server gains nothing from them.
+therefore collects the shared records.
+
+Members whose remainders overlap would still finish one at a time. So once per start, a member that others
+wait for trains a *partial remainder* without its contested records, if it holds a large enough fraction.
 """
 
 import asyncio
@@ -23,6 +26,9 @@ _MAX_CLAIM_DELAY_SECONDS = 3.0
 _JITTER_FRACTION = 0.15  # Separates members that hold equal counts.
 # The newest waiter of a cycle has the shortest timeout, so the others' may grow.
 _RELEASE_TIMEOUTS_SECONDS = (5.0, 20.0, 80.0, 320.0)
+# A partial remainder exceeds this fraction of the minimum, or of the member's whole remainder. Only one of
+# several mirrors can exceed the first, so their remainder normally stays whole.
+_PARTIAL_FRACTION, _PARTIAL_FRACTION_AFTER_RELEASE = 1 / 2, 1 / 4
 
 
 def balance_task_size(max_records: int, remaining_count: int, min_count: int) -> int:
@@ -33,7 +39,7 @@ def balance_task_size(max_records: int, remaining_count: int, min_count: int) ->
 
 
 class MinimumSize:
-    """`has_unclaimed_records` tells whether any record is still being tagged, queued or contested."""
+    """`count_unclaimed_records` counts the queued and contested records, and is infinite during tagging."""
 
     def __init__(
         self,
@@ -41,7 +47,8 @@ class MinimumSize:
         backlog: Backlog,
         watcher: ClaimWatcher,
         generator: random.Random,
-        has_unclaimed_records: Callable[[], bool],
+        count_unclaimed_records: Callable[[], float],
+        declines_remainder: bool = False,
     ) -> None:
         self.required_count = 0  # Of the next task: the minimum, or its size if that is smaller.
         self.is_release_due = False  # The session must be closed.
@@ -49,7 +56,9 @@ class MinimumSize:
         self._backlog = backlog
         self._watcher = watcher
         self._random = generator
-        self._has_unclaimed_records = has_unclaimed_records
+        self._count_unclaimed_records = count_unclaimed_records
+        self._declines_remainder = declines_remainder
+        self._has_trained_partial_remainder = False
         self.is_waiting = False
         self._release_count = 0  # Since the trainer began to wait.
         self._claim_timer: asyncio.TimerHandle | None = None
@@ -69,12 +78,43 @@ class MinimumSize:
         """Whether the trainer waits although the session holds records for it."""
         return self.is_waiting and 0 < hot_queue.measure_size() < self.required_count
 
-    def is_last_remainder(self, hot_queue: RecordQueue) -> bool:
-        return self.is_blocking(hot_queue) and not self._has_unclaimed_records()
+    def is_remainder_due(self, hot_queue: RecordQueue, session_id: int) -> bool:
+        """Whether the hot queue is below the minimum, and the member must not wait for further records."""
+        if not self.is_blocking(hot_queue):
+            return False
+        if not (unclaimed_count := self._count_unclaimed_records()):
+            return True
+        if unclaimed_count != (contested_count := self._watcher.record_count):
+            return False
+        if self._declines_remainder:
+            return hot_queue.measure_size(contested_count) < self.required_count
+        if self._has_trained_partial_remainder or not self._watcher.has_demand(session_id):
+            return False
+        fraction = _PARTIAL_FRACTION_AFTER_RELEASE if self._release_count else _PARTIAL_FRACTION
+        return (
+            len(hot_queue) > fraction * (len(hot_queue) + contested_count)
+            or hot_queue.measure_size() > fraction * self.required_count
+        )
+
+    def start_task(self, hot_queue: RecordQueue) -> int:
+        """Return the number of entries in the task's partial remainder, or 0 for any other task."""
+        if hot_queue.measure_size() >= self.required_count or not self._count_unclaimed_records():
+            return 0
+        self._has_trained_partial_remainder = True
+        logger.info(
+            "training %d records, fewer than the minimum of %d, because other members wait for them; "
+            "those members hold this one's other %d records",
+            len(hot_queue),
+            self.required_count,
+            self._watcher.record_count,
+        )
+        return len(hot_queue)
 
     def delays_freed_claims(self, hot_queue: RecordQueue) -> bool:
         freed_count = self._backlog.total_counts[Stage.FREED]
         is_insufficient = freed_count and hot_queue.measure_size(freed_count) < self.required_count
+        if is_insufficient and self._has_trained_partial_remainder:
+            return True  # Any other holder goes first, since these would be a second small update.
         if not (self.is_waiting and is_insufficient and self._watcher.record_count):
             if self._claim_timer:
                 self._claim_timer.cancel()
@@ -120,6 +160,15 @@ class MinimumSize:
         self._release_count += 1
         self._released_record_count, self._timeout_index = held_count, index
         changed.notify_waiters()
+
+    def _allows_partial_remainder(self, hot_queue: RecordQueue) -> bool:
+        """Only records that a shard has answered as contested may be missing."""
+        contested_count = self._watcher.record_count
+        return (
+            not (self._has_trained_partial_remainder or self._declines_remainder)
+            and self._count_unclaimed_records() == contested_count
+            and (len(hot_queue) > contested_count or 2 * hot_queue.measure_size() > self.required_count)
+        )
 
     def _rank_queue(self, hot_queue: RecordQueue) -> float:
         """Return a random value in [0, 1) that grows with the held fraction of the minimum."""

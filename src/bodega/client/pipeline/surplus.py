@@ -16,7 +16,6 @@ from bodega.runtime.waiting import ChangeSignal
 # A member signals demand below this supply, which is half of the least that it keeps. The gap keeps two
 # members with similar supplies from exchanging records.
 _DEMAND_SUPPLY_SECONDS = 10.0
-_DEMAND_LIFETIME_SECONDS = 5.0  # Gateways repeat the signal every 2 s.
 _SUPPLY_POLL_SECONDS = 1.0  # The trainer's thread marks records without a notification.
 
 
@@ -31,13 +30,11 @@ class Surplus:
         self._watcher = watcher
         self._pace = pace
         self._minimum_size = minimum_size
-        self._loop = asyncio.get_running_loop()
 
     def is_release_due(self) -> bool:
         """Whether the session must start no further task, and be closed. Once true, this stays so."""
         self._was_release_due = self._was_release_due or (
-            self._watcher.demanded_session_id == self._claimer.session.session_id
-            and self._loop.time() - self._watcher.demand_time < _DEMAND_LIFETIME_SECONDS
+            self._watcher.has_demand(self._claimer.session.session_id)
             and not self._pace.has_running_task
             and self._has_surplus()
         )
@@ -51,7 +48,8 @@ class Surplus:
             return bool(watcher.record_count) and self._pace.has_running_task
 
         def update_watcher() -> bool:
-            watcher.watch_demand(session_id if self._has_surplus() else 0)
+            is_blocked = watcher.record_count and self._minimum_size.is_blocking(self._claimer.hot_queue)
+            watcher.watch_demand(session_id if is_blocked or self._has_surplus() else 0)
             watcher.set_client_idle(
                 bool(watcher.record_count) and not has_pending_records() and self._is_short()
             )

@@ -23,6 +23,7 @@ from bodega.transport.member_router import MemberRouter
 # A lost poll is noticed only when it is due, and the takeover must still fit in 30 s.
 _WAIT_SECONDS = 8.0
 _MIN_POLL_SECONDS = 0.5  # A poll that lacks newer claims is replaced no sooner than this.
+_DEMAND_LIFETIME_SECONDS = 5.0  # Gateways repeat the signal every 2 s.
 _MAX_POLL_COUNT = 2  # The newest, and the one that it replaces, whose answer may be on its way.
 # Sharing hints only order the work, so they are applied in batches of this share of a shard's unique records.
 _MIN_HINTED_FRACTION = 0.02
@@ -32,8 +33,8 @@ class ClaimWatcher:
     """Runs whichever session is open."""
 
     def __init__(self, router: MemberRouter, backlog: Backlog, uses_sharing_hints: bool) -> None:
-        self.demanded_session_id = 0  # The last session for whose claims an idle client waited.
-        self.demand_time = -math.inf  # Of the event loop, when that was reported.
+        self._demanded_session_id = 0  # The last session for whose claims an idle client waited.
+        self._demand_time = -math.inf  # Of the event loop, when that was reported.
         self._surplus_session_id = 0
         self._router = router
         self._backlog = backlog
@@ -74,6 +75,11 @@ class ClaimWatcher:
             self._surplus_session_id = session_id
             if session_id:
                 self._mark_poll_stale()
+
+    def has_demand(self, session_id: int) -> bool:
+        """Whether an idle client has recently waited for claims of `session_id`; see `watch_demand`."""
+        age_seconds = asyncio.get_running_loop().time() - self._demand_time
+        return session_id == self._demanded_session_id and age_seconds < _DEMAND_LIFETIME_SECONDS
 
     async def run(self) -> None:
         changed = self._backlog.changed
@@ -139,8 +145,8 @@ class ClaimWatcher:
         self._incomplete_count = self._incomplete_count + 1 if notices.is_incomplete else 0
         self._router.note_topology_version(notices.topology_version)
         if notices.has_demand:
-            self.demanded_session_id = request.surplus_session_id
-            self.demand_time = asyncio.get_running_loop().time()
+            self._demanded_session_id = request.surplus_session_id
+            self._demand_time = asyncio.get_running_loop().time()
             self._backlog.changed.notify_waiters()
         for shard, claim_ids in notices.ended_claim_ids.items():
             self.contested.requeue_claims(shard, claim_ids)

@@ -93,6 +93,7 @@ class TaskState:
         self._has_ended_batches = False  # The trainer has asked for a batch and got none.
         self._is_interrupted = False  # The trainer has been told that no step may start for lack of a lease.
         self._is_below_minimum = False  # Decided when the task is sealed.
+        self._partial_remainder_count = claimer.partial_remainder_count
         self._is_abandoned = False
         self._submission: asyncio.Task[SubmitResult] | None = None
         self._is_encoded = False
@@ -229,7 +230,9 @@ class TaskState:
         has_run_out = self._is_exhausted and records.handed_count == records.taken_count
         if not has_run_out or records.measure_task() >= required_count:
             return False
-        has_more_records = bool(self._claims.claimer.hot_queue) or engine.has_unclaimed_records()
+        if 0 < self._partial_remainder_count <= records.handed_count:
+            return False
+        has_more_records = bool(self._claims.claimer.hot_queue) or engine.count_unclaimed_records() > 0
         return has_more_records or engine.settings.decline_remainder
 
     async def wait_for_result(self, submission: asyncio.Task[SubmitResult]) -> SubmitResult:
