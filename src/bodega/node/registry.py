@@ -155,6 +155,7 @@ class RegistryService:
     def get_metrics(self) -> dict[str, float]:
         return {
             "bulk_claims_total": self._claim_queues.bulk_claim_count,
+            "is_lagging_follower": float(self.host.is_lagging),
             "memory_budget_bytes": self._memory_budget.byte_count,
             "diverged_replica_count": self.host.count_diverged_directories(),
         }

@@ -17,18 +17,22 @@ from pathlib import Path
 import msgspec
 
 from bodega.protocol.errors import InputError, NotFoundError, check_format_version
-from bodega.protocol.versions import LATEST_CLUSTER_VERSION
+from bodega.protocol.versions import CLUSTER_VERSION_6, LATEST_CLUSTER_VERSION
 from bodega.raft.consensus.failure_domains import FailureDomains
 from bodega.raft.driver.context import ReplicaContext, SnapshotLink
 from bodega.raft.driver.leadership_return import LeadershipReturn
 from bodega.raft.driver.replica import RecoveryOverride, Replica
 from bodega.raft.driver.supervisor import ReplicaSupervisor
+from bodega.raft.follower_lag import FollowerTimer, LagVerdict
 from bodega.raft.interface import StateMachine, StateMachineOpener
 from bodega.raft.messages import (
     AnyMessage,
+    AppendRequest,
+    AppendResponse,
     Branch,
     BranchNotice,
     Heartbeat,
+    LagNotice,
 )
 from bodega.raft.settings import MAX_PAYLOAD_BYTES, RaftSettings
 from bodega.raft.status import ReplicaStatus
@@ -42,6 +46,7 @@ logger = logging.getLogger(__name__)
 PAYLOAD_VERSION = 4
 _MAX_TICKS_PER_WAKEUP = 3
 _SPACE_CHECK_TICKS = 10
+_LAG_INTERVAL_TICKS = 10
 _HANDOVER_POLL_SECONDS = 0.01
 
 
@@ -69,7 +74,10 @@ class ReplicaHost:
         self.failure_domains: FailureDomains = {}  # Takes effect with `set_group`.
         self.disk_process_count = 1  # The processes whose replicas share the disk.
         self.has_defect = False  # Such as a slow disk.
+        self.is_lagging = False  # As a follower, behind its peers.
         self._is_low_on_space = self._is_degraded = False
+        self._follower_timer = FollowerTimer()
+        self._lag_verdict = LagVerdict()
         self._name = name
         self._run_id = run_id
         self._disk = disk
@@ -141,7 +149,11 @@ class ReplicaHost:
     def _handle_tick(self, tick_count: int) -> None:
         if tick_count % _SPACE_CHECK_TICKS == 1:
             self._divide_budgets()
-        self._is_degraded = self._is_low_on_space or self.has_defect
+        if tick_count % _LAG_INTERVAL_TICKS == 0 and self.get_cluster_version() >= CLUSTER_VERSION_6:
+            for peer, group in self._follower_timer.finish_interval():
+                self._send_message(group, peer, LagNotice())
+        self.is_lagging = self._lag_verdict.is_lagging(asyncio.get_running_loop().time())
+        self._is_degraded = self._is_low_on_space or self.has_defect or self.is_lagging
         may_hand_over = True  # One group per tick, as each handover fails the group's queued requests.
         for supervisor in self._supervisors.values():
             if supervisor.is_degraded != self._is_degraded:
@@ -334,11 +346,24 @@ class ReplicaHost:
         for group, heartbeat in heartbeats:
             if (replica := self._get_replica(group)) is not None:
                 replica.handle_heartbeat(sender, heartbeat)
+        now = asyncio.get_running_loop().time()
         for group, message in messages:
+            if type(message) is AppendResponse:
+                self._follower_timer.record_response(group, sender, message, now)
+            elif type(message) is AppendRequest and message.entries:
+                self._lag_verdict.entry_times[sender] = now
+            elif type(message) is LagNotice and not self._is_substituting():
+                self._lag_verdict.record_notice(sender, now)
             if (replica := self._get_replica(group)) is not None:
                 replica.handle_message(sender, message)
 
+    def _is_substituting(self) -> bool:
+        """Another process's groups may be the cause of a lag here, and would overload the next leader too."""
+        return any(self._supervisors[group].desired_voters[0] != self._name for group in self.get_led_terms())
+
     def _send_message(self, group: str, peer: str, message: AnyMessage) -> None:
+        if type(message) is AppendRequest and message.entries:
+            self._follower_timer.record_request(group, peer, message, asyncio.get_running_loop().time())
         self._outboxes.setdefault(peer, []).append((group, message))
         self._schedule_flush()
 

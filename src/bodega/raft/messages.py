@@ -208,6 +208,10 @@ class BranchNotice(Message, tag=15):
     branch: Branch
 
 
+class LagNotice(Message, tag=17):
+    """The receiver acknowledges far later than the other followers of the sender. From cluster version 6."""
+
+
 class SnapshotMessage(Message):
     transfer_id: int
 
@@ -255,6 +259,7 @@ AnyMessage: TypeAlias = (
     | FetchRequest
     | FetchResponse
     | BranchNotice
+    | LagNotice
     | SnapshotRequest
     | SnapshotManifest
     | ChunkRequest
