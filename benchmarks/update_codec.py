@@ -11,7 +11,7 @@ from types import SimpleNamespace
 import numpy as np
 
 from bodega.aggregation.folding import UpdateAccumulator
-from bodega.client.models.model_copy import Model
+from bodega.client.models.model import Model
 from bodega.client.training.update_encoding import encode_change
 from bodega.client.training.weight_change import SubmitArguments, create_weight_change
 from bodega.protocol.encodings import replace_upload_option

@@ -127,9 +127,7 @@ class EncodedRun(simulate.AsynchronousRun):
             step = differences.encode_step(self.anchor, tensors, tensors, len(self.updates), step_bits)
             differences.apply_step(self.anchor, step)
         difference = differences.encode_version(self.anchor, tensors, tensors, bit_count=version_bits)
-        values = np.frombuffer(
-            bytearray().join(map(bytes, differences.decode_version(self.anchor, difference))), "<f4"
-        )
+        values = np.frombuffer(differences.decode_version(self.anchor, difference), "<f4")
         offsets = np.cumsum([tensor.size for tensor in tensors.values()])
         return weights | dict(zip(tensors, np.split(values, offsets), strict=False))
 

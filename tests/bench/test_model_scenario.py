@@ -5,15 +5,12 @@ import sys
 import numpy as np
 import pytest
 
-from bodega.bench.lagging_anchors import LaggingAnchorCache, _create_zero_step
+from bodega.bench.lagging_anchors import ZeroStep, _create_zero_step
 from bodega.bench.model_deltas import StandInModel
-from bodega.client.models.anchor_cache import SlicePlan
 from bodega.codec.differences import create_anchor
-from bodega.protocol.blobs import BlobLocation
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.weights import UpdateWeight
-from bodega.transport.blobs import ByteRange
 
 SHARE = 0.001
 
@@ -36,11 +33,9 @@ def test_the_check_finds_one_missing_or_repeated_update_among_noisy_ones(name, e
 
 def test_the_substitute_step_keeps_an_anchor_with_negative_zeros():
     anchor = create_anchor(0, {"weights": np.full(4096, -0.0, np.float32)}, ["weights"])
-    whole = ByteRange(BlobLocation("anchor", hash_blob(anchor)), 0, len(anchor))
-    cache = LaggingAnchorCache(None, None)
-    cache._substitute_ranges = [[ByteRange(BlobLocation("difference", b""), 0, 1)]]
-    cache._save_slice(plan := SlicePlan(0, 0, whole, cache._substitute_ranges[0]), anchor)
-    assert cache._advance_slice(plan, [_create_zero_step(len(anchor))], memoryview(bytearray(len(anchor))))
+    digest = hash_blob(anchor)
+    ZeroStep(_create_zero_step(len(anchor))).advance_range(anchor, 0)
+    assert hash_blob(anchor) == digest
 
 
 def test_model_scenario_counts_bytes_and_limits_links(tmp_path):

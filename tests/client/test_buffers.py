@@ -10,7 +10,7 @@ import pytest
 import bodega
 from bodega.aggregation.folding import UpdateAccumulator
 from bodega.cli.train import _run_trainer
-from bodega.client.models.model_copy import Model
+from bodega.client.models.model import Model
 from bodega.client.training.update_encoding import WeightChange, encode_change
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.node.process_config import read_process_config

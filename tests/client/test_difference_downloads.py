@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from bodega.aggregation.anchor_writer import AnchorWriter
-from bodega.client.models import anchor_cache, anchor_file, model_copy
+from bodega.client.models import anchor_cache, anchor_file, model_copy, spool
 from bodega.client.models.anchor_cache import AnchorCache
 from bodega.protocol import slices
 from bodega.protocol.anchors import MAX_STEP_COUNT
@@ -19,7 +19,7 @@ from bodega.protocol.ledger_messages import EnableFeature, GetModelVersion, List
 from bodega.protocol.limits import DOWNLOAD_TIMEOUT_SECONDS
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.store_messages import BlobChunk, ReadChunk
-from bodega.protocol.tensors import encode_tensors, get_dtype
+from bodega.protocol.tensors import encode_tensors, get_dtype, view_tensors
 from bodega.simulation.deterministic import cluster
 from bodega.simulation.history.mean_model import replay_mean
 from bodega.transport.accepted_updates import list_updates
@@ -100,7 +100,7 @@ async def check_download(harness, directory, **expected_counts):
     assert counts == {"difference": SLICE_COUNT} | expected_counts
     assert data == (await download_model(harness, None))[0]
     exact = await model_copy.fetch_model(harness.cluster.router, None, is_exact=True)
-    decoded = model_copy.view_tensors(data)
+    decoded = view_tensors(data)
     assert decoded["steps"] == exact.last_update_number
     for name, values in exact.create_arrays().items():
         error = np.sqrt(np.mean((decoded[name].astype(float) - values.astype(float)) ** 2))
@@ -351,7 +351,8 @@ async def test_a_slow_download_outlasts_the_chain(harness, tmp_path, monkeypatch
 @simulate_mean_run
 async def test_a_disk_without_room_for_the_model_is_named(harness, tmp_path, monkeypatch):
     monkeypatch.setattr(model_copy, "MAX_COPIED_BYTES", 0)
-    monkeypatch.setattr(model_copy, "Disk", FullDisk)
+    monkeypatch.setattr(spool, "MAX_SPOOL_MEMORY_BYTES", 0)
+    monkeypatch.setattr(spool, "Disk", FullDisk)
     with pytest.raises(InputError, match=f"cannot keep model version 0 in {tmp_path}.*No space"):
         await download_model(harness, tmp_path)
 

@@ -50,7 +50,7 @@ def test_an_unwritable_or_small_state_directory_fails(credentials, monkeypatch):
         assert "cannot write" in run_doctor(credentials)["state"]["detail"]
     monkeypatch.setattr("shutil.disk_usage", lambda _: types.SimpleNamespace(free=16 * 2**20))
     assert run_doctor(credentials, 0)["state"]["status"] == "ok"
-    monkeypatch.setattr("bodega.cli.doctor.MAX_COPIED_BYTES", 0)
+    monkeypatch.setattr("bodega.client.models.disk_space.MAX_COPIED_BYTES", 0)
     assert "--state-directory" in run_doctor(credentials)["state"]["remedy"]
 
 

@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 
 from bodega.client.fake_trainer import FAKE_TENSOR_LENGTH, FAKE_TENSOR_NAME
-from bodega.client.models.model_copy import Model, fetch_model
+from bodega.client.models.model import Model
+from bodega.client.models.model_copy import fetch_model
 from bodega.client.training.rebase import rebase_update
 from bodega.client.training.update_encoding import WeightChange, encode_change
 from bodega.codec import differences
@@ -119,7 +120,7 @@ def test_downloads_with_different_bit_counts_do_not_change_a_constant_tensor():
     anchor = differences.create_anchor(0, tensors, tensors)
     downloads = (differences.encode_version(anchor, tensors, tensors, bit_count=count) for count in (3, 1))
     base, newest = (
-        create_model(weight=np.frombuffer(next(differences.decode_version(anchor, download)), np.float32))
+        create_model(weight=np.frombuffer(differences.decode_version(anchor, download), np.float32))
         for download in downloads
     )
     base.has_anchor = True

@@ -76,7 +76,7 @@ async def test_open_session_rotates_only_weight_matrices_once_the_feature_is_ena
             await asyncio.sleep(LEASE_SECONDS)  # Virtual time, in which a renewal reports the feature.
             with mock.patch.object(update_encoding, "view_update", wraps=view_update) as view_update_spy:
                 result = await task.submit(**arguments)
-    *_, rotation_seed = view_update_spy.call_args.args
+    *_, rotation_seed, _ = view_update_spy.call_args.args
     model = await fetch_model(harness.cluster.router, None, result.update_number, is_exact=True)
     np.testing.assert_array_equal(model.tensors["embedding"][::2], 1)
     for name, initial in INITIAL.items():

@@ -3,17 +3,19 @@
 import asyncio
 import math
 import random
+from unittest import mock
 
 import numpy as np
 import pytest
 
 from bodega.client.connection import sampled_submission
 from bodega.client.models.model_copy import fetch_model
+from bodega.client.training import pending_update, task_state
 from bodega.codec import differences
 from bodega.codec.deltas import decode_delta, rotate_delta
 from bodega.codec.sampling import list_sampled_indexes
 from bodega.ledger.sampling_rule import SamplingRule
-from bodega.protocol.errors import SampleRefusedError
+from bodega.protocol.errors import InputError, SampleRefusedError
 from bodega.protocol.features import ROTATED_UPLOADS, SAMPLED_UPLOADS
 from bodega.protocol.ledger_messages import AssignSampling, EnableFeature, GetModelVersion, ListUpdates
 from bodega.protocol.manifest import Aggregation
@@ -150,6 +152,45 @@ async def test_each_update_enters_once_under_crashes_refusals_and_late_acceptanc
     (_, divisors), _ = await asyncio.gather(run_training(harness, headers, task_count=4), crash_servers())
     assert late_digests
     assert len(headers) > len(divisors) + len(late_digests)
+
+
+@pytest.fixture
+def assigned_quarter(monkeypatch):
+    """The trimmed norm, which a model of constants would need at version 0, reads all blocks."""
+    monkeypatch.setattr(SamplingRule, "assign_sampling", lambda *_: Sampling(4, 1))
+    monkeypatch.setattr(task_state, "_MAX_TRIMMED_NORM_FRACTION", 0)
+
+
+@pytest.mark.usefixtures("assigned_quarter")
+@pytest.mark.parametrize("is_refused", [False, True])
+@simulate(aggregation=Aggregation.MEAN, node_count=1)
+async def test_all_blocks_are_encoded_only_after_a_refusal(harness, headers, monkeypatch, is_refused):
+    monkeypatch.setattr(
+        SamplingRule, "is_divisor_allowed", lambda _, divisor, __: divisor == 1 or not is_refused
+    )
+    monkeypatch.setattr(pending_update, "encode_change", spy := mock.Mock(wraps=pending_update.encode_change))
+    await run_training(harness, headers, client_count=1, task_count=1)
+    assert [call.args[3].divisor for call in spy.call_args_list] == ([4, 1] if is_refused else [4])
+
+
+@pytest.mark.usefixtures("assigned_quarter")
+@simulate(aggregation=Aggregation.MEAN, node_count=1)
+async def test_arrays_that_change_before_a_refusal_are_not_sent(harness, headers, monkeypatch):
+    def refuse_sample(_, divisor, __):
+        delta["weight"] *= 2 if divisor > 1 else 1
+        return divisor == 1
+
+    monkeypatch.setattr(SamplingRule, "is_divisor_allowed", refuse_sample)
+    for name in (ROTATED_UPLOADS, SAMPLED_UPLOADS):
+        await harness.cluster.router.call_leader(EnableFeature(name))
+    async with harness.create_client(create_texts(TASK_RECORD_COUNT)) as client:
+        async for task in client.iter_tasks(TASK_RECORD_COUNT):
+            await task.load_model()
+            await harness.train_task(task)
+            with pytest.raises(InputError, match="changed before the update was encoded"):
+                await task.submit(delta := create_delta(task.update_id))
+            break
+    assert [header.sampling.divisor for header in headers.values()] == [4]
 
 
 @pytest.fixture

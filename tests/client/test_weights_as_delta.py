@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 import bodega
-from bodega.client.models.model_copy import Model
+from bodega.client.models.model import Model
 from bodega.client.training.update_encoding import check_not_weights
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import ModelVersion

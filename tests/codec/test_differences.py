@@ -16,7 +16,7 @@ DTYPE_NAMES = ["F32", "BF16", "F16"]
 
 def download_tensors(anchor, tensors, encoded_names, bit_count=3):
     difference = differences.encode_version(anchor, tensors, encoded_names, b"header..", bit_count)
-    data = b"".join(map(bytes, differences.decode_version(anchor, difference)))
+    data = bytes(differences.decode_version(anchor, difference))
     assert data[:8] == b"header.."
     decoded, offset = {}, 8
     for name, values in tensors.items():

@@ -11,8 +11,9 @@ from collections.abc import AsyncGenerator, Callable
 import numpy as np
 
 from bodega.client.model_cache import ModelCache
-from bodega.client.models.anchor_cache import AnchorCache, ByteWriter, SlicePlan
-from bodega.codec.differences import apply_step, create_anchor, encode_step
+from bodega.client.models.anchor_cache import AnchorCache, SlicePlan
+from bodega.client.models.anchor_slices import EncodedVersion
+from bodega.codec.differences import Difference, create_anchor, encode_step
 from bodega.protocol.anchors import Anchor
 from bodega.protocol.blobs import BlobKind, BlobLocation
 from bodega.protocol.digests import hash_blob
@@ -21,8 +22,16 @@ from bodega.protocol.store_messages import BlobChunk
 from bodega.transport.blobs import ByteRange
 
 
+class ZeroStep(Difference):
+    def advance_range(self, anchor_part: memoryview, offset: int) -> None:
+        """A copy takes the step, because it would turn each -0 of the anchor into +0."""
+        super().advance_range(np.array(anchor_part).data, offset)
+
+
 class LaggingAnchorCache(AnchorCache):
-    async def copy_version(self, version: ModelVersion, anchor: Anchor, write_bytes: ByteWriter) -> None:
+    async def download_version(
+        self, version: ModelVersion, anchor: Anchor, is_in_memory: bool = False
+    ) -> EncodedVersion:
         self._substitute_ranges = [
             _repeat_blob(
                 difference.locate_blob(version.version, BlobKind.DIFFERENCE),
@@ -31,7 +40,7 @@ class LaggingAnchorCache(AnchorCache):
             )
             for difference, part in zip(version.differences, anchor.slices, strict=True)
         ]
-        await super().copy_version(version, anchor, write_bytes)
+        return await super().download_version(version, anchor, is_in_memory)
 
     async def follow_anchors(self) -> None:
         """Each download already includes a step."""
@@ -55,22 +64,15 @@ class LaggingAnchorCache(AnchorCache):
             byte_count += len(data)
         return [_create_zero_step(plan.whole.stop)]
 
-    def _advance_slice(self, plan: SlicePlan, steps: list[memoryview], data: memoryview) -> bool:
-        """A copy takes the step of zeros, because it would turn each -0 of the anchor into +0."""
-        if plan.steps != self._substitute_ranges[plan.slice_index]:
-            return super()._advance_slice(plan, steps, data)
-        if is_verified := super()._advance_slice(plan, [], data):
-            apply_step(np.array(data).data, steps[0])
-            self._save_slice(plan, data)
-        return is_verified
+    def _get_step_type(self, plan: SlicePlan) -> type[Difference]:
+        return ZeroStep if plan.steps == self._substitute_ranges[plan.slice_index] else Difference
 
 
 def discard_downloads(models: ModelCache, task_model: object) -> None:
     """Each task stands for that of another member, whose previous download is one round old."""
     if models.model is task_model:  # Otherwise a prefetch has already made the next download.
         models.model = None
-    if not isinstance(models._anchors, LaggingAnchorCache):
-        models._anchors = LaggingAnchorCache(models._router, models._directory)
+    models._anchors.__class__ = LaggingAnchorCache  # A second cache would overwrite the file of this one.
 
 
 def _repeat_blob(location: BlobLocation, blob_byte_count: int, byte_count: int) -> list[ByteRange]:

@@ -23,6 +23,7 @@ from bodega.bench.population import get_session_count
 from bodega.bench.testbed import Testbed, read_peak_mebibytes, start_testbed
 from bodega.bench.workers import start_workers
 from bodega.cluster.model import fetch_model
+from bodega.protocol.errors import BodegaError
 from bodega.protocol.ledger_messages import (
     GetAggregationState,
     GetModelVersion,
@@ -135,6 +136,12 @@ async def _measure_members(
         seconds, end_cpu_seconds = time.monotonic() - start_time, testbed.read_cpu_seconds()
         metrics = await testbed.sum_metrics() - start_metrics
     update_count = last_version.last_update_number - first_state.accepted_count
+    cycles = [cycle for log in logs for cycle in log.cycles]
+    if not (update_count and cycles):
+        raise BodegaError(
+            f"the {seconds:.0f} s of the measurement had {update_count} accepted updates and {len(cycles)} "
+            "complete tasks; raise --duration, or use fewer --active-members or --parameters"
+        )
     parameter_count = update_count * options.model.parameter_count
     costs = {
         f"{role.name.lower()}_cpu_ms_per_million_parameters": (total - start_cpu_seconds[role])
@@ -142,7 +149,6 @@ async def _measure_members(
         * 1e9
         for role, total in end_cpu_seconds.items()
     }
-    cycles = [cycle for log in logs for cycle in log.cycles]
     cycle_parameter_count = len(cycles) * options.model.parameter_count
     idle_seconds = sum(cycle.seconds - cycle.training_seconds for cycle in cycles)
     version_count = last_version.version - (first_state.model.version if first_state.model else 0)

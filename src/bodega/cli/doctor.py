@@ -16,7 +16,7 @@ from bodega.cli.options import json_option
 from bodega.cli.recipes import base_model_option, require_huggingface_extra
 from bodega.client.connection.checks import CheckFailedError, CheckSkippedError, ConnectionChecks
 from bodega.client.connection.saved_topology import add_saved_addresses
-from bodega.client.models.model_copy import MAX_COPIED_BYTES
+from bodega.client.models.disk_space import count_required_bytes
 from bodega.client.opening import load_credentials
 from bodega.client.state_directory import get_default_state_directory, open_unlinked_file
 from bodega.protocol.config import Credentials
@@ -123,9 +123,8 @@ async def _check_model_version(checks: ConnectionChecks) -> str:
 async def _check_state_directory(directory: Path, checks: ConnectionChecks) -> str:
     required_bytes = _MIN_FREE_BYTES
     with contextlib.suppress(CheckSkippedError, BodegaError, OSError):  # The check of the model reports it.
-        model = await checks.fetch_model_version()
-        model_bytes = sum(part.byte_count for part in model.slices) if model else 0
-        required_bytes += model_bytes if model_bytes > MAX_COPIED_BYTES else 0
+        if model := await checks.fetch_model_version():
+            required_bytes += count_required_bytes(model, directory)
     remedy = (
         "Give this command and `bodega train` a --state-directory on a writable volume with enough space."
     )

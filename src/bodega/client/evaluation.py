@@ -14,7 +14,8 @@ import msgspec
 
 from bodega.client.connection.outage_monitor import log_outages
 from bodega.client.connection.saved_topology import add_saved_addresses
-from bodega.client.models.model_copy import Model, fetch_model
+from bodega.client.models.model import Model
+from bodega.client.models.model_copy import fetch_model
 from bodega.client.opening import PathArgument, load_credentials
 from bodega.client.state_directory import get_default_state_directory
 from bodega.client.task import call_on_loop, check_positive_integer

@@ -8,8 +8,10 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from bodega.client.models.anchor_cache import AnchorCache
+from bodega.client.models.disk_space import check_free_space
 from bodega.client.models.file_pool import ModelFilePool
-from bodega.client.models.model_copy import Model, fetch_version, wait_for_base_version
+from bodega.client.models.model import Model
+from bodega.client.models.model_copy import fetch_version, wait_for_base_version
 from bodega.protocol.errors import BodegaError, InputError, NotFoundError
 from bodega.protocol.ledger_messages import GetModelVersion, GetRebaseVersion, ModelVersion, Verdict
 from bodega.protocol.manifest import Aggregation
@@ -219,6 +221,8 @@ class ModelCache:
         self.is_model_outdated = version is None
         if version is None and (version := await self._router.call_leader(GetModelVersion())) is None:
             raise NotFoundError("the client was stopped before the aggregator published the initial model")
+        if self.model is None:
+            check_free_space(version, self._directory)
         self.model = model = await self._fetch_version(version)
         download_seconds = asyncio.get_running_loop().time() - start_time
         self._min_download_seconds = min(download_seconds, self._download_seconds or math.inf)

@@ -12,7 +12,7 @@ import numpy.typing as npt
 from bodega.client.connection.history import HistoryVerifier
 from bodega.client.connection.lease import EVENT_LOOP_RENEWAL_FRACTION, LeaseState, renew_lease
 from bodega.client.connection.renewal_process import RenewalProcess
-from bodega.client.connection.sampled_submission import submit_update
+from bodega.client.connection.sampled_submission import UpdateEncoder, submit_update
 from bodega.protocol.backlog_reports import BacklogReport
 from bodega.protocol.buffers import BlobData
 from bodega.protocol.errors import BodegaError, SessionExpiredError
@@ -210,12 +210,16 @@ class Session:
         )
         return outcome if is_first.all() else outcome.repeat_answers(np.bincount(is_first.cumsum() - 1))
 
+    @property
+    def may_sample(self) -> bool:
+        return SAMPLED_UPLOADS in self.required_features and self._last_share <= _MAX_SAMPLED_SHARE
+
     async def submit(
         self,
         update_id: str,
         base_version: int,
         offsets: Mapping[int, npt.NDArray[Any]],
-        update: BlobData,
+        update: BlobData | UpdateEncoder,
         work: int = 0,
         slack_seconds: float = 0.0,
         rebased_version: int = 0,
@@ -223,17 +227,16 @@ class Session:
         learning_rate: float = 0.0,
         trimmed_norm: float = 0.0,
     ) -> Verdict:
-        """Upload `update`, which covers `offsets` (shard -> distinct offsets), and retry until a verdict."""
+        """Upload `update`, which covers `offsets` (shard -> distinct offsets), and retry until a verdict.
+
+        Only an encoder's update is sampled.
+        """
         claims = [
             ShardClaims(shard, encode_offset_ranges(offsets[shard]), self._receipts[shard])
             for shard in sorted(offsets)
         ]
         sampling = UNSAMPLED
-        if (
-            SAMPLED_UPLOADS in self.required_features
-            and self._last_share <= _MAX_SAMPLED_SHARE
-            and not rebased_version
-        ):
+        if callable(update) and self.may_sample and not rebased_version:
             sampling = await self._router.call_leader(AssignSampling(sum(map(len, offsets.values())), work))
         request = AcceptUpdate(
             self.session_id,

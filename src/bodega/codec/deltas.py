@@ -11,11 +11,11 @@ from numpy.typing import NDArray
 from bodega.codec.rotation import decode_blocks, encode_blocks, encode_sequences, find_wide_blocks
 from bodega.protocol.encodings import ROTATED_BIT_COUNTS, describe_upload, round_to_bf16
 from bodega.protocol.manifest import Encoding, TensorSpec
-from bodega.protocol.quantization import dequantize_blocks, quantize_values
-from bodega.protocol.rotated_blocks import compute_tensor_start, is_rotated
+from bodega.protocol.quantization import BLOCK_ELEMENTS, dequantize_blocks, quantize_values
+from bodega.protocol.rotated_blocks import ROTATED_BLOCK_ELEMENTS, compute_tensor_start, is_rotated
 from bodega.protocol.tensors import Tensors
 
-_MAX_JOINED_ELEMENTS = 2**14  # Per tensor. Copying a larger one costs more than a kernel call of its own.
+MAX_JOINED_ELEMENTS = 2**14  # Per tensor. Copying a larger one costs more than a kernel call of its own.
 _JOINED_TENSOR_COUNT = 64
 # From about this magnitude, a weight decay of 0.01 to 0.1 changes a weight by more than an Adam step does.
 _MIN_LARGE_WEIGHT = 64.0
@@ -53,12 +53,12 @@ def rotate_deltas(
     tensors: Mapping[str, NDArray[Any]],
     bit_counts: Mapping[str, int],
     seed: bytes,
-    bases: Tensors | None = None,
+    bases: Mapping[str, NDArray[Any]] | None = None,
 ) -> Tensors:
     """Return `rotate_delta` of each tensor in `bit_counts`. Small tensors share a kernel call."""
     blocks, groups = {}, collections.defaultdict(list)
     for name, bit_count in bit_counts.items():
-        if tensors[name].size > _MAX_JOINED_ELEMENTS:
+        if tensors[name].size > MAX_JOINED_ELEMENTS:
             blocks[name] = rotate_delta(name, tensors[name], bit_count, seed, bases[name] if bases else None)
         else:
             groups[bit_count].append(name)
@@ -79,8 +79,14 @@ def _join_tensors(tensors: Mapping[str, NDArray[Any]], names: list[str]) -> NDAr
 
 def decode_delta(name: str, data: NDArray[Any], element_count: int, seed: bytes) -> NDArray[Any]:
     """Return the flat values of an update's tensor."""
+    return decode_delta_range(name, data, 0, element_count, seed)
+
+
+def decode_delta_range(name: str, data: NDArray[Any], start: int, count: int, seed: bytes) -> NDArray[Any]:
+    """Return `count` of the flat values. `start` must be the first index of a block."""
     if is_rotated(data.dtype):
-        return decode_blocks(
-            data, seed, np.empty(element_count, np.float32), start=compute_tensor_start(name)
-        )
-    return dequantize_blocks(data, element_count) if data.dtype.names else data.reshape(-1)
+        blocks, output = data[start // ROTATED_BLOCK_ELEMENTS :], np.empty(count, np.float32)
+        return decode_blocks(blocks, seed, output, start=compute_tensor_start(name) + start)
+    if data.dtype.names:
+        return dequantize_blocks(data[start // BLOCK_ELEMENTS : -(-(start + count) // BLOCK_ELEMENTS)], count)
+    return data.reshape(-1)[start : start + count]

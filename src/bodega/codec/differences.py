@@ -15,10 +15,11 @@ A weight that has always been 0 is 0 in every anchor and version.
 The functions block in proportion to a slice's size, and are deterministic.
 """
 
+import bisect
 import itertools
 import statistics
 import struct
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
@@ -34,6 +35,7 @@ from bodega.protocol.rotated_blocks import ROTATED_BLOCK_ELEMENTS, ROTATED_DTYPE
 from bodega.protocol.tensors import Tensors, get_dtype, view_bytes
 
 Array: TypeAlias = NDArray[Any]
+RangeReader: TypeAlias = Callable[[int, int], memoryview]  # Gets a start offset and a stop offset.
 
 STEP_BIT_COUNT = 2  # Of the difference between two anchors.
 VERSION_BIT_COUNT = 3  # Of the difference between an anchor and a version.
@@ -54,10 +56,16 @@ _PIECE_ELEMENTS = 2**17  # Keeps the F32 values in the L2 cache.
 _MAX_GAP_BLOCK_COUNT = 2  # So few blocks between two exact ranges are exact too, which saves two segments.
 
 
-class _Segment(NamedTuple):
+class Segment(NamedTuple):
+    """The offsets are in bytes."""
+
     dtype: np.dtype[Any]
-    payload: Array  # Rotated blocks, or exact values of `dtype`.
-    base: Array  # The anchor's values.
+    payload_dtype: np.dtype[Any]  # Rotated blocks, or `dtype` for exact values.
+    element_count: int
+    payload_offset: int  # In the difference.
+    anchor_offset: int  # In the anchor slice.
+    anchor_stop: int  # Equals `anchor_offset` if the values are not in the anchor.
+    output_offset: int  # In the version's slice.
     start: int  # The number of its first block, times ROTATED_BLOCK_ELEMENTS.
 
 
@@ -134,27 +142,73 @@ def encode_version(
 
 def apply_step(anchor: memoryview, step: bytes | memoryview) -> None:
     """Turn the writable `anchor` into the next one."""
-    for _, payload, base, start in _iter_segments(anchor, step):
-        if payload.dtype.names:
-            decode_blocks(payload, bytes(step[:_SEED_BYTES]), base, base=base, start=start)
+    Difference(step).advance_range(anchor, 0)
+
+
+def decode_version(anchor: memoryview, difference: bytes | memoryview) -> memoryview:
+    """Return the bytes of the version's slice."""
+    decoder = Difference(difference)
+    output = np.empty(decoder.output_byte_count, np.uint8).data
+    decoder.decode_range(output, 0, lambda start, stop: anchor[start:stop])
+    return output
+
+
+class Difference:
+    """Decodes any range of a slice. A range must consist of whole values."""
+
+    def __init__(self, data: bytes | memoryview, read_range: RangeReader | None = None) -> None:
+        """With `read_range`, which returns parts of `data` from a copy of it, `data` is not retained."""
+        self._seed = bytes(data[:_SEED_BYTES])
+        self._segments = list(_iter_segments(data))
+        self._read_range = read_range or (lambda start, stop: memoryview(data)[start:stop])
+        self.output_byte_count = sum(part.element_count * part.dtype.itemsize for part in self._segments)
+
+    def advance_range(self, anchor_part: memoryview, offset: int) -> None:
+        """Apply this step to the writable `anchor_part`, which starts at `offset` of the anchor slice."""
+        stop = offset + len(anchor_part)
+        first_index = bisect.bisect_right(self._segments, offset, key=lambda part: part.anchor_stop)
+        for index in range(first_index, len(self._segments)):
+            if (segment := self._segments[index]).anchor_offset >= stop:
+                break
+            first = max(offset, segment.anchor_offset)
+            data = anchor_part[first - offset : min(stop, segment.anchor_stop) - offset]
+            values = np.frombuffer(data, segment.dtype)
+            self._decode_values(segment, (first - segment.anchor_offset) // 2, values, values)
+
+    def decode_range(self, output: memoryview, offset: int, read_anchor: RangeReader) -> None:
+        """Fill `output` from `offset` of the version's slice. `read_anchor` is called at most once."""
+        stop, parts = offset + len(output), []
+        first_index = bisect.bisect_right(self._segments, offset, key=lambda part: part.output_offset) - 1
+        for index in range(max(0, first_index), len(self._segments)):
+            if (segment := self._segments[index]).output_offset >= stop:
+                break
+            first, item_size = max(offset, segment.output_offset), segment.dtype.itemsize
+            data = output[first - offset : segment.output_offset + segment.element_count * item_size - offset]
+            values = np.frombuffer(data, segment.dtype)
+            value_index = (first - segment.output_offset) // item_size
+            if segment.payload_dtype.names:
+                parts.append((segment, value_index, values, segment.anchor_offset + 2 * value_index))
+            else:
+                self._decode_values(segment, value_index, values, None)
+        if not parts:
+            return
+        anchor_start, (*_, last_values, last_offset) = parts[0][-1], parts[-1]
+        anchor = read_anchor(anchor_start, last_offset + 2 * last_values.size)
+        for segment, value_index, values, anchor_offset in parts:
+            dtype = _get_anchor_dtype(segment.dtype)
+            base = np.frombuffer(anchor, dtype, values.size, anchor_offset - anchor_start)
+            self._decode_values(segment, value_index, values, base)
+
+    def _decode_values(self, segment: Segment, value_index: int, output: Array, base: Array | None) -> None:
+        first, stop, dtype = value_index, value_index + output.size, segment.payload_dtype
+        if dtype.names:
+            first, stop = first // ROTATED_BLOCK_ELEMENTS, count_rotated_blocks(stop)
+        offsets = (segment.payload_offset + index * dtype.itemsize for index in (first, stop))
+        payload = np.frombuffer(self._read_range(*offsets), dtype)
+        if dtype.names:
+            decode_blocks(payload, self._seed, output, base=base, start=segment.start + value_index)
         else:
-            base[:] = payload
-
-
-def decode_version(anchor: memoryview, difference: bytes | memoryview) -> Iterator[memoryview]:
-    """Yield the bytes of the version's slice in pieces. Each piece is overwritten by the next."""
-    seed, buffer = bytes(difference[:_SEED_BYTES]), np.empty(_PIECE_ELEMENTS, _F32)
-    for dtype, payload, base, start in _iter_segments(anchor, difference):
-        if not payload.dtype.names:
-            yield view_bytes(payload)
-            continue
-        for offset in range(0, base.size, _PIECE_ELEMENTS):
-            piece, blocks = (
-                base[offset : offset + _PIECE_ELEMENTS],
-                payload[offset // ROTATED_BLOCK_ELEMENTS :],
-            )
-            output = buffer.view(dtype)[: piece.size]
-            yield view_bytes(decode_blocks(blocks, seed, output, base=piece, start=start + offset))
+            output[:] = payload
 
 
 def _merge_tensors(tensors: Tensors, encoded_names: Collection[str]) -> list[tuple[Array, bool]]:
@@ -245,19 +299,19 @@ def _split_wide_ranges(
                 yield values[start:stop], base[start:stop], index % 2 == 1
 
 
-def _iter_segments(anchor: memoryview, difference: bytes | memoryview) -> Iterator[_Segment]:
-    offset, anchor_offset, start = _SEED_BYTES, _ANCHOR_HEADER.size, 0
+def _iter_segments(difference: bytes | memoryview) -> Iterator[Segment]:
+    offset, anchor_offset, output_offset, start = _SEED_BYTES, _ANCHOR_HEADER.size, 0, 0
     while offset < len(difference):
         type_index, bit_count, count = _SEGMENT_HEADER.unpack_from(difference, offset)
         dtype = get_dtype(_SEGMENT_DTYPE_NAMES[type_index])
         block_count = count_rotated_blocks(count) if bit_count else 0
         offset += _SEGMENT_HEADER.size
         payload_dtype = ROTATED_DTYPES[bit_count] if bit_count else dtype
-        payload = np.frombuffer(difference, payload_dtype, block_count or count, offset)
-        base = np.frombuffer(anchor, _get_anchor_dtype(dtype), count if type_index else 0, anchor_offset)
-        yield _Segment(dtype, payload, base, start)
-        offset += payload.nbytes
-        anchor_offset += base.nbytes
+        anchor_stop = anchor_offset + (2 * count if type_index else 0)
+        yield Segment(dtype, payload_dtype, count, offset, anchor_offset, anchor_stop, output_offset, start)
+        offset += (block_count or count) * payload_dtype.itemsize
+        anchor_offset = anchor_stop
+        output_offset += count * dtype.itemsize
         start += block_count * ROTATED_BLOCK_ELEMENTS
 
 

@@ -57,11 +57,11 @@ def encode_range(
     is_unbiased: bool,
     masks_only_zeros: bool,
 ) -> None:
-    """Each row of `sequences` has the `start` and the element count of one consecutive part of `values`."""
+    """Each row of `sequences` describes a part of `values`: its first index, its `start` and its size."""
     zeros, partial_values, partial_base = allocate_block(), allocate_block(), allocate_block()
     wide_values, wide_base = allocate_block(), allocate_block()
-    byte_offset = first = 0
-    for start, element_count in sequences:
+    byte_offset = 0
+    for first, start, element_count in sequences:
         for offset in range(0, element_count, ROTATED_BLOCK_ELEMENTS):
             value_count = min(element_count - offset, ROTATED_BLOCK_ELEMENTS)
             minuend = load_values(values, value_type, first + offset, value_count, wide_values)
@@ -87,7 +87,6 @@ def encode_range(
                 masks_only_zeros,
             )
             byte_offset += SCALE_BYTES + bit_count * PLANE_BYTES
-        first += element_count
 
 
 @compile_kernel
@@ -171,6 +170,21 @@ def mark_wide_blocks(
                 small_squares += np.float64(new[index]) ** 2
         limit = _MAX_DIFFERENCE_RATIO**2 * small_difference_squares + _MAX_VALUE_RATIO**2 * small_squares
         is_wide[offset // ROTATED_BLOCK_ELEMENTS] = difference_squares * small_count > limit * count
+
+
+@compile_kernel
+def sum_squares(values: Bytes, value_type: int, element_count: int) -> float:
+    """One F32 accumulator per index in a block lets LLVM vectorize the loop without reordering a sum."""
+    sums, wide_values = allocate_block(), allocate_block()
+    for offset in range(0, element_count, ROTATED_BLOCK_ELEMENTS):
+        count = min(element_count - offset, ROTATED_BLOCK_ELEMENTS)
+        block = load_values(values, value_type, offset, count, wide_values)
+        for index in range(count):
+            sums[index] += block[index] * block[index]
+    total = 0.0
+    for index in range(ROTATED_BLOCK_ELEMENTS):
+        total += sums[index]
+    return total
 
 
 @compile_kernel

@@ -29,6 +29,7 @@ from bodega.protocol.sampled_blocks import SHIFTS, count_groups
 
 VALUE_DTYPE_NAMES = ("float32", "bfloat16", "float16")  # The kernels get an index in this as a type code.
 
+_MIN_SUMMED_KERNEL_VALUES = 2**14  # A member with a small, exact model never loads Numba.
 _NO_BASE = np.frombuffer(b"", np.float32)
 _STEPS_BY_BIT_COUNT = np.array([0, *QUANTIZER_STEPS.values()], np.float32)
 
@@ -83,11 +84,47 @@ def encode_sequences(
     if (element_count := sum(size for _, size in sequences)) != values.size:
         raise InvariantError(f"sequences have {element_count} values, expected {values.size}")
     block_offsets = [0, *itertools.accumulate(count_rotated_blocks(size) for _, size in sequences)]
-    blocks = np.empty(block_offsets[-1], ROTATED_DTYPES[bit_count])
+    offsets = [0, *itertools.accumulate(size for _, size in sequences)]
+    rows = np.array([(offsets[index], *sequence) for index, sequence in enumerate(sequences)], np.int64)
+    blocks = _encode_rows(
+        values, base, rows, block_offsets[-1], bit_count, seed, is_unbiased, masks_only_zeros
+    )
+    return [blocks[start:stop] for start, stop in itertools.pairwise(block_offsets)]
+
+
+def encode_selected_blocks(
+    values: NDArray[Any],
+    base: NDArray[Any] | None,
+    indexes: NDArray[np.int64],
+    bit_count: int,
+    seed: bytes,
+    start: int,
+) -> NDArray[Any]:
+    """Return the blocks at `indexes` of the unbiased `encode_blocks`. No other values are read."""
+    offsets = indexes * ROTATED_BLOCK_ELEMENTS
+    if ((offsets < 0) | (offsets >= values.size)).any():
+        raise InvariantError(f"indexes has a block outside of {values.size} values")
+    rows = np.column_stack(
+        [offsets, start + offsets, (values.size - offsets).clip(max=ROTATED_BLOCK_ELEMENTS)]
+    )
+    return _encode_rows(values, base, rows, len(indexes), bit_count, seed, True, False)
+
+
+def _encode_rows(
+    values: NDArray[Any],
+    base: NDArray[Any] | None,
+    rows: NDArray[np.int64],
+    block_count: int,
+    bit_count: int,
+    seed: bytes,
+    is_unbiased: bool,
+    masks_only_zeros: bool,
+) -> NDArray[Any]:
+    blocks = np.empty(block_count, ROTATED_DTYPES[bit_count])
     _load_kernels().encode_range(
         *_view_values(values),
         *_view_values(_check_base(base, values.size)),
-        np.array(sequences, np.int64),
+        rows,
         blocks.view(np.uint8),
         bit_count,
         derive_sign_bits(seed),
@@ -95,7 +132,15 @@ def encode_sequences(
         is_unbiased,
         masks_only_zeros,
     )
-    return [blocks[start:stop] for start, stop in itertools.pairwise(block_offsets)]
+    return blocks
+
+
+def sum_squares(values: NDArray[Any]) -> float:
+    """The sums are in F32, so a finite result shows that every value is finite and below 2^64."""
+    if values.size < _MIN_SUMMED_KERNEL_VALUES:
+        with np.errstate(all="ignore"):
+            return float(np.square(values.astype(np.float32)).sum())
+    return float(_load_kernels().sum_squares(*_view_values(values), values.size))
 
 
 def find_wide_blocks(

@@ -1,28 +1,39 @@
 """Takes a sample of an encoded update, and adds it to a total. See protocol/sampled_blocks.py."""
 
+import math
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from bodega.codec.rotation import BlockRange, add_rotated_updates
-from bodega.protocol.buffers import BlobData, BufferList, wrap_buffer
+from bodega.codec.rotation import (
+    BlockRange,
+    add_rotated_updates,
+    encode_blocks,
+    encode_selected_blocks,
+    sum_squares,
+)
+from bodega.protocol.buffers import BlobData, BufferList
 from bodega.protocol.quantization import QuantizedRange
 from bodega.protocol.rotated_blocks import (
     MAX_SCALE,
     ROTATED_BLOCK_ELEMENTS,
+    ROTATED_DTYPES,
     compute_tensor_start,
+    count_rotated_blocks,
     get_bit_count,
     is_rotated,
 )
-from bodega.protocol.sampled_blocks import SHIFT_PERIOD_GROUPS, SHIFTS, Sampling, count_groups
-from bodega.protocol.tensors import get_dtype, read_update_header, view_update
+from bodega.protocol.sampled_blocks import SHIFT_PERIOD_GROUPS, SHIFTS, UNSAMPLED, Sampling, count_groups
+from bodega.protocol.tensors import read_update_header, view_update, view_update_tensors
 
 
-def list_sampled_indexes(name: str, block_count: int, sampling: Sampling) -> NDArray[np.int64]:
-    """Return the indexes of the sampled blocks of the tensor `name`, without one beyond `block_count`."""
+def list_sampled_indexes(
+    name: str, block_count: int, sampling: Sampling, first_block: int = 0
+) -> NDArray[np.int64]:
+    """Return the sampled blocks of the tensor `name`, from the group of `first_block` to `block_count`."""
     divisor, offset = sampling
-    groups = np.arange(count_groups(block_count, divisor))
+    groups = np.arange(first_block // divisor, count_groups(block_count, divisor))
     shift_indexes = (compute_tensor_start(name) // ROTATED_BLOCK_ELEMENTS + groups) % SHIFT_PERIOD_GROUPS
     shifts = np.frombuffer(SHIFTS, np.uint8)[shift_indexes].astype(np.int64)
     indexes: NDArray[np.int64] = groups * divisor + (shifts + offset) % divisor
@@ -30,22 +41,60 @@ def list_sampled_indexes(name: str, block_count: int, sampling: Sampling) -> NDA
 
 
 def sample_blocks(name: str, blocks: NDArray[Any], sampling: Sampling) -> NDArray[Any]:
-    """Return the sample of all rotated `blocks` of the tensor `name`."""
+    """Return the sample of all rotated `blocks` of the tensor `name`. It is invalid if any of them is."""
     indexes = list_sampled_indexes(name, len(blocks), sampling)
     sample = np.zeros(count_groups(len(blocks), sampling.divisor), blocks.dtype)
     _view_rows(sample)[: len(indexes)] = _view_rows(blocks).take(indexes, axis=0)
-    sample["scale"] = (sample["scale"] * sampling.divisor).clip(-MAX_SCALE, MAX_SCALE)
+    _multiply_scales(sample, sampling.divisor)
+    if not _has_valid_scales(blocks):
+        sample["scale"] = np.nan
     return sample
+
+
+def encode_sample(
+    name: str,
+    values: NDArray[Any],
+    base: NDArray[Any] | None,
+    offset: int,
+    bit_count: int,
+    seed: bytes,
+    sampling: Sampling,
+) -> NDArray[Any]:
+    """Return the part of `sample_blocks` for `values - base`, which start at `offset` of the tensor `name`.
+
+    `offset` must be the start of a group. Outside of the sample, `values` are only checked to be finite.
+    """
+    start, first_block = compute_tensor_start(name) + offset, offset // ROTATED_BLOCK_ELEMENTS
+    if sampling == UNSAMPLED:
+        return encode_blocks(values, bit_count, seed, is_unbiased=True, base=base, start=start)
+    block_count = count_rotated_blocks(values.size)
+    is_finite = math.isfinite(sum_squares(values))
+    indexes = list_sampled_indexes(name, first_block + block_count, sampling, first_block) - first_block
+    sample = np.zeros(count_groups(block_count, sampling.divisor), ROTATED_DTYPES[bit_count])
+    blocks = encode_selected_blocks(values, base, indexes, bit_count, seed, start)
+    _view_rows(sample)[: len(indexes)] = _view_rows(blocks)
+    _multiply_scales(sample, sampling.divisor)
+    if not (is_finite or _has_valid_scales(encode_blocks(values, 1, seed, is_unbiased=True, base=base))):
+        sample["scale"] = np.nan
+    return sample
+
+
+def _has_valid_scales(blocks: NDArray[Any]) -> bool:
+    return bool(abs(blocks["scale"]).max(initial=0) <= MAX_SCALE)  # False for a NaN.
+
+
+def _multiply_scales(sample: NDArray[Any], divisor: int) -> None:
+    with np.errstate(over="ignore"):
+        sample["scale"] = (sample["scale"] * divisor).clip(-MAX_SCALE, MAX_SCALE)
 
 
 def sample_update(update: BlobData, sampling: Sampling, salt: bytes) -> BufferList:
     """Return the sample of an `update` that has all blocks. The other tensors share its memory."""
-    data, header, tensors = wrap_buffer(update), read_update_header(update), {}
-    for name, entry in header.entries.items():
-        start, stop = entry.data_offsets
-        buffer = data.read_range(header.data_start + start, stop - start)
-        tensor: NDArray[Any] = np.ndarray(entry.shape, get_dtype(entry.dtype), buffer)
-        tensors[name] = sample_blocks(name, tensor, sampling) if is_rotated(tensor.dtype) else tensor
+    header = read_update_header(update)
+    tensors = {
+        name: sample_blocks(name, tensor, sampling) if is_rotated(tensor.dtype) else tensor
+        for name, tensor in view_update_tensors(update, header).items()
+    }
     return view_update(tensors, salt, header.buffer_names, header.rotation_seed, sampling)
 
 

@@ -7,15 +7,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from bodega.codec.deltas import decode_delta
-from bodega.protocol.buffers import BlobData, unmap_pages
-from bodega.protocol.tensors import FLOAT_DTYPE_NAMES, Tensors, describe_tensors, parse_header, view_tensors
+from bodega.protocol.buffers import unmap_pages
 
 _MIN_SAMPLE_SIZE, _MAX_SAMPLE_SIZE = 64, 2**14  # Per tensor.
 _TOTAL_SAMPLE_SIZE = 2**21
 # A magnitude is omitted if it exceeds both of these. The second keeps the gains of normalization layers.
 _MAX_MEDIAN_RATIO = 32.0
-_MIN_CUTOFF = 2.0
+MIN_CUTOFF = 2.0
 
 
 def estimate_trimmed_norm(tensors: Collection[NDArray[Any]]) -> float:
@@ -29,21 +27,8 @@ def estimate_trimmed_norm(tensors: Collection[NDArray[Any]]) -> float:
         return 0.0
     magnitudes, counts, median_weights = map(np.concatenate, zip(*histograms, strict=True))
     median = np.quantile(magnitudes, 0.5, weights=median_weights, method="inverted_cdf")
-    is_kept = magnitudes <= max(_MAX_MEDIAN_RATIO * float(median), _MIN_CUTOFF)
+    is_kept = magnitudes <= max(_MAX_MEDIAN_RATIO * float(median), MIN_CUTOFF)
     return math.sqrt(np.square(magnitudes[is_kept]) @ counts[is_kept])
-
-
-def compute_trimmed_update_norm(update: BlobData, weights: Tensors) -> float:
-    """Return the L2 norm of the float deltas of the `weights` that no trimmed norm omits."""
-    data, square_sum = bytes(update), 0.0
-    deltas, (_, _, buffer_names, seed, _) = view_tensors(data), parse_header(data, len(data))
-    for name, spec in describe_tensors(weights).items():
-        if spec.dtype in FLOAT_DTYPE_NAMES and name not in buffer_names:
-            is_kept = np.abs(weights[name].reshape(-1)) <= _MIN_CUTOFF
-            delta = decode_delta(name, deltas[name], is_kept.size, seed)
-            with np.errstate(over="ignore"):
-                square_sum += float(np.square(delta[is_kept], dtype=np.float64).sum())
-    return math.sqrt(square_sum)
 
 
 def _sample_histogram(tensor: NDArray[Any], sample_size: int) -> tuple[NDArray[Any], ...]:

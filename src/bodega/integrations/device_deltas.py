@@ -12,6 +12,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
+from bodega.client.models.model import ModelTensor
 from bodega.client.training.rotated_delta import RotatedDelta
 from bodega.codec.rotation import decode_blocks, encode_blocks
 from bodega.integrations.model_tensors import convert_to_array, view_as_tensor
@@ -63,16 +64,27 @@ class DeltaEncoder:
         self._has_device_failed = False
 
     def encode_tensor(
-        self, name: str, trained: torch.Tensor, base: NDArray[Any], bit_count: int
+        self,
+        name: str,
+        trained: torch.Tensor,
+        base: ModelTensor | NDArray[Any],
+        bit_count: int,
+        blocks: NDArray[Any] | None = None,
     ) -> RotatedDelta:
-        values, base = trained.detach().reshape(-1), base.reshape(-1)
-        blocks = np.empty(count_rotated_blocks(base.size), ROTATED_DTYPES[bit_count])
+        """The result is written to `blocks`, or else to a new array."""
+        values, base = (
+            trained.detach().reshape(-1),
+            base if isinstance(base, ModelTensor) else base.reshape(-1),
+        )
+        if blocks is None:
+            blocks = np.empty(count_rotated_blocks(base.size), ROTATED_DTYPES[bit_count])
         for offset in range(0, base.size, PIECE_ELEMENTS):
             piece, start = slice(offset, offset + PIECE_ELEMENTS), compute_tensor_start(name) + offset
             output = blocks[offset // ROTATED_BLOCK_ELEMENTS : piece.stop // ROTATED_BLOCK_ELEMENTS]
-            if not self._try_device(values[piece], base[piece], start, output):
+            base_values = np.require(base[piece], requirements="W")  # PyTorch warns of a read-only array.
+            if not self._try_device(values[piece], base_values, start, output):
                 output[:] = self._encode_on_host(
-                    convert_to_array(values[piece]), base[piece], start, bit_count
+                    convert_to_array(values[piece]), base_values, start, bit_count
                 )
         return RotatedDelta(blocks, self._seed, tuple(trained.shape))
 

@@ -6,8 +6,11 @@ from collections.abc import Collection, Iterator, Mapping
 from concurrent.futures import Future
 from typing import Any, Literal, TypeAlias, overload
 
+import numpy as np
 import torch
 
+from bodega.client.models.model import Model, ModelTensor
+from bodega.client.models.spool import allocate_blocks
 from bodega.client.task import Task
 from bodega.client.training.task_state import SubmitResult
 from bodega.client.training.update_encoding import check_declared_buffers, create_seed
@@ -32,15 +35,20 @@ from bodega.integrations.sharding import (
     call_with_whole_tensors,
     check_sharding,
     distribute_tensor,
+    is_sharded,
 )
 from bodega.integrations.step_losses import StepLosses
 from bodega.integrations.task_account import get_account, get_records
 from bodega.integrations.wrappers import check_rank_count
 from bodega.protocol.errors import InputError
-from bodega.protocol.tensors import Tensors
+from bodega.protocol.manifest import TensorSpec
+from bodega.protocol.rotated_blocks import ROTATED_DTYPES, count_rotated_blocks
+from bodega.protocol.tensors import DTYPE_NAMES, Tensors, describe_tensors
 
 Submission: TypeAlias = SubmitResult | Future[SubmitResult] | None
 _Layout: TypeAlias = dict[str, tuple[tuple[int, ...], torch.dtype]]  # Shapes and dtypes by tensor name.
+
+_LOADED_ELEMENTS = 2**23  # Of one copy from the host to a tensor.
 
 
 def load_weights(task: AnyTask, model: torch.nn.Module) -> None:
@@ -55,7 +63,7 @@ def load_weights(task: AnyTask, model: torch.nn.Module) -> None:
 def copy_weights(weights: Tensors, model: torch.nn.Module) -> None:
     """Set an unsharded `model` to a version's `weights`, for an evaluation. A task needs `load_weights`."""
     with torch.no_grad():
-        for name, tensor in _match_tensors(model, _describe_layout(weights)).items():
+        for name, tensor in _match_tensors(model, _describe_layout(describe_tensors(weights))).items():
             tensor.copy_(view_as_tensor(weights[name]))
 
 
@@ -83,15 +91,31 @@ def edit_weights(task: AnyTask, model: torch.nn.Module) -> contextlib.AbstractCo
     return get_account(task).allow_overwrite(model)
 
 
+def fetch_base(task: Task) -> Model:
+    """Like `task.load_model(as_reference=True)`, without a copy of the whole model in host memory."""
+    return task._call_on_loop(task._state.fetch_model())
+
+
+def _load_tensor(ranks: Ranks, tensor: torch.Tensor, base: Model | None, name: str) -> None:
+    if base is None:
+        distribute_tensor(ranks, tensor, None)
+    elif ranks.count == 1 and not is_sharded(tensor) and tensor.is_contiguous():
+        for start in range(0, tensor.numel(), _LOADED_ELEMENTS):
+            values = np.require(base.read_values(name, start, start + _LOADED_ELEMENTS), requirements="W")
+            tensor.view(-1)[start : start + _LOADED_ELEMENTS].copy_(view_as_tensor(values))
+    else:
+        distribute_tensor(ranks, tensor, view_as_tensor(np.require(base.tensors[name], requirements="W")))
+
+
 def _load_model(task: AnyTask, model: torch.nn.Module, starts_attempt: bool) -> None:
     task = as_distributed_task(task)
     _check_parallelism(task.ranks, model)
-    values: NamedTensors = {}  # Only rank 0 has them.
+    base: Model | None = None  # Only rank 0 has it.
 
     def fetch_weights(task: Task) -> tuple[_Layout, Mapping[str, str]]:
-        arrays = task.load_model(as_reference=True)
-        values.update({name: view_as_tensor(array) for name, array in arrays.items()})
-        return _describe_layout(arrays), task.model_metadata
+        nonlocal base
+        base = fetch_base(task)
+        return _describe_layout(base.schema), task.model_metadata
 
     with torch.no_grad():
         layout, metadata = task.wait_on_task(fetch_weights)
@@ -102,7 +126,7 @@ def _load_model(task: AnyTask, model: torch.nn.Module, starts_attempt: bool) -> 
         get_account(task).record_load(task, model, starts_attempt)
         model.zero_grad()  # Gradients that no step has applied belong to records that are not trained.
         for name, tensor in tensors.items():
-            distribute_tensor(task.ranks, tensor, values.get(name))
+            _load_tensor(task.ranks, tensor, base, name)
         get_account(task).finish_load(model)
         check_fingerprint(model, _list_tensors_as_named(model, layout), layout, metadata, task.ranks)
     # DDP's constructor writes every parameter, and may run after the load.
@@ -154,15 +178,24 @@ def submit_weights(
 
     def submit_delta(task: Task, read_tensor: TensorReader) -> SubmitResult | None:
         nonlocal future
-        base, records = task.load_model(as_reference=True), get_records(task)
-        tensors = _match_tensors(model, _describe_layout(base))
+        base, records = fetch_base(task), get_records(task)
+        tensors = _match_tensors(model, _describe_layout(base.schema))
         values = {name: convert_to_array(tensor) for name, tensor in tensors.items() if is_buffer(tensor)}
         bit_counts, encoder = get_rotated_bit_counts(task._state, values), DeltaEncoder(create_seed())
-        delta: dict[str, Any] = dict(base)
+        layout = {
+            name: (count_rotated_blocks(base.count_values(name)), ROTATED_DTYPES[bit_count])
+            for name, bit_count in bit_counts.items()
+        }
+        blocks = allocate_blocks(layout, task._state.model_directory) if task.record_count else {}
+        delta: dict[str, Any] = {}
         for name, tensor in tensors.items():
-            if name in bit_counts and task.record_count:
-                delta[name] = encoder.encode_tensor(name, read_tensor(tensor), base[name], bit_counts[name])
+            if name in blocks:
+                base_tensor = ModelTensor(base, name)
+                delta[name] = encoder.encode_tensor(
+                    name, read_tensor(tensor), base_tensor, bit_counts[name], blocks[name]
+                )
             else:
+                delta[name] = np.array(base.tensors[name])
                 replace_with_difference(delta[name], read_tensor(tensor))
         if not task.record_count:
             _check_unchanged(task, delta, values)
@@ -236,8 +269,10 @@ def _find_prefix(names: Collection[str], run_names: Collection[str]) -> str:
     )
 
 
-def _describe_layout(arrays: Tensors) -> _Layout:
-    return {name: (array.shape, view_as_tensor(array).dtype) for name, array in arrays.items()}
+def _describe_layout(schema: Mapping[str, TensorSpec]) -> _Layout:
+    return {
+        name: (tuple(spec.shape), getattr(torch, DTYPE_NAMES[spec.dtype])) for name, spec in schema.items()
+    }
 
 
 def _match_tensors(model: torch.nn.Module, layout: _Layout) -> NamedTensors:

@@ -301,6 +301,16 @@ def read_update_header(update: BlobData) -> Header:
     return parse_header(data.read_range(0, data_start), len(data))
 
 
+def view_update_tensors(update: BlobData, header: Header) -> Tensors:
+    """Return arrays that share memory with `update`; not to be changed."""
+    data, tensors = wrap_buffer(update), Tensors()
+    for name, entry in header.entries.items():
+        start, stop = entry.data_offsets
+        buffer = data.read_range(header.data_start + start, stop - start)
+        tensors[name] = np.ndarray(entry.shape, get_dtype(entry.dtype), buffer)
+    return tensors
+
+
 class UpdateValidator:
     """Takes an update of `byte_count` bytes in pieces, and keeps only its header in memory.
 

@@ -1,22 +1,25 @@
 """Downloads model versions as differences from the anchor that this member holds.
 
 Each slice of the anchor advances by itself, so an interrupted download resumes at any later version. A slice
-is compared with the digest in the version before each use, so no download mixes anchors.
+is compared with the digest in the version at each download, so no download mixes anchors.
 """
 
 import asyncio
 import collections
 import contextlib
+import functools
 import itertools
 import logging
 from collections.abc import AsyncGenerator, Callable
 from pathlib import Path
-from typing import NamedTuple, TypeAlias
+from typing import NamedTuple
 
 import numpy as np
 
 from bodega.client.models.anchor_file import AnchorFile
-from bodega.codec.differences import apply_step, decode_version
+from bodega.client.models.anchor_slices import AnchorSlice, DamagedSliceError, EncodedVersion, VersionSlice
+from bodega.client.models.spool import Spool
+from bodega.codec.differences import Difference, RangeReader
 from bodega.protocol.anchors import Anchor, StoredSlice
 from bodega.protocol.blobs import BlobKind
 from bodega.protocol.digests import hash_blob
@@ -30,8 +33,6 @@ from bodega.transport.version_reader import VersionReader
 
 logger = logging.getLogger(__name__)
 
-ByteWriter: TypeAlias = Callable[[memoryview, int], object]  # Gets bytes and their offset, in any thread.
-
 _CONCURRENT_SLICE_COUNT = 3  # One arrives while worker threads decode the others.
 _MIN_DIRECT_BYTES = 64 * 2**20  # A smaller anchor fits every store's cache, and is not worth connections.
 _MIN_POLL_SECONDS = 2.0
@@ -39,42 +40,45 @@ _MAX_POLL_SECONDS = 300.0
 _POLL_GROWTH_FACTOR = 1.5
 
 
-class _CachedSlice(NamedTuple):
-    digest: bytes
-    sibling_path: Path | None = None  # None for this client's own file.
-
-
 class SlicePlan(NamedTuple):
     slice_index: int
     file_offset: int
     whole: ByteRange  # The slice of the target anchor.
     steps: list[ByteRange] | None  # From the cached slice to it. None if no chain connects them.
+    cached: AnchorSlice | None = None  # None if the cached slice is in a file that was not verified yet.
+    sibling_path: Path | None = None  # Of that file. None for this client's own.
 
     def list_ranges(self) -> list[ByteRange]:
         return [self.whole] if self.steps is None else self.steps
+
+
+class _Spools(NamedTuple):
+    """Of one download. Their contents have different lifetimes."""
+
+    steps: Spool
+    differences: Spool
+    anchors: Spool  # For the slices that the anchor file cannot take or keep.
 
 
 class AnchorCache:
     def __init__(self, router: Router, directory: Path | None) -> None:
         self.step_seconds = 0.0  # The duration of the last download by `follow_anchors`.
         self._router = router
+        self._directory = directory
         self._file = AnchorFile(directory)
-        self._slices: dict[int, _CachedSlice] = {}  # By index. What the files held when last read or written.
+        self._slices: dict[int, AnchorSlice] = {}  # By offset in the file.
         self._lock = asyncio.Lock()
         self._poll_seconds = _MIN_POLL_SECONDS
 
-    async def copy_version(self, version: ModelVersion, anchor: Anchor, write_bytes: ByteWriter) -> None:
-        """Write the safetensors file of `version`. Raise NotFoundError if the stores have deleted a blob."""
-        offsets = [0, *itertools.accumulate(part.byte_count for part in version.slices)]
+    async def download_version(
+        self, version: ModelVersion, anchor: Anchor, is_in_memory: bool = False
+    ) -> EncodedVersion:
+        """Raise NotFoundError if the stores have deleted a blob, and OSError if the disk is full.
 
-        def decode_slice(index: int, anchor_data: memoryview, difference: memoryview) -> None:
-            offset = offsets[index]
-            for piece in decode_version(anchor_data, difference):
-                write_bytes(piece, offset)
-                offset += len(piece)
-
+        With `is_in_memory`, only the anchor file is written, and its errors are ignored.
+        """
         ranges = [_create_range(part, version.version, BlobKind.DIFFERENCE) for part in version.differences]
-        await self._download_slices(anchor, ranges, decode_slice)
+        return EncodedVersion((await self._download_slices(anchor, ranges, is_in_memory))[1])
 
     async def follow_anchors(self) -> None:
         """Download each new anchor's step during a task, until that has cost as much as a whole anchor.
@@ -84,12 +88,13 @@ class AnchorCache:
         loop, byte_count = asyncio.get_running_loop(), 0
         while not self._file.has_write_failed:
             await asyncio.sleep(self._poll_seconds)
-            with contextlib.suppress(BodegaError):  # The next task's own download reports a final error.
+            with contextlib.suppress(BodegaError, OSError):  # The next task's download reports a final error.
                 version = await self._router.call_leader(GetModelVersion())
                 if version is None or version.anchor is None:
                     return
                 start_time = loop.time()
-                if new_byte_count := await self._download_slices(version.anchor, [], lambda *_: None):
+                new_byte_count, _ = await self._download_slices(version.anchor, [], is_in_memory=False)
+                if new_byte_count:
                     self.step_seconds = loop.time() - start_time
                 seconds = self._poll_seconds * (0.5 if new_byte_count else _POLL_GROWTH_FACTOR)
                 self._poll_seconds = min(max(seconds, _MIN_POLL_SECONDS), _MAX_POLL_SECONDS)
@@ -98,22 +103,18 @@ class AnchorCache:
                     return
 
     async def _download_slices(
-        self,
-        anchor: Anchor,
-        differences: list[ByteRange],
-        decode_slice: Callable[[int, memoryview, memoryview], None],
-    ) -> int:
-        """Advance each slice to `anchor`, and decode its difference if any. Return the bytes downloaded."""
+        self, anchor: Anchor, differences: list[ByteRange], is_in_memory: bool
+    ) -> tuple[int, list[VersionSlice]]:
+        """Advance each slice to `anchor`. Return the bytes downloaded, and a slice for each difference."""
         return await download_with_cache_fallback(
-            self._router, lambda: self._download_slices_once(anchor, differences, decode_slice)
+            self._router, lambda: self._download_slices_once(anchor, differences, is_in_memory)
         )
 
     async def _download_slices_once(
-        self,
-        anchor: Anchor,
-        differences: list[ByteRange],
-        decode_slice: Callable[[int, memoryview, memoryview], None],
-    ) -> int:
+        self, anchor: Anchor, differences: list[ByteRange], is_in_memory: bool
+    ) -> tuple[int, list[VersionSlice]]:
+        spools = _Spools(*(Spool(self._directory, is_in_memory) for _ in _Spools._fields))
+        version_slices: dict[int, VersionSlice] = {}
         locations = itertools.chain([part.location for part in differences], *anchor.list_location_groups())
         reader = VersionReader(self._router, locations, can_restart=True)
         max_byte_count = max(part.byte_count for part in anchor.slices)
@@ -122,21 +123,24 @@ class AnchorCache:
         async def finish_slice(
             plan: SlicePlan, data: memoryview, steps: list[memoryview], difference: memoryview | None
         ) -> None:
-            def decode_from_anchor(is_downloaded: bool) -> bool:
+            def keep_slice(is_downloaded: bool) -> bool:
                 """Return False if the cached slice does not lead to the target anchor."""
                 if is_downloaded:
-                    self._save_slice(plan, data)
-                elif not self._advance_slice(plan, steps, data):
+                    self._replace_slice(plan, data, spools)
+                elif not self._advance_slice(plan, steps, data, spools):
                     return False
                 if difference:
-                    decode_slice(plan.slice_index, data, difference)
+                    version_slices[plan.slice_index] = VersionSlice(
+                        self._slices[plan.file_offset],
+                        Difference(difference, spools.differences.add_bytes(difference)),
+                    )
                 return True
 
-            if not await run_blocking(decode_from_anchor, plan.steps is None):
+            if not await run_blocking(keep_slice, plan.steps is None):
                 logger.warning("slice %d of the cached anchor does not match its digest", plan.slice_index)
                 async with contextlib.aclosing(reader.iter_chunks([plan.whole])) as whole_chunks:
                     await _take_blob(whole_chunks, plan.whole, data)
-                await run_blocking(decode_from_anchor, True)
+                await run_blocking(keep_slice, True)
 
         async with reader, self._lock:
             plans = await run_blocking(self._plan_slices, anchor, buffers[0], reader.record_progress)
@@ -164,10 +168,14 @@ class AnchorCache:
                         difference = await _take_blob(chunks, differences[index]) if differences else None
                         tasks.append(asyncio.create_task(finish_slice(plan, data, steps, difference)))
                 await asyncio.gather(*tasks)
-            finally:  # No thread may still write when the caller closes its file.
+                byte_count = sum(byte_range.stop for byte_range in ranges)
+                return byte_count, [version_slices.pop(index) for index in range(len(differences))]
+            finally:  # No thread may still write when the lock is released.
                 cancel_futures(tasks)
-                await wait_uninterrupted(asyncio.gather(*tasks, return_exceptions=True))
-            return sum(byte_range.stop for byte_range in ranges)
+                try:
+                    await wait_uninterrupted(asyncio.gather(*tasks, return_exceptions=True))
+                finally:  # A traceback may retain the slices of an incomplete version.
+                    version_slices.clear()
 
     def _plan_slices(
         self, anchor: Anchor, buffer: memoryview, record_progress: Callable[[], None]
@@ -178,44 +186,71 @@ class AnchorCache:
         for index, part in enumerate(anchor.slices):
             digests = [*(step.base_digests[index] for step in anchor.steps), part.digest]
             first_steps = {digest: position for position, digest in enumerate(digests)}
-            cached = self._slices.pop(index, _CachedSlice(b""))
+            cached, sibling_path = self._slices.get(offsets[index]), None
+            digest = cached.digest if cached else b""
             for path in paths:
                 data = buffer[: part.byte_count]
-                if cached.digest not in first_steps and self._file.read_slice(data, offsets[index], path):
-                    cached = _CachedSlice(hash_blob(data), path)
+                if digest not in first_steps and self._file.read_slice(data, offsets[index], path):
+                    cached, sibling_path, digest = None, path, hash_blob(data)
                     record_progress()
             steps = None
-            if cached.digest in first_steps:
-                self._slices[index] = cached
+            if digest in first_steps:
                 steps = [
                     _create_range(step.slices[index], step.version, BlobKind.STEP)
-                    for step in anchor.steps[first_steps[cached.digest] :]
+                    for step in anchor.steps[first_steps[digest] :]
                 ]
             whole = _create_range(part, anchor.version, BlobKind.ANCHOR)
-            plans.append(SlicePlan(index, offsets[index], whole, steps))
+            plans.append(SlicePlan(index, offsets[index], whole, steps, cached, sibling_path))
         return plans
 
     async def _take_steps(self, chunks: AsyncGenerator[BlobChunk, None], plan: SlicePlan) -> list[memoryview]:
         return [await _take_blob(chunks, step) for step in plan.list_ranges()]
 
-    def _advance_slice(self, plan: SlicePlan, steps: list[memoryview], data: memoryview) -> bool:
-        """Apply `steps` to the cached slice in `data`. Return whether the result has the expected digest."""
-        cached = self._slices.pop(plan.slice_index)
-        if not self._file.read_slice(data, plan.file_offset, cached.sibling_path):
+    def _advance_slice(
+        self, plan: SlicePlan, steps: list[memoryview], data: memoryview, spools: _Spools
+    ) -> bool:
+        """Apply `steps` to the cached slice, in `data`. Return whether the result has the expected digest."""
+        if (cached := plan.cached) and cached.has_obsolete_bytes() and not self._file.has_write_failed:
+            # A write that fails may have torn the slice that a running task needs, so it stays in memory.
+            fallback = Spool(None, is_in_memory=True)
+            with contextlib.suppress(DamagedSliceError):
+                cached.rewrite(functools.partial(self._store_slice, plan.file_offset, fallback))
+        if not (cached.read_slice(data) if cached else self._read_file(plan, data)):
             return False
+        step_type = self._get_step_type(plan)
         for step in steps:
-            apply_step(data, step)
-        if hash_blob(data) != plan.whole.location.digest:
+            step_type(step).advance_range(data, 0)
+        digest = plan.whole.location.digest
+        if (steps or not cached) and hash_blob(data) != digest:  # Otherwise its checksums have identified it.
             return False
-        if steps or cached.sibling_path:
-            self._save_slice(plan, data)
+        if cached and (not steps or cached.can_append_steps(len(steps))):
+            cached.append_steps([step_type(step, spools.steps.add_bytes(step)) for step in steps], digest)
         else:
-            self._slices[plan.slice_index] = cached
+            self._replace_slice(plan, data, spools, is_in_file=not (steps or plan.sibling_path))
         return True
 
-    def _save_slice(self, plan: SlicePlan, data: memoryview) -> None:
-        if self._file.write_slice(data, plan.file_offset):
-            self._slices[plan.slice_index] = _CachedSlice(plan.whole.location.digest)
+    def _get_step_type(self, plan: SlicePlan) -> type[Difference]:
+        return Difference
+
+    def _read_file(self, plan: SlicePlan, data: memoryview) -> bool:
+        return self._file.read_slice(data, plan.file_offset, plan.sibling_path)
+
+    def _replace_slice(
+        self, plan: SlicePlan, data: memoryview, spools: _Spools, is_in_file: bool = False
+    ) -> None:
+        offset = plan.file_offset
+        if (old_slice := self._slices.get(offset)) and old_slice.readers:
+            with contextlib.suppress(DamagedSliceError):  # Its readers get the same error.
+                old_slice.rewrite(spools.anchors.add_bytes)
+        if is_in_file:
+            read_stored = self._file.create_reader(offset)
+        else:
+            read_stored = self._store_slice(offset, spools.anchors, data)
+        self._slices[offset] = AnchorSlice(data, plan.whole.location.digest, read_stored)
+
+    def _store_slice(self, offset: int, fallback: Spool, data: memoryview) -> RangeReader:
+        is_written = self._file.write_slice(data, offset)
+        return self._file.create_reader(offset) if is_written else fallback.add_bytes(data)
 
 
 def _create_range(part: StoredSlice, version: int, kind: BlobKind) -> ByteRange:

@@ -8,11 +8,14 @@ import contextlib
 import logging
 import os
 import tempfile
+import threading
 import weakref
 from pathlib import Path
 from typing import IO
 
+from bodega.client.models.spool import read_file_range
 from bodega.client.state_directory import list_sibling_slots
+from bodega.codec.differences import RangeReader
 from bodega.runtime.disk import Disk
 
 logger = logging.getLogger(__name__)
@@ -21,13 +24,14 @@ ANCHOR_FILE_NAME = "model-anchor"
 
 
 class AnchorFile:
-    """The methods block. An I/O error only costs a download, so none is raised."""
+    """The methods block. Only the reads of `create_reader` raise an I/O error."""
 
     def __init__(self, directory: Path | None) -> None:
         """Without a `directory`, the file is temporary."""
         self.has_write_failed = False  # The last write.
         self._directory = directory
         self._file: IO[bytes] | None = None
+        self._lock = threading.Lock()
 
     def list_sibling_paths(self) -> list[Path]:
         """Return the anchor files of the member's other clients."""
@@ -40,6 +44,10 @@ class AnchorFile:
             file = stack.enter_context(sibling_path.open("rb")) if sibling_path else self._open_file()
             return os.preadv(file.fileno(), [buffer], offset) == len(buffer)
         return False
+
+    def create_reader(self, offset: int) -> RangeReader:
+        """Return a reader of this client's slice at `offset`. It survives the deletion of the file."""
+        return lambda start, stop: read_file_range(self._open_file(), offset + start, offset + stop)
 
     def write_slice(self, data: memoryview, offset: int) -> bool:
         """Return whether all of `data` was written."""
@@ -57,11 +65,12 @@ class AnchorFile:
         return True
 
     def _open_file(self) -> IO[bytes]:
-        if self._file is None:
-            if self._directory is None:
-                self._file = tempfile.TemporaryFile()  # noqa: SIM115
-            else:
-                descriptor = os.open(self._directory / ANCHOR_FILE_NAME, os.O_RDWR | os.O_CREAT, 0o600)
-                self._file = os.fdopen(descriptor, "r+b")
-            weakref.finalize(self, self._file.close)
-        return self._file
+        with self._lock:
+            if self._file is None:
+                if self._directory is None:
+                    self._file = tempfile.TemporaryFile()  # noqa: SIM115
+                else:
+                    descriptor = os.open(self._directory / ANCHOR_FILE_NAME, os.O_RDWR | os.O_CREAT, 0o600)
+                    self._file = os.fdopen(descriptor, "r+b")
+                weakref.finalize(self, self._file.close)
+            return self._file

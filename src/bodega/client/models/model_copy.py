@@ -1,84 +1,32 @@
-"""A member's copy of one model version. A large one is in a file, so only the trainer's arrays use memory."""
+"""Downloads one model version. A large one stays in files, so only the trainer's arrays use memory."""
 
 import asyncio
-import functools
+import contextlib
 import logging
 import mmap
 import tempfile
-import weakref
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
 
 import msgspec
-import numpy.typing as npt
 
 from bodega.client.models.anchor_cache import AnchorCache
-from bodega.client.models.file_pool import ModelFile, ModelFilePool
-from bodega.codec.deltas import has_large_outliers
-from bodega.protocol.encodings import is_encoded
+from bodega.client.models.disk_space import MAX_COPIED_BYTES
+from bodega.client.models.file_pool import ModelFilePool
+from bodega.client.models.model import EncodedModel, Model
 from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.ledger_messages import GetAggregationState, GetModelVersion, ModelVersion
 from bodega.protocol.limits import MAX_WAIT_SECONDS
-from bodega.protocol.manifest import Encoding, TensorSpec
-from bodega.protocol.tensors import Tensors, decode_tensors, parse_header, view_tensors
-from bodega.runtime.disk import Disk
+from bodega.runtime.tasks import run_blocking
 from bodega.transport.router import Router
 from bodega.transport.tensors import download_model, download_model_file
 
 logger = logging.getLogger(__name__)
 
-# Up to this size, a model or an update is simply copied. A mapping costs a file descriptor while it is used.
-MAX_COPIED_BYTES = 16 * 2**20
-
 _POLL_SECONDS = 3.0
 _WARNING_INTERVAL_SECONDS = 30.0
 _MIN_RETRY_SECONDS = 0.02
 _MAX_RETRY_SECONDS = 5.0
-
-
-class Model:
-    def __init__(self, published: ModelVersion, data: memoryview, file: ModelFile | None = None) -> None:
-        self.version = published.version
-        self.last_update_number = published.last_update_number
-        self.has_anchor = published.anchor is not None
-        self.data = data  # In the safetensors format; not to be changed.
-        self._header = parse_header(data, len(data))
-        self.schema = {
-            name: TensorSpec(entry.dtype, entry.shape) for name, entry in self._header.entries.items()
-        }
-        self._file = file
-        self._created_arrays: list[dict[str, weakref.ref[npt.NDArray[Any]]]] = []  # One item per call.
-
-    @functools.cached_property
-    def tensors(self) -> Tensors:
-        """Views of `data`; not to be changed."""
-        return view_tensors(self.data, self._header)
-
-    @functools.cached_property
-    def quantizable_schema(self) -> dict[str, TensorSpec]:
-        """`schema` without the tensors whose deltas must be exact. The first access reads all weights."""
-        return {
-            name: spec
-            for name, spec in self.schema.items()
-            if is_encoded(spec, Encoding.ROTATED2) and not has_large_outliers(self.tensors[name])
-        }
-
-    def create_arrays(self) -> Tensors:
-        """Return new writable arrays. Those of a file get their own memory page by page, when written."""
-        if self._file is None:
-            arrays = decode_tensors(self.data, self._header)
-        else:
-            arrays = view_tensors(self._file.create_mapping(mmap.ACCESS_COPY), self._header)
-        self._created_arrays = [
-            *(part for part in self._created_arrays if any(item() is not None for item in part.values())),
-            {name: weakref.ref(array) for name, array in arrays.items()},
-        ]
-        return arrays
-
-    def list_created_arrays(self, name: str) -> list[npt.NDArray[Any]]:
-        """Return those of tensor `name` that a trainer still has."""
-        return [array for part in self._created_arrays if (array := part[name]()) is not None]
 
 
 async def wait_for_base_version(
@@ -131,15 +79,18 @@ async def fetch_version(
 ) -> Model:
     """Return version `newest` or a later one.
 
-    Outages are retried for ever. A large model is written to an unlinked file in `directory`, unless
-    `is_in_memory`. Without `is_exact`, the values are those that tasks start from: rounded, or decoded
-    from a difference.
+    Outages are retried for ever. A large model is kept in `directory`, unless `is_in_memory`. Without
+    `is_exact`, the values are those that tasks start from: rounded, or decoded from a difference.
     """
     anchors, files = anchors or AnchorCache(router, None), files or ModelFilePool(directory)
     missing_version, is_substituted = None, False
     retry_seconds = _MIN_RETRY_SECONDS
     while True:
-        if cached_model is not None and cached_model.version >= newest.version:
+        if (
+            cached_model is not None
+            and cached_model.version >= newest.version
+            and not cached_model.is_damaged
+        ):
             return cached_model
         if newest.version == missing_version:
             logger.warning("no store has model version %d; retrying", newest.version)
@@ -177,22 +128,23 @@ async def _download_version(
     anchor = None if is_exact else version.anchor
     version = msgspec.structs.replace(version, anchor=anchor)  # For `Model.has_anchor`.
     byte_count = sum(part.byte_count for part in version.slices)
-    if files is None or byte_count <= MAX_COPIED_BYTES:
-        if anchor is None:
-            return Model(version, await download_model(router, version, is_exact))
-        data = memoryview(bytearray(byte_count))
-
-        def write_bytes(piece: memoryview, offset: int) -> None:
-            data[offset : offset + len(piece)] = piece
-
-        await anchors.copy_version(version, anchor, write_bytes)
-        return Model(version, data)
+    is_small = byte_count <= MAX_COPIED_BYTES
     try:
+        if anchor is not None:
+            encoded = await anchors.download_version(version, anchor, is_in_memory=is_small or files is None)
+
+            def open_model() -> Model:
+                model = EncodedModel(version, encoded, directory)
+                if not is_small:
+                    return model
+                with contextlib.closing(encoded):
+                    return Model(version, model.data)
+
+            return await run_blocking(open_model)
+        if is_small or files is None:
+            return Model(version, await download_model(router, version, is_exact))
         file = files.acquire_file()
-        if anchor is None:
-            await download_model_file(router, version, file.descriptor, is_exact)
-        else:
-            await anchors.copy_version(version, anchor, functools.partial(Disk().write_at, file.descriptor))
+        await download_model_file(router, version, file.descriptor, is_exact)
         return Model(version, memoryview(file.create_mapping(mmap.ACCESS_READ)), file)
     except OSError as error:
         location = directory or tempfile.gettempdir()

@@ -17,7 +17,7 @@ from bodega.client.connection.history import HistoryVerifier
 from bodega.client.connection.outage_monitor import OutageMonitor
 from bodega.client.corpus import Corpus
 from bodega.client.model_cache import ModelCache
-from bodega.client.models.model_copy import Model
+from bodega.client.models.model import Model
 from bodega.client.pipeline.backlog import Backlog
 from bodega.client.pipeline.claimer import Claimer
 from bodega.client.pipeline.exclusion_check import ExclusionCheck
@@ -76,6 +76,7 @@ class Engine(Lifecycle):
         self.field_paths = field_paths  # The client's `text_field`.
         self.manifest = credentials.manifest
         self.settings = settings
+        self.state_directory = state_directory
         self.models = ModelCache(router, state_directory, self.manifest.aggregation)
         self.history = HistoryVerifier(router)
         self.directives = DirectiveFollower(router, self._apply_directive)

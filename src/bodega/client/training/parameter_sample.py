@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from bodega.client.models.model import ModelTensor
 from bodega.client.training.checksums import (
     MIN_VALUE_COUNT,
     ChecksumLog,
@@ -33,7 +34,7 @@ _MIN_FINAL_ERROR_RATIO = 1000  # A change of a few rounding errors is a multiple
 
 class SubmittedTensor(NamedTuple):
     values: NDArray[Any]
-    base: NDArray[Any] | None  # The task's initial weights, if the trainer has loaded them.
+    base: ModelTensor | NDArray[Any] | None  # The task's initial weights, if the trainer has loaded them.
     is_delta: bool = True
 
 
@@ -209,7 +210,9 @@ class ParameterSample:
             tensors,
             key=lambda item: float((_compute_weights(_sample_tensor(item, stride)) - sample).abs().sum()),
         )
-        is_own = np.asarray(values.numpy() - tensor.base).astype(tensor.values.dtype) == tensor.values
+        is_own = (
+            np.asarray(values.numpy() - np.asarray(tensor.base)).astype(tensor.values.dtype) == tensor.values
+        )
         weights = torch.where(torch.as_tensor(is_own), values, _compute_weights(tensor))
         return {int(compute_checksums([weights.to(parameter.dtype)]))}
 
@@ -301,12 +304,12 @@ def _select_sampled_indexes(parameters: Sequence[Any]) -> list[int]:
 def _compute_weights(tensor: SubmittedTensor) -> Any:
     values = tensor.values.astype(np.promote_types(tensor.values.dtype, np.float32))
     if tensor.is_delta:
-        values += tensor.base
+        values += np.asarray(tensor.base)
     return sys.modules["torch"].from_numpy(values)
 
 
 def _sample_tensor(tensor: SubmittedTensor, stride: int) -> SubmittedTensor:
-    base = None if tensor.base is None else tensor.base.flat[::stride]
+    base = None if tensor.base is None else np.asarray(tensor.base).flat[::stride]
     return tensor._replace(values=tensor.values.flat[::stride], base=base)
 
 
@@ -314,7 +317,7 @@ def _select_delta(tensor: SubmittedTensor, stride: int) -> NDArray[np.float64]:
     values = tensor.values.flat[::stride].astype(np.float64)
     if tensor.is_delta or tensor.base is None:
         return values
-    return values - tensor.base.flat[::stride].astype(np.float64)
+    return values - np.asarray(tensor.base).flat[::stride].astype(np.float64)
 
 
 def _select_kept_values(values: Any) -> Any:
@@ -326,7 +329,11 @@ def _compute_scaling_errors(
 ) -> NDArray[np.float64]:
     """Return the delta's distance from the best multiple of each row of `changes`, in rounding errors."""
     delta = _select_kept_values(_select_delta(tensor, stride))
-    base = 0 if tensor.base is None else _select_kept_values(tensor.base.flat[::stride]).astype(np.float64)
+    base = (
+        0
+        if tensor.base is None
+        else _select_kept_values(np.asarray(tensor.base).flat[::stride]).astype(np.float64)
+    )
     tolerance = _ROUNDING_ERROR * (np.abs(delta) + np.abs(base)).max(initial=np.finfo(np.float32).tiny)
     with np.errstate(all="ignore"):  # A NaN is no match.
         factors = np.nan_to_num(changes @ delta / np.square(changes).sum(axis=1))

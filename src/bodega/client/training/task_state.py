@@ -10,7 +10,7 @@ from typing import Any
 import msgspec
 
 from bodega.client.corpus import RecordBatch, WouldBlockError
-from bodega.client.models.model_copy import Model
+from bodega.client.models.model import DamagedModelError, EncodedModel, Model
 from bodega.client.pipeline.backlog import split_by_shard
 from bodega.client.pipeline.claimer import Claimer
 from bodega.client.pipeline.engine import Engine
@@ -18,14 +18,14 @@ from bodega.client.pipeline.record_queue import Entries
 from bodega.client.pipeline.task_claims import TaskClaims
 from bodega.client.session import Session
 from bodega.client.training.batch import Batch, TaskRecords
+from bodega.client.training.pending_update import PendingUpdate
 from bodega.client.training.range_budget import RangeBudget
 from bodega.client.training.rebase import rebase_update
 from bodega.client.training.step_counter import count_process_steps
 from bodega.client.training.time_limit import TimeLimit
-from bodega.client.training.update_encoding import WeightChange, encode_change
+from bodega.client.training.update_encoding import WeightChange
+from bodega.client.training.update_norm import compute_trimmed_update_norm
 from bodega.client.training.work import create_outlier_error, round_work
-from bodega.codec.trimmed_norm import compute_trimmed_update_norm
-from bodega.protocol.buffers import BlobData
 from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import GetRebaseVersion, Rejection, Verdict
 from bodega.protocol.manifest import Aggregation, WorkUnit
@@ -82,6 +82,7 @@ class TaskState:
         self.field_paths = engine.field_paths
         self.loop_delays = engine.loop_delays
         self.model: Model | None = None
+        self.model_directory = engine.state_directory
         self.records.learning_rate = engine.directives.current.learning_rate
         self.is_stopped = False
         self.time_limit = TimeLimit(max_seconds, asyncio.get_running_loop().time)
@@ -138,15 +139,30 @@ class TaskState:
         self._is_interrupted |= not is_valid
         return is_valid
 
-    async def load_model(self, as_reference: bool) -> Tensors:
+    async def fetch_model(self) -> Model:
+        """Return the task's version without creating its arrays."""
         if self.model is None:
             model = await self._engine.fetch_task_model()
             if self.model is None:  # Otherwise a concurrent call has returned a version already.
                 self.model, self._is_model_outdated = model, self._engine.models.is_model_outdated
                 self.time_limit.record_start()
+        return self.model
+
+    async def load_model(self, as_reference: bool) -> Tensors:
+        is_first_load, model = self.model is None, await self.fetch_model()
         if not as_reference:
             self.records.record_load()
-        return self.model.create_arrays()
+        if not isinstance(model, EncodedModel):
+            return model.create_arrays()
+        with self.time_limit.exclude_wait():
+            try:
+                return await run_in_thread(model.create_arrays)
+            except DamagedModelError as error:
+                if not is_first_load:
+                    raise
+                logger.warning("%s; downloading it again", error)
+            self.model = None
+            return await run_in_thread((await self.fetch_model()).create_arrays)
 
     def take_buffered_batch(self, batch_size: int, auto_mark: bool) -> Batch | None:
         """Return the next batch if it needs no waiting. This may be called off the event loop."""
@@ -453,13 +469,17 @@ class TaskState:
             )
         model = self.model or engine.models.model
         model = model or await engine.models.fetch_newest_model()
-        update = await run_in_thread(encode_change, change, model, self.manifest)
+        update = PendingUpdate(change, model, self.manifest, self.model_directory)
+        if not (update.can_encode_later and self.session.may_sample):
+            await update.encode_sample()
         self._is_encoded = True
         engine.changed.notify_waiters()
         trimmed_norm = 0.0
         if model.version == 0 and self.manifest.trimmed_norm_fraction < _MAX_TRIMMED_NORM_FRACTION:
-            trimmed_norm = await run_in_thread(compute_trimmed_update_norm, update, model.tensors)
-        update, rebased_version = await self._rebase_update(update, model)
+            trimmed_norm = await run_in_thread(
+                compute_trimmed_update_norm, await update.encode_sample(), model
+            )
+        rebased_version = await self._rebase_update(update, model)
         verdict = _EXPIRED_VERDICT
         while verdict.rejection == Rejection.SESSION_EXPIRED:
             await engine.changed.wait_until(lambda: not self.session.has_ended or self._claims.is_lost)
@@ -470,21 +490,25 @@ class TaskState:
             )
         return verdict
 
-    async def _rebase_update(self, update: BlobData, base: Model) -> tuple[BlobData, int]:
-        """Return the update to upload, and its `rebased_version`."""
+    async def _rebase_update(self, update: PendingUpdate, base: Model) -> int:
+        """Return the `rebased_version` of `update`, which this may replace."""
         if self.manifest.aggregation == Aggregation.MEAN:
             request = GetRebaseVersion(base.version, self.records.trained_count, self._compute_work())
             newest = await self._engine.models.fetch_rebase_model(request)
             # Downloads of two encodings differ even in a constant tensor, so they must not be subtracted.
             if newest and newest.has_anchor == base.has_anchor:
-                return await run_in_thread(rebase_update, update, base, newest, self.manifest), newest.version
-        return update, 0
+                whole, directory = await update.encode_sample(), self.model_directory
+                update.whole = await run_in_thread(
+                    rebase_update, whole, base, newest, self.manifest, directory
+                )
+                return newest.version
+        return 0
 
     async def _request_verdict(
         self,
         base_version: int,
         rebased_version: int,
-        update: BlobData,
+        update: PendingUpdate,
         trimmed_norm: float,
         slack_seconds: float,
     ) -> Verdict:
@@ -498,7 +522,7 @@ class TaskState:
                     self.update_id,
                     base_version,
                     offsets,
-                    update,
+                    update.encode_sample,
                     self._compute_work(),
                     slack_seconds,
                     rebased_version,

@@ -2,16 +2,20 @@
 
 import secrets
 from collections.abc import Collection, Mapping
+from pathlib import Path
 from random import Random
-from types import NoneType
+from types import MappingProxyType, NoneType
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 import numpy.typing as npt
 
-from bodega.client.models.model_copy import MAX_COPIED_BYTES, Model
-from bodega.codec.deltas import encode_delta, rotate_deltas
+from bodega.client.models.disk_space import MAX_COPIED_BYTES
+from bodega.client.models.model import Model
+from bodega.client.training.tensor_rotation import iter_array_pieces, rotate_tensors
+from bodega.codec.deltas import encode_delta
 from bodega.codec.differences import find_encoded_names
+from bodega.codec.rotation import sum_squares
 from bodega.protocol.buffers import BlobData
 from bodega.protocol.encodings import (
     ROTATED_BIT_COUNTS,
@@ -27,6 +31,7 @@ from bodega.protocol.model_metadata import (
     has_declared_buffers,
     list_buffer_names,
 )
+from bodega.protocol.sampled_blocks import UNSAMPLED, Sampling
 from bodega.protocol.tensors import (
     FLOAT_DTYPE_NAMES,
     RUNNING_MEAN_SUFFIXES,
@@ -56,6 +61,8 @@ class WeightChange(NamedTuple):
     buffer_values: Delta | None = None  # Sent instead of base + delta. Other tensors in it are ignored.
     rotation_seed: bytes = b""  # Of the tensors in `delta` that are already rotated blocks.
     enabled_features: Collection[str] = ()  # The operator may have enabled some that the manifest lacks.
+    weights: Delta = MappingProxyType({})  # The trained values of the rotated tensors that `delta` lacks.
+    probe: bytes = b""  # See `probe_arrays`.
 
 
 def create_seed() -> bytes:
@@ -82,16 +89,16 @@ def choose_bit_counts(model: Model, manifest: RunManifest, encoding: Encoding) -
 def check_not_weights(delta: Delta, model: Model, manifest: RunManifest) -> None:
     """Raise InputError if most of a sample of `delta` is much nearer to the weights than to a constant."""
     samples, similar_samples = [], []
-    tensors = list(model.tensors.items())
-    for name, tensor in Random(0).sample(tensors, min(len(tensors), _MAX_COMPARED_TENSOR_COUNT)):
+    specs = list(model.schema.items())
+    for name, spec in Random(0).sample(specs, min(len(specs), _MAX_COMPARED_TENSOR_COUNT)):
         values = delta.get(name)
         is_comparable = (
             isinstance(values, np.ndarray)
-            and values.shape == tensor.shape
+            and list(values.shape) == spec.shape
             and np.can_cast(values.dtype, float)
         )
-        if is_comparable and tensor.size and model.schema[name].dtype in FLOAT_DTYPE_NAMES:
-            samples.append(initial := _get_first_values(tensor))
+        if is_comparable and delta[name].size and spec.dtype in FLOAT_DTYPE_NAMES:
+            samples.append(initial := model.read_values(name, 0, _COMPARED_VALUE_COUNT))
             initial, submitted = initial.astype(float), _get_first_values(delta[name]).astype(float)
             with np.errstate(all="ignore"):  # Validation names a tensor that is not finite.
                 if np.var(submitted - initial) < np.var(initial) / 4:
@@ -122,16 +129,24 @@ def _contains_initial_model(delta: Delta, model: Model, manifest: RunManifest) -
     """A true delta may repeat all earlier ones, but then differs from the weights by the initial model."""
     validate_update(model.schema, view_file(delta))
     buffer_names, square_sum = list_buffer_names(model.schema, manifest.model_metadata), 0.0
-    for name, weights in model.tensors.items():
-        if model.schema[name].dtype in FLOAT_DTYPE_NAMES and name not in buffer_names:
-            square_sum += float(np.linalg.norm(delta[name].astype(np.float32) - weights)) ** 2
+    for name, spec in model.schema.items():
+        if spec.dtype in FLOAT_DTYPE_NAMES and name not in buffer_names:
+            for start, values in iter_array_pieces(delta[name]):
+                square_sum += sum_squares(values.astype(np.float32) - model.read_piece(name, start))
     return square_sum < (manifest.initial_model_norm / 2) ** 2
 
 
-def encode_change(change: WeightChange, model: Model, manifest: RunManifest) -> BlobData:
+def encode_change(
+    change: WeightChange,
+    model: Model,
+    manifest: RunManifest,
+    sampling: Sampling = UNSAMPLED,
+    directory: Path | None = None,
+) -> BlobData:
     """Raise InputError unless the delta matches `model`. A large update may share the delta's memory.
 
-    Encoding is random, so it is done once, and every retry sends the same bytes.
+    Encoding is random, so it is done once, and every retry sends the same bytes. With a `sampling`, the delta
+    must have no rotated blocks yet. The blocks of a large update are in a file in `directory`.
     """
     encoding, salt = get_upload_encoding(manifest, change.enabled_features), create_seed()
     delta, seed = change.delta, change.rotation_seed
@@ -143,25 +158,35 @@ def encode_change(change: WeightChange, model: Model, manifest: RunManifest) -> 
             for name, spec in describe_tensors(delta).items()
             if name in bit_counts and name not in exact_names and is_valid_delta(spec, model.schema[name])
         }
-        delta = {**delta, **rotate_deltas(delta, valid_bit_counts, seed)}
-    update = view_update(delta, salt, (), seed)
+        weight_bit_counts = {name: bit_counts[name] for name in change.weights}
+        delta = {
+            **delta,
+            **rotate_tensors(delta, valid_bit_counts, seed, None, sampling, directory),
+            **rotate_tensors(change.weights, weight_bit_counts, seed, model, sampling, directory),
+        }
+    update = view_update(delta, salt, (), seed, sampling)
     validate_update(model.schema, update)
     names = _choose_buffer_names(change, model, manifest)
+    replaced, listed_names = Tensors(), set[str]()
     if manifest.aggregation == Aggregation.MEAN:
-        base = model.tensors
+        base, listed_names = model.tensors, names
         replaced = _widen_integers(delta, base, model) | _compute_buffer_values(change, base, model, names)
-        if replaced:
-            delta = {**delta, **replaced}
-            update = view_update(delta, salt, names, seed)
     if encoding not in (Encoding.EXACT, *ROTATED_BIT_COUNTS):
         schema = model.schema if encoding == Encoding.BF16 else model.quantizable_schema
-        encoded = {
-            name: encode_delta(name, delta[name], spec, encoding, salt)
+        listed_names = names
+        replaced |= {
+            name: encode_delta(name, replaced.get(name, delta[name]), spec, encoding, salt)
             for name, spec in schema.items()
             if name not in names
         }
-        update = view_update({**delta, **encoded}, salt, names)
-    return bytes(update) if change.may_change or len(update) <= MAX_COPIED_BYTES else update
+    if replaced:
+        update = view_update(delta := {**delta, **replaced}, salt, listed_names, seed, sampling)
+    if len(update) <= MAX_COPIED_BYTES:
+        return bytes(update)
+    if change.may_change:  # Blocks never belong to the trainer.
+        copies = {name: values if values.dtype.names else values.copy() for name, values in delta.items()}
+        return view_update(copies, salt, listed_names, seed, sampling)
+    return update
 
 
 def _choose_buffer_names(change: WeightChange, model: Model, manifest: RunManifest) -> set[str]:
@@ -200,7 +225,7 @@ def check_declared_buffers(
             )
 
 
-def _compute_buffer_values(change: WeightChange, base: Tensors, model: Model, names: set[str]) -> Tensors:
+def _compute_buffer_values(change: WeightChange, base: Delta, model: Model, names: set[str]) -> Tensors:
     """A mix of valid values, such as variances, is valid. A mix of changes to older values may not be."""
     check_argument_type("buffer_values", change.buffer_values, Mapping, NoneType)
     given_values = change.buffer_values or {}
@@ -240,7 +265,7 @@ def _recover_buffer_value(
     return value
 
 
-def _widen_integers(delta: Delta, base: Tensors, model: Model) -> Tensors:
+def _widen_integers(delta: Delta, base: Delta, model: Model) -> Tensors:
     """Return the differences that the aggregator would misread, since it takes a narrow one as signed."""
     differences = {}
     for name, spec in model.schema.items():

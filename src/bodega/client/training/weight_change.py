@@ -6,26 +6,27 @@ from typing import NamedTuple
 
 import numpy as np
 
-from bodega.client.models.model_copy import Model
+from bodega.client.models.model import Model, ModelTensor
 from bodega.client.training.parameter_sample import SubmittedTensor
+from bodega.client.training.pending_update import probe_arrays
 from bodega.client.training.rotated_delta import unwrap_rotated_deltas
 from bodega.client.training.step_counter import has_created_optimizer
 from bodega.client.training.task_state import TaskState
+from bodega.client.training.tensor_rotation import iter_array_pieces
 from bodega.client.training.update_encoding import (
     Delta,
     WeightChange,
     check_not_weights,
     choose_bit_counts,
-    create_seed,
     is_nonzero,
     list_exact_names,
 )
-from bodega.codec.deltas import rotate_deltas
+from bodega.codec.rotation import sum_squares
 from bodega.protocol.encodings import get_upload_encoding
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.model_metadata import list_buffer_names
-from bodega.protocol.tensors import FLOAT_DTYPE_NAMES, Tensors, describe_tensors
+from bodega.protocol.tensors import FLOAT_DTYPE_NAMES, Tensors, describe_tensors, get_dtype
 
 _MAX_LISTED_NAMES = 5
 _MIN_CHECKED_WEIGHT_COUNT = 64  # One task may well halve the norm of fewer weights.
@@ -60,13 +61,13 @@ def create_weight_change(state: TaskState, arguments: SubmitArguments, may_chang
     state.records.end_suspension()
     state.records.metrics.read_values()
     bit_counts, seed = get_rotated_bit_counts(state, buffer_names), b""
+    rotated_weights: Delta = {}
     if weights is not None:
         if delta is not None or buffer_values is not None:
             raise InputError("submit(weights=...) takes neither delta nor buffer_values; it computes both")
         if state.model is None:
             raise InputError(f"task {state.update_id} did not call load_model, so its weights have no base")
-        seed = create_seed() if bit_counts else b""
-        delta, buffer_values = _subtract_base(weights, state.model, bit_counts, seed), weights
+        (delta, rotated_weights), buffer_values = _subtract_base(weights, state.model, bit_counts), weights
         _check_not_delta(state, state.model, weights)
     elif delta is None:
         if state.records.trained_count:
@@ -74,54 +75,59 @@ def create_weight_change(state: TaskState, arguments: SubmitArguments, may_chang
         delta = {}
     elif isinstance(delta, Mapping) and state.model:
         delta, seed = unwrap_rotated_deltas(delta, state.model.schema, bit_counts)
-    _check_covered_records(state, arguments, delta, is_rotated=bool(seed))
+    _check_covered_records(state, arguments, delta, rotated_weights, is_rotated=bool(seed))
     is_mean = state.manifest.aggregation == Aggregation.MEAN
     if is_mean and weights is None and not seed and state.model and state.records.trained_count:
         check_not_weights(delta, state.model, state.manifest)
-    return WeightChange(delta, buffer_names, may_change, buffer_values, seed, state.session.required_features)
+    features = state.session.required_features
+    change = WeightChange(delta, buffer_names, may_change, buffer_values, seed, features, rotated_weights)
+    return (
+        change._replace(probe=probe_arrays(change)) if bit_counts and state.records.trained_count else change
+    )
 
 
 def _check_not_delta(state: TaskState, model: Model, weights: Delta) -> None:
     """Raise InputError if `weights` have under half of the norm of `model`, as a delta has."""
     buffer_names = set(list_buffer_names(model.schema, state.manifest.model_metadata))
-    initial = {
-        name: base
-        for name, base in model.tensors.items()
-        if model.schema[name].dtype in FLOAT_DTYPE_NAMES and name not in buffer_names
-    }
-    with np.errstate(all="ignore"):  # Validation names a tensor that is not finite.
-        norm, initial_norm = (
-            math.hypot(*(np.linalg.norm(arrays[name].astype(np.float32, copy=False)) for name in initial))
-            for arrays in (weights, initial)
-        )
-    if norm < initial_norm / 2 and sum(map(np.size, initial.values())) >= _MIN_CHECKED_WEIGHT_COUNT:
+    names = [
+        name
+        for name, spec in model.schema.items()
+        if spec.dtype in FLOAT_DTYPE_NAMES and name not in buffer_names
+    ]
+    initial_norm, norm = math.sqrt(model.compute_square_sum(names)), 0.0
+    for name in names:
+        for _, values in iter_array_pieces(weights[name]):
+            if not (norm := math.hypot(norm, math.sqrt(sum_squares(values)))) < initial_norm / 2:
+                return  # Validation names a tensor that is not finite.
+    if sum(map(model.count_values, names)) >= _MIN_CHECKED_WEIGHT_COUNT:
         raise InputError(
             f"weights have the norm {norm:.3g}, but the task's model has {initial_norm:.3g}, so they look "
             "like a delta, which would erase the model; pass a change of the weights as task.submit(delta)"
         )
 
 
-def _subtract_base(weights: Delta, model: Model, bit_counts: Mapping[str, int], seed: bytes) -> Tensors:
-    """Return the delta, with the tensors in `bit_counts` as rotated blocks."""
+def _subtract_base(weights: Delta, model: Model, bit_counts: Mapping[str, int]) -> tuple[Tensors, Tensors]:
+    """Return the deltas, and apart from them the `weights` in `bit_counts`, which the encoder subtracts."""
     if names := sorted(describe_tensors(weights).keys() ^ model.schema.keys())[:_MAX_LISTED_NAMES]:
         raise InputError(
             "the tensor names of weights differ from the model's: missing "
             f"{[name for name in names if name not in weights]}, "
             f"unexpected {[name for name in names if name in weights]}"
         )
-    delta, rotated_bit_counts = {}, {}
-    for name, base in model.tensors.items():
-        if (values := weights[name]).shape != base.shape:  # Broadcasting would hide it.
-            raise InputError(f"tensor {name!r} of weights has shape {values.shape}, expected {base.shape}")
-        if name in bit_counts and np.can_cast(values.dtype, base.dtype):
-            rotated_bit_counts[name] = bit_counts[name]
+    delta, rotated_weights = {}, {}
+    for name, spec in model.schema.items():
+        if (values := weights[name]).shape != (shape := tuple(spec.shape)):  # Broadcasting would hide it.
+            raise InputError(f"tensor {name!r} of weights has shape {values.shape}, expected {shape}")
+        if name in bit_counts and np.can_cast(values.dtype, get_dtype(spec.dtype)):
+            rotated_weights[name] = values
         else:
+            base = model.tensors[name]
             delta[name] = np.asarray(values > base if base.dtype == np.bool_ else values - base)
-    return delta | rotate_deltas(weights, rotated_bit_counts, seed, model.tensors)
+    return delta, rotated_weights
 
 
 def _check_covered_records(
-    state: TaskState, arguments: SubmitArguments, delta: Delta, is_rotated: bool
+    state: TaskState, arguments: SubmitArguments, delta: Delta, rotated_weights: Delta, is_rotated: bool
 ) -> None:
     records, has_steps = state.records, state.has_optimizer_steps
     if records.trained_count:
@@ -131,7 +137,7 @@ def _check_covered_records(
     is_unchanged = (
         records.trained_count > 0
         and (expects_change or has_created_optimizer())
-        and _is_unchanged(state, delta, arguments.buffer_names)
+        and _is_unchanged(state, delta, rotated_weights, arguments.buffer_names)
     )
     # An optimizer that has never stepped belongs to this trainer unless something else changed the weights.
     has_optimizer = has_steps or (is_unchanged and has_created_optimizer())
@@ -152,9 +158,14 @@ def _check_covered_records(
 
 
 def _list_submitted_tensors(state: TaskState, weights: Delta | None, delta: Delta) -> list[SubmittedTensor]:
-    def get_base(name: str, values: np.ndarray) -> np.ndarray | None:
-        base = state.model.tensors.get(name) if state.model else None
-        return None if base is None or base.shape != values.shape else base  # Validation names a wrong shape.
+    def get_base(name: str, values: np.ndarray) -> ModelTensor | None:
+        if (
+            state.model
+            and name in state.model.schema
+            and state.model.schema[name].shape == list(values.shape)
+        ):
+            return ModelTensor(state.model, name)
+        return None  # Validation names a wrong shape.
 
     return [
         SubmittedTensor(values, get_base(name, values), is_delta=weights is None)
@@ -163,7 +174,9 @@ def _list_submitted_tensors(state: TaskState, weights: Delta | None, delta: Delt
     ]
 
 
-def _is_unchanged(state: TaskState, delta: Delta, buffer_names: Collection[str] | None) -> bool:
+def _is_unchanged(
+    state: TaskState, delta: Delta, rotated_weights: Delta, buffer_names: Collection[str] | None
+) -> bool:
     """PyTorch changes statistics and counters in a forward pass, so only the other tensors show a step."""
     arrays = []
     if has_created_optimizer():
@@ -172,4 +185,12 @@ def _is_unchanged(state: TaskState, delta: Delta, buffer_names: Collection[str] 
         arrays = [
             array for name, array in delta.items() if name not in names and array.dtype.kind not in "biu"
         ]
-    return not any(map(is_nonzero, arrays or delta.values()))
+    if any(
+        map(is_nonzero, arrays if arrays or (rotated_weights and has_created_optimizer()) else delta.values())
+    ):
+        return False
+    return not (model := state.model) or all(
+        np.array_equal(values, model.read_piece(name, start))
+        for name, weights in rotated_weights.items()
+        for start, values in iter_array_pieces(weights)
+    )

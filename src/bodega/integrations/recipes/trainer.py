@@ -17,6 +17,7 @@ from bodega.integrations.recipes.sample_losses import has_loss_risen, measure_lo
 from bodega.integrations.task_account import get_records
 from bodega.integrations.task_dataset import TaskDataset
 from bodega.integrations.training import StepResult, train_model
+from bodega.integrations.weights import fetch_base
 from bodega.protocol.errors import InputError
 
 _DEFAULT_MAX_BATCH_SIZE = 4
@@ -49,7 +50,7 @@ class RecipeTrainer:
 
     def train_task(self, task: Task) -> None:
         has_bfloat16 = self.device.type == "cuda" and torch.cuda.is_bf16_supported(including_emulation=False)
-        task.load_model(as_reference=True)  # The measured rates exclude the download.
+        fetch_base(task)  # The measured rates exclude the download.
         meter = _StepMeter(task)
 
         def record_step(result: StepResult) -> None:

@@ -1,0 +1,140 @@
+"""A model version as a member keeps it: the slices of an anchor, and a difference for each of them.
+
+No decoded copy is stored (journal/member-model-storage.md). A running task needs its version until it is
+submitted, so the anchor cannot advance in place meanwhile. Later steps are *pending*: they are kept beside
+the slice, and applied at each read, until no version needs the slice without them.
+"""
+
+import bisect
+import errno
+import itertools
+import threading
+import weakref
+from collections.abc import Callable, Sequence
+
+import xxhash
+
+from bodega.codec.differences import Difference, RangeReader
+
+_CHECKSUM_BYTES = 2**15  # The unit of a read.
+_MAX_PENDING_STEP_COUNT = 8  # They have the size of a second anchor, which is faster to read.
+
+
+class DamagedSliceError(OSError):
+    """The stored bytes of a slice cannot be read, or are no longer those that were verified."""
+
+
+class AnchorSlice:
+    """One slice of the anchor, at each of consecutive *positions* in its chain. Reads may use any thread."""
+
+    def __init__(self, data: memoryview, digest: bytes, read_stored: RangeReader) -> None:
+        """`read_stored` returns ranges of a copy of `data`, which has been verified against `digest`."""
+        self.byte_count = len(data)
+        self.digest = digest  # At the last position.
+        self.readers = weakref.WeakSet["VersionSlice"]()
+        self._read_stored = read_stored
+        self._checksums = _compute_checksums(data)
+        self._stored_position = 0
+        self._steps: list[Difference] = []
+        self._lock = threading.Lock()
+
+    @property
+    def last_position(self) -> int:
+        return self._stored_position + len(self._steps)
+
+    def can_append_steps(self, step_count: int) -> bool:
+        """Without a reader, overwriting the slice is cheaper than keeping steps."""
+        return bool(self.readers) and len(self._steps) + step_count <= _MAX_PENDING_STEP_COUNT
+
+    def append_steps(self, steps: Sequence[Difference], digest: bytes) -> None:
+        with self._lock:
+            self._steps += steps
+            self.digest = digest
+
+    def read_range(self, position: int, start: int, stop: int) -> memoryview:
+        """Return a writable copy, or raise DamagedSliceError."""
+        first_index, stop_index = start // _CHECKSUM_BYTES, -(-stop // _CHECKSUM_BYTES)
+        offset = first_index * _CHECKSUM_BYTES
+        try:
+            with self._lock:
+                data = self._read_stored(offset, min(stop_index * _CHECKSUM_BYTES, self.byte_count))
+                checksums = self._checksums[first_index:stop_index]
+                steps = self._steps[: position - self._stored_position]
+            if _compute_checksums(data) != checksums:
+                raise OSError(errno.EIO, "the anchor has changed since it was verified")
+            data = data[start - offset : stop - offset]
+            for step in steps:
+                step.advance_range(data, start)
+        except OSError as error:
+            raise DamagedSliceError(*error.args) from error
+        return data
+
+    def read_slice(self, output: memoryview) -> bool:
+        """Fill `output` with the slice at its last position. Return False if it is damaged."""
+        try:
+            output[:] = self.read_range(self.last_position, 0, self.byte_count)
+        except DamagedSliceError:
+            return False
+        return True
+
+    def has_obsolete_bytes(self) -> bool:
+        return self._find_first_used_position() > self._stored_position
+
+    def rewrite(self, store_bytes: Callable[[memoryview], RangeReader]) -> None:
+        """Store the slice at the first position in use. `store_bytes` may overwrite the present copy."""
+        data = self.read_range(position := self._find_first_used_position(), 0, self.byte_count)
+        checksums = _compute_checksums(data)
+        with self._lock:
+            self._read_stored, self._checksums = store_bytes(data), checksums
+            del self._steps[: position - self._stored_position]
+            self._stored_position = position
+
+    def _find_first_used_position(self) -> int:
+        return min((reader.position for reader in self.readers), default=self.last_position)
+
+
+class VersionSlice:
+    """Keeps `anchor` readable at its present last position, until this object is closed or deleted."""
+
+    def __init__(self, anchor: AnchorSlice, difference: Difference) -> None:
+        self.byte_count = difference.output_byte_count
+        self.position = anchor.last_position
+        self._anchor = anchor
+        self._difference = difference
+        anchor.readers.add(self)
+
+    def close(self) -> None:
+        self._anchor.readers.discard(self)
+
+    def decode_range(self, output: memoryview, offset: int) -> None:
+        self._difference.decode_range(
+            output, offset, lambda start, stop: self._anchor.read_range(self.position, start, stop)
+        )
+
+
+class EncodedVersion:
+    """Decodes ranges of a version's safetensors file. They must consist of whole values."""
+
+    def __init__(self, slices: Sequence[VersionSlice]) -> None:
+        self._slices = slices
+        self._offsets = [0, *itertools.accumulate(part.byte_count for part in slices)]
+
+    def __len__(self) -> int:
+        return self._offsets[-1]
+
+    def close(self) -> None:
+        for part in self._slices:
+            part.close()
+
+    def decode_range(self, output: memoryview, offset: int) -> None:
+        """Raise OSError if a local file has been damaged."""
+        index = bisect.bisect_right(self._offsets, offset) - 1
+        while output:
+            byte_count = min(len(output), self._offsets[index + 1] - offset)
+            self._slices[index].decode_range(output[:byte_count], offset - self._offsets[index])
+            output, offset, index = output[byte_count:], offset + byte_count, index + 1
+
+
+def _compute_checksums(data: memoryview) -> list[int]:
+    offsets = range(0, len(data), _CHECKSUM_BYTES)
+    return [xxhash.xxh3_64_intdigest(data[offset : offset + _CHECKSUM_BYTES]) for offset in offsets]

@@ -1,0 +1,206 @@
+"""A member decodes a large model on demand, from its anchor file and from pending steps."""
+
+import errno
+import gc
+import os
+import shutil
+from unittest import mock
+
+import numpy as np
+import pytest
+
+from bodega.client.models import anchor_file, anchor_slices, disk_space, model, model_copy, spool
+from bodega.client.models.anchor_cache import AnchorCache
+from bodega.protocol.anchors import MAX_STEP_COUNT
+from bodega.protocol.errors import InputError
+from bodega.protocol.features import ROTATED_UPLOADS
+from bodega.protocol.ledger_messages import EnableFeature
+from bodega.protocol.tensors import view_tensors
+from tests.client.simulated import create_texts
+from tests.client.test_difference_downloads import (  # noqa: F401
+    INITIAL,
+    SLICE_COUNT,
+    FullDisk,
+    count_reads,
+    create_delta,
+    download_model,
+    download_option,
+    fetch_newest_version,
+    simulate_mean_run,
+    train_rounds,
+)
+
+
+@pytest.fixture(autouse=True)
+def small_limits(monkeypatch):
+    """Every model is then large, and its reads are aligned with neither slices nor blocks."""
+    monkeypatch.setattr(model_copy, "MAX_COPIED_BYTES", 0)
+    monkeypatch.setattr(disk_space, "MAX_COPIED_BYTES", 0)
+    monkeypatch.setattr(spool, "MAX_SPOOL_MEMORY_BYTES", 0)
+    monkeypatch.setattr(anchor_slices, "_CHECKSUM_BYTES", 1000)
+    monkeypatch.setattr(model, "_WINDOW_BYTES", 5000)
+    monkeypatch.setattr(model, "_MAX_WINDOWED_BYTES", 12_000)
+
+
+async def fetch_model(harness, client, anchors, directory):
+    gc.collect()  # The simulator's threads retain their results in reference cycles.
+    version = await fetch_newest_version(harness)
+    return await model_copy.fetch_version(client._engine._router, directory, version, anchors=anchors)
+
+
+def assert_values(actual, expected_data):
+    for name, expected in view_tensors(expected_data).items():
+        np.testing.assert_array_equal(actual.create_arrays()[name], expected, name)
+        np.testing.assert_array_equal(
+            actual.read_values(name, expected.size // 3, 4001), expected[:4001][expected.size // 3 :]
+        )
+
+
+def damage_anchor(directory):
+    with (directory / anchor_file.ANCHOR_FILE_NAME).open("r+b") as file:
+        file.seek(100)
+        file.write(b"\x3f" * 8)
+
+
+@pytest.mark.parametrize("round_counts", [[1] * 11, [2, MAX_STEP_COUNT + 1, 1]])
+@pytest.mark.parametrize("kept_count", [1, 2, 100])
+@simulate_mean_run
+async def test_versions_in_use_keep_their_values_while_the_anchor_advances(
+    harness, tmp_path, round_counts, kept_count
+):
+    kept = []
+    async with harness.create_client([]) as client:
+        anchors = AnchorCache(client._engine._router, tmp_path)
+        for round_count in round_counts:
+            await train_rounds(harness, round_count)
+            kept.append(
+                (
+                    await fetch_model(harness, client, anchors, tmp_path),
+                    (await download_model(harness, None))[0],
+                )
+            )
+            for index in range(len(kept)):
+                assert_values(*kept[index])
+            del kept[:-kept_count]
+
+
+@simulate_mean_run
+async def test_each_task_writes_one_anchor_one_step_and_one_difference(harness, tmp_path, monkeypatch):
+    await harness.cluster.router.call_leader(EnableFeature(ROTATED_UPLOADS))
+    write_bytes, byte_counts = os.pwrite, []
+
+    def count_bytes(descriptor, data, offset):
+        if os.readlink(f"/proc/self/fd/{descriptor}").startswith(str(tmp_path / "state")):
+            byte_counts[-1] += len(data)
+        return write_bytes(descriptor, data, offset)
+
+    (directory := tmp_path / "state").mkdir()
+    async with harness.create_client(create_texts(4), state_directory=directory) as client:
+        async for task in client.iter_tasks(1):
+            byte_counts.append(0)
+            gc.collect()
+            with monkeypatch.context() as patch:
+                patch.setattr(os, "pwrite", count_bytes)
+                await task.load_model()
+            await harness.train_task(task)
+            task.add_trained_tokens(128)
+            await task.submit(create_delta(len(byte_counts)))
+        assert {len(part._steps) for part in client._engine.models._anchors._slices.values()} == {1}
+    version = await fetch_newest_version(harness)
+    parts = [*version.anchor.slices, *version.anchor.steps[-1].slices, *version.differences]
+    assert max(byte_counts) == pytest.approx(sum(part.byte_count for part in parts), rel=0.05)
+
+
+@simulate_mean_run
+async def test_a_failed_write_of_the_anchor_does_not_change_a_version_in_use(harness, tmp_path, monkeypatch):
+    async with harness.create_client([]) as client:
+        anchors = AnchorCache(client._engine._router, tmp_path)
+        for _ in range(2):
+            await train_rounds(harness, 1)
+            running = await fetch_model(harness, client, anchors, tmp_path)
+        expected_data = bytes(running.data)
+        await train_rounds(harness, 1)
+        with monkeypatch.context() as patch:
+            patch.setattr(anchor_file, "Disk", FullDisk)
+            newest = await fetch_model(harness, client, anchors, tmp_path)
+    assert anchors._file.has_write_failed
+    assert_values(running, expected_data)
+    assert_values(newest, (await download_model(harness, None))[0])
+
+
+@simulate_mean_run
+async def test_an_anchor_that_is_damaged_before_a_load_is_downloaded_again(harness, tmp_path):
+    async with harness.create_client(create_texts(1), state_directory=tmp_path) as client:
+        await client._engine.models.fetch_newest_model()
+        damage_anchor(tmp_path)
+        harness.requests.clear()
+        async for task in client.iter_tasks(1):
+            weights = await task.load_model()
+            break
+        assert count_reads(harness, client)["anchor"] == 1
+    np.testing.assert_equal(weights, view_tensors((await download_model(harness, None))[0]))
+
+
+@simulate_mean_run
+async def test_weights_are_never_subtracted_from_a_damaged_anchor(harness, tmp_path):
+    errors = []
+    await harness.cluster.router.call_leader(EnableFeature(ROTATED_UPLOADS))
+    async with harness.create_client(create_texts(1), state_directory=tmp_path) as client:
+        async for task in client.iter_tasks(1):
+            weights, delta = await task.load_model(), create_delta(0)
+            weights = {name: weights[name] + delta[name] for name in delta}
+            await harness.train_task(task)
+            if errors:
+                assert (await task.submit(weights=weights)).accepted
+                continue
+            damage_anchor(tmp_path)
+            with pytest.raises(InputError, match=f"cannot read model version 0 from {tmp_path}") as error:
+                await task.submit(weights=weights)
+            errors.append(error.value)
+    assert (await fetch_newest_version(harness, 1)).last_update_number == len(errors) == 1
+
+
+@simulate_mean_run
+async def test_a_task_is_submitted_after_the_state_directory_is_deleted(harness, tmp_path):
+    await harness.cluster.router.call_leader(EnableFeature(ROTATED_UPLOADS))
+    (directory := tmp_path / "state").mkdir()
+    async with harness.create_client(create_texts(3), state_directory=directory) as client:
+        async for task in client.iter_tasks(1):
+            weights, delta = await task.load_model(), create_delta(0)
+            await harness.train_task(task)
+            shutil.rmtree(directory)
+            assert (await task.submit(weights={name: weights[name] + delta[name] for name in delta})).accepted
+
+
+@simulate_mean_run
+async def test_a_disk_that_later_downloads_would_fill_is_refused_before_the_first(
+    harness, tmp_path, monkeypatch
+):
+    required_bytes = disk_space.count_required_bytes(await fetch_newest_version(harness), tmp_path)
+    usage = mock.Mock(free=required_bytes - 1)
+    monkeypatch.setattr(disk_space, "shutil", mock.Mock(disk_usage=lambda _: usage))
+    async with harness.create_client(create_texts(1), state_directory=tmp_path) as client:
+        with pytest.raises(InputError, match=f"needs {required_bytes:,} free bytes .* has {usage.free:,}"):
+            await client._engine.models.fetch_newest_model()
+        assert not count_reads(harness, client)
+        usage.free += 1
+        await client._engine.models.fetch_newest_model()
+    usage.free -= (tmp_path / anchor_file.ANCHOR_FILE_NAME).stat().st_size
+    async with harness.create_client(create_texts(1), state_directory=tmp_path) as client:
+        await client._engine.models.fetch_newest_model()
+
+
+@simulate_mean_run
+async def test_a_model_beyond_the_memory_is_mapped_from_a_file_or_refused(harness, tmp_path, monkeypatch):
+    async with harness.create_client([]) as client:
+        loaded = await fetch_model(harness, client, None, tmp_path)
+    monkeypatch.setattr(model, "read_memory_limit", lambda: 1000)
+    assert_values(loaded, bytes(loaded.data))
+    loaded.create_arrays()["bias"][:] = 2
+    monkeypatch.setattr(os, "posix_fallocate", mock.Mock(side_effect=OSError(errno.ENOSPC, "No space")))
+    with pytest.raises(
+        InputError, match=f"needs {loaded.byte_count:,} bytes.* 1,000 bytes of memory.*No space"
+    ):
+        loaded.create_arrays()
+    monkeypatch.setattr(model, "read_memory_limit", lambda: loaded.byte_count)
+    assert_values(loaded, bytes(loaded.data))
