@@ -120,5 +120,4 @@ At a divisor of 32 no two updates of a batch share a block, so memory is the lim
 The download probably exceeds 0.41 because version 0 has 3 bits, and there were only four later versions. A whole round with `--sessions 2100 --parameters 4000000 --active-members 12` had 0.011 up and 0.407 down.
 Downloads are now 98% of the members' bytes, so they and the versions are what remains to be made cheaper.
 
-A member still encodes every block, at 1.1 ms per million parameters, and holds 0.27 bytes per parameter until the verdict. At 8 billion that is 9 s and 2.1 GB.
-A blocking `submit` still has the weights, so it could encode only the sample; that is not built.
+A blocking `submit` [encodes only the sample](member-model-storage.md).
