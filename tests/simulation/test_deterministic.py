@@ -19,7 +19,7 @@ def test_fixed_scenario(name):
     assert run_scenario(scenario, 0, shape).failures == []
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", range(14))  # The last two have passages.
 def test_random_faults(seed):
     result = run_seed(seed)
     assert result.failures == []

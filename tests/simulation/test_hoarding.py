@@ -6,7 +6,7 @@ import pytest
 
 from bodega.client.pipeline.surplus import Surplus
 from bodega.simulation.deterministic.cluster import ClusterShape
-from bodega.simulation.deterministic.runner import run_scenario
+from bodega.simulation.deterministic.runner import run_scenario, run_seed
 from tests.simulation.scripting import create_texts, start_client, start_servers
 
 
@@ -32,3 +32,9 @@ def test_checker_rejects_a_member_that_keeps_its_surplus(monkeypatch):
     failures = run_scenario(restart_fast_mirror_after_takeover, 1, ClusterShape()).failures
     assert failures
     assert all("client-2 hoarded" in failure for failure in failures)
+
+
+def test_random_seed_with_unequal_mirrors_finds_a_member_that_keeps_its_surplus(monkeypatch):
+    assert run_seed(16).failures == []
+    monkeypatch.setattr(Surplus, "is_release_due", lambda *_: False)
+    assert any("hoarded" in failure for failure in run_seed(16).failures)

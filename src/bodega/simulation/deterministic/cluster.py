@@ -17,6 +17,7 @@ from bodega.cluster.audit.checks import AuditReport, check_exclusions
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.model import download_newest_model
+from bodega.cluster.planning.granularity import Granularity
 from bodega.cluster.planning.machines import assign_consecutive_ports, create_local_machines
 from bodega.cluster.planning.plan import OPERATOR
 from bodega.node.layout import get_data_directory
@@ -103,6 +104,8 @@ class ClusterShape(msgspec.Struct, frozen=True):
     has_encoded_model: bool = False  # A `mean` run then has rotated uploads and difference downloads.
     has_exclusions: bool = False  # In a random scenario.
     has_run_pause: bool = False  # The operator pauses and resumes the run in a random scenario.
+    has_passages: bool = False
+    has_unequal_mirrors: bool = False  # In a random scenario, beside its other members.
 
 
 class SimulatedCluster:
@@ -160,6 +163,7 @@ class SimulatedCluster:
             progress_timeout_seconds=shape.progress_timeout_seconds,
             settings=shape.settings,
             cluster_version=shape.cluster_version,
+            granularity=Granularity.PASSAGE if shape.has_passages else None,
         )
         cluster = self.operator_directory = create_cluster(directory / "cluster", options)
         self.credentials = msgspec.structs.replace(

@@ -8,16 +8,16 @@ import shutil
 
 import msgspec
 
-from bodega.client.settings import ClientSettings
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.steering_messages import SetPaused
 from bodega.runtime.paths import is_regular_file, list_descendants
 from bodega.simulation.deterministic.cluster import ClusterShape, SimulatedCluster
 from bodega.simulation.deterministic.disk import damage_file
 from bodega.simulation.deterministic.exclusions import run_random_exclusions
+from bodega.simulation.deterministic.loads import start_members
 from bodega.simulation.deterministic.network import NetworkConditions
 from bodega.simulation.deterministic.outages import record_outages
-from bodega.simulation.deterministic.processes import ClientProfile, SimulatedServer
+from bodega.simulation.deterministic.processes import SimulatedServer
 from bodega.transport.ordered_changes import send_change
 
 logger = logging.getLogger(__name__)
@@ -53,28 +53,7 @@ async def run_random_scenario(cluster: SimulatedCluster) -> None:
     cluster.scheduler.callback_seconds = generator.choice(_CALLBACK_SECONDS_CHOICES)
     is_long = generator.random() < 0.25
     phase_seconds = _LONG_FAULT_PHASE_SECONDS if is_long else _FAULT_PHASE_SECONDS
-    client_count = generator.randint(6, 40) if generator.random() < 0.2 else generator.randint(2, 5)
-    max_text_count = min(150, 20 + 750 // client_count)
-    cluster.clear_faults()
-    shared_texts = [f"shared {number}" for number in range(generator.randint(10, 200))]
-    cluster.start_prober(shared_texts[:40])
-    for number in range(client_count):
-        texts = [f"client {number} record {index}" for index in range(generator.randint(0, max_text_count))]
-        texts += generator.choices(shared_texts, k=generator.randint(10, max_text_count))
-        generator.shuffle(texts)
-        profile = ClientProfile(
-            texts,
-            records_per_update=generator.choice((3, 10, 40)),
-            batch_size=generator.choice((1, 4, 16)),
-            delay_seconds_per_record=generator.uniform(0.3, 1.2) * phase_seconds / len(texts),
-            settings=ClientSettings(
-                claim_tag_count=generator.choice((5, 30, 1000)), unique_first=generator.random() < 0.5
-            ),
-        )
-        cluster.loop.call_later(
-            generator.choice((0, generator.uniform(0, 15))), cluster.add_client(profile).start
-        )
-
+    start_members(cluster, phase_seconds)
     async with asyncio.TaskGroup() as tasks:
         if cluster.shape.has_exclusions:
             tasks.create_task(run_random_exclusions(cluster, phase_seconds))

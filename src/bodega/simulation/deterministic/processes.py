@@ -16,6 +16,7 @@ import numpy as np
 import numpy.typing as npt
 
 from bodega.client.async_client import AsyncClient
+from bodega.client.corpus import Corpus
 from bodega.client.fake_training import TrainingHooks, run_fake_training
 from bodega.client.settings import ClientSettings
 from bodega.node import layout
@@ -30,6 +31,7 @@ from bodega.runtime.environment import CallObserver, Runtime
 from bodega.simulation.deterministic.disk import FaultyDisk
 from bodega.simulation.deterministic.local_settings import vary_settings
 from bodega.simulation.deterministic.network import Endpoint, VirtualNetwork
+from bodega.simulation.deterministic.passages import MemoryPassageCorpus
 from bodega.simulation.deterministic.replica_probe import probe_replica
 from bodega.simulation.deterministic.scheduler import ProcessLoop
 from bodega.simulation.history.calls import Call, RecordedRequest
@@ -173,6 +175,7 @@ class ClientProfile:
     batch_size: int = 4
     delay_seconds_per_record: float = 0.05
     settings: ClientSettings = dataclasses.field(default_factory=ClientSettings)
+    document_lengths: list[int] | None = None  # If set, `texts` are the passages of these documents.
 
 
 class SimulatedClient(SimulatedProcess):
@@ -208,7 +211,9 @@ class SimulatedClient(SimulatedProcess):
     async def run_main(self, endpoint: Endpoint, generator: random.Random) -> None:
         profile, trained_texts = self.profile, self._recording.trained_texts
         runtime = self.create_runtime(endpoint, generator)
-        corpus = MemoryCorpus(profile.texts)
+        corpus: Corpus = MemoryCorpus(profile.texts)
+        if profile.document_lengths:
+            corpus = MemoryPassageCorpus(corpus, profile.document_lengths)
         async with AsyncClient.from_parts(
             self._credentials, corpus, runtime, settings=profile.settings
         ) as client:
@@ -219,7 +224,9 @@ class SimulatedClient(SimulatedProcess):
                 delay_seconds_per_record=profile.delay_seconds_per_record,
                 hooks=TrainingHooks(
                     on_model=check_tiled_tensor,
-                    on_batch=lambda task, batch: trained_texts[task.update_id].extend(batch.texts),
+                    on_batch=lambda task, batch: trained_texts[task.update_id].extend(
+                        batch._list_tagged_texts()
+                    ),
                 ),
             )
 

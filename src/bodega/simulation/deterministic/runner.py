@@ -17,6 +17,7 @@ from bodega.cluster.initialize import initialize_cluster
 from bodega.protocol.errors import CorruptionError, InvariantError
 from bodega.simulation.deterministic.cluster import ClusterFactory, ClusterShape, SimulatedCluster
 from bodega.simulation.deterministic.faults import choose_shape, run_random_scenario
+from bodega.simulation.deterministic.loads import choose_load
 from bodega.simulation.deterministic.scheduler import ProcessLoop
 from bodega.simulation.history.report import CheckReport
 
@@ -33,7 +34,7 @@ class RunResult(msgspec.Struct):
 
 
 def run_seed(seed: int, log_stream: TextIO | None = None) -> RunResult:
-    return run_scenario(run_random_scenario, seed, choose_shape(seed), log_stream)
+    return run_scenario(run_random_scenario, seed, choose_load(choose_shape(seed), seed), log_stream)
 
 
 def run_scenario(
