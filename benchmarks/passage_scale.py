@@ -11,6 +11,7 @@ import argparse
 import asyncio
 import json
 import multiprocessing
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -23,6 +24,7 @@ from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.protocol.manifest import TagScheme
 
 SENTENCE_COUNT = 100
+REPORT_INTERVAL_PASSAGES = 5_000_000
 TEMPLATE = "".join(
     f"This is sentence {index} of the generated document number @x. " for index in range(SENTENCE_COUNT)
 )
@@ -39,6 +41,12 @@ class Documents:
         return {"text": TEMPLATE.replace("@", str(index))}
 
 
+def read_memory_mib():
+    fields = dict(line.split(":", 1) for line in Path("/proc/self/status").read_text().splitlines())
+    names = {"peak_mib": "VmHWM", "anonymous_mib": "RssAnon", "mapped_mib": "RssFile"}
+    return {name: int(fields[field].split()[0]) >> 10 for name, field in names.items()}
+
+
 async def tag_passages(directory, source):
     credentials = load_credentials(directory / "member.toml")
     async with open_member_corpus(credentials, source, SourceOptions(), directory / "state", 0) as member:
@@ -46,7 +54,7 @@ async def tag_passages(directory, source):
 
 
 def train_passages(directory, source, start_time):
-    figures, lengths = {}, []
+    figures, lengths, reported_count = {}, [], 0
     with bodega.Client(directory / "member.toml", source, directory / "state") as client:
         for task in client.iter_tasks():
             weights = task.load_model()
@@ -56,6 +64,10 @@ def train_passages(directory, source, start_time):
                 time.sleep(0.1)
             task.submit(weights)
             statistics = client.get_statistics()
+            if statistics.record_count >= reported_count + REPORT_INTERVAL_PASSAGES:
+                reported_count = statistics.record_count
+                progress = {"tagged": reported_count, "registered": statistics.registered_record_count}
+                print(json.dumps(progress | read_memory_mib()), file=sys.stderr)
             if not statistics.is_tagging and statistics.registered_record_count == statistics.record_count:
                 break
     whole_fraction = round(lengths.count(SENTENCE_COUNT) * SENTENCE_COUNT / sum(lengths), 4)
@@ -72,13 +84,7 @@ def run_member(directory, arguments, start_time):
         figures = asyncio.run(tag_passages(directory, source))
     else:
         figures = train_passages(directory, source, start_time)
-    peak_line = next(line for line in Path("/proc/self/status").read_text().splitlines() if "VmHWM" in line)
-    print(
-        json.dumps(
-            figures
-            | {"seconds": round(time.time() - start_time), "peak_mib": int(peak_line.split()[1]) >> 10}
-        )
-    )
+    print(json.dumps(figures | {"seconds": round(time.time() - start_time)} | read_memory_mib()))
 
 
 def main():

@@ -9,7 +9,7 @@ from tests.client.simulated import create_texts, simulate
 
 @simulate(shard_count=1)
 async def test_fragmented_updates_stay_within_the_byte_limit(harness, monkeypatch):
-    monkeypatch.setattr(range_budget, "_MAX_CLAIMS_BYTES", 2500)
+    monkeypatch.setattr(range_budget, "MAX_CLAIMS_BYTES", 2500)
     monkeypatch.setattr("bodega.client.connection.submission._MAX_ATTACHED_RANGE_BYTES", 0)
     texts, task_sizes, offsets = create_texts(1000), [], {}
     async with harness.create_client(texts) as client:

@@ -15,8 +15,8 @@ from bodega.client.fake_trainer import FAKE_TENSOR_NAME, compute_fake_delta, cre
 from bodega.client.pipeline.backlog import create_entries, split_by_shard
 from bodega.client.pipeline.offset_filter import OffsetFilter
 from bodega.client.pipeline.record_queue import BlockStore, RecordQueue
-from bodega.client.session import encode_offset_ranges
 from bodega.client.state_directory import lock_state_directory
+from bodega.protocol.offset_ranges import encode_offset_ranges
 from bodega.protocol.tags import compute_shards
 
 

@@ -12,7 +12,6 @@ import pytest
 
 from bodega import Texts
 from bodega.client.pipeline.backlog import Stage
-from bodega.client.training import range_budget
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import EnableFeature
 from bodega.protocol.shard_messages import ClaimTags
@@ -304,19 +303,6 @@ async def test_loser_of_a_leader_leaves_the_rest_to_its_winner(harness, open_cor
     assert segments == documents
     claim_counts = [len(harness.list_requests(client, ClaimTags)[0].tags) // 16 for client in clients]
     assert claim_counts == [1, 1]
-
-
-@simulate(shard_count=3)
-async def test_task_grows_until_its_ranges_could_fill_a_request(harness, open_corpus, monkeypatch):
-    monkeypatch.setattr(range_budget, "_MAX_CLAIMS_BYTES", max_bytes := 8000)
-    documents = create_documents(0, 600, 5, 15)
-    async with harness.create_client(open_corpus(documents), claim_tag_count=100) as client:
-        task = await anext(client.iter_tasks(5000))
-        await harness.train_task(task, 16)
-        entries = task._state.records.split_entries().trained
-    assert 1500 < len(entries) <= 2000  # Without consecutive offsets, 1,000 would fit.
-    even_count = int((entries["offset"] % 2 == 0).sum())  # Each would be a range of its own.
-    assert 8 * even_count <= max_bytes
 
 
 @simulate(shard_count=4)

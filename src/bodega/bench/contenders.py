@@ -31,10 +31,11 @@ from bodega.client.pipeline.minimum_size import MinimumSize
 from bodega.client.pipeline.record_queue import BlockStore, Entries
 from bodega.client.pipeline.training_pace import TrainingPace
 from bodega.client.pipeline.watcher import ClaimWatcher
-from bodega.client.session import ClaimOutcome, Session, encode_offset_ranges
+from bodega.client.session import ClaimOutcome, Session
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import OutcomeUnknownError
 from bodega.protocol.ledger_messages import OpenSession, RenewSession
+from bodega.protocol.offset_ranges import encode_offset_ranges
 from bodega.protocol.request import Request, ResponseT
 from bodega.protocol.shard_messages import TagState
 from bodega.protocol.tags import TagArray

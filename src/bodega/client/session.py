@@ -16,7 +16,7 @@ from bodega.client.connection.sampled_submission import UpdateEncoder, submit_up
 from bodega.protocol.backlog_reports import BacklogReport
 from bodega.protocol.buffers import BlobData
 from bodega.protocol.errors import BodegaError, SessionExpiredError
-from bodega.protocol.features import SAMPLED_UPLOADS, SUPPORTED_FEATURES
+from bodega.protocol.features import PASSAGES, SAMPLED_UPLOADS, SUPPORTED_FEATURES
 from bodega.protocol.identity import TlsIdentity
 from bodega.protocol.ledger_messages import (
     AcceptUpdate,
@@ -29,6 +29,7 @@ from bodega.protocol.ledger_messages import (
     Verdict,
 )
 from bodega.protocol.manifest import RunManifest
+from bodega.protocol.offset_ranges import OFFSET_BYTES, encode_offset_ranges
 from bodega.protocol.sampled_blocks import UNSAMPLED
 from bodega.protocol.shard_messages import ClaimReceipt, ClaimTags, TagState
 from bodega.protocol.steering import Directive
@@ -235,6 +236,12 @@ class Session:
             ShardClaims(shard, encode_offset_ranges(offsets[shard]), self._receipts[shard])
             for shard in sorted(offsets)
         ]
+        for shard_claims in claims if PASSAGES in self.required_features else ():
+            if len(shard_claims.ranges) > OFFSET_BYTES * len(shard_offsets := offsets[shard_claims.shard]):
+                shard_claims.ranges, shard_claims.offsets = (
+                    b"",
+                    np.sort(shard_offsets).astype("<u4").tobytes(),
+                )
         sampling = UNSAMPLED
         if callable(update) and self.may_sample and not rebased_version:
             sampling = await self._router.call_leader(AssignSampling(sum(map(len, offsets.values())), work))
@@ -306,13 +313,3 @@ class Session:
             self._end_cause = cause
             self._ended.set()
             self._on_change()
-
-
-def encode_offset_ranges(offsets: npt.NDArray[Any]) -> bytes:
-    """Encode distinct offsets, in any order and at least one, as ShardClaims.ranges."""
-    ordered = np.sort(offsets, kind="stable")
-    gap_indexes = np.flatnonzero(np.diff(ordered) != 1)
-    ranges = np.empty((len(gap_indexes) + 1, 2), "<u4")
-    ranges[:, 0] = ordered[np.append(0, gap_indexes + 1)]
-    ranges[:, 1] = ordered[np.append(gap_indexes, -1)] + 1
-    return ranges.tobytes()

@@ -11,6 +11,7 @@ from bodega.protocol.errors import AccessDeniedError, InputError
 from bodega.protocol.ledger_messages import AcceptUpdate
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.protocol.manifest import WorkUnit
+from bodega.protocol.offset_ranges import read_ranges
 from bodega.protocol.receipts import is_valid_blob_receipt, sign_claims
 from bodega.protocol.store_messages import BlobKey
 
@@ -28,8 +29,8 @@ def build_accept_command(config: NodeConfig, member_number: int, request: Accept
         expected_mac = sign_claims(config.receipt_key, request.session_id, claims.shard, granted_count)
         if not hmac.compare_digest(claims.receipt.mac, expected_mac):
             raise AccessDeniedError(f"the receipt of shard {claims.shard} is not valid for this session")
-        record_count += count_offsets(claims.ranges, granted_count)
-        shard_ranges[claims.shard] = claims.ranges
+        shard_ranges[claims.shard] = read_ranges(claims)
+        record_count += count_offsets(shard_ranges[claims.shard], granted_count)
     if not 1 <= record_count <= MAX_UPDATE_RECORDS:
         raise InputError(f"update has {record_count} records, expected 1 to {MAX_UPDATE_RECORDS}")
     # Sampling has multiplied the norm by about this root; see UpdateValidator.

@@ -153,10 +153,11 @@ class ReportTask(LedgerRequest[None]):
     has_grown: bool = False  # The task has trained over twice the records of the client's largest update.
 
 
-class ShardClaims(msgspec.Struct):
+class ShardClaims(msgspec.Struct, omit_defaults=True):
     shard: Count
     ranges: bytes  # Ascending, disjoint, non-empty [start, stop) offset ranges as uint32 pairs.
     receipt: ClaimReceipt
+    offsets: bytes = b""  # In a run of passages, instead of `ranges`: ascending uint32 offsets.
 
 
 class Rejection(enum.StrEnum):

@@ -23,7 +23,7 @@ async def request_verdict(
     if observe_update := router.runtime.observe_update:
         observe_update(request.digest, update)
     blob_name = format_update_blob_name(request.session_id, request.update_id)
-    is_attached = sum(len(claims.ranges) for claims in request.claims) <= _MAX_ATTACHED_RANGE_BYTES
+    is_attached = sum(len(c.ranges) + len(c.offsets) for c in request.claims) <= _MAX_ATTACHED_RANGE_BYTES
     upload = Upload(
         router, blob_name, request.digest, update, request if is_attached else None, slack_seconds
     )

@@ -14,8 +14,8 @@ from bodega.client.passages.segment_queue import measure_passages
 from bodega.client.pipeline.claimer import Claimer
 from bodega.client.pipeline.record_queue import Entries
 from bodega.client.training.batch import Mark, TaskRecords
-from bodega.client.training.range_budget import count_fitting_entries
 from bodega.client.training.task_state import TaskState
+from bodega.protocol.offset_ranges import MAX_CLAIMS_BYTES, MAX_SHARD_HEADER_BYTES, OFFSET_BYTES
 
 _TRAINED_MARKS = (Mark.TRAINED, Mark.FINISHED)
 _UNDECLINED_MARKS = tuple(mark for mark in Mark if mark != Mark.DECLINED)
@@ -106,7 +106,6 @@ class SegmentTaskState(TaskState):
     _engine: PassageEngine
     records: SegmentRecords
     _is_full = False
-    _max_entry_count = 0  # A task of this many passages is known to fit in one request for acceptance.
 
     def _create_records(self, claimer: Claimer) -> SegmentRecords:
         min_count = self._engine.settings.min_update_records
@@ -120,10 +119,11 @@ class SegmentTaskState(TaskState):
         records, queue = self.records, claimer.hot_queue
         if self._is_full:
             return True
-        if self._max_entry_count < min(self.max_records, records.taken_count + len(queue)):
-            entries = np.concatenate(records.split_entries())
-            self._max_entry_count = len(entries) + count_fitting_entries(entries, self._engine.shard_count)
-        task_size = min(self.max_records, self._max_entry_count)
+        # With up to 840 shards, this many offsets are more than any task has.
+        max_offset_count = (
+            MAX_CLAIMS_BYTES - MAX_SHARD_HEADER_BYTES * self._engine.shard_count
+        ) // OFFSET_BYTES
+        task_size = min(self.max_records, max_offset_count)
         if not records.taken_count:
             self._start_with_long_segment(claimer, task_size)
         lengths = queue.list_segment_lengths()
@@ -131,8 +131,6 @@ class SegmentTaskState(TaskState):
         fitting_count = self._count_fitting_segments(ends, task_size, claimer.min_entry_count)
         if row_count := min(fitting_count, max_row_count):
             records.append_entries(claimer.take_entries(int(ends[row_count])))
-        if row_count and task_size < self.max_records:
-            return False  # Their offsets were mostly consecutive, so more will fit.
         self._is_full = row_count == fitting_count < len(lengths) or records.taken_count == task_size
         if self._is_full and records.taken_count < task_size:
             required_count = min(self._engine.settings.min_update_records, self.max_records)
@@ -150,7 +148,7 @@ class SegmentTaskState(TaskState):
         )
 
     def _resume_task(self) -> None:
-        self._is_full, self._max_entry_count = False, 0  # A recovery drops rows, and changes the offsets.
+        self._is_full = False  # A recovery drops rows.
         super()._resume_task()
 
     def _start_with_long_segment(self, claimer: PassageClaimer, task_size: int) -> None:

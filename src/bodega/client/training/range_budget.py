@@ -3,12 +3,10 @@
 import numpy as np
 
 from bodega.client.pipeline.record_queue import Entries
-from bodega.protocol.limits import MAX_FRAME_BYTES
+from bodega.protocol.offset_ranges import MAX_CLAIMS_BYTES, MAX_SHARD_HEADER_BYTES
 from bodega.protocol.tags import compute_shards
 
-_MAX_CLAIMS_BYTES = MAX_FRAME_BYTES - 2**14  # The remainder is for the request's other fields.
 _RANGE_BYTES = 8
-_SHARD_BYTES = 80  # An upper bound for an encoded ShardClaims without its ranges.
 
 
 class RangeBudget:
@@ -22,8 +20,8 @@ class RangeBudget:
     @property
     def remaining_record_count(self) -> int:
         """This many more records fit, even if each is on a new shard."""
-        used_bytes = self._range_bytes + _SHARD_BYTES * len(self._shards)
-        return (_MAX_CLAIMS_BYTES - used_bytes) // (_RANGE_BYTES + _SHARD_BYTES)
+        used_bytes = self._range_bytes + MAX_SHARD_HEADER_BYTES * len(self._shards)
+        return (MAX_CLAIMS_BYTES - used_bytes) // (_RANGE_BYTES + MAX_SHARD_HEADER_BYTES)
 
     def add_entries(self, entries: Entries) -> None:
         shards, offsets = compute_shards(entries["tag"], self._shard_count), entries["offset"]
@@ -31,12 +29,3 @@ class RangeBudget:
         run_count = len(entries) - int(np.count_nonzero(is_consecutive))
         self._range_bytes += _RANGE_BYTES * (len(entries) + run_count) // 2
         self._shards.update(np.unique(shards).tolist())
-
-
-def count_fitting_entries(entries: Entries, shard_count: int) -> int:
-    """Return how many entries with any offsets fit beside `entries`, which may be in any order."""
-    budget = RangeBudget(shard_count)
-    budget.add_entries(
-        entries.take(np.lexsort((entries["offset"], compute_shards(entries["tag"], shard_count))))
-    )
-    return (_MAX_CLAIMS_BYTES - _SHARD_BYTES * shard_count - budget._range_bytes) // _RANGE_BYTES

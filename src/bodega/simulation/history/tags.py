@@ -11,6 +11,7 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
+from bodega.protocol.offset_ranges import read_ranges
 from bodega.protocol.shard_messages import ClaimTags, TagState, WaitUntilSaved
 from bodega.simulation.history.calls import Call
 from bodega.simulation.history.exclusions import ExclusionChecker
@@ -161,7 +162,7 @@ class TagChecker:
         for update in updates:
             for claims in update.request.claims:
                 saved_end = find_saved_end(claims.shard, update.ledger_position)
-                for start, stop in np.frombuffer(claims.ranges, "<u4").reshape(-1, 2).tolist():
+                for start, stop in np.frombuffer(read_ranges(claims), "<u4").reshape(-1, 2).tolist():
                     range_rows.append(
                         (update.request.session_id, claims.shard, start, stop, update.first_start, saved_end)
                     )
