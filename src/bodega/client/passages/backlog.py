@@ -10,7 +10,8 @@ from bodega.client.connection.history import HistoryVerifier
 from bodega.client.passages.documents import DocumentTable, IndexArray
 from bodega.client.passages.stretches import Stretches
 from bodega.client.pipeline.backlog import UNASKED_STAGES, Backlog, Stage
-from bodega.client.pipeline.indexed_queues import POSITION_BITS, IndexedQueues, QueuedBatch, QueueId
+from bodega.client.pipeline.block_table import QueueId
+from bodega.client.pipeline.indexed_queues import POSITION_BITS, IndexedQueues, QueuedBatch
 from bodega.client.pipeline.key_index import KeyArray, KeyIndex
 from bodega.client.pipeline.record_queue import (
     BLOCK_ENTRY_COUNT,
@@ -60,10 +61,10 @@ class RegionQueues(IndexedQueues):
         keys = await self._region_index.find_keys(regions.astype(np.uint64) << np.uint64(POSITION_BITS))
         blocks_by_queue: dict[QueueId, list[int]] = {}
         for number in np.unique(keys & np.uint64(2**POSITION_BITS - 1)).tolist():
-            if self._blocks[number].mask:
-                blocks_by_queue.setdefault(self._blocks[number].queue_id, []).append(number)
+            if self._blocks.get_mask(number):
+                blocks_by_queue.setdefault(self._blocks.queue_ids[number], []).append(number)
         return [
-            QueuedEntries(Stage(stage), shard, self._read_batch([self._blocks[number] for number in numbers]))
+            QueuedEntries(Stage(stage), shard, self._read_batch(numbers))
             for (stage, shard), numbers in blocks_by_queue.items()
         ]
 

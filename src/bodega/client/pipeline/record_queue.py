@@ -4,9 +4,11 @@ The file is read through a mapping. Each system call releases the GIL, which bes
 code costs at least the switch interval of 5 ms.
 """
 
+import array
 import collections
 import mmap
 import random
+from collections.abc import MutableSequence
 from pathlib import Path
 from typing import TypeAlias, TypeVar
 
@@ -34,7 +36,7 @@ def decode_entries(data: bytes | bytearray) -> Entries:
     return np.frombuffer(data, ENTRY_DTYPE)
 
 
-def append_shuffled(items: collections.deque[ItemT], item: ItemT, generator: random.Random) -> None:
+def append_shuffled(items: MutableSequence[ItemT], item: ItemT, generator: random.Random) -> None:
     """Add `item` so that a uniformly random permutation remains one."""
     items.append(item)
     index = generator.randrange(len(items))
@@ -53,7 +55,7 @@ class BlockStore:
         self._file = SpillFile(directory)
         self._mapping: mmap.mmap | None = None
         self._mapped_block_count = 0
-        self._free_positions: list[int] = []
+        self._free_positions = array.array("q")
 
     def store_block(self, data: bytearray) -> StoredBlock:
         if self._free_memory_bytes < BLOCK_BYTES:

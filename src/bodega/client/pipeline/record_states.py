@@ -34,7 +34,6 @@ FILE_NAME = "record-states"
 FORMAT_VERSION = 1
 
 _BLOCK_RECORD_COUNT = 8192
-_PACKED_RECORD_COUNT = 2**18  # Per step, which bounds the temporary arrays.
 _MIN_SAVE_INTERVAL_SECONDS = 5.0
 _SAVED_RECORDS_PER_SECOND = 500_000  # Each save rewrites the file, so this limits the writes to 125 kB/s.
 
@@ -85,7 +84,7 @@ class RecordStates:
         self._history = history
         # Both also cover loaded blocks whose tags have not arrived yet, which a save must keep.
         self._blocks: list[_Block] = []
-        self._states = bytearray()
+        self._planes = (bytearray(), bytearray())  # The low and the high bit of each state, as in the file.
         self._record_count = 0  # Returned by `match_tags`.
         self._block_digest = xxhash.xxh3_128()
         self._pending_tags: TagArray = np.zeros((0, 2), np.uint64)
@@ -103,7 +102,7 @@ class RecordStates:
         if saved.owner != self._owner or saved.member_number not in (None, self._member_number):
             return
         if await self._history.adopt_marks(saved.marks):
-            self._states, self._blocks = await run_in_thread(_unpack_states, saved), saved.blocks
+            self._planes, self._blocks = await run_in_thread(_read_planes, saved), saved.blocks
         else:
             logger.warning("asking about all records again: the cluster has lost part of its history")
 
@@ -123,18 +122,25 @@ class RecordStates:
             self._blocks[block_index] = _Block(offset + len(part), self._block_digest.digest())
             self._record_count += len(part)
         self._pending_tags = remaining
-        states = np.frombuffer(self._states[first_record : self._record_count], np.uint8)
+        byte_range = slice(first_record // 8, -(-self._record_count // 8))
+        low, high = (np.unpackbits(np.frombuffer(plane[byte_range], np.uint8)) for plane in self._planes)
+        states = (2 * high + low)[first_record % 8 :][: self._record_count - first_record]
         return tags[: len(states)], states
 
     def set_states(self, record_indexes: npt.NDArray[Any], states: StateArray | RecordState) -> None:
-        """`history` must have observed the mark of the answer."""
-        np.frombuffer(self._states, np.uint8)[record_indexes] = states
+        """`history` must have observed the mark of the answer. `record_indexes` must be distinct."""
+        byte_indexes = (record_indexes >> 3).astype(np.intp)
+        bits = np.uint8(128) >> (record_indexes & 7).astype(np.uint8)
+        for plane_index, plane in enumerate(self._planes):
+            values = np.frombuffer(plane, np.uint8)
+            new_bits = bits * (np.asarray(states, np.uint8) >> plane_index & 1)
+            np.bitwise_xor.at(values, byte_indexes, values.take(byte_indexes) & bits ^ new_bits)
         self._has_changed = True
 
     async def run(self) -> None:
         while True:
             await asyncio.sleep(
-                max(_MIN_SAVE_INTERVAL_SECONDS, len(self._states) / _SAVED_RECORDS_PER_SECOND)
+                max(_MIN_SAVE_INTERVAL_SECONDS, 8 * len(self._planes[0]) / _SAVED_RECORDS_PER_SECOND)
             )
             await self.save()
 
@@ -142,7 +148,7 @@ class RecordStates:
         if not self._has_changed:
             return
         path, self._has_changed = self._path, False
-        low_bits, high_bits = _pack_bits(self._states, 1), _pack_bits(self._states, 2)
+        low_bits, high_bits = map(bytes, self._planes)
         marks, blocks = self._history.get_marks(), self._blocks.copy()
 
         def write_states() -> None:
@@ -173,25 +179,18 @@ class RecordStates:
         if len(tags) < block.record_count and not is_last:
             return False
         if not block.record_count or xxhash.xxh3_128_digest(tags[: block.record_count]) != block.tag_digest:
-            self._states[self._record_count : self._record_count + _BLOCK_RECORD_COUNT] = bytes(
-                _BLOCK_RECORD_COUNT
-            )
+            start, byte_count = self._record_count // 8, _BLOCK_RECORD_COUNT // 8
+            for plane in self._planes:
+                plane[start : start + byte_count] = bytes(byte_count)
         self._block_digest.reset()
         return True
 
 
-def _pack_bits(states: bytearray, mask: int) -> bytes:
-    array, starts = np.frombuffer(states, np.uint8), range(0, len(states), _PACKED_RECORD_COUNT)
-    return b"".join(np.packbits(array[start : start + _PACKED_RECORD_COUNT] & mask).data for start in starts)
-
-
-def _unpack_states(saved: _SavedStates) -> bytearray:
-    all_states, step = bytearray(), _PACKED_RECORD_COUNT // 8
-    for start in range(0, len(saved.low_bits), step):
-        states = np.unpackbits(np.frombuffer(saved.high_bits[start : start + step], np.uint8))
-        states *= 2
-        states += np.unpackbits(np.frombuffer(saved.low_bits[start : start + step], np.uint8))
-        if not saved.is_done_final:
-            states[states == RecordState.DONE.value] = RecordState.UNREGISTERED
-        all_states += states.data
-    return all_states
+def _read_planes(saved: _SavedStates) -> tuple[bytearray, bytearray]:
+    planes = bytearray(saved.low_bits), bytearray(saved.high_bits)
+    if not saved.is_done_final:
+        low, high = (np.frombuffer(plane, np.uint8) for plane in planes)
+        is_kept = ~(low & high)
+        low &= is_kept
+        high &= is_kept
+    return planes
