@@ -182,6 +182,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Changing the lease of a running cluster](run-settings.md)
 - [Monitoring from one place](central-monitoring.md)
 - [Curves, one schedule and a pause](curves-and-steering.md)
+- [Accounting for a run, and ending it](report-and-finish.md)
 - [Dense machines: budgets per process and per disk](dense-machines.md)
 - [Exclusions](exclusions.md)
 - [Growth over a month](growth.md)

@@ -52,6 +52,9 @@ class MemoryCorpus:
             texts=texts, rows=[{"text": text} for text in texts], check_records=lambda _: None
         )
 
+    def count_distinct_records(self):
+        return len(set(self.texts))
+
 
 class Harness:
     def __init__(self, cluster):

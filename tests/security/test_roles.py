@@ -23,7 +23,8 @@ EXPECTED_NAMES = {
         ReportStartRefusal RequestCredit WatchControlState""",
     Role.READ_ONLY_OPERATOR: """CountAcceptedUpdates CountExclusions CountTakeovers DescribeCluster
         DescribeRun FindBlobs GetAccessRecords GetAggregationState GetCurves GetExclusionPolicies
-        GetLedgerSummary GetLedgerTime GetModelVersion GetProcessStatus GetRunParameters GetSteering
+        GetAccounts GetLedgerSummary GetLedgerTime GetModelVersion GetProcessStatus GetRunParameters
+        GetSteering
         GetTopology IssueBulkTicket ListChanges ListMemberNames ListModelVersions ListUpdates Ping ReadChunk
         RenewCertificate RequestCredit WatchControlState""",
 }

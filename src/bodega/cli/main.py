@@ -25,6 +25,8 @@ _COMMANDS = {
     "schedule": ("steering:change_schedule", "Print or change the learning-rate schedule."),
     "pause": ("steering:pause_run", "Stop training after the work in flight."),
     "resume": ("steering:resume_run", "End a pause."),
+    "report": ("report:show_report", "Print the records offered, trained and saved."),
+    "finish": ("report:finish_run", "End the run, and write its model and report."),
     "settings": ("settings:change_settings", "Print or change timeouts, quotas and limits."),
     "dashboard": ("dashboard:show_dashboard", "Serve a read-only page about the run."),
     "monitoring": ("monitoring:manage_monitoring", "Let one Prometheus scrape every process."),

@@ -68,7 +68,9 @@ def _format_status(status: ClusterStatus) -> str:
         state += (
             "; replaced by a restored or next run, so it refuses exclusions until `bodega exclusions allow`"
         )
-    if status.is_paused:
+    if status.is_finished:
+        state += "; finished"
+    elif status.is_paused:
         state += "; paused until `bodega resume`"
     lines = [f"Run {status.run_id}: {state}", ""]
     lines += [f"{label:<20}{'unknown' if count is None else f'{count:,}'}" for label, count in counts.items()]

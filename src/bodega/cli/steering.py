@@ -80,7 +80,7 @@ def pause_run(cluster: ClusterDirectory, as_json: bool) -> None:
 @cluster_argument
 @json_option
 def resume_run(cluster: ClusterDirectory, as_json: bool) -> None:
-    """End a pause. The waiting members continue by themselves."""
+    """End a pause. The waiting members continue by themselves; after `finish` they must start again."""
     _print_report(RunControl(cluster).resume_run(), as_json)
 
 
@@ -122,7 +122,7 @@ def _print_report(report: SteeringReport, as_json: bool) -> None:
     if as_json:
         print_json(report)
         return
-    state = "paused" if report.is_paused else "not paused"
+    state = "finished" if report.is_finished else "paused" if report.is_paused else "not paused"
     click.echo(f"The run is {state}, and has accepted {report.accepted_work:,} {report.work_unit}.")
     if report.schedule is None:
         click.echo("It has no schedule, so each member uses its own learning rate.")

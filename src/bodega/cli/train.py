@@ -130,6 +130,11 @@ def _parse_deadline(_context: click.Context, _option: click.Parameter, text: str
     default=True,
     help="Send each update's mean loss for the run's curves.  [default: report]",
 )
+@click.option(
+    "--report-counts/--no-report-counts",
+    default=True,
+    help="State your counts of records for the operator's report.  [default: report]",
+)
 @json_option
 def train_records(
     data: tuple[str, ...],
@@ -144,6 +149,7 @@ def train_records(
     delay_seconds_per_record: float,
     allow_unchanged: bool,
     report_loss: bool,
+    report_counts: bool,
     as_json: bool,
     **client_options: Any,
 ) -> None:
@@ -166,6 +172,7 @@ def train_records(
             min_update_records=min_update_records,
             decline_remainder=decline_remainder,
             report_metrics=report_loss,
+            report_counts=report_counts,
         )
         client = AsyncClient(
             source=list(data), record_filter=record_filter, settings=settings, **client_options
@@ -238,7 +245,9 @@ def train_records(
     click.echo(json.dumps(summary) if as_json else _format_summary(summary))
     if unconfirmed_count := summary["unconfirmed_update_count"]:
         click.echo(f"{unconfirmed_count} more updates got no verdict, and may have been accepted.", err=True)
-    if not summary["is_complete"]:
+    if summary["is_run_finished"] and not summary["is_complete"]:
+        click.echo("The operator has finished the run before every record was done.", err=True)
+    elif not summary["is_complete"]:
         click.echo("Stopped before every record was done; run the command again to resume.", err=True)
         sys.exit(1)
 

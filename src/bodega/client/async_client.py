@@ -271,6 +271,8 @@ class AsyncClient:
     ) -> AsyncIterator[AsyncTask]:
         """Yield a task whenever there is work, until every record of this member is done or declined.
 
+        It also ends when the operator finishes the run; `get_statistics` then has `is_run_finished`.
+
         A client has one open task: asking for the next abandons one whose `submit` has not been called.
 
         A task starts once it can have `ClientSettings.min_update_records` records, or `max_records` if that
@@ -376,8 +378,7 @@ class AsyncClient:
     async def count_distinct_records(self) -> int:
         """Wait until every record is tagged, and count the distinct ones."""
         engine = self._get_engine()
-        await await_on_loop(self._get_loop(), self._pid, engine.wait_until_tagged())
-        return await run_in_thread(engine.corpus.count_distinct_records)
+        return await await_on_loop(self._get_loop(), self._pid, engine.count_distinct_records())
 
     def _get_engine(self) -> Engine:
         if self._engine is None:

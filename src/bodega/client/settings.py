@@ -58,6 +58,8 @@ class ClientSettings(msgspec.Struct, frozen=True, kw_only=True):
 
     # Send each update's mean loss for the run's curves (docs/security.md#reported-losses).
     report_metrics: bool = True
+    # State the source's counts of records for the operator's report (docs/reports.md).
+    report_counts: bool = True
 
     def __post_init__(self) -> None:
         limits = {

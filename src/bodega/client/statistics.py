@@ -44,6 +44,7 @@ class Statistics(msgspec.Struct, frozen=True, kw_only=True):
     lost_session_count: int = 0  # Ended by a lost lease or a rejected update, and not by a release.
     outage: str | None = None  # Why the service, or part of it, is not answering.
     is_paused: bool = False  # By the operator. No task starts meanwhile.
+    is_run_finished: bool = False  # By the operator. `iter_tasks` ends, even if records remain.
 
     @property
     def remaining_record_count(self) -> int:

@@ -17,6 +17,7 @@ from bodega.protocol.outliers import LimitKind, ModelNorms, Outlier
 from bodega.protocol.run_settings import (
     RunSettings,
 )
+from bodega.protocol.statement_messages import Statement
 from bodega.protocol.steering import Schedule
 from bodega.protocol.topology import Topology
 from bodega.protocol.versions import (
@@ -206,6 +207,16 @@ class PauseCommand(msgspec.Struct, array_like=True, tag=122):
     is_paused: bool
 
 
+class FinishCommand(msgspec.Struct, array_like=True, tag=123):
+    expires_sessions: bool
+
+
+class StatementCommand(msgspec.Struct, array_like=True, tag=124):
+    member_number: int
+    unix_time: int
+    statement: Statement | None
+
+
 Command = (
     TickCommand
     | CloseCommand
@@ -232,6 +243,8 @@ Command = (
     | EvaluationCommand
     | ScheduleCommand
     | PauseCommand
+    | FinishCommand
+    | StatementCommand
     | SettingsCommand
     | ClusterVersionCommand
     | FeatureCommand

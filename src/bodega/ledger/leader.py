@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 
 from bodega.ledger import commands
+from bodega.ledger.accounting import AccountingRequest, handle_accounting_request
 from bodega.ledger.aggregation_backlog import AggregationBacklog
 from bodega.ledger.client_reports import ClientReports
 from bodega.ledger.clock import LedgerClock
@@ -51,7 +52,7 @@ from bodega.protocol.run_settings import (
     validate_changes,
 )
 from bodega.protocol.steering import Directive
-from bodega.protocol.steering_messages import GetSteering, SetPaused, SetSchedule, WaitUntilResumed
+from bodega.protocol.steering_messages import FinishRun, GetSteering, SetPaused, SetSchedule, WaitUntilResumed
 from bodega.protocol.topology import ControlState
 from bodega.raft.interface import Leadership
 from bodega.raft.settings import MAX_COMMAND_BYTES
@@ -66,6 +67,7 @@ _MAX_QUEUED_REQUESTS_PER_SESSION = 4  # A client repeats its request for as long
 _CONTROL_COMMANDS = (
     commands.TopologyCommand,
     commands.PauseCommand,
+    commands.FinishCommand,
     commands.RevokeCommand,
     commands.RevokeIdsCommand,
     commands.ClusterVersionCommand,
@@ -90,6 +92,7 @@ class LedgerLeader:
     ) -> None:
         self._ungated_leadership = leadership  # Only for the entry that raises the cluster version.
         leadership = VersionGate(leadership, state.live)
+        self._context = context
         self._config = context.config
         self._router = context.router
         self._gateway_contact = context.gateway_contact
@@ -452,8 +455,20 @@ class LedgerLeader:
         await self._commit_command(commands.PauseCommand(request.is_paused))
         return create_steering_report(self._live, self._config.manifest.work_unit)
 
+    async def finish_run(self, peer: Peer, request: FinishRun) -> Any:
+        await self._commit_command(commands.FinishCommand(request.expires_sessions))
+        return create_steering_report(self._live, self._config.manifest.work_unit)
+
+    async def handle_accounting_request(self, peer: Peer, request: AccountingRequest) -> Any:
+        return await handle_accounting_request(self._context, self._live, self._leadership, peer, request)
+
     async def wait_until_resumed(self, peer: Peer, request: WaitUntilResumed) -> Any:
-        await self._wait_until(self._control_signal, lambda: not self._live.is_paused, request.wait_seconds)
+        live, was_finished = self._live, self._live.is_finished
+        await self._wait_until(
+            self._control_signal,
+            lambda: not live.is_paused or live.is_finished > was_finished,
+            request.wait_seconds,
+        )
         return create_directive(self._live, self._exclusions.exclusion_time_ms)
 
     # The event feed and control

@@ -7,6 +7,7 @@ from bodega.ledger.history import UpdateEntry
 from bodega.ledger.outliers import OutlierState
 from bodega.ledger.ranges import AcceptedRanges
 from bodega.ledger.retained_models import RetainedModels
+from bodega.ledger.statements import MemberStatements
 from bodega.ledger.weighting import Sample, Weighting
 from bodega.protocol.access_messages import AccessRecords, Change
 from bodega.protocol.backup_messages import BackupRecord
@@ -103,6 +104,8 @@ class LiveState(msgspec.Struct):
     model_norms: ModelNorms | None = None  # See RaiseClusterVersion.
     # Append the fields of cluster version 6 here. They must keep their defaults until that version starts,
     # because a checkpoint of version 5 omits them.
+    has_finish_command: bool = False  # Since the last resumption.
+    statements: dict[int, MemberStatements] = {}  # By member number.
 
     @property
     def cluster_version(self) -> int:
@@ -112,6 +115,11 @@ class LiveState(msgspec.Struct):
     @property
     def is_paused(self) -> bool:
         return self.steering is not None and self.steering.is_paused
+
+    @property
+    def is_finished(self) -> bool:
+        """A restore can end the pause by replacing `steering`."""
+        return self.has_finish_command and self.is_paused
 
     @property
     def accepted_work(self) -> int:
@@ -159,6 +167,7 @@ class LiveState(msgspec.Struct):
             enabled_features=self.enabled_features,
             limits=self.settings.get_limits() if self.settings else {},
             is_paused=self.is_paused,
+            is_finished=self.is_finished,
         )
 
     def get_topology(self, default: Topology) -> Topology:

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any, Self, get_args
 
 from bodega.ledger import access
+from bodega.ledger.accounting import AccountingRequest
 from bodega.ledger.attestations import AttestationHandler, AttestationRequest
 from bodega.ledger.change_log import LoggingLeadership, attribute_request
 from bodega.ledger.change_order import ChangeOrder
@@ -45,7 +46,7 @@ from bodega.protocol.request import GroupRequest
 from bodega.protocol.run_settings import (
     ChangeRunSettings,
 )
-from bodega.protocol.steering_messages import GetSteering, SetPaused, SetSchedule, WaitUntilResumed
+from bodega.protocol.steering_messages import FinishRun, GetSteering, SetPaused, SetSchedule, WaitUntilResumed
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.raft.interface import Leadership
 from bodega.runtime.tasks import unwrap_exception_group
@@ -85,6 +86,8 @@ _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awa
     GetSteering: LedgerLeader.get_steering,
     SetSchedule: LedgerLeader.set_schedule,
     SetPaused: LedgerLeader.set_paused,
+    FinishRun: LedgerLeader.finish_run,
+    **dict.fromkeys(get_args(AccountingRequest), LedgerLeader.handle_accounting_request),
     WaitUntilResumed: LedgerLeader.wait_until_resumed,
     **dict.fromkeys(EXCLUSION_REQUEST_TYPES, LedgerLeader.handle_exclusion_request),
     ChangeBackupRecord: LedgerLeader.change_backup_record,

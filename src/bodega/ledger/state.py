@@ -11,6 +11,7 @@ import operator
 
 import msgspec
 
+from bodega.ledger.accounting import apply_statement
 from bodega.ledger.change_log import append_change
 from bodega.ledger.commands import (
     AcceptCommand,
@@ -24,6 +25,7 @@ from bodega.ledger.commands import (
     EvaluationCommand,
     ExclusionCommand,
     FeatureCommand,
+    FinishCommand,
     ForgetVersionCommand,
     LoggedCommand,
     MemberNamesCommand,
@@ -36,6 +38,7 @@ from bodega.ledger.commands import (
     RevokeIdsCommand,
     ScheduleCommand,
     SettingsCommand,
+    StatementCommand,
     TaskCommand,
     TickCommand,
     TimelineCommand,
@@ -57,6 +60,7 @@ from bodega.protocol.errors import (
     ConflictError,
     InputError,
     NoProgressError,
+    RunFinishedError,
     SessionExpiredError,
 )
 from bodega.protocol.ledger_messages import (
@@ -148,6 +152,12 @@ class LedgerState:
                 return self.curves.record_evaluation(command)
             case PauseCommand() | ScheduleCommand():
                 apply_steering(self.live, command)
+                return None
+            case FinishCommand():
+                self._finish_run(command)
+                return None
+            case StatementCommand():
+                apply_statement(self.live, command)
                 return None
             case SettingsCommand():
                 return self._change_settings(command)
@@ -267,6 +277,12 @@ class LedgerState:
             batch.events.append(event)
         return batch
 
+    def _finish_run(self, command: FinishCommand) -> None:
+        apply_steering(self.live, PauseCommand(is_paused=True))
+        self.live.has_finish_command = True
+        for session_id in list(self.live.sessions) if command.expires_sessions else ():
+            self._expire_session(session_id)
+
     def _change_settings(self, command: SettingsCommand) -> RunSettings:
         live = self.live
         superseded = (*live.superseded_settings, (live.position, self.settings))
@@ -317,6 +333,8 @@ class LedgerState:
             # A repeated opening keeps the deadline, so it must not report a lease that was raised since.
             lease.lease_seconds = self.get_opening_settings(session_id).lease_seconds
             return lease
+        if live.is_finished:
+            return RunFinishedError("the operator has finished the run")
         if opening.opening_id in live.closed_opening_ids.get(opening.member_number, ()):
             return SessionExpiredError(f"the session of opening_id={opening.opening_id} has been closed")
         session_id = live.position + 1

@@ -10,8 +10,9 @@ from bodega.protocol.steering_messages import SteeringReport
 
 
 def apply_steering(live: LiveState, command: PauseCommand | ScheduleCommand) -> None:
-    was_paused = live.is_paused
+    was_paused, was_finished = live.is_paused, live.is_finished
     live.steering = msgspec.structs.replace(live.steering or Steering(), **msgspec.structs.asdict(command))
+    live.has_finish_command = was_finished and live.is_paused
     if was_paused and not live.is_paused:
         for session in live.sessions.values():
             session.progress_time_ms = live.time_ms
@@ -31,13 +32,15 @@ def limit_stated_rate(live: LiveState, learning_rate: float) -> float:
 
 
 def create_directive(live: LiveState, exclusion_time_ms: int) -> Directive:
-    return Directive(live.applied_index, compute_learning_rate(live), live.is_paused, exclusion_time_ms)
+    return Directive(
+        live.applied_index, compute_learning_rate(live), live.is_paused, exclusion_time_ms, live.is_finished
+    )
 
 
 def create_steering_report(live: LiveState, work_unit: WorkUnit) -> SteeringReport:
     schedule = live.steering.schedule if live.steering else None
     return SteeringReport(
-        live.is_paused, schedule, compute_learning_rate(live), live.accepted_work, work_unit
+        live.is_paused, schedule, compute_learning_rate(live), live.accepted_work, work_unit, live.is_finished
     )
 
 

@@ -54,6 +54,12 @@ class SessionExpiredError(BodegaError):
     code = "session_expired"
 
 
+class RunFinishedError(BodegaError):
+    """The operator has finished the run, so no session can be opened."""
+
+    code = "run_finished"
+
+
 class NoProgressError(BodegaError):
     """The ledger refuses to renew a session that reported no progress within the timeout."""
 

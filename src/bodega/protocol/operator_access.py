@@ -15,6 +15,7 @@ READ_REQUEST_NAMES = frozenset(
         "DescribeRun",
         "FindBlobs",
         "GetAccessRecords",
+        "GetAccounts",
         "GetAggregationState",
         "GetCurves",
         "GetExclusionPolicies",

@@ -62,3 +62,4 @@ class Directive(msgspec.Struct, frozen=True):
     is_paused: bool = False
     # The ledger time at which an exclusion last waited for claims; 0 if none has under this leader.
     exclusion_time_ms: int = 0
+    is_finished: bool = False  # A pause in which members submit their running tasks, and then end.

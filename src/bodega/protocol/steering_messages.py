@@ -14,6 +14,7 @@ class SteeringReport(msgspec.Struct, frozen=True):
     learning_rate: float | None  # The schedule's value at `accepted_work`.
     accepted_work: int
     work_unit: WorkUnit
+    is_finished: bool = False
 
 
 class GetSteering(LedgerRequest[SteeringReport]):
@@ -30,6 +31,15 @@ class SetPaused(OrderedChange[SteeringReport]):
     is_paused: bool
 
 
+class FinishRun(OrderedChange[SteeringReport]):
+    """Pause the run, and refuse new sessions. `SetPaused(False)` reopens it."""
+
+    subject = "pause"
+    expires_sessions: bool  # No update can be accepted after this.
+
+
 class WaitUntilResumed(LedgerRequest[Directive]):
+    """The wait also ends when the run is finished."""
+
     roles = MEMBERS
     wait_seconds: WaitSeconds

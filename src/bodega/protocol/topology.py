@@ -194,6 +194,7 @@ class ControlState(Membership, frozen=True, kw_only=True):
     enabled_features: tuple[str, ...] = ()  # Required of members in addition to those in the manifest.
     limits: dict[str, int] = {}  # See `RunSettings.get_limits`.
     is_paused: bool = False  # Registries then refuse claims.
+    is_finished: bool = False
 
     @property
     def digest(self) -> int:

@@ -21,6 +21,7 @@ _MAX_CLAIM_RETRY_SECONDS = (
 class DirectiveFollower:
     def __init__(self, router: Router, on_change: Callable[[], None]) -> None:
         self.current = Directive()
+        self.is_finished = False  # It stays true if the run is reopened, since the client has ended.
         self._router = router
         self._resume_time = -math.inf
         self._on_change = on_change
@@ -37,6 +38,9 @@ class DirectiveFollower:
         if directive is None or directive.log_index < self.current.log_index:
             return
         previous, self.current = self.current, directive
+        if directive.is_finished:
+            self.record_finish()
+            return
         if previous.learning_rate is None and directive.learning_rate is not None:
             logger.info("the run's schedule sets the learning rate, now %.3g", directive.learning_rate)
         if previous.is_paused != directive.is_paused:
@@ -52,8 +56,14 @@ class DirectiveFollower:
         ):
             self._on_change()
 
+    def record_finish(self) -> None:
+        if not self.is_finished:
+            logger.warning("the operator has finished the run; no further task starts")
+            self.is_finished = True
+            self._on_change()
+
     async def run(self) -> None:
         """Without this poll, the end of a pause would be known only at the next renewal."""
         while True:
-            await self._pause_changed.wait_until(lambda: self.current.is_paused)
+            await self._pause_changed.wait_until(lambda: self.current.is_paused and not self.is_finished)
             self.observe_directive(await self._router.call_leader(WaitUntilResumed(MAX_WAIT_SECONDS)))

@@ -31,6 +31,7 @@ from bodega.client.pipeline.registrar import Registrar
 from bodega.client.pipeline.service_calls import ServiceCalls
 from bodega.client.pipeline.session_runner import SessionParts, SessionRunner
 from bodega.client.pipeline.source_loader import SourceLoader
+from bodega.client.pipeline.statement_sender import StatementSender
 from bodega.client.pipeline.surplus import Surplus
 from bodega.client.pipeline.task_claims import TaskClaims
 from bodega.client.pipeline.training_pace import TrainingPace
@@ -47,6 +48,7 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.ledger_messages import ReportTask
 from bodega.protocol.manifest import Aggregation
+from bodega.runtime.executors import run_in_thread
 from bodega.runtime.tasks import cancel_tasks, list_leaf_errors
 from bodega.tagging.tagger import Tagger
 from bodega.transport.certificates import read_peer
@@ -101,6 +103,9 @@ class Engine(Lifecycle):
         self._watcher = ClaimWatcher(router, self._backlog, settings.unique_first)
         self.progress = Progress(self._backlog, self._watcher)
         self.calls = ServiceCalls(self, self._outage_monitor, self.progress)
+        self._statements = StatementSender(
+            router, self._backlog, self.progress, self.loader, is_withheld=not settings.report_counts
+        )
         self._lift_watcher = LiftWatcher(router, self._backlog, self.progress.is_settled)
         self._minimum_size = MinimumSize(
             settings.min_update_records,
@@ -122,7 +127,14 @@ class Engine(Lifecycle):
         )
 
     async def wait_until_connected(self) -> None:
-        await self.wait_until(lambda: self.progress.session_count or self.loader.error or self.is_stopping)
+        await self.wait_until(
+            lambda: (
+                self.progress.session_count
+                or self.loader.error
+                or self.is_stopping
+                or self.directives.is_finished
+            )
+        )
         await self._raise_source_error()
 
     async def wait_until_tagged(self) -> None:
@@ -132,6 +144,12 @@ class Engine(Lifecycle):
         await self._raise_source_error()
         if self.loader.quota_error:
             raise self.loader.quota_error
+
+    async def count_distinct_records(self) -> int:
+        await self.wait_until_tagged()
+        if self._statements.distinct_record_count is None:
+            self._statements.distinct_record_count = await run_in_thread(self.corpus.count_distinct_records)
+        return self._statements.distinct_record_count
 
     async def fetch_task_model(self) -> Model:
         if self.models.is_sequential:
@@ -201,30 +219,34 @@ class Engine(Lifecycle):
                 and len(self.calls.submissions) <= self.settings.max_pending_submissions
             )
 
+        def has_ended() -> bool:
+            return self.is_stopping or self.directives.is_finished or self.progress.is_settled()
+
         self._pace.finish_task()
         self.set_demand(max_update_records)
         self._minimum_size.start_waiting(max_update_records)
         try:
-            await self.wait_until(
-                lambda: self.is_stopping or self.loader.error or has_work() or self.progress.is_settled()
-            )
+            await self.wait_until(lambda: has_ended() or self.loader.error or has_work())
         finally:
             self._minimum_size.stop_waiting()
         if self.loader.error:
             await self.calls.wait_for_submissions()  # The error would cancel them.
         await self._raise_source_error()
-        if not self.is_stopping and not self.progress.is_settled():
+        if not has_ended():
             if self._sessions.claimer:
                 self._sessions.claimer.start_task()
             return self._sessions.claimer
         await self.calls.wait_for_submissions()
         await self.check_running()
-        if not self.is_stopping:
+        if not self.is_stopping and (self.progress.is_settled() or not self.directives.is_finished):
             await self.calls.call_service(self._wait_until_saved())
             if not (self.progress.is_settled() or self.is_stopping):  # An exclusion has been lifted.
                 return await self.wait_for_work(max_update_records)
             self.loader.error = self.loader.quota_error
             await self._raise_source_error()
+            if self.settings.report_counts and self._backlog.skipped_record_count and not self.is_stopping:
+                await self.count_distinct_records()  # Separates the source's own duplicates.
+            await self._statements.send_statement()
         return None
 
     @property
@@ -249,7 +271,7 @@ class Engine(Lifecycle):
             bool(self.loader.error or self.loader.quota_error),
             len(claimer.hot_queue) if claimer else 0,
             self._outage_monitor.outage,
-            self.directives.current.is_paused,
+            self.directives,
         )
 
     def _create_backlog(self, store: BlockStore) -> tuple[Backlog, Registrar]:
@@ -318,7 +340,11 @@ class Engine(Lifecycle):
                 tasks.create_task(self.loader.run(self))
                 self.start_until_stop(tasks, self._watcher.run())
                 self.start_until_stop(tasks, self._lift_watcher.run())
-                tasks.create_task(self._sessions.run(self._create_session, self._create_session_parts))
+                tasks.create_task(
+                    self._sessions.run(
+                        self._create_session, self._create_session_parts, self._statements.send_statement
+                    )
+                )
                 tasks.create_task(self.history.run())
                 tasks.create_task(self.directives.run())
                 if self._states:
@@ -329,6 +355,7 @@ class Engine(Lifecycle):
                 # Opening a session proves that the tags are this run's, and not those of an earlier one.
                 await self.changed.wait_until(lambda: self.progress.session_count)
                 self.start_until_stop(tasks, self._registrar.run())
+                self.start_until_stop(tasks, self._statements.run())
         except (Exception, SystemExit) as error:  # A `record_filter` may call `sys.exit`.
             self._error = self._error or list_leaf_errors(error)[0]
             self.progress.mark_tasks_lost()
@@ -343,6 +370,9 @@ class Engine(Lifecycle):
             ),
             self.settings.close_timeout_seconds,
         )
+        claimer = self._sessions.claimer
+        if claimer and claimer.session.is_lease_valid and not self._outage_monitor.outage:
+            await self._statements.send_statement()
         await cancel_tasks([*self.calls.submissions, *([self._pipeline] if self._pipeline else [])])
         self._backlog.close()
         if self._states:
@@ -358,7 +388,7 @@ class Engine(Lifecycle):
         if not claimer:
             return (
                 None
-                if self.progress.session_count and self.progress.is_settled()
+                if self.directives.is_finished or (self.progress.session_count and self.progress.is_settled())
                 else "cannot open a session"
             )
         if not claimer.session.is_lease_valid and not claimer.session.lacks_progress:

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+from bodega.client.connection.directives import DirectiveFollower
 from bodega.client.pipeline.backlog import Backlog, Stage
 from bodega.client.pipeline.task_claims import TaskClaims
 from bodega.client.pipeline.watcher import ClaimWatcher
@@ -74,7 +75,7 @@ class Progress:
         )
 
     def create_statistics(
-        self, has_source_error: bool, hot_record_count: int, outage: str | None, is_paused: bool
+        self, has_source_error: bool, hot_record_count: int, outage: str | None, directives: DirectiveFollower
     ) -> Statistics:
         backlog = self._backlog
         return Statistics(
@@ -99,7 +100,8 @@ class Progress:
             session_count=self.session_count,
             lost_session_count=self.lost_session_count,
             outage=outage,
-            is_paused=is_paused,
+            is_paused=directives.current.is_paused and not directives.is_finished,
+            is_run_finished=directives.is_finished,
         )
 
     def _count_contested_records(self) -> int:

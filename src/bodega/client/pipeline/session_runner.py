@@ -3,7 +3,7 @@
 import asyncio
 import dataclasses
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from bodega.client.connection.directives import DirectiveFollower
 from bodega.client.pipeline.claimer import Claimer
@@ -17,6 +17,7 @@ from bodega.client.pipeline.task_claims import recover_tasks
 from bodega.client.session import Session
 from bodega.protocol.errors import (
     BodegaError,
+    RunFinishedError,
     SessionExpiredError,
 )
 from bodega.protocol.manifest import RunManifest
@@ -90,11 +91,21 @@ class SessionRunner:
         self._changed.notify_waiters()
 
     async def run(
-        self, create_session: Callable[[], Session], create_parts: Callable[[Session], SessionParts]
+        self,
+        create_session: Callable[[], Session],
+        create_parts: Callable[[Session], SessionParts],
+        send_statement: Callable[[], Awaitable[None]],
     ) -> None:
-        while True:
-            async with create_session() as session:
-                cause = await self._run_session(create_parts(session))
+        """Return once the run is finished."""
+        while not self._directives.is_finished:
+            try:
+                async with create_session() as session:
+                    cause = await self._run_session(create_parts(session))
+                    if self._directives.is_finished:  # The operator's report waits only for the session.
+                        await send_statement()
+            except RunFinishedError:
+                self._directives.record_finish()
+                break
             await session.history.verify_marks()  # A restored ledger lacks the session, or has reused its id.
             self.is_closing = False
             self._changed.notify_waiters()
@@ -110,6 +121,8 @@ class SessionRunner:
             logger.warning("session %d ended %s; opening a new one", session.session_id, reason)
             if session.lacks_progress and not self._minimum_size.is_waiting:
                 self.set_demand(0)  # Leave the records to others until the trainer asks again.
+        self._progress.mark_tasks_lost()
+        self._changed.notify_waiters()
 
     async def _run_session(self, parts: SessionParts) -> BodegaError | None:
         claimer, self._parts = parts.claimer, parts
@@ -141,6 +154,7 @@ class SessionRunner:
         def must_end() -> bool:
             return (
                 session.has_ended
+                or self._directives.is_finished
                 or parts.exclusion_check.has_excluded_claims
                 or self._minimum_size.is_release_due
                 or parts.surplus.is_release_due()

@@ -17,6 +17,7 @@ from bodega.protocol.errors import (
     BodegaError,
     QuotaExceededError,
 )
+from bodega.protocol.statement_messages import SKETCH_VALUE_COUNT
 from bodega.protocol.tags import TagArray, decode_tags
 
 
@@ -35,6 +36,8 @@ class SourceLoader:
         # Raised when the next task is requested, so that the running one can still be submitted.
         self.error: Exception | None = None
         self.quota_error: QuotaExceededError | None = None  # Raised once the tagged records are done.
+        self.kept_record_count = 0
+        self.sketch = np.empty(0, np.uint64)  # Of the kept records; see Statement.
         self._corpus = corpus
         self._backlog = backlog
         self._states = states
@@ -70,4 +73,12 @@ class SourceLoader:
                 range(backlog.record_count, backlog.record_count + len(tags))
             )
         backlog.add_tags(tags, states, is_kept)
+        self._extend_sketch(tags, is_kept)
         await asyncio.sleep(0)
+
+    def _extend_sketch(self, tags: TagArray, is_kept: np.typing.NDArray[np.bool_]) -> None:
+        values = tags[:, 1] >> np.uint64(32)
+        self.kept_record_count += int(np.count_nonzero(is_kept))
+        if len(self.sketch) == SKETCH_VALUE_COUNT:
+            is_kept = is_kept & (values < self.sketch[-1])
+        self.sketch = np.union1d(self.sketch, values[is_kept])[:SKETCH_VALUE_COUNT]

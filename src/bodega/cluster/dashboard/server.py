@@ -16,9 +16,11 @@ from bodega.cluster.dashboard.timeline import Snapshot, Timeline
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.status import Observation, iter_observations
 from bodega.cluster.planning.machines import LOOPBACK_HOST
+from bodega.cluster.report import RunReport, build_run_report
 from bodega.node.http import serve_application
 from bodega.protocol.curves import GetCurves
 from bodega.protocol.errors import BodegaError, RetryableError
+from bodega.protocol.statement_messages import GetAccounts
 from bodega.protocol.topology import LEDGER_GROUP, is_loopback_host
 
 _STATIC_DIRECTORY = Path(__file__).with_name("static")
@@ -51,7 +53,8 @@ class _RunHistory:
         last_verdict_time = curves.training[-1].unix_time if curves and curves.training else None
         progress = self._timeline.add_observation(observation_time, observation, last_verdict_time)
         stale_time = None if curves else self._curves_time
-        return Snapshot(observation.status, progress, members, lost_leases, self._curves, stale_time)
+        report = await _fetch_report(cluster, observation)
+        return Snapshot(observation.status, progress, members, lost_leases, self._curves, stale_time, report)
 
 
 def choose_default_port(cluster: ClusterDirectory) -> int:
@@ -107,6 +110,17 @@ async def _fetch_curves(cluster: ClusterDirectory, observation: Observation) -> 
             with contextlib.suppress(RetryableError):
                 history = await router.call_process(leader.process_name, GetCurves(), _CURVES_TIMEOUT_SECONDS)
                 return build_run_curves(cluster, cluster.read_roster(), history)
+    return None
+
+
+async def _fetch_report(cluster: ClusterDirectory, observation: Observation) -> RunReport | None:
+    if leader := observation.poll.find_leader(LEDGER_GROUP):
+        async with cluster.connect_as_operator() as router:
+            with contextlib.suppress(BodegaError):  # A leader of release 0.6.0 refuses the request.
+                accounts = await router.call_process(
+                    leader.process_name, GetAccounts(), _CURVES_TIMEOUT_SECONDS
+                )
+                return build_run_report(cluster.read_config().plan.manifest, cluster.read_roster(), accounts)
     return None
 
 

@@ -10,6 +10,7 @@ from bodega.cluster.curves import RunCurves
 from bodega.cluster.dashboard.activity import Activity, ActivityMeter, get_run_state
 from bodega.cluster.dashboard.takeovers import LostLeaseRow
 from bodega.cluster.health.status import ClusterStatus, Observation
+from bodega.cluster.report import RunReport
 from bodega.protocol.latency import BUCKET_BOUNDS_SECONDS
 
 _MAX_SAMPLE_COUNT = 600
@@ -40,6 +41,7 @@ class Snapshot(msgspec.Struct):
     lost_leases: list[LostLeaseRow] | None
     curves: RunCurves | None
     stale_curves_time: float | None  # Unix time of `curves`, if the ledger has not sent them this time.
+    report: RunReport | None
 
 
 class Timeline:

@@ -92,6 +92,7 @@ class ClusterStatus(msgspec.Struct):
     awaited_excluder_count: int | None = None  # No session opens until they have repeated their exclusions.
     are_exclusions_suspended: bool = False  # A restored or next run has replaced this one.
     is_paused: bool | None = None  # None unless the ledger's leader answers.
+    is_finished: bool | None = None  # A finished run is also paused.
 
 
 class Observation(NamedTuple):
@@ -311,6 +312,7 @@ def _build_status(
         awaited_excluder_count=poll.get_current_metric(LEDGER_GROUP, "awaited_excluder_count"),
         are_exclusions_suspended=bool(poll.get_current_metric(LEDGER_GROUP, "are_exclusions_suspended")),
         is_paused=control.is_paused if control else None,
+        is_finished=control.is_finished if control else None,
         restore_point_unix_time=poll.get_current_metric(LEDGER_GROUP, "restore_point_timestamp_seconds"),
         outlier_members=[
             member

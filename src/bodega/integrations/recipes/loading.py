@@ -77,6 +77,23 @@ def load_pinned_recipe(metadata: Mapping[str, str], base_model: PathArgument | N
     return loaded
 
 
+def load_pinned_tokenizer(metadata: Mapping[str, str], base_model: Path | None) -> Any:
+    """Return the verified tokenizer of a run that has a recipe, without downloading the model's weights."""
+    pinned = find_pinned_recipe(metadata)
+    assert pinned is not None
+    model, section = pinned.recipe.model, pinned.recipe.tokenizer
+    directory = base_model or checkpoint_files.download_files(
+        section.name or model.name, section.revision or model.revision, checkpoint_files.TOKENIZER_PATTERNS
+    )
+    checkpoint_files.check_files(directory)
+    try:
+        tokenizer = _build_tokenizer(pinned.recipe, directory)
+    except Exception as error:  # Each file format has its own error types.
+        raise InputError(f"cannot build the recipe's tokenizer from {directory}: {error}") from error
+    check_tokenizer(tokenizer, metadata)
+    return tokenizer
+
+
 def build_recipe(recipe: Recipe, base_model: PathArgument | None) -> LoadedRecipe:
     """In the result, a revision that was downloaded is a commit."""
     if base_model is None:

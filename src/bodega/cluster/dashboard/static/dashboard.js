@@ -78,7 +78,7 @@ function renderProgress(doneCount, registeredCount, exclusionCount) {
   Object.assign(getElement("progress"), { max: totalCount || 1, value: doneCount ?? 0, hidden: !isKnown });
 }
 
-function renderSnapshot({ status, progress, members, lost_leases, curves, stale_curves_time }) {
+function renderSnapshot({ status, progress, members, lost_leases, curves, stale_curves_time, report }) {
   const { samples, activity } = progress;
   setChildren("run", `run ${status.run_id}, model version ${formatCount(status.model_version)}`);
   const createProblem = ({ description, action }) =>
@@ -89,22 +89,25 @@ function renderSnapshot({ status, progress, members, lost_leases, curves, stale_
   const figures = {
     [`Records per second${windowText}`]: formatRate(activity?.records_per_second),
     "Last accepted update": activity ? formatUpdateAge(activity) : "unknown",
-    State: activity?.state ?? "unknown",
+    State: status.is_finished ? "ended by the operator" : (activity?.state ?? "unknown"),
     "Live members": formatCount(samples.at(-1).live_member_count),
     "Leases lost": formatCount(status.timed_out_session_count),
     "Updates accepted": formatCount(status.accepted_update_count),
     "Updates in the model": formatCount(status.aggregated_update_count),
+    "Records offered": formatCount(report?.offered_record_count ?? null),
+    "Records saved": formatCount(report?.saved_record_count ?? null),
   };
   setChildren("figures", ...Object.entries(figures).map(([title, text]) => createCard(title, createElement("p", "figure", text))));
   const exclusionNote = status.awaited_excluder_count ? "Training waits for the members' exclusions; see bodega exclusions list. " : "";
-  setChildren("state-notes", exclusionNote + (STATE_NOTES[activity?.state] ?? ""));
+  setChildren("state-notes", exclusionNote + (status.is_finished ? "The operator has finished the run." : (STATE_NOTES[activity?.state] ?? "")));
   renderCurves(curves, stale_curves_time);
   const listPoints = (field) => samples.map((sample) => [sample.time, sample[field]]);
   setChildren("plots", ...Object.entries(SERIES).map(([field, title]) => createCard(title, createPlot(title, listPoints(field), { allowsLogScale: LOG_SCALE_SERIES.includes(field) }))));
   renderNodes(status.processes);
   renderGroups(status.groups);
   renderLostLeases(lost_leases, members);
-  renderMembers(members);
+  const accounts = new Map(report?.members.map((row) => [row.number, row]));
+  renderMembers(members.map((member) => ({ ...member, account: accounts.get(member.number) })));
 }
 
 let snapshotMilliseconds = null; // When the data on the page was sampled, on the browser's clock.

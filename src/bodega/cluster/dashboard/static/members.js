@@ -3,7 +3,7 @@
 import { formatCount, formatTime, getElement, renderTable, setChildren } from "./dom.js";
 
 const PAGE_ROW_COUNT = 100;
-const HEADINGS = ["Member", "State", "Records", "Updates", "Refused", "Leases lost", "Last seen"];
+const HEADINGS = ["Member", "State", "Records", "Updates", "Refused", "Leases lost", "Last seen", "Offered", "Trained by others", "Still open"];
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 
 let members = [];
@@ -27,7 +27,12 @@ const foldText = (text) =>
 
 function formatRow(member) {
   const counts = [member.trained_record_count, member.update_count, member.refused_update_count, member.lost_lease_count];
-  return [member.name, member.state, ...counts.map(formatCount), member.last_seen_time ? formatTime(member.last_seen_time) : "–"];
+  return [member.name, member.state, ...counts.map(formatCount), member.last_seen_time ? formatTime(member.last_seen_time) : "–", ...formatAccount(member.account)];
+}
+
+function formatAccount(account) {
+  if (account?.statement !== "stated") return [account?.statement === "withheld" ? "withheld" : "–", "–", "–"];
+  return [account.offered_record_count, account.trained_by_others_record_count, account.open_record_count].map(formatCount);
 }
 
 export function renderMembers(newMembers = members) {
