@@ -521,10 +521,15 @@ def test_a_full_model_is_trained_and_its_recipe_reaches_the_next_runs():
         assert train_rows()["trained_record_count"] == 10
         Path("trained").mkdir()
         run_command("model", "export", "first", "--output", "trained")
+        run_command("finish", "first", "--output", "final")
     finally:
         run_command("down", "first")
     model = transformers.AutoModelForCausalLM.from_pretrained("trained")
     assert not torch.equal(model.lm_head.weight, create_chat_model().lm_head.weight)
+    final_model = transformers.AutoModelForCausalLM.from_pretrained("final")
+    assert torch.equal(final_model.lm_head.weight, model.lm_head.weight)
+    assert transformers.AutoTokenizer.from_pretrained("final").get_vocab() == create_tokenizer().get_vocab()
+    assert f'base_model: "{NAME}"' in Path("final/README.md").read_text()
 
     for name, options in {"restarted": [], "continued": ["--model", "trained"]}.items():
         run_command(
