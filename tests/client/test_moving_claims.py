@@ -135,7 +135,8 @@ async def test_releaser_takes_back_what_the_idle_member_lacks(harness):
         await mirror.training
         await asyncio.sleep(10)
         assert hoarder.get_statistics().hot_record_count > 2000
-        assert hoarder.get_statistics().session_count == 2
+        # Its own first share may include records of the mirror, which a second release passes on.
+        assert hoarder.get_statistics().session_count in (2, 3)
 
 
 @simulate()

@@ -7,6 +7,7 @@ import pytest
 from bodega.client.models import anchor_cache, model_copy
 from bodega.cluster.backup import download
 from bodega.cluster.backup.repository import BackupRepository
+from bodega.gateway.chunk_cache import ChunkCache
 from bodega.protocol.blobs import BlobKind
 from bodega.protocol.limits import DOWNLOAD_TIMEOUT_SECONDS
 from bodega.protocol.manifest import Aggregation
@@ -121,6 +122,8 @@ async def test_deleted_version_is_replaced_while_two_of_its_stores_are_down(harn
     await harness.wait_until(
         lambda: newest.blob_keys <= list_services(harness, "store")[2]._index.blobs.keys()
     )
+    for gateway in list_services(harness, "gateway"):  # Its cache would still serve the deleted version.
+        gateway.forwarder.chunks = ChunkCache()
     async with harness.create_client([]) as client:
         kill_stores(harness, 2)
         model = await asyncio.wait_for(model_copy.fetch_version(client._engine._router, None, version), 25)
