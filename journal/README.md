@@ -105,6 +105,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Starting a run from a Transformers checkpoint](transformers-checkpoints.md)
 - [Stopping and sizing tasks in a batch queue](batch-queues.md)
 - [What a task costs on the trainer's device](device-overhead.md)
+- [Continuity replaces the search for checkpoints](continuity.md)
 - [Batched checksums, an eager packing check and packed recipes](batched-checksums.md)
 - [Lightning on the planner](lightning-connector.md)
 - [Recipes: fine-tuning without code](recipes.md)

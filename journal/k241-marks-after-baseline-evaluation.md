@@ -1,5 +1,7 @@
 # K241: Marks were lost after a baseline evaluation
 
+Since [continuity](continuity.md), marks never return after a reload.
+
 **Closed** by [attempts](task-attempts.md): after a reload, marks return only if all trained parameters are restored exactly. Otherwise an earlier optimizer is refused. The rest of this entry describes release 0.4.0, whose detectors and their tests are deleted.
 
 A model testing the connectors with generated loops found it. A loop called `load_weights` in the middle of a task, restored its trained weights by `load_state_dict`, and continued with an optimizer that had a part of the model.

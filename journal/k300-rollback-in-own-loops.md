@@ -1,5 +1,7 @@
 # K300: a member's own loop discarded steps, and their records were done
 
+**Superseded** by [continuity](continuity.md). The rest of this entry describes release 0.6.0.
+
 Found by a model testing the connectors with the loops of release 0.4.0.
 
 **Symptom.** Of 140 tasks with a rollback or a submitted checkpoint, 26 were accepted. 0.4.0's own tests showed more: a checkpoint after

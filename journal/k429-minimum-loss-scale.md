@@ -1,5 +1,7 @@
 # K429: one record with a NaN loss drove the FP16 loss scale to underflow
 
+The probe passes below were [replaced by a shorter rule](continuity.md#fp16) after release 0.6.0.
+
 Found by a model testing the training connectors.
 
 **Symptom.** With one such record, 722 of 3,065 done records changed nothing, and the rest of its batch stayed untrained.

@@ -1,5 +1,7 @@
 # K621: the tries of a faulty record used up an own loop's schedule
 
+**Narrowed** by [the rule without probes](continuity.md#fp16). The rest of this entry describes release 0.6.0.
+
 **Found by** a model testing the training fixes. It was a regression of [K429](k429-minimum-loss-scale.md)'s rule, and was never released.
 
 **Symptom.** A loop over `iter_steps` with a decay over `len(dataset)` steps raised "a step at learning rate 0", with 63 of 191 healthy records trained.

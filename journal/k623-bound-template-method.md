@@ -1,5 +1,7 @@
 # K623: a collator that holds the bound `apply_chat_template` is not checked
 
+**Closed** by [a declaration](continuity.md). The rest of this entry describes release 0.6.0.
+
 **Found by** a model testing the training fixes. It is fixed for Transformers' tokenizers.
 
 **Symptom.** With `functools.partial(tokenizer.apply_chat_template, tokenize=False)` and a template that omits answers, 8 chats were done without them.

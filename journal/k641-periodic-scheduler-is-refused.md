@@ -1,5 +1,7 @@
 # K641: a module that steps its scheduler periodically cannot train a short task
 
+**Closed** by [a declaration](continuity.md). The rest of this entry describes release 0.6.0.
+
 **Found by** a model testing [K592](k592-epoch-scheduler.md)'s fix, which caused it. A module that steps every third batch had its last task, of two steps, trained and then refused, also after a restart.
 
 **Cause.** `fit_task` refused a task of several steps in which a scheduler with the interval `"epoch"` had not advanced.

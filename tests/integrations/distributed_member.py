@@ -15,6 +15,8 @@ from bodega.integrations.huggingface import train_task
 from bodega.integrations.pytorch import (
     DistributedClient,
     TaskDataset,
+    copy_weights,
+    edit_weights,
     iter_steps,
     load_weights,
     submit_weights,
@@ -56,8 +58,9 @@ def train_steps(task, module, model, evaluates_baseline=False):
         optimizer.step()
         if evaluates_baseline:
             trained_weights = copy.deepcopy(model.state_dict())
-            load_weights(task, model)
-            model.load_state_dict(trained_weights)
+            with edit_weights(task, model):
+                copy_weights(task.call_task(lambda task: task.load_model(as_reference=True)), model)
+                model.load_state_dict(trained_weights)
     return submit_weights(task, model)
 
 

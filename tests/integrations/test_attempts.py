@@ -17,7 +17,7 @@ require_modules("torch")
 import torch
 
 import bodega
-from bodega.client.training.checksums import ChecksumLog, LoadedChecksums, Observation, compute_checksums
+from bodega.client.training.weight_log import Cause, WeightLog
 from bodega.integrations.pytorch import (
     TaskDataset,
     iter_steps,
@@ -184,7 +184,8 @@ def test_model_that_lacks_the_steps_of_its_copy_is_refused(task, model, train_ph
 def test_steps_of_a_copy_may_be_written_to_the_model(task, model, check_submission, is_copy_first):
     for is_copy in (is_copy_first, not is_copy_first):
         train_dataset(task, trained_model := copy.deepcopy(model) if is_copy else model, step_count=2)
-        model.counts.data.copy_(trained_model.counts)
+        with edit_weights(task, model):
+            model.counts.data.copy_(trained_model.counts)
     check_submission(model, 20)
 
 
@@ -224,7 +225,7 @@ def test_new_model_may_not_repeat_the_task_from_a_checkpoint(task, model):
 def test_each_attempt_may_repeat_an_edit_of_the_loaded_weights(task, model):
     for _ in range(2):
         load_weights(task, model)
-        model.counts.data += 0.125
+        model.counts.data[:8] += 0.125
         train_dataset(task, model)
     assert submit_weights(task, model).record_count == RECORD_COUNT
 
@@ -317,11 +318,15 @@ def test_model_from_a_torchscript_file_is_trained(task_and_blocks, tmp_path):
 
 
 def test_scalar_that_is_clamped_to_an_earlier_loaded_value_is_no_checkpoint():
-    model, scalar = torch.nn.Module(), torch.nn.Parameter(torch.zeros(()))
     for loaded_value in (0.0, 0.5):
-        scalar.data.fill_(loaded_value)
-        (loaded := LoadedChecksums()).record_checksums(model, [scalar], compute_checksums([scalar]))
-        log = ChecksumLog([scalar], loaded)
-        for value, step_number in ((loaded_value, None), (-1.0, 1), (0.0, None)):
-            log.observations.append(Observation(compute_checksums([torch.tensor(value)]), step_number, False))
-        assert not log.has_foreign_checkpoint(log.read_states(), False)
+        log = WeightLog([torch.tensor(loaded_value)], is_loaded=True)
+        log.finish_step([torch.tensor(-1.0)])
+        log.observe_parameters([torch.tensor(0.5 - loaded_value)], Cause.UNDECLARED)
+        assert log.find_violation() is None
+
+
+def test_rounded_checkpoint_of_another_process_is_refused_after_the_load(task, model):
+    model.counts.data += 0.125
+    train_dataset(task, model)
+    with pytest.raises(bodega.InputError, match=r"most trainable values.*edit_weights"):
+        submit_weights(task, model)

@@ -20,7 +20,14 @@ from accelerate import Accelerator
 from torch.utils.checkpoint import checkpoint
 
 import bodega
-from bodega.integrations.pytorch import TaskDataset, edit_weights, iter_steps, load_weights, submit_weights
+from bodega.integrations.pytorch import (
+    TaskDataset,
+    copy_weights,
+    edit_weights,
+    iter_steps,
+    load_weights,
+    submit_weights,
+)
 from bodega.integrations.task_account import get_account
 from tests.integrations.counting import RECORD_COUNT
 from tests.integrations.counting_model import CountingModel, NormalizingModel
@@ -292,7 +299,7 @@ def test_restore_in_place_after_a_second_load_is_refused(loop):
     loop.dataset, loop.optimizer = start_task(loop.task, loop.model)
     loop.model.counts.detach().copy_(counts)
     loop.train_steps(loop.iter_steps())
-    with pytest.raises(bodega.InputError, match="restored after load_weights"):
+    with pytest.raises(bodega.InputError, match="written outside an optimizer step"):
         submit_weights(loop.task, loop.model)
 
 
@@ -772,8 +779,9 @@ def test_loop_may_load_and_restore_its_weights_after_a_skipped_fused_step(loop):
         scaler.update()
         if step_index == 0:
             trained_weights = copy.deepcopy(loop.model.state_dict())
-            load_weights(loop.task, loop.model)
-            loop.model.load_state_dict(trained_weights)
+            with edit_weights(loop.task, loop.model):
+                copy_weights(loop.task.load_model(as_reference=True), loop.model)
+                loop.model.load_state_dict(trained_weights)
     assert loop.submit_and_finish() == RECORD_COUNT - 5
 
 

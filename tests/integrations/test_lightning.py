@@ -351,7 +351,7 @@ def test_scheduler_with_the_default_interval_is_refused_unless_the_module_steps_
     with pytest.raises(bodega.InputError, match="StepLR with the interval 'epoch'"):
         fit_task(task, module, create_trainer(max_steps=2), get_id, batch_size=1)
     module = create_module(configure_optimizers=configure_optimizers, on_train_batch_end=step_scheduler)
-    fit_task(task, module, create_trainer(max_steps=2), get_id, batch_size=1)
+    fit_task(task, module, create_trainer(max_steps=2), get_id, batch_size=1, allow_epoch_scheduler=True)
     assert rates == [1, 0.1]
 
 
@@ -366,45 +366,7 @@ def test_lightning_trains_with_a_timed_validation(counting_run):
     assert result.record_count == RECORD_COUNT
 
 
-def test_module_that_steps_its_scheduler_periodically_trains_a_short_task(client, caplog):
-    def configure_optimizers(self):
-        optimizer = CountingModule.configure_optimizers(self)
-        return [optimizer], [torch.optim.lr_scheduler.StepLR(optimizer, 1)]
-
-    def step_scheduler(self, *_):
-        if self.global_step % 3 == 0:
-            self.lr_schedulers().step()
-
-    module = create_module(configure_optimizers=configure_optimizers, on_train_batch_end=step_scheduler)
-    result = fit_task(next(client.iter_tasks()), module, create_trainer(max_steps=2), get_id, batch_size=1)
-    assert result.record_count == 2
-    assert "has not advanced in this task" in caplog.text
-
-
-def test_a_method_named_step_does_not_count_as_a_scheduler_step(client):
-    class HelperModule(CountingModule):
-        def training_step(self, *arguments):
-            return self.step(*arguments)
-
-        step = CountingModule.training_step
-
-        def configure_optimizers(self):
-            optimizer = super().configure_optimizers()
-            return [optimizer], [torch.optim.lr_scheduler.StepLR(optimizer, 1)]
-
-    class PeriodicModule(HelperModule):
-        def on_train_batch_end(self, *_):
-            if self.global_step % 3 == 0:
-                self.lr_schedulers().step()
-
-    task = next(client.iter_tasks())
-    with pytest.raises(bodega.InputError, match="StepLR with the interval 'epoch'"):
-        fit_task(task, HelperModule(), create_trainer(max_steps=2), get_id, batch_size=1)
-    assert fit_task(task, PeriodicModule(), create_trainer(max_steps=2), get_id, batch_size=1).accepted
-
-
-@pytest.mark.xfail(strict=True, raises=bodega.InputError, reason="K641: no name in the method has `sch`")
-def test_module_with_a_step_helper_may_give_its_scheduler_any_name(client):
+def test_module_that_steps_its_scheduler_periodically_trains_a_short_task(client):
     class Module(CountingModule):
         step = CountingModule.training_step
 
@@ -418,4 +380,5 @@ def test_module_with_a_step_helper_may_give_its_scheduler_any_name(client):
             return [optimizer], [self.lr_decay]
 
     task = next(client.iter_tasks())
-    assert fit_task(task, Module(), create_trainer(max_steps=2), get_id, batch_size=1).accepted
+    options = {"batch_size": 1, "allow_epoch_scheduler": True}
+    assert fit_task(task, Module(), create_trainer(max_steps=2), get_id, **options).accepted

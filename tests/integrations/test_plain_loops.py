@@ -23,6 +23,7 @@ from torch.utils.data import DataLoader, IterableDataset
 import bodega
 from bodega.integrations.pytorch import (
     TaskDataset,
+    copy_weights,
     iter_steps,
     load_weights,
     save_initial_model,
@@ -150,7 +151,8 @@ def undo_step(task, learner, marks_batches=False):
         checkpoint = copy.deepcopy(learner.model.state_dict())
         learner.train_rows(batch.rows)
         if step == 2:
-            learner.model.load_state_dict(checkpoint)
+            with edit_weights(task, learner.model) if marks_batches else contextlib.nullcontext():
+                learner.model.load_state_dict(checkpoint)
         if marks_batches:
             (batch.mark_untrained if step == 2 else batch.mark_trained)()
 
@@ -172,7 +174,8 @@ def undo_step_through_data(task, learner, marks_batch=False):
         checkpoint = learner.model.counts.detach().clone()
         learner.train_rows(batch.rows)
         if step == 2:
-            learner.model.counts.data.copy_(checkpoint)
+            with batch.edit_weights() if marks_batch else contextlib.nullcontext():
+                learner.model.counts.data.copy_(checkpoint)
             if marks_batch:
                 batch.mark_untrained()
 
@@ -309,9 +312,9 @@ def test_unambiguous_loop_is_exact(counting_run, train_task):
         (overflow_with_fused_optimizer, "no step .* batches of 4 records"),
         (undo_step, "written after its steps on 12 records"),
         (restore_checkpoint_after_loop, "written after its steps on 23 records"),
-        (undo_step_through_data, "checkpoint .* steps on 4 records"),
-        (undo_two_steps_through_data, "checkpoint .* steps on 8 records"),
-        (restore_checkpoint_through_data, "checkpoint .* steps on 11 records"),
+        (undo_step_through_data, "with earlier values"),
+        (undo_two_steps_through_data, "with earlier values"),
+        (restore_checkpoint_through_data, "with earlier values"),
         (skip_while_another_thread_steps, "no step .* batches of 4 records"),
         (restore_initial_weights_after_loop, "leaves the initial weights unchanged"),
         (warm_up_from_zero, "no step .* batches of 4 records"),
@@ -345,29 +348,39 @@ def select_checkpoint_without_loading_it(task, learner):
 
 
 @pytest.mark.parametrize("argument_name", ["delta", "weights"])
-@pytest.mark.parametrize(
-    ("compute_delta", "message", "missing_indexes"),
-    [
-        (reset_weights_after_explicit_marks, "initial weights.* after which 8 records", range(8)),
-        (
-            functools.partial(reset_weights_after_explicit_marks, restored_step=1),
-            "checkpoint.* after which 4 records",
-            range(4, 8),
-        ),
-        (select_checkpoint_without_loading_it, "checkpoint .* steps on 33 records", range(12, RECORD_COUNT)),
-    ],
-)
-def test_delta_that_lacks_steps_is_refused_until_its_records_are_marked(
-    counting_run, compute_delta, message, missing_indexes, argument_name
-):
+@pytest.mark.parametrize("restored_step", [0, 1])
+def test_rollback_is_refused_whatever_the_marks_and_the_options(counting_run, argument_name, restored_step):
     with counting_run.create_client() as client:
         base = (task := next(client.iter_tasks())).load_model()["counts"] * (argument_name == "weights")
-        arguments = {argument_name: {"counts": base + compute_delta(task, Learner()).detach().numpy()}}
-        with pytest.raises(bodega.InputError, match=message):
-            task.submit(**arguments)
-        task.mark_trained(range(RECORD_COUNT))
-        task.mark_untrained(missing_indexes)
-        assert task.submit(**arguments).record_count == sum(counting_run.fetch_counts())
+        counts = reset_weights_after_explicit_marks(task, Learner(), restored_step).detach().numpy()
+        for allow_other_weights in (False, True):
+            with pytest.raises(bodega.InputError, match=r"earlier values.*edit_weights"):
+                task.submit(
+                    **{argument_name: {"counts": base + counts}}, allow_other_weights=allow_other_weights
+                )
+
+
+@pytest.mark.parametrize("argument_name", ["delta", "weights"])
+def test_checkpoint_is_refused_until_it_is_declared(counting_run, argument_name):
+    with counting_run.create_client() as client:
+        base = (task := next(client.iter_tasks())).load_model()["counts"] * (argument_name == "weights")
+        counts = select_checkpoint_without_loading_it(task, Learner()).numpy()
+        arguments = {argument_name: {"counts": base + counts}}
+        for _ in range(2):
+            with pytest.raises(bodega.InputError, match="allow_other_weights=True"):
+                task.submit(**arguments)
+        task.mark_untrained(range(12, RECORD_COUNT))
+        assert task.submit(**arguments, allow_other_weights=True).record_count == sum(
+            counting_run.fetch_counts()
+        )
+
+
+def test_initial_weights_are_refused_after_steps_although_no_change_is_allowed(counting_run):
+    with counting_run.create_client() as client:
+        weights = (task := next(client.iter_tasks())).load_model()
+        train_each_batch(task, Learner())
+        with pytest.raises(bodega.InputError, match="allow_other_weights=True"):
+            task.submit(weights=weights, allow_unchanged=True)
 
 
 def train_over_dataset(task, learner, after_step=lambda: None):
@@ -387,14 +400,15 @@ def test_rollback_through_data_after_iter_steps_is_refused(counting_run):
             submit_weights(task, model)
 
 
-def test_iter_steps_allows_the_rollback_of_an_inner_step(counting_run):
+def test_iter_steps_allows_the_declared_rollback_of_an_inner_step(counting_run):
     with counting_run.create_client() as client:
         load_weights(task := next(client.iter_tasks()), model := (learner := Learner()).model)
         for (rows,) in iter_steps(TaskDataset(task), learner.optimizer, batch_size=4, collate_fn=list):
             checkpoint = model.counts.detach().clone()
             learner.compute_gradient(rows)
-            torch.optim.SGD(model.parameters(), lr=5).step()
-            model.counts.data.copy_(checkpoint)
+            with edit_weights(task, model):
+                torch.optim.SGD(model.parameters(), lr=5).step()
+                model.counts.data.copy_(checkpoint)
             learner.apply_gradient()
         submit_weights(task, model)
     assert counting_run.fetch_counts() == [1] * RECORD_COUNT
@@ -402,11 +416,12 @@ def test_iter_steps_allows_the_rollback_of_an_inner_step(counting_run):
 
 def evaluate_baseline(task, model, uses_state_dict=False):
     counts = model.counts.detach().clone()
-    load_weights(task, model)
-    if uses_state_dict:
-        model.load_state_dict({"counts": counts})
-    else:
-        model.counts.data.copy_(counts)
+    with edit_weights(task, model):
+        copy_weights(task.load_model(as_reference=True), model)
+        if uses_state_dict:
+            model.load_state_dict({"counts": counts})
+        else:
+            model.counts.data.copy_(counts)
 
 
 def evaluate_baseline_in_each_batch(task, learner, uses_state_dict=False):
@@ -431,7 +446,7 @@ def evaluate_baseline_before_each_step(task, learner):
     "train_task",
     [train_each_batch, accumulate_and_mark, train_over_dataset, evaluate_baseline_before_each_step],
 )
-def test_marks_return_with_the_trained_weights(counting_run, train_task, uses_state_dict):
+def test_declared_baseline_evaluation_keeps_the_marks(counting_run, train_task, uses_state_dict):
     with counting_run.create_client() as client:
         load_weights(task := next(client.iter_tasks()), model := (learner := Learner()).model)
         train_task(task, learner)
@@ -488,21 +503,26 @@ def test_iter_steps_may_not_continue_without_a_restore(counting_run):
 def reset_before_each_batch(task, learner):
     delta = torch.zeros(RECORD_COUNT)
     for batch in task.iter_batches(4):
-        learner.model.counts.data.zero_()
+        with edit_weights(task, learner.model):
+            learner.model.counts.data.zero_()
         learner.train_rows(batch.rows)
         delta += learner.model.counts.detach()
     return delta
 
 
-def test_restored_weights_are_not_trained_on_the_same_dataset_again(counting_run):
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_restored_weights_are_not_trained_on_the_same_dataset_again(counting_run, is_declared):
     with counting_run.create_client() as client:
         load_weights(task := next(client.iter_tasks()), model := (learner := Learner()).model)
         train_over_dataset(task, learner)
-        evaluate_baseline(task, model)
+        counts = model.counts.detach().clone()
+        load_weights(task, model)
+        with edit_weights(task, model) if is_declared else contextlib.nullcontext():
+            model.counts.data.copy_(counts)
         learner.optimizer = torch.optim.SGD(model.parameters(), lr=1)
         train_over_dataset(task, learner)
-        assert submit_weights(task, model).record_count == RECORD_COUNT
-    assert counting_run.fetch_counts() == [1] * RECORD_COUNT
+        with pytest.raises(bodega.InputError, match="restored after load_weights"):
+            submit_weights(task, model)
 
 
 def sum_deltas_of_batches(task, learner):
@@ -511,7 +531,8 @@ def sum_deltas_of_batches(task, learner):
         learner.train_rows(batch.rows)
         task.mark_trained(batch.task_indexes)
         delta += learner.model.counts.detach()
-        learner.model.counts.data.zero_()
+        with edit_weights(task, learner.model):
+            learner.model.counts.data.zero_()
     return delta
 
 
@@ -526,7 +547,8 @@ def apply_outer_step_in_each_round(task, learner):
     for step, batch in enumerate(task.iter_batches(4, auto_mark=False)):
         if step in (2, 4):
             counts.grad = initial_counts - counts.detach()
-            counts.data.copy_(initial_counts)
+            with edit_weights(task, learner.model):
+                counts.data.copy_(initial_counts)
             learner.apply_gradient()
             initial_counts = counts.detach().clone()
         learner.train_rows(batch.rows)
@@ -568,7 +590,12 @@ def test_delta_with_all_marked_records_is_accepted(counting_run, compute_delta):
     with counting_run.create_client() as client:
         for task in client.iter_tasks(23):
             delta = compute_delta(task, learner := Learner())
-            task.submit({"counts": delta.detach().numpy()})
+            is_other = compute_delta in (
+                sum_deltas_of_batches,
+                reset_before_each_batch,
+                mark_only_the_selected_checkpoint,
+            )
+            task.submit({"counts": delta.detach().numpy()}, allow_other_weights=is_other)
             del learner  # Its parameters exist during `submit`.
     assert counting_run.fetch_counts() == [1] * RECORD_COUNT
 
@@ -681,8 +708,8 @@ def test_trainer_may_keep_its_own_weights_beside_a_reference_model(counting_run)
             load_weights(task, reference_model)
             initial_counts = learner.model.counts.detach().clone()
             train_each_batch(task, learner)
-            task.submit({"counts": (learner.model.counts.detach() - initial_counts).numpy() / 2})
-    assert counting_run.fetch_counts() == [0.5] * RECORD_COUNT
+            task.submit({"counts": (learner.model.counts.detach() - initial_counts).numpy()})
+    assert counting_run.fetch_counts() == [1] * RECORD_COUNT
 
 
 def test_sum_of_the_changes_of_batches_may_be_loaded_and_submitted(counting_run):

@@ -407,7 +407,6 @@ def test_own_loop_trains_all_but_the_faulty_record(counting_run, compute_loss, h
     assert counting_run.fetch_counts() == [5 <= index < 15 and index != 7 for index in range(RECORD_COUNT)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K429: a loop's last step is not observed")
 def test_loop_that_breaks_after_each_skipped_step_trains_the_other_records(counting_run):
     model, scaler = CountingModel(), torch.GradScaler("cpu", init_scale=1)
     with counting_run.create_client(range(5, 10)) as client:
@@ -429,13 +428,7 @@ def test_loop_that_breaks_after_each_skipped_step_trains_the_other_records(count
     [
         (15, 1),
         (35, 1),
-        pytest.param(
-            16,
-            4,
-            marks=pytest.mark.xfail(
-                strict=True, raises=bodega.InputError, reason="K621: the separate steps exceed the schedule"
-            ),
-        ),
+        (16, 4),
     ],
 )
 def test_repetitions_of_a_faulty_record_leave_no_step_beyond_an_own_schedule(
@@ -459,6 +452,23 @@ def test_repetitions_of_a_faulty_record_leave_no_step_beyond_an_own_schedule(
             submit_weights(task, model)
         assert client.get_statistics().declined_record_count == 1
     assert sum(counting_run.fetch_counts()) == len(rows) - 1
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="K621: the separate steps exceed the step count")
+def test_own_loop_with_a_faulty_record_may_use_a_scheduler_of_a_fixed_length(counting_run):
+    model, scaler = CountingModel(), torch.GradScaler("cpu", init_scale=1)
+    with counting_run.create_client(range(5, 10)) as client:
+        for task in client.iter_tasks():
+            load_weights(task, model)
+            optimizer = torch.optim.SGD(model.parameters(), lr=1)
+            scheduler = torch.optim.lr_scheduler.OneCycleLR(torch.optim.SGD(model.parameters()), 1, 2)
+            for (ids,) in iter_steps(TaskDataset(task, operator.itemgetter("id")), optimizer, batch_size=3):
+                scaler.scale(compute_loss_with_nan(model, ids)).backward()
+                scaler.step(optimizer)
+                scaler.update()
+                scheduler.step()
+            submit_weights(task, model)
+    assert sum(counting_run.fetch_counts()) == 4
 
 
 def test_own_loop_cannot_submit_after_a_divergence_error(client):

@@ -126,6 +126,11 @@ def _parse_deadline(_context: click.Context, _option: click.Parameter, text: str
 )
 @click.option("--allow-unchanged", is_flag=True, help="Count records as trained even if no weight changes.")
 @click.option(
+    "--allow-other-weights",
+    is_flag=True,
+    help="Submit a delta that is not the result of the last PyTorch step, such as an average or a noisy one.",
+)
+@click.option(
     "--report-loss/--no-report-loss",
     default=True,
     help="Send each update's mean loss for the run's curves.  [default: report]",
@@ -148,6 +153,7 @@ def train_records(
     batch_size: int | None,
     delay_seconds_per_record: float,
     allow_unchanged: bool,
+    allow_other_weights: bool,
     report_loss: bool,
     report_counts: bool,
     as_json: bool,
@@ -180,10 +186,11 @@ def train_records(
         client._needs_thread = False  # No step blocks this command's event loop.
         print_fields(client._source_options, client.credentials.manifest.tags)
         pinned = find_pinned_recipe(client.credentials.manifest.model_metadata)
-        if pinned and (trainer_name or delay_seconds_per_record or allow_unchanged):
+        if pinned and (trainer_name or delay_seconds_per_record or allow_unchanged or allow_other_weights):
             raise click.UsageError(
-                "this run is trained by its recipe, so --trainer, --delay-seconds-per-record and "
-                "--allow-unchanged do not apply; for a trainer of your own, call load_recipe in Python"
+                "this run is trained by its recipe, so --trainer, --delay-seconds-per-record, "
+                "--allow-unchanged and --allow-other-weights do not apply; for a trainer of your own, call "
+                "load_recipe in Python"
             )
         if base_model_path and not pinned:
             raise click.UsageError("--base-model applies only to a run that has a recipe")
@@ -215,7 +222,13 @@ def train_records(
                 await _run_recipe(client, recipe_trainer, max_records, seconds_per_update)
             elif trainer is not None:
                 await _run_trainer(
-                    client, trainer, max_records, records_per_batch, allow_unchanged, seconds_per_update
+                    client,
+                    trainer,
+                    max_records,
+                    records_per_batch,
+                    allow_unchanged,
+                    seconds_per_update,
+                    allow_other_weights,
                 )
             else:
                 await run_fake_training(
@@ -283,6 +296,7 @@ async def _run_trainer(
     batch_size: int,
     allow_unchanged: bool = False,
     seconds_per_update: float | None = None,
+    allow_other_weights: bool = False,
 ) -> None:
     def train_task(task: Task) -> Future[SubmitResult]:
         batches = task.iter_batches(batch_size)
@@ -296,9 +310,12 @@ async def _run_trainer(
             ) from error
         if inspect.getgeneratorstate(batches) == inspect.GEN_CREATED:
             raise InputError("the trainer returned without finishing a batch; it must loop over its batches")
-        if delta is None:
-            return task.submit_in_background(weights=weights, allow_unchanged=allow_unchanged)
-        return task.submit_in_background(delta, allow_unchanged=allow_unchanged)
+        return task.submit_in_background(
+            delta,
+            weights=weights if delta is None else None,
+            allow_unchanged=allow_unchanged,
+            allow_other_weights=allow_other_weights,
+        )
 
     async def wait_for_verdict(submission: Future[SubmitResult]) -> None:
         await asyncio.wrap_future(submission)

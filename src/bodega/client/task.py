@@ -236,6 +236,7 @@ class Task(_BaseTask):
         while batch := state.take_buffered_batch(batch_size, auto_mark) or self._call_on_loop(
             state.wait_for_batch(batch_size, auto_mark)
         ):
+            state.records.steps.start_batch()
             yield batch
             if auto_mark:
                 state.records.finish_batch(batch)
@@ -249,11 +250,14 @@ class Task(_BaseTask):
         buffer_names: Collection[str] | None = None,
         buffer_values: Delta | None = None,
         allow_unchanged: bool = False,
+        allow_other_weights: bool = False,
     ) -> SubmitResult:
         """Submit the weight change of the trained records, and retry until there is a verdict.
 
         Pass the trained `weights`, from which the task's version is subtracted, or a `delta` of your own.
         `allow_unchanged` states that the records are trained even if no weight has changed.
+        `allow_other_weights` states that the update has the steps of exactly the trained records, although it
+        is not the result of the last step of a PyTorch optimizer, as after averaging or adding noise.
 
         InputError means that nothing was accepted: the delta does not match the model, or it is unclear which
         batches it contains. Correct that and submit again. After a verdict, another call returns that
@@ -272,7 +276,9 @@ class Task(_BaseTask):
         """
         if self._loop.is_closed() and (result := self._state.get_final_result()) is not None:
             return result
-        arguments = SubmitArguments(delta, weights, buffer_names, buffer_values, allow_unchanged)
+        arguments = SubmitArguments(
+            delta, weights, buffer_names, buffer_values, allow_unchanged, allow_other_weights
+        )
         change = create_weight_change(self._state, arguments, may_change=False)
         return self._call_on_loop(self._state.submit(change))
 
@@ -284,6 +290,7 @@ class Task(_BaseTask):
         buffer_names: Collection[str] | None = None,
         buffer_values: Delta | None = None,
         allow_unchanged: bool = False,
+        allow_other_weights: bool = False,
     ) -> concurrent.futures.Future[SubmitResult]:
         """Like `submit`, but return once `delta` is copied and validated, so the next task can start.
 
@@ -293,7 +300,9 @@ class Task(_BaseTask):
             future: concurrent.futures.Future[SubmitResult] = concurrent.futures.Future()
             future.set_result(result)
             return future
-        arguments = SubmitArguments(delta, weights, buffer_names, buffer_values, allow_unchanged)
+        arguments = SubmitArguments(
+            delta, weights, buffer_names, buffer_values, allow_unchanged, allow_other_weights
+        )
         change = create_weight_change(self._state, arguments, may_change=True)
         submission = self._call_on_loop(self._state.start_submission(change))
         return asyncio.run_coroutine_threadsafe(self._state.wait_for_result(submission), self._loop)
@@ -320,6 +329,7 @@ class AsyncTask(_BaseTask):
             state.wait_for_batch(batch_size, auto_mark)
         ):
             start_time = loop.time()
+            state.records.steps.start_batch()
             yield batch
             if auto_mark:
                 state.records.finish_batch(batch)
@@ -335,11 +345,14 @@ class AsyncTask(_BaseTask):
         buffer_names: Collection[str] | None = None,
         buffer_values: Delta | None = None,
         allow_unchanged: bool = False,
+        allow_other_weights: bool = False,
     ) -> SubmitResult:
         """See `Task.submit`. Cancelling the call does not cancel the submission."""
         if self._loop.is_closed() and (result := self._state.get_final_result()) is not None:
             return result
-        arguments = SubmitArguments(delta, weights, buffer_names, buffer_values, allow_unchanged)
+        arguments = SubmitArguments(
+            delta, weights, buffer_names, buffer_values, allow_unchanged, allow_other_weights
+        )
         change = create_weight_change(self._state, arguments, may_change=False)
         submission = self._state.submit(change)
         if _is_running_loop(self._loop):

@@ -72,7 +72,8 @@ class BodegaMod:
     `create_client` returns an unopened Client for the node. The train function finds the newest model in
     its message, reads its records from `get_task(context)`, and replies with the new arrays. It is not
     called once every record of the node is done. After a step of a PyTorch optimizer, a reply with the
-    initial weights is refused unless `allow_unchanged` is set.
+    initial weights is refused unless `allow_unchanged` is set, and one with other weights than that step's,
+    as from a mod that clips or adds noise, unless `allow_other_weights` is.
     """
 
     def __init__(
@@ -81,10 +82,12 @@ class BodegaMod:
         max_records: int = DEFAULT_MAX_RECORDS,
         *,
         allow_unchanged: bool = False,
+        allow_other_weights: bool = False,
     ) -> None:
         self._create_client = create_client
         self._max_records = max_records
         self._allow_unchanged = allow_unchanged
+        self._allow_other_weights = allow_other_weights
         self._tasks: dict[int, Task] = {}  # By node id, while its train function runs.
 
     def get_task(self, context: Context) -> Task:
@@ -132,7 +135,11 @@ class BodegaMod:
             if not reply.has_error():
                 _add_reported_loss(task, reply)
                 allow_unchanged = self._allow_unchanged or not task._state.has_optimizer_steps
-                result = task.submit(weights=_pop_arrays(reply), allow_unchanged=allow_unchanged)
+                result = task.submit(
+                    weights=_pop_arrays(reply),
+                    allow_unchanged=allow_unchanged,
+                    allow_other_weights=self._allow_other_weights,
+                )
                 reply.content[RECORD_KEY] = ConfigRecord(
                     {
                         "accepted": result.accepted,

@@ -34,6 +34,7 @@ def fit_task(
     val_dataloaders: Any = None,
     count_tokens: TokenCounter | None = None,
     allow_rising_loss: bool = False,
+    allow_epoch_scheduler: bool = False,
     wait: bool = True,
     **loader_options: Any,
 ) -> Submission:
@@ -44,7 +45,8 @@ def fit_task(
     call trains the task from its start.
 
     `submodule` is the path of the run's model within `module`, such as "model"; by default it is `module`.
-    `val_dataloaders` is passed to `trainer.fit`. The other arguments are those of `train_model`.
+    `val_dataloaders` is passed to `trainer.fit`. `allow_epoch_scheduler` states that the module or a callback
+    steps its schedulers of the interval "epoch". The other arguments are those of `train_model`.
     """
     distributed_task = as_distributed_task(task)
     validate_trainer(trainer, module, distributed_task.ranks.count)
@@ -61,7 +63,9 @@ def fit_task(
         )
         max_steps = None if trainer.max_steps == -1 else trainer.max_steps
         plan = loader.plan_steps(shuffle=shuffle, drop_last=drop_last, max_steps=max_steps)
-        step_losses = run_fit(trainer, module, submodule, dataset, loader, plan, val_dataloaders)
+        step_losses = run_fit(
+            trainer, module, submodule, dataset, loader, plan, val_dataloaders, allow_epoch_scheduler
+        )
         model = find_run_model(module, submodule)
         step_losses.finish_attempt(distributed_task, model, allow_rising_loss, is_shuffled=shuffle)
     return submit_weights(task, model, wait=wait)

@@ -24,13 +24,13 @@ from bodega.integrations.collation import CollatedBatch
 from bodega.integrations.learning_rate import follow_schedule
 from bodega.integrations.lightning_options import (
     find_run_model,
-    list_scheduler_states,
     validate_callbacks,
     validate_optimizer,
     validate_schedulers,
 )
 from bodega.integrations.model_tensors import list_trainable_parameters, unwrap_model
 from bodega.integrations.optimizer_step import check_learning_rate, has_learning_rate, register_optimizer
+from bodega.integrations.overflows import OverflowGuard
 from bodega.integrations.sharding import reshard_model
 from bodega.integrations.step_loader import Plan, PlanLength, StepLoader
 from bodega.integrations.step_losses import StepLosses
@@ -49,6 +49,7 @@ def run_fit(
     loader: StepLoader,
     plan: Plan,
     val_dataloaders: Any,
+    allow_epoch_scheduler: bool,
 ) -> StepLosses:
     """Load the task's weights and train `plan`, in one `trainer.fit` with new loops and step counters."""
     if trainer._checkpoint_connector._user_managed:
@@ -73,6 +74,11 @@ def run_fit(
         with patch.object(unwrap_model(module), "cpu", lambda: None):
             tear_down_strategy()
 
+    def start_task(_: Any) -> None:
+        epoch_loop.start_task(submodule)
+        if not allow_epoch_scheduler:
+            validate_schedulers(trainer)
+
     run_step, run_validation = strategy.training_step, epoch_loop.val_loop.run
 
     def train_without_cache(*arguments: Any) -> Any:
@@ -90,9 +96,7 @@ def run_fit(
         patches.enter_context(patch.object(strategy, "training_step", train_without_cache))
         patches.enter_context(patch.object(epoch_loop.val_loop, "run", validate_without_cache))
         patches.enter_context(patch.object(trainer, "fit_loop", fit_loop))
-        patches.enter_context(
-            patch.object(strategy, "setup_optimizers", lambda _: epoch_loop.start_task(submodule))
-        )
+        patches.enter_context(patch.object(strategy, "setup_optimizers", start_task))
         patches.enter_context(patch.object(strategy, "teardown", tear_down_on_device))
         # Under Slurm or with OnExceptionCheckpoint, Lightning would resume an earlier task's optimizer.
         patches.enter_context(
@@ -107,7 +111,7 @@ def run_fit(
         trainer.fit(module, PlanLength(dataset, batch_count), val_dataloaders)
     own_epoch_loop._batches_that_stepped = epoch_loop._batches_that_stepped
     dataset.ranks.call_on_all(epoch_loop.recorder.check_shards)
-    epoch_loop.recorder.check_rollback()
+    epoch_loop.recorder.check_continuity()
     return epoch_loop.recorder.losses
 
 
@@ -154,22 +158,20 @@ class _TaskEpochLoop(_TrainingEpochLoop):
             trainer.scaler,
             "return a loss of the module's trainable parameters",
         )
-        for callback in trainer.checkpoint_callbacks:  # It saves nothing at the step number of its last file.
+        for callback in trainer.checkpoint_callbacks:
+            # ModelCheckpoint skips a step whose number equals that of its previous save, in an earlier task.
             callback._last_global_step_saved = 0
         self._create_optimizer()
 
     def run(self, data_fetcher: Any) -> None:
         self.reset()
-        for plan in self._loader.iter_scaled_passes(self._plan, lambda: self.trainer.scaler):
+        for plan in OverflowGuard(self._loader, lambda: self.trainer.scaler).iter_passes(self._plan):
             if not self._dataset.trained_item_count:
                 self._start_schedule()
-                scheduler_states, first_step = list_scheduler_states(self.trainer), self.global_step
             for step in self._loader.iter_steps(plan):
                 self._run_step(step)
         if not self.global_step:
             raise StopIteration  # The fit loop then omits the epoch's last hooks, which may expect a batch.
-        if self._dataset.trained_item_count and self.global_step > first_step + 1:
-            validate_schedulers(self.trainer, scheduler_states)
         if self._validates_at_end() and self._should_check_val_epoch():
             self.trainer.validating = True
             self.trainer.lightning_module.on_validation_model_zero_grad()

@@ -4,7 +4,6 @@ journal/lightning-connector.md has the review of the options.
 """
 
 import inspect
-import logging
 from typing import Any
 
 import torch
@@ -13,9 +12,6 @@ from lightning.pytorch import LightningModule, Trainer, callbacks, plugins, stra
 from bodega.integrations.model_tensors import unwrap_model
 from bodega.protocol.errors import InputError
 
-_logger = logging.getLogger(__name__)
-
-_SCHEDULER_STEP_NAMES = frozenset({"step", "lr_scheduler_step"})
 _STRATEGIES = (strategies.SingleDeviceStrategy, strategies.DDPStrategy, strategies.ModelParallelStrategy)
 _PRECISIONS = (plugins.Precision, plugins.MixedPrecision, plugins.HalfPrecision, plugins.DoublePrecision)
 _REFUSED_CALLBACKS = {
@@ -111,38 +107,15 @@ def validate_optimizer(optimizer: torch.optim.Optimizer) -> None:
         raise _create_refusal("LBFGS", "it trains each batch several times")
 
 
-def list_scheduler_states(trainer: Any) -> list[Any]:
-    """Return each scheduler's `last_epoch`, or the learning rates for a class without that attribute."""
-    rates = [float(group.get("lr") or 0) for group in trainer.optimizers[0].param_groups]
-    return [getattr(config.scheduler, "last_epoch", rates) for config in trainer.lr_scheduler_configs]
-
-
-def validate_schedulers(trainer: Any, initial_states: list[Any]) -> None:
-    """Call it after the task's steps, because the module may step a scheduler itself."""
-    states = zip(trainer.lr_scheduler_configs, initial_states, list_scheduler_states(trainer), strict=True)
-    for config, initial_state, state in states:
-        if config.interval == "step" or state != initial_state:
-            continue
-        option = f"{type(config.scheduler).__name__} with the interval {config.interval!r}"
-        if not any(map(_may_step_scheduler, [trainer.lightning_module, *trainer.callbacks])):
+def validate_schedulers(trainer: Any) -> None:
+    for config in trainer.lr_scheduler_configs:
+        if config.interval != "step":
             raise _create_refusal(
-                option,
-                "each task is one epoch with a new scheduler, so it has not advanced; return "
-                "{'scheduler': scheduler, 'interval': 'step'} from configure_optimizers, or remove it",
+                f"{type(config.scheduler).__name__} with the interval {config.interval!r}",
+                "each task is one epoch with a new scheduler, so Lightning never advances it; return "
+                "{'scheduler': scheduler, 'interval': 'step'} from configure_optimizers. If the module or a "
+                "callback steps it, pass allow_epoch_scheduler=True",
             )
-        _logger.warning("%s has not advanced in this task, and the next task gets a new scheduler", option)
-
-
-def _may_step_scheduler(owner: Any) -> bool:
-    """A task may end before a periodic call of `step`, so only the code of the member's methods shows it."""
-    methods = (value for _, value in inspect.getmembers_static(owner) if inspect.isfunction(value))
-    has_own_step = hasattr(type(owner), "step")  # Then a caller must also name a scheduler, such as `sch`.
-    return any(
-        _SCHEDULER_STEP_NAMES.intersection((code := function.__code__).co_names)
-        and (not has_own_step or any("sch" in name.lower() for name in code.co_names + code.co_varnames))
-        for function in filter(inspect.isfunction, map(inspect.unwrap, methods))
-        if not str(function.__module__).startswith(("lightning.", "torch."))
-    )
 
 
 def _validate_ranks(strategy: Any, rank_count: int) -> None:

@@ -1,7 +1,6 @@
 """Whether an optimizer step changes the weights, determined without reading the device."""
 
 import contextlib
-import math
 import sys
 import traceback
 import weakref
@@ -86,27 +85,14 @@ def get_min_scale(scaler: Any) -> float:
     return min(float(scaler._init_scale), 1.0)
 
 
-def lower_scale_to_minimum(scaler: Any) -> None:
-    """It does nothing before the scaler's first use, which selects its device."""
-    if getattr(scaler, "_scale", None) is not None:
-        scaler._scale.clamp_(max=get_min_scale(scaler))
+def has_min_scale(scaler: Any) -> bool:
+    """This reads the device."""
+    return scaler is not None and scaler.is_enabled() and scaler.get_scale() <= get_min_scale(scaler)
 
 
 def reset_scale(scaler: Any) -> None:
     if getattr(scaler, "_scale", None) is not None:
         scaler.update(float(scaler._init_scale))
-
-
-def copy_scale(scaler: Any) -> torch.Tensor | None:
-    """Return the scale without reading the device, or None if the scaler has not been used."""
-    scale: torch.Tensor | None = getattr(scaler, "_scale", None)
-    return None if scale is None else scale.clone()
-
-
-def count_backoff_steps(scaler: Any, start_scale: torch.Tensor | None) -> int:
-    """Return how many skipped steps lower a result of `copy_scale` to the minimum."""
-    ratio = get_min_scale(scaler) / float(scaler._init_scale if start_scale is None else start_scale)
-    return max(0, math.ceil(math.log2(ratio) / math.log2(scaler.get_backoff_factor())))
 
 
 def finish_scaler_step(scaler: Any, scale_before: torch.Tensor) -> torch.Tensor:

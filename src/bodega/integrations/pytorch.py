@@ -90,7 +90,9 @@ def iter_steps(
     else:
         plan = loader.plan_batches(batch_sampler)
     with tracker.track_loop():
-        for pass_plan in loader.iter_scaled_passes(plan, lambda: tracker.get_scaler(), is_own_loop=True):
+        for pass_plan in tracker.overflows.iter_passes(plan, repeats_skipped_plan=False):
             for batches in loader.iter_steps(pass_plan):
                 yield tracker.start_iteration(batches)
                 tracker.finish_iteration()
+                if tracker.has_ended_schedule:
+                    return

@@ -18,12 +18,13 @@ from trl.trainer.sft_trainer import SFTTrainer
 
 from bodega.client.recipe import find_pinned_recipe
 from bodega.client.sources.identity import InvalidRecordError
+from bodega.client.sources.recipe_rows import is_chat, read_template_variables
 from bodega.integrations.batch_fields import IGNORED_LABEL
-from bodega.integrations.collation import Collator, group_into_packs
-from bodega.integrations.collator_chats import ChatCheckingCollator
+from bodega.integrations.collation import Collator, DeclaredBatch, group_into_packs
 from bodega.integrations.distributed import AnyTask, DistributedTask, as_distributed_task
 from bodega.integrations.packing_check import PROBE_PACK_LENGTH, check_packing
 from bodega.integrations.recipes.encoding import check_chat_example, split_into_windows
+from bodega.integrations.recipes.text_checks import check_messages_rendered
 from bodega.integrations.sft_examples import build_example
 from bodega.integrations.task_dataset import TaskDataset
 from bodega.integrations.task_trainer import TaskTrainer
@@ -38,6 +39,7 @@ _INDEX_COLUMN = "bodega_example_index"  # Identifies the examples that remain af
 class SFTTaskTrainer(TaskTrainer, SFTTrainer):
     args: Any
     data_collator: Any
+    processing_class: Any
     _has_prepared_examples = False  # Otherwise the collator renders the chats.
 
     def __init__(self, dataset: TaskDataset, **options: Any) -> None:
@@ -173,7 +175,7 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
         chat_template = self.chat_template or (processing_class.chat_template if self._is_vlm else None)
         prepare_messages = prepare_multimodal_messages if self._is_vlm else list
         for example in dataset:
-            try:
+            with _report_invalid_example(example):
                 if is_conversational_from_value(example):
                     example = maybe_convert_to_chatml(example)
                 check_chat_example(
@@ -183,17 +185,38 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
                     prepare_messages,
                     is_assistant_only=is_assistant_only,
                 )
-            except InvalidRecordError as error:
-                raise InputError(
-                    f"SFTTrainer cannot train {example!r:.200}: {error}. Convert such examples in a "
-                    "transform, or leave their records out with a record_filter"
-                ) from error
+
+    def _check_image_chats(self) -> None:
+        """TRL's collator renders these chats with the processor."""
+        for example in _list_examples(self._task_dataset):
+            names = ["messages"] if "messages" in example else ["prompt", "completion"]
+            if messages := [item for name in names if is_chat(example.get(name)) for item in example[name]]:
+                images = [example["image"]] if "image" in example else example.get("images")
+                with _report_invalid_example(example):
+                    options = {"chat_template": self.chat_template} | read_template_variables(example)
+                    render_chat = functools.partial(
+                        self.processing_class.apply_chat_template, **options | {"tokenize": False}
+                    )
+                    messages = prepare_multimodal_messages(copy.deepcopy(messages), images=images)
+                    check_messages_rendered(self._tokenizer, messages, render_chat, allows_media=True)
 
     def _create_collator(self) -> Collator:
         collate_examples = self._create_unchecked_collator()
-        if self._has_prepared_examples:
-            return collate_examples
-        return ChatCheckingCollator(collate_examples, self.processing_class, self._tokenizer)
+        if not (self._has_prepared_examples or self._has_default_collator):
+            return functools.partial(_require_declaration, collate_examples)
+        if self._is_vision_dataset:
+            self._task_dataset.ranks.call_on_first(self._check_image_chats)
+        return collate_examples
+
+    def get_eval_dataloader(self, *arguments: Any, **options: Any) -> Any:
+        """An evaluation shares the member's collator, but has no use for its declaration."""
+        collate_examples = self.data_collator
+        try:
+            if not self._has_default_collator:
+                self.data_collator = functools.partial(_remove_declaration, collate_examples)
+            return super().get_eval_dataloader(*arguments, **options)
+        finally:
+            self.data_collator = collate_examples
 
     def _create_unchecked_collator(self) -> Collator:
         if self._is_vision_dataset and self._has_default_collator and self.args.max_length:
@@ -207,6 +230,35 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
                 self.model, _PackCollator(collate_rows, PROBE_PACK_LENGTH), self.args.train_batch_size
             )
         return _PackCollator(collate_rows, pack_length) if pack_length else collate_rows
+
+
+@contextlib.contextmanager
+def _report_invalid_example(example: Mapping[str, Any]) -> Iterator[None]:
+    try:
+        yield
+    except InvalidRecordError as error:
+        raise InputError(
+            f"SFTTrainer cannot train {example!r:.200}: {error}. Convert such examples in a "
+            "transform, or leave their records out with a record_filter"
+        ) from error
+
+
+def _require_declaration(collate_examples: Collator, examples: list[Any]) -> Any:
+    """Only the member knows which template its collator renders a chat with."""
+    is_tokenized = all("input_ids" in example for example in examples)
+    batch = collate_examples(examples)
+    if not (is_tokenized or isinstance(batch, DeclaredBatch)):
+        raise InputError(
+            "data_collator tokenizes the examples itself, so it is unknown whether it keeps all of their "
+            "text, which a chat template may omit. Let SFTTrainer prepare them, or return "
+            "bodega.integrations.pytorch.DeclaredBatch(batch, kept=range(len(examples)))"
+        )
+    return batch
+
+
+def _remove_declaration(collate_examples: Collator, examples: list[Any]) -> Any:
+    batch = collate_examples(examples)
+    return batch.data if isinstance(batch, DeclaredBatch) else batch
 
 
 def _list_examples(dataset: TaskDataset) -> list[Any]:

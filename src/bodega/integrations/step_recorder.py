@@ -7,6 +7,7 @@ from typing import Any
 import torch
 
 from bodega.integrations.collation import CollatedBatch
+from bodega.integrations.continuity_check import ContinuityCheck
 from bodega.integrations.distributed import AnyTask
 from bodega.integrations.optimizer_step import (
     StepFlag,
@@ -15,7 +16,6 @@ from bodega.integrations.optimizer_step import (
     read_scale,
     zero_new_gradients,
 )
-from bodega.integrations.rollback_check import RollbackCheck
 from bodega.integrations.running_statistics import RunningStatistics
 from bodega.integrations.sharding import get_compute_device, get_local_tensor, is_model_sharded, reshard_model
 from bodega.integrations.step_loader import StepLoader
@@ -40,7 +40,7 @@ class StepRecorder:
         self._is_sharded = is_model_sharded(model)
         self._parameters: list[torch.nn.Parameter] = []
         self._statistics = RunningStatistics(model)
-        self._rollback_check = RollbackCheck(task)
+        self._continuity_check = ContinuityCheck(task)
         self._loader = loader
         self._scaler = scaler
         self._missing_gradient_advice = missing_gradient_advice
@@ -101,7 +101,7 @@ class StepRecorder:
     def finish_optimizer_step(self) -> None:
         """Call it before a member's code can run after the optimizer's step. `finish_step` implies it."""
         if self._is_in_optimizer_step:
-            self._rollback_check.record_checksums(self._parameters, is_after_step=True)
+            self._continuity_check.finish_step()
         self._is_in_optimizer_step = False
 
     def finish_step(self) -> None:
@@ -112,8 +112,7 @@ class StepRecorder:
             applied = finish_scaler_step(self._scaler, self._scale) & applied
         self._statistics.restore_snapshot(unless=applied)
         self._loader.finish_step(self._batches, applied)
-        if not self._loader.is_probing:
-            self.losses.add_step(self._batches, self._step_loss)
+        self.losses.add_step(self._batches, self._step_loss)
         self._batches = []
 
     def discard_unfinished_step(self) -> None:
@@ -130,12 +129,12 @@ class StepRecorder:
                 "to leave out an item, return None from transform"
             )
 
-    def check_rollback(self) -> None:
+    def check_continuity(self) -> None:
         """Call it on every rank after the framework's last callback."""
-        self._rollback_check.check_history(self._parameters)
+        self._continuity_check.check_history()
 
     def start_optimizer_step(self) -> None:
-        self._rollback_check.record_checksums(self._parameters)
+        self._continuity_check.start_step()
         self._is_in_optimizer_step = True
         if self._scaler is not None:
             self._scale = read_scale(self._scaler, self._device)
@@ -151,6 +150,7 @@ class StepRecorder:
         if self._is_sharded:  # `model.zero_grad()` misses the shards after an evaluation's forward pass.
             self._clear_gradients()
         self._statistics.save_snapshot()
+        self._continuity_check.start_batches(self._parameters)
         self._applied = True
 
     def _clear_gradients(self) -> None:

@@ -19,11 +19,13 @@ from bodega.integrations.optimizer_step import (
     find_calling_scaler,
     finish_scaler_step,
     get_min_scale,
+    has_learning_rate,
     list_optimizer_parameters,
     propagate_scaled_loss,
     read_scale,
     zero_new_gradients,
 )
+from bodega.integrations.overflows import OverflowGuard
 from bodega.integrations.running_statistics import RunningStatistics
 from bodega.integrations.step_loader import StepLoader
 from bodega.integrations.task_account import get_account, get_records
@@ -104,6 +106,9 @@ class StepTracker:
             self.get_scaler = _scalers.get(model, self.get_scaler)
         self._initial_scale: torch.Tensor | None = None  # Of the current iteration.
         self._is_replaced = False
+        self.overflows = OverflowGuard(loader, lambda: self.get_scaler())
+        # The separate steps of suspects have used up the loop's schedule, so a later task gets the rest.
+        self.has_ended_schedule = False
         self._get_model = self._account.find_model_wrapper(list_optimizer_parameters(optimizer))
         if self._get_model() is None:
             self._account.watch_parameters(list_optimizer_parameters(optimizer))
@@ -136,7 +141,6 @@ class StepTracker:
         """The next iteration registers it again. An exception can skip the loop's exit."""
         may_continue = keeps_iteration and not self._has_exited
         self._finish_loop(may_continue)
-        # The account treats a registered finalizer as a loop that may continue after a load.
         if not may_continue and self._finalize_loop in self._account.loop_finalizers:
             self._account.loop_finalizers.remove(self._finalize_loop)
 
@@ -147,6 +151,7 @@ class StepTracker:
         optimizer, resources = self._get_optimizer(), self._iteration_resources
         optimizer.zero_grad()
         self._statistics.save_snapshot()
+        self._account.start_batch()
         parameters = list_optimizer_parameters(optimizer)
         self._initial_scale = (
             None if self.get_scaler() is None else read_scale(self.get_scaler(), parameters[0].device)
@@ -165,7 +170,6 @@ class StepTracker:
 
     def finish_iteration(self) -> None:
         """Call this on every rank when the loop asks for its next batches."""
-        self._account.resume_if_restored()
         iteration = self._iteration
         if self._is_replaced:
             self._abandon_attempt(_INTERLEAVED_MESSAGE)
@@ -179,13 +183,13 @@ class StepTracker:
             has_backward = iteration.monitor.pass_count or iteration.monitor.has_gradient()
             self._has_unexplained_iteration |= not has_backward and bool(iteration.list_trained_positions())
             self._loader.finish_step([], applied=False)
-        if iteration is not None and (scaler := self.get_scaler()) is not None:
-            self._finish_scaler_step(scaler, iteration)
+        self._finish_scaler_step()
         self._close_iteration()
 
-    def _finish_scaler_step(self, scaler: Any, iteration: Iteration) -> None:
+    def _finish_scaler_step(self) -> None:
         """Keep the scale at its minimum or above. The loader reads a fused step's flag on a device itself."""
-        if self._initial_scale is None:
+        scaler, iteration = self.get_scaler(), self._iteration
+        if scaler is None or iteration is None or self._initial_scale is None:
             return
         applied = _read_host_flag(finish_scaler_step(scaler, self._initial_scale))
         if applied is False or not (iteration.is_finished or applied):
@@ -223,6 +227,9 @@ class StepTracker:
         With `keeps_iteration`, an iteration that has not had its step may still take it.
         """
         if not (keeps_iteration and self._iteration and not self._iteration.is_finished):
+            is_left = self._iteration and not keeps_iteration and self._is_attempt_open()
+            if is_left and self._task.ranks.count == 1:
+                self._finish_scaler_step()
             self._close_iteration()
         if not self._is_attempt_open():
             return
@@ -234,6 +241,8 @@ class StepTracker:
                 self._abandon_attempt(message)
                 raise InputError(message)
         self._loader.read_step_flags()
+        with contextlib.suppress(InputError):  # A newer dataset has replaced the loop's.
+            self.overflows.save_failures()
 
     def _abandon_attempt(self, reason: str) -> None:
         if self._task.local_task is not None:
@@ -242,7 +251,6 @@ class StepTracker:
     def _start_step(
         self, optimizer: torch.optim.Optimizer, arguments: tuple[Any, ...], options: dict[str, Any]
     ) -> tuple[tuple[Any, ...], dict[str, Any]]:
-        self._account.end_suspension(is_step=True)  # The step counter does this only on rank 0.
         if (iteration := self._iteration) is None or iteration.is_finished or not self._is_attempt_open():
             raise InputError(
                 f"optimizer.step() was called outside a step of task {self._task.update_id}; call it at most "
@@ -253,7 +261,9 @@ class StepTracker:
             return arguments, options
         if self._has_unexplained_iteration:
             raise InputError(_READ_AHEAD_MESSAGE)
-        check_learning_rate(optimizer)
+        self.has_ended_schedule = bool(self._loader.suspect_ids) and not has_learning_rate(optimizer)
+        if not self.has_ended_schedule or self._loader.dataset.list_required_indexes():
+            check_learning_rate(optimizer)
         self._register_scaler()
         closure = options.get("closure") or next(filter(callable, arguments[1:2]), None)
 
@@ -271,7 +281,7 @@ class StepTracker:
             options = options | {"closure": run_closure}
         else:
             arguments = (arguments[0], run_closure, *arguments[2:])
-        self._account.watch_step()
+        self._account.record_step(list_optimizer_parameters(optimizer))
         self._step_depth = 1
         return arguments, options
 
@@ -295,8 +305,7 @@ class StepTracker:
         batches, loss = (iteration.batches, iteration.inputs.compute_step_loss()) if is_known else ([], None)
         step_losses = self._account.step_losses[self._attempt_number]
         step_losses.allow_rising_loss |= self._allow_rising_loss
-        if not self._loader.is_probing:
-            step_losses.add_step(batches, loss)
+        step_losses.add_step(batches, loss)
 
     def _finish_step(self, optimizer: torch.optim.Optimizer, *_: object) -> None:
         if self._step_depth == 1 and (iteration := self._iteration) is not None:
@@ -304,6 +313,7 @@ class StepTracker:
             found_inf = getattr(optimizer, "found_inf", None)
             applied = True if found_inf is None else _read_host_flag(found_inf == 0)
             batches = [iteration.batches[position] for position in iteration.list_trained_positions()]
+            batches = [] if self.has_ended_schedule else batches
             is_whole = bool(batches) and not iteration.untrained_positions
             self._statistics.restore_snapshot(unless=applied if is_whole else False)
             self._loader.finish_step(batches, applied)

@@ -10,17 +10,18 @@ import dataclasses
 import functools
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from typing import Any, NamedTuple
+from typing import Any
 
 import torch
 
 from bodega.client.task import Task
 from bodega.client.training.batch import TaskRecords
-from bodega.client.training.checksums import ChecksumLog, LoadedChecksums, compute_checksums, has_checksum
+from bodega.client.training.checksums import compute_checksums, has_checksum
+from bodega.client.training.weight_log import WeightLog
 from bodega.integrations.batch_fields import copy_containers
 from bodega.integrations.distributed import AnyTask, as_distributed_task
-from bodega.integrations.model_tensors import hash_tensors, list_trainable_parameters, unwrap_model
-from bodega.integrations.sharding import get_local_tensor, is_model_sharded
+from bodega.integrations.model_tensors import list_trainable_parameters, unwrap_model
+from bodega.integrations.sharding import get_local_tensor
 from bodega.integrations.step_losses import StepLosses
 from bodega.protocol.errors import InputError
 
@@ -32,10 +33,6 @@ _CHECKPOINT_REASON = (
     "keeps the training of exactly this task's marked records, call it inside `with edit_weights(task, "
     "model):`"
 )
-_RESTORED_REASON = (
-    "the trained weights were restored after load_weights, and steps followed over a TaskDataset that was "
-    "created before the restore, which would repeat records. Restore the weights first"
-)
 _OTHER_TASK_REASON = "load_weights for another task has overwritten the model; give each client its own"
 
 
@@ -45,27 +42,7 @@ class _Load:
     get_wrapper: Callable[[], torch.nn.Module | None]  # The object that `load_weights` got.
     overwrite_reason: str | None = None
     is_being_edited: bool = False
-    # If the load has suspended an attempt: the trained parameters' names, and their hash before the load.
-    trained_state: tuple[list[str], str] | None = None
-    is_unchanged: bool = False  # The trained weights equal the initial ones.
-
-    def has_trained_weights(self, model: torch.nn.Module) -> bool:
-        return self.trained_state is not None and self.trained_state == _hash_parameters(
-            model, self.trained_state[0]
-        )
-
-
-class _Suspension(NamedTuple):
-    """An attempt that resumes if the model has its trained weights again when its training goes on."""
-
-    load: _Load
-    get_model: Callable[[], torch.nn.Module | None]
-    attempt_number: int
-    dataset_number: int
-
-    def has_trained_weights(self) -> bool:
-        model = self.get_model()
-        return model is not None and self.load.has_trained_weights(model)
+    discarded_checksums: Any = None  # Of the trained weights, if this load has made their records untrained.
 
 
 class TaskAccount:
@@ -73,15 +50,13 @@ class TaskAccount:
 
     def __init__(self, records: TaskRecords | None) -> None:
         self.dataset_number = 0  # Of the only dataset that may still be used.
-        self.edit_count = 0  # Of the `edit_weights` contexts that have ended.
-        # A weak reference to a method that is called directly before and at the end of each such context.
+        # A weak reference to a method that is called directly before and at the end of `edit_weights`.
         self.get_edit_observer: Callable[[], Callable[[], None] | None] = lambda: None
         self.loop_finalizers = records.loop_finalizers if records else []
         self.step_losses = collections.defaultdict[int, StepLosses](
             StepLosses
         )  # Of `iter_steps`, by attempt.
         self._attempt_number = 0
-        self._suspension: _Suspension | None = None
         self._get_records = weakref.ref(records) if records else lambda: None
         self._loads: weakref.WeakKeyDictionary[torch.nn.Module, _Load] = weakref.WeakKeyDictionary()
         self._rows: dict[int, dict[str, Any]] = {}  # By task index.
@@ -90,7 +65,7 @@ class TaskAccount:
 
     @property
     def attempt_number(self) -> int:
-        """It changes whenever all records become untrained again, or an attempt resumes."""
+        """It changes whenever all records become untrained again."""
         return records.attempt_number if (records := self._get_records()) else self._attempt_number
 
     @property
@@ -121,56 +96,48 @@ class TaskAccount:
             records.steps.watched_ids.update(map(id, parameters), *map(_list_trainable_ids, self.models))
             records.steps.start()
 
-    def watch_step(self) -> None:
-        """Refuse the update if a rollback undoes the optimizer step that is starting."""
+    def start_batch(self) -> None:
+        """Call it before a member's own loop runs the forward passes of a step."""
         if records := self._get_records():
-            records.steps.watched_steps.add(records.steps.step_count)
+            records.steps.start_batch()
+
+    def record_step(self, parameters: Iterable[torch.Tensor]) -> None:
+        """Record that `iter_steps` marks records for a step of these parameters."""
+        if (records := self._get_records()) and not records.steps.weights.has_stepped_copy:
+            records.steps.weights.has_stepped_copy = records.steps.weights.is_copy(set(map(id, parameters)))
 
     def record_load(self, task: AnyTask, model: torch.nn.Module, starts_attempt: bool) -> None:
         """Call this on every rank before `model` gets the task's initial weights."""
         get_wrapper, model = weakref.ref(model), unwrap_model(model)
 
-        load, distributed_task = _Load(0, get_wrapper), as_distributed_task(task)
-        if self._suspension and self._suspension.get_model() is model:
-            self.end_suspension()
+        load = _Load(0, get_wrapper)
 
-        def update_records(task: Task) -> tuple[int, int, int, bool]:
-            records, is_suspended = get_records(task), False
+        def update_records(task: Task) -> tuple[int, int, int]:
+            records = get_records(task)
             previous_attempt_number = records.attempt_number
             if not records.is_sealed:
                 records.steps.start()
                 is_reload = self._is_trained_model(records, model)
                 optimizers = records.steps.list_optimizers(_list_trainable_ids(model)) if is_reload else []
-                is_intact = not (records.abandon_reason or records.steps.is_watched_model_overwritten())
-                is_training = bool(optimizers or (is_reload and self.loop_finalizers))
-                is_suspended = is_training and is_intact and not (starts_attempt or is_model_sharded(model))
-                if is_suspended:
-                    records.suspend_attempt(self._try_resume)
-                elif starts_attempt or is_reload or records.abandon_reason:
+                if is_reload and records.has_marks and not starts_attempt:
+                    parameters = list_checked_parameters(model.parameters())
+                    load.discarded_checksums = compute_checksums(map(get_local_tensor, parameters))
+                if starts_attempt or is_reload or records.abandon_reason:
                     records.restart_attempt()
-                    records.steps.samples_parameters = not starts_attempt
+                    records.steps.logs_weights = not starts_attempt
                 else:
                     records.record_load()
                 records.steps.retired_optimizers.update(optimizers)
-            return previous_attempt_number, records.attempt_number, records.mark_count, is_suspended
+            return previous_attempt_number, records.attempt_number, records.mark_count
 
         if model in self._loads:
             with contextlib.suppress(InputError):  # It has abandoned the attempt.
                 self.finish_loops(keeps_iteration=True)
-        result = distributed_task.call_task(update_records)
-        previous_attempt_number, self._attempt_number, load.mark_count, is_suspended = result
-        is_same_attempt = self._attempt_number == previous_attempt_number
-        if is_suspended:
-            names = [name for name, parameter in model.named_parameters() if parameter.requires_grad]
-            load.trained_state = _hash_parameters(model, names)
-            self._suspension = _Suspension(
-                load, weakref.ref(model), previous_attempt_number, self.dataset_number
-            )
-        elif not is_same_attempt:
-            self._suspension = None
+        result = as_distributed_task(task).call_task(update_records)
+        previous_attempt_number, self._attempt_number, load.mark_count = result
         self._loads[model] = load
         for account in _list_accounts():
-            is_continued = account is self and (is_same_attempt or is_suspended)
+            is_continued = account is self and self._attempt_number == previous_attempt_number
             if account.loop_finalizers and not is_continued and model in account._loads:
                 with contextlib.suppress(InputError):  # It concerns the attempt that this load ends.
                     account.finish_loops()
@@ -184,61 +151,25 @@ class TaskAccount:
                 module._load_state_dict_pre_hooks[_HOOK_ID] = _CheckpointHook(self, module, names)
 
     def finish_load(self, model: torch.nn.Module) -> None:
-        """If the load has changed no weight, only a loop that goes on shows that the attempt continues."""
-        load = self._loads[model := unwrap_model(model)]
-        load.is_unchanged = load.has_trained_weights(model)
-        if load.is_unchanged and not self.loop_finalizers:
-            load.trained_state = None
+        """Start the log of the loaded weights."""
         if (records := self._get_records()) and not records.is_sealed:
-            parameters = list_checked_parameters(model.parameters())
-            checksums = compute_checksums(map(get_local_tensor, parameters))
-            records.steps.loaded_checksums.record_checksums(model, parameters, checksums)
+            get_model = weakref.ref(model := unwrap_model(model))
+            ids = list(map(id, list_checked_parameters(model.parameters())))
 
-    def create_checksum_log(self, parameters: list[torch.Tensor]) -> ChecksumLog:
+            def get_parameters() -> list[Any]:
+                parameters = (
+                    {} if (model := get_model()) is None else {id(item): item for item in model.parameters()}
+                )
+                return [get_local_tensor(parameters[key]) for key in ids if key in parameters]
+
+            log = records.steps.weights.record_load(model, ids, get_parameters)
+            log.discarded_checksums = self._loads[model].discarded_checksums
+
+    def create_weight_log(self, parameters: list[torch.Tensor]) -> WeightLog:
+        """Only rank 0 has the log of the load, and a framework may have replaced the parameters since."""
         records = self._get_records()
-        return ChecksumLog(parameters, records.steps.loaded_checksums if records else LoadedChecksums())
-
-    def resume_if_restored(self) -> None:
-        """Call this before the items' states are read for further steps. Each rank decides by its replica."""
-        if self._suspension and self._suspension.has_trained_weights():
-            self.end_suspension(is_step=True)
-
-    def _resume_for_new_loop(self) -> None:
-        """A new loop over the initial weights ends the open loops of a suspended attempt."""
-        if (suspension := self._suspension) is None:
-            return
-        if suspension.load.is_unchanged:
-            suspension.load.trained_state = None
-        self.resume_if_restored()
-        if self._suspension:
-            self.finish_loops()
-
-    def end_suspension(self, is_step: bool = False) -> None:
-        """Resume a suspended attempt if its weights were restored, and otherwise discard it."""
-        if records := self._get_records():
-            records.end_suspension(is_step)
-        else:
-            self._try_resume(is_step)
-        self._suspension = None
-
-    def _try_resume(self, is_step: bool) -> bool:
-        suspension, self._suspension, records = self._suspension, None, self._get_records()
-        if suspension is None or not suspension.has_trained_weights():
-            return False
-        if self.dataset_number != suspension.dataset_number:  # The new dataset has the trained records.
-            if is_step:
-                if records:
-                    records.abandon_attempt(_RESTORED_REASON)
-                return False
-            self.dataset_number += 1
-        if records and records.abandon_reason == suspension.load.overwrite_reason:
-            records.abandon_reason = None
-        suspension.load.overwrite_reason, self._attempt_number = None, suspension.attempt_number
-        return True
-
-    def start_loop(self) -> None:
-        self._resume_for_new_loop()
-        self.watch_parameters()
+        log = records.steps.weights.take_loaded_log(list(map(id, parameters))) if records else None
+        return log or WeightLog(list(map(get_local_tensor, parameters)), is_loaded=True)
 
     def finish_loops(self, keeps_iteration: bool = False) -> None:
         """Finish the loops over `iter_steps` whose generators are still open, as after `break`."""
@@ -265,7 +196,6 @@ class TaskAccount:
             with steps.allow_writes() if steps else contextlib.nullcontext():
                 yield
         finally:
-            self.edit_count += 1
             try:
                 observe_edit()
             finally:
@@ -276,7 +206,6 @@ class TaskAccount:
         load, records = self._get_load(model), self._get_records()
         if records and records.is_sealed:
             return
-        self.end_suspension()
         if load.overwrite_reason:
             raise InputError(f"the model cannot be submitted: {load.overwrite_reason}")
         if records:
@@ -295,12 +224,11 @@ class TaskAccount:
             records = get_records(task)
             is_after_load = any(load.mark_count == records.mark_count for load in self._loads.values())
             if is_after_load and self._rows and records.has_marks and not records.is_sealed:
-                loaded_checksums = records.steps.loaded_checksums
+                weights = records.steps.weights.copy_loads()
                 records.restart_attempt()
-                records.steps.loaded_checksums = loaded_checksums
+                records.steps.weights = weights
             return records.attempt_number
 
-        self._resume_for_new_loop()
         self._attempt_number = as_distributed_task(task).call_task(restart_after_load)
         self.dataset_number += 1
         return self.dataset_number
@@ -365,18 +293,17 @@ def _list_accounts() -> list[TaskAccount]:
     return [_accounts[key] for reference in _accounts.keyrefs() if (key := reference()) is not None]
 
 
-def _hash_parameters(model: torch.nn.Module, names: list[str]) -> tuple[list[str], str]:
-    parameters = dict(model.named_parameters())
-    return names, hash_tensors({name: parameters[name] for name in parameters.keys() & names})
-
-
 def _list_trainable_ids(model: torch.nn.Module) -> set[int]:
     return set(map(id, list_trainable_parameters(model)))
 
 
 def list_checked_parameters(parameters: Iterable[torch.Tensor]) -> list[torch.Tensor]:
     """Return the trainable parameters that have a checksum, or whose shard on this rank has one."""
-    return [item for item in parameters if item.requires_grad and has_checksum(get_local_tensor(item))]
+    return [
+        item
+        for item in parameters
+        if item.requires_grad and has_checksum(local := get_local_tensor(item)) and local.numel()
+    ]
 
 
 def get_records(task: Task) -> TaskRecords:

@@ -96,7 +96,6 @@ class TaskDataset(Dataset[Any]):
 
     def list_required_indexes(self) -> list[int]:
         """Return the untrained items of partly trained records. The update is refused without them."""
-        self._account.resume_if_restored()
         return self.states.list_required_indexes()
 
     def check_untrained(self, indexes: Sequence[int]) -> None:
@@ -104,7 +103,7 @@ class TaskDataset(Dataset[Any]):
 
         Every rank calls it with its own items, and every rank raises. Only rank 0 has the source.
         """
-        self._account.resume_if_restored()
+        self._account.start_batch()
         rank_indexes = self.ranks.gather_values([int(index) for index in indexes])
         for own_indexes in rank_indexes:
             self._check_distinct_and_untrained(own_indexes)
@@ -115,7 +114,6 @@ class TaskDataset(Dataset[Any]):
 
         See `Task.add_trained_tokens` for `token_count`.
         """
-        self._account.end_suspension(is_step=True)  # Only rank 0 has observed the step.
         # A rank without an item of its own may repeat another's, with zero gradients.
         token_counts = dict(self.ranks.gather_values((tuple(map(int, indexes)), token_count)))
         total_count = sum_token_counts(list(token_counts.values()))

@@ -19,6 +19,7 @@ from bodega.integrations.learning_rate import follow_schedule
 from bodega.integrations.optimizer_step import (
     has_learning_rate,
 )
+from bodega.integrations.overflows import OverflowGuard
 from bodega.integrations.step_loader import Plan, PlanLength
 from bodega.integrations.step_losses import StepLosses
 from bodega.integrations.step_recorder import StepRecorder
@@ -74,7 +75,7 @@ class TaskTrainer(Trainer):
             self.callback_handler = StepHandler(self.callback_handler, self._recorder)
             self.train()
             self._task_dataset.ranks.call_on_all(self._recorder.check_shards)
-            self._recorder.check_rollback()
+            self._recorder.check_continuity()
         return self._recorder.losses
 
     def _create_train_dataset(self) -> Any:
@@ -113,7 +114,7 @@ class TaskTrainer(Trainer):
     def _run_epoch(self, **options: Any) -> None:  # type: ignore[override, unused-ignore]
         """Run the plan, and then any passes that finish split records or repeat skipped steps."""
         follow_schedule(self._task_dataset.task, self.optimizer)
-        for plan in self._step_loader.iter_scaled_passes(self._plan, lambda: self.accelerator.scaler):
+        for plan in OverflowGuard(self._step_loader, lambda: self.accelerator.scaler).iter_passes(self._plan):
             if plan is not self._plan:
                 self._start_further_pass(plan)
             self._steps = self._step_loader.iter_steps(plan)

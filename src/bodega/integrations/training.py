@@ -12,6 +12,7 @@ import torch
 
 from bodega.integrations.batch_fields import move_to_device
 from bodega.integrations.collation import CollatedBatch, Collator, PaddingCollator
+from bodega.integrations.continuity_check import ContinuityCheck
 from bodega.integrations.distributed import AnyTask, as_distributed_task
 from bodega.integrations.learning_rate import follow_schedule
 from bodega.integrations.optimizer_step import (
@@ -24,7 +25,7 @@ from bodega.integrations.optimizer_step import (
     step_with_scaler,
     zero_new_gradients,
 )
-from bodega.integrations.rollback_check import RollbackCheck
+from bodega.integrations.overflows import OverflowGuard
 from bodega.integrations.running_statistics import RunningStatistics
 from bodega.integrations.sharding import check_sharding, get_compute_device, is_model_sharded, reshard_model
 from bodega.integrations.step_loader import Plan, StepLoader
@@ -118,11 +119,11 @@ def train_model(
         plan = loader.plan_steps(shuffle=shuffle, drop_last=drop_last, max_steps=max_steps)
         # The attempt is abandoned even if `training_context` suppresses the exception.
         with training_context(dataset), abandon_on_error(task, "train_model"):
-            for pass_plan in loader.iter_scaled_passes(plan, lambda: trainer.scaler):
+            for pass_plan in OverflowGuard(loader, lambda: trainer.scaler).iter_passes(plan):
                 if not dataset.trained_item_count:
-                    trainer.create_optimizer(len(plan if loader.is_probing else pass_plan))
+                    trainer.create_optimizer(len(pass_plan))
                 trainer.train_plan(loader, pass_plan)
-        trainer.check_rollback()
+        trainer.check_continuity()
         trainer.step_losses.finish_attempt(distributed_task, model, allow_rising_loss, is_shuffled=shuffle)
     return submit_weights(task, model, wait=wait)
 
@@ -179,7 +180,7 @@ class _Trainer:
         discard_scaler_step(scaler)
         self.scaler = scaler
         self._statistics = RunningStatistics(model)
-        self._rollback_check = RollbackCheck(task)
+        self._continuity_check = ContinuityCheck(task)
         self.step_losses = StepLosses(is_summed=options.loss_reduction == "sum")
         self._optimizer: Any = None
         self._scheduler: Any = None
@@ -197,8 +198,7 @@ class _Trainer:
         for step in loader.iter_steps(plan):
             result = self._run_step(loader, step)
             loader.finish_step(step, result.applied)
-            if not loader.is_probing:
-                self.step_losses.add_step(step, result.loss)
+            self.step_losses.add_step(step, result.loss)
             self._step_number += 1
             # The steps that finish split records may exceed the schedule. They keep its last learning rate.
             if self._scheduler is not None and self._step_number < self._scheduled_step_count:
@@ -206,8 +206,8 @@ class _Trainer:
             if self._options.after_step is not None:
                 self._options.after_step(result)
 
-    def check_rollback(self) -> None:
-        self._rollback_check.check_history(self._parameters)
+    def check_continuity(self) -> None:
+        self._continuity_check.check_history()
 
     def close(self) -> None:
         """The gradients and the optimizer's state are not needed to submit, or to retry after an error."""
@@ -232,6 +232,7 @@ class _Trainer:
     def _run_step(self, loader: StepLoader, step: list[CollatedBatch]) -> StepResult:
         check_learning_rate(self._optimizer)
         self._optimizer.zero_grad()
+        self._continuity_check.start_batches(self._parameters)
         if self.scaler is not None:
             self._statistics.save_snapshot()
         losses = [self._run_backward_pass(batch, step) for batch in step]
@@ -247,9 +248,9 @@ class _Trainer:
                 self.scaler.unscale_(self._optimizer)
             parameters = list_optimizer_parameters(self._optimizer)
             torch.nn.utils.clip_grad_norm_(parameters, self._options.max_grad_norm)
-        self._rollback_check.record_checksums(self._parameters)
+        self._continuity_check.start_step()
         applied = step_with_scaler(self._optimizer, self.scaler)
-        self._rollback_check.record_checksums(self._parameters, is_after_step=True)
+        self._continuity_check.finish_step()
         self._statistics.restore_snapshot(unless=applied)
         return StepResult(self._step_number, loss, applied)
 

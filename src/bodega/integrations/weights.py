@@ -84,7 +84,7 @@ def abandon_on_error(task: AnyTask, function_name: str) -> Iterator[None]:
 
 
 def edit_weights(task: AnyTask, model: torch.nn.Module) -> contextlib.AbstractContextManager[None]:
-    """Allow `load_state_dict`, and writes to all parameters of `model`, within this context.
+    """Allow `load_state_dict`, and any other write to the parameters of `model`, within this context.
 
     The caller states that the weights then have the training of exactly the records that the task marks.
     """
@@ -200,8 +200,8 @@ def submit_weights(
         if not task.record_count:
             _check_unchanged(task, delta, values)
         records.ignore_reloads()
-        records.steps.submitted_ids = set(map(id, tensors.values()))
-        is_stepped = not records.steps.parameter_ids.isdisjoint(records.steps.submitted_ids)
+        records.steps.weights.model_ids = set(map(id, tensors.values()))
+        is_stepped = not records.steps.parameter_ids.isdisjoint(records.steps.weights.model_ids)
         submit = task.submit if wait else task.submit_in_background
         result = submit(
             delta,

@@ -1,6 +1,7 @@
 """The records of one task: which have been taken, read, handed to the trainer, and trained or declined."""
 
 import bisect
+import contextlib
 import enum
 import functools
 import os
@@ -14,8 +15,9 @@ import numpy.typing as npt
 from bodega.client.corpus import RecordBatch
 from bodega.client.pipeline.record_queue import ENTRY_BYTES, UNCLAIMED_OFFSET, Entries, decode_entries
 from bodega.client.training.metrics import TaskMetrics
-from bodega.client.training.parameter_sample import SubmittedTensor
 from bodega.client.training.step_counter import StepCounter
+from bodega.client.training.stepped_weights import Submission
+from bodega.client.training.weight_log import EDIT_ADVICE
 from bodega.protocol.errors import InputError
 
 
@@ -64,34 +66,8 @@ Say which, during the loop or now, and submit again:
     batch.mark_trained()    # The delta contains the batch.
     batch.mark_untrained()  # It does not; a later task gets the records."""
 
-_CHECKPOINT_MESSAGE = """\
-update {update_id} was not sent: a checkpoint was restored or submitted, and lacks a PyTorch optimizer's \
-steps on {record_count} records. Say whether the delta contains them, during the loop or now, and submit \
-again:
-    batch.mark_trained()    # The delta contains the batch.
-    batch.mark_untrained()  # It does not; a later task gets the records."""
-
-_MARKED_CHECKPOINT_MESSAGE = """\
-update {update_id} was not sent: a checkpoint, or the initial weights, were restored or submitted, and lack \
-the optimizer steps after which {record_count} records were marked as trained. Say whether the delta \
-contains those records, and submit again:
-    task.mark_trained(task_indexes)    # It does.
-    task.mark_untrained(task_indexes)  # It does not; task.restart_attempt() at a reset does the same."""
-
-FOREIGN_CHECKPOINT_REASON = (
-    "the weights of load_weights were overwritten with a checkpoint of another task or attempt, which would "
-    "undo or repeat records. If the write keeps exactly this task's steps, make it inside "
-    "`with edit_weights(task, model):`"
-)
-
-_COPY_REASON = (
-    "iter_steps has trained another model object than the submitted one, which lacks those steps. Train the "
-    "model of load_weights, or load the trained weights into it inside `with edit_weights(task, model):`"
-)
-
 _WATCHED_MODEL_REASON = (
-    "all trained parameters were written outside an optimizer step, as when a checkpoint is restored. If "
-    "the write keeps exactly this task's steps, make it inside `with edit_weights(task, model):`"
+    f"all trained parameters were written outside an optimizer step, as by a checkpoint. {EDIT_ADVICE}"
 )
 
 _RELOADED_MESSAGE = """\
@@ -194,6 +170,10 @@ class Batch:
         position = self._chunk_slice.start + self.task_indexes.index(task_index)
         return functools.partial(self._chunk.check_records, slice(position, position + 1))
 
+    def edit_weights(self) -> contextlib.AbstractContextManager[None]:
+        """The PyTorch connector's `edit_weights`, for a trainer that gets no task or loads no model."""
+        return self._records.steps.allow_writes()
+
     def mark_trained(self) -> None:
         """State that the delta contains this batch, declined records apart, however the loop body ends."""
         self._records.mark_batch(self, Mark.TRAINED)
@@ -232,8 +212,7 @@ class TaskRecords:
         self.learning_rate: float | None = None
         self.metrics = TaskMetrics()
         self.is_sealed = False  # True while a submission runs, and once the task is over.
-        self.attempt_number = 0  # A resumed attempt gets its number back.
-        self._restart_count = 0
+        self.attempt_number = 0
         self.abandon_reason: str | None = None  # Why the current attempt cannot be submitted.
         self.mark_count = 0  # A logical clock. Each statement of training advances it.
         self.initial_mark_count = 0  # At the start of the current attempt.
@@ -251,11 +230,6 @@ class TaskRecords:
         self._batch_bounds = [0]  # The task indexes between batches.
         self._finished_batches: list[tuple[range, range]] = []  # The task indexes and step numbers of each.
         self._indexes_before_reload: set[int] = set()  # Marked before a load after which training went on.
-        self._explicit_marks: list[tuple[Sequence[int], range]] = []  # Task indexes, and `_marked_steps`.
-        self._marked_steps = range(0)  # The steps between the last two marks that a step separates.
-        self._suspended_marks: dict[int, int] = {}  # By task index, those that `suspend_attempt` has removed.
-        # Set by `suspend_attempt`. Its argument says whether an optimizer step follows.
-        self._resume_if_restored: Callable[[bool], None] | None = None
         self._chunk: RecordBatch | None = None
         self._chunk_indexes = range(0)
         self._checked_records: tuple[RecordBatch, slice] | None = None
@@ -397,28 +371,19 @@ class TaskRecords:
             self.report_progress()
         self._unfinished_batches.pop(batch, None)  # Last, so that KeyboardInterrupt leaves it ambiguous.
 
-    def check_unambiguous(
-        self,
-        has_optimizer: bool,
-        has_lost_lease: bool,
-        tensors: Sequence[SubmittedTensor],
-        is_unchanged: bool,
-    ) -> None:
+    def check_unambiguous(self, has_optimizer: bool, has_lost_lease: bool, submission: Submission) -> None:
         """Raise InputError unless it is known, for each record, whether the delta contains it."""
 
         def check_count(record_count: int, message: str) -> None:
             if record_count:
                 raise InputError(message.format(update_id=self._update_id, record_count=record_count))
 
-        missing = self.steps.find_missing_steps(tensors, is_unchanged)
-        if self.steps.is_watched_model_overwritten() or missing.is_watched_step_undone:
+        if self.steps.is_watched_model_overwritten():
             self.abandon_attempt(_WATCHED_MODEL_REASON)
-        if missing.has_foreign_checkpoint:
-            self.abandon_attempt(FOREIGN_CHECKPOINT_REASON)
-        if missing.is_watched_step_on_copy:
-            self.abandon_attempt(_COPY_REASON)
-        self._clear_marked_steps()  # A mark that answers a refusal is trusted.
         self.check_not_abandoned()
+        violation = self.trained_count and self.steps.weights.find_violation(
+            submission, self.steps.write_cause
+        )
         unfinished = (batch.task_indexes for batch in self._unfinished_batches if batch.was_read)
         check_count(self._count_marks(Mark.UNFINISHED, unfinished), _UNFINISHED_MESSAGE)
         if not has_lost_lease:
@@ -431,37 +396,8 @@ class TaskRecords:
             check_count(self._count_marks(Mark.FINISHED, unstepped), _WITHOUT_STEP_MESSAGE)
             overwritten = (indexes for indexes, steps in batches if steps.start < overwritten_count)
             check_count(self._count_marks(Mark.FINISHED, overwritten), _OVERWRITTEN_MESSAGE)
-            has_kept_step = functools.partial(
-                self.steps.has_applied_step, excluded_steps=missing.undone_steps
-            )
-            undone = (
-                indexes for indexes, steps in batches if missing.undone_steps and not has_kept_step(steps)
-            )
-            check_count(self._count_marks(Mark.FINISHED, undone), _CHECKPOINT_MESSAGE)
-            check_count(self._count_undone_marks(missing.verified_steps), _MARKED_CHECKPOINT_MESSAGE)
-
-    def _count_undone_marks(self, undone_steps: set[int]) -> int:
-        """Count the explicitly marked records all of whose steps are undone.
-
-        An additional later step, as an outer optimizer's, may apply the undone steps again.
-        """
-        marks = self._explicit_marks
-        if not (undone_steps and marks):
-            return 0
-        if self.steps.has_applied_step(range(marks[-1][1].stop, self.steps.step_count), undone_steps):
-            return 0
-        is_undone: dict[int, bool] = {}  # By task index, for its last mark.
-        max_later_count = 0
-        for indexes, steps in reversed(marks):
-            step_count = self.steps.count_applied_steps(steps)
-            has_kept_step = self.steps.has_applied_step(steps, undone_steps)
-            for index in indexes:
-                is_undone.setdefault(index, not has_kept_step and step_count >= max(max_later_count, 1))
-            max_later_count = max(max_later_count, step_count * has_kept_step)
-        return sum(flag and self._marks[index] == Mark.TRAINED for index, flag in is_undone.items())
-
-    def _clear_marked_steps(self) -> None:
-        self._marked_steps = range(self.steps.step_count, self.steps.step_count)
+        if violation:
+            raise InputError(f"update {self._update_id} was not sent: {violation}")
 
     def check_not_abandoned(self) -> None:
         if self.abandon_reason is not None:
@@ -482,52 +418,12 @@ class TaskRecords:
         self._marks[:] = self._marks.translate(_RESTART_TABLE)
         unfinished = self._unfinished_batches
         self._unfinished_batches = {batch: unfinished[batch] for batch in unfinished if not batch.was_read}
-        self._finished_batches, self._explicit_marks = [], []
-        self._suspended_marks, self._resume_if_restored = {}, None
+        self._finished_batches = []
         self.steps.reset()
-        self._clear_marked_steps()
         self.metrics = TaskMetrics()
         self.ignore_reloads()
         self.token_count, self.abandon_reason, self.initial_mark_count = None, None, self.mark_count
-        self.attempt_number = self._restart_count = self._restart_count + 1
-
-    def suspend_attempt(self, may_resume: Callable[[bool], bool]) -> None:
-        """Restart the attempt, and undo that at the next step or submission if `may_resume(is_step)`."""
-        marks = {index: mark for index, mark in enumerate(self._marks) if mark in _TRAINING_MARKS}
-        unfinished, finished = dict(self._unfinished_batches), self._finished_batches
-        explicit_marks, indexes_before_reload = self._explicit_marks, self._indexes_before_reload
-        metrics, token_count, restore_steps = self.metrics, self.token_count, self.steps.save_attempt()
-        attempt_number = self.attempt_number
-
-        def resume_if_restored(is_step: bool) -> None:
-            if not may_resume(is_step):
-                return
-            restore_steps()
-            self.attempt_number = attempt_number
-            for index, mark in self._suspended_marks.items():
-                self._marks[index] = mark
-            for batch, step_count in unfinished.items():
-                if self._count_marks(Mark.UNFINISHED, [batch.task_indexes]):
-                    self._unfinished_batches[batch] = step_count
-                else:
-                    finished.append((batch.task_indexes, range(step_count, self.steps.step_count)))
-            self._finished_batches[:0], self._explicit_marks[:0] = finished, explicit_marks
-            self._indexes_before_reload = indexes_before_reload
-            self.metrics.add_metrics(metrics)
-            if token_count is not None:
-                self.add_tokens(token_count)
-            self.mark_count += bool(self._suspended_marks)
-
-        self.restart_attempt()
-        self._suspended_marks, self._resume_if_restored = marks, resume_if_restored
-        self.steps.before_next_step = functools.partial(self.end_suspension, is_step=True)
-
-    def end_suspension(self, is_step: bool = False) -> None:
-        """Resume a suspended attempt if its weights were restored, and otherwise discard it."""
-        resume_if_restored, self._resume_if_restored = self._resume_if_restored, None
-        if resume_if_restored and not self.is_sealed:
-            resume_if_restored(is_step)
-        self._suspended_marks, self.steps.before_next_step = {}, None
+        self.attempt_number += 1
 
     def abandon_attempt(self, reason: str) -> None:
         if not self.is_sealed:
@@ -591,14 +487,6 @@ class TaskRecords:
             self.continue_training()
         if self._indexes_before_reload:
             self._indexes_before_reload.difference_update(indexes)
-        if mark == Mark.TRAINED and self.steps.parameter_ids:
-            if self._marked_steps.stop < self.steps.step_count:
-                self._marked_steps = range(self._marked_steps.stop, self.steps.step_count)
-            self._explicit_marks.append((indexes, self._marked_steps))
-        elif indexes and mark != Mark.DECLINED:
-            self._clear_marked_steps()
-        for index in indexes if self._suspended_marks else ():
-            self._suspended_marks.pop(index, None)
 
     def _count_marks(self, mark: Mark, index_ranges: Iterable[range]) -> int:
         return sum(self._marks.count(mark, indexes.start, indexes.stop) for indexes in index_ranges)

@@ -1,32 +1,27 @@
-"""Checksums of whole parameters, which identify a state of the weights. This module never imports PyTorch.
-
-They stay on their device until a submission reads them.
-"""
+"""Checksums and samples of tensors. They stay on their device. This module never imports PyTorch."""
 
 import collections
 import functools
 import sys
-import threading
-import weakref
 from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 
-MIN_VALUE_COUNT = 32  # Fewer values may equal an earlier state by chance, as after clamping or rounding.
 _MAX_BLOCK_COUNT = 4096  # Per tensor. Each block's sum has its own multiplier, so positions matter.
 # The temporary memory of one batch. A CPU gains from its cache, and an accelerator from fewer launches.
 _MAX_CPU_BATCH_BYTES = 2**21
 _MAX_ACCELERATOR_BATCH_BYTES = 2**25
-_MAX_KNOWN_STATE_COUNT = 2**14
-_MAX_UNREAD_LOG_COUNT = 8
+_SAMPLE_STRIDE = 2_654_435_761  # A prime, so the sample of a matrix has all rows and columns.
 
-State: TypeAlias = tuple[int, ...]  # One checksum per parameter.
 _Layout: TypeAlias = tuple[Any, Any, Any]  # A tensor's shape, dtype and device.
 
-_lock = threading.Lock()
-_known_states: collections.OrderedDict[int, None] = collections.OrderedDict()  # Hashes, of all attempts.
-_unread_logs: collections.deque["ChecksumLog"] = collections.deque(maxlen=_MAX_UNREAD_LOG_COUNT)
+
+class Scan(NamedTuple):
+    """Each has one row per tensor, on the device of the first, or is None if it was not requested."""
+
+    checksums: Any
+    samples: Any  # In F32, or in F64 if a tensor has that dtype.
 
 
 def has_checksum(tensor: Any) -> bool:
@@ -40,25 +35,45 @@ def has_checksum(tensor: Any) -> bool:
 
 
 def compute_checksums(tensors: Iterable[Any]) -> Any:
-    """Return one int64 per tensor, on the device of the first. Each must satisfy `has_checksum`.
+    """Return one int64 per tensor. Each must satisfy `has_checksum`."""
+    return scan_tensors(list(tensors), sample_length=0).checksums
 
-    Small tensors of one shape, dtype and device share their operator calls (journal/batched-checksums.md).
-    A tensor's checksum does not depend on the other tensors.
+
+def list_sample_indices(value_count: int, sample_length: int) -> Any:
+    """Return the flat indices of a tensor's sample. A shorter tensor's values are repeated."""
+    return np.arange(sample_length) * _SAMPLE_STRIDE % value_count
+
+
+def scan_tensors(tensors: Sequence[Any], sample_length: int, needs_checksums: bool = True) -> Scan:
+    """Small tensors of one shape, dtype and device share their operator calls (journal/batched-checksums.md).
+
+    A tensor's results do not depend on the other tensors. An empty tensor has no sample.
     """
-    torch, tensors = sys.modules["torch"], list(tensors)
+    torch = sys.modules["torch"]
     if not tensors:
-        return torch.zeros(0, dtype=torch.int64)
+        return Scan(torch.zeros(0, dtype=torch.int64), torch.zeros(0, sample_length))
+    batches, result_indices = _plan_batches(
+        tuple((tensor.shape, tensor.dtype, tensor.device) for tensor in tensors)
+    )
+    checksums, samples, device = [], [], result_indices.device
     with torch.no_grad():
-        if len(tensors) == 1:
-            return _compute_batch_checksums(tensors)
-        batches, result_indices = _plan_batches(
-            tuple((tensor.shape, tensor.dtype, tensor.device) for tensor in tensors)
-        )
-        checksums = [_compute_batch_checksums([tensors[index] for index in batch]) for batch in batches]
-        return torch.cat([part.to(result_indices.device) for part in checksums])[result_indices]
+        for batch in batches:
+            rows = _stack_rows([tensors[index] for index in batch])
+            if needs_checksums:
+                checksums.append(_compute_row_checksums(rows).to(device))
+            if sample_length:
+                sample = rows.index_select(1, _get_sample_indices(rows.shape[1], sample_length, rows.device))
+                sample = sample.real + sample.imag if sample.is_complex() else sample
+                samples.append(sample.to(device, None if sample.itemsize >= 4 else torch.float32))
+        return Scan(*(torch.cat(parts)[result_indices] if parts else None for parts in (checksums, samples)))
 
 
-@functools.lru_cache(maxsize=16)  # Copying the indices to a device synchronizes with it.
+@functools.lru_cache(maxsize=1024)  # Copying the indices to a device synchronizes with it.
+def _get_sample_indices(value_count: int, sample_length: int, device: Any) -> Any:
+    return sys.modules["torch"].from_numpy(list_sample_indices(value_count, sample_length)).to(device)
+
+
+@functools.lru_cache(maxsize=64)
 def _plan_batches(layouts: tuple[_Layout, ...]) -> tuple[list[list[int]], Any]:
     """Return the indices of each batch's tensors, and each tensor's index in the concatenated batches."""
     groups = collections.defaultdict[_Layout, list[int]](list)
@@ -75,14 +90,18 @@ def _plan_batches(layouts: tuple[_Layout, ...]) -> tuple[list[list[int]], Any]:
     return batches, sys.modules["torch"].from_numpy(result_indices).to(layouts[0][2])
 
 
-def _compute_batch_checksums(tensors: Sequence[Any]) -> Any:
+def _stack_rows(tensors: Sequence[Any]) -> Any:
     """All `tensors` have one shape, dtype and device. A single contiguous tensor is not copied."""
     torch, values = sys.modules["torch"], tensors[0]
-    value_count = values.numel()
     if len(tensors) > 1:
         # Unlike `stack`, `cat` creates no view per tensor. With `out`, autocast does not apply.
         values = (torch.cat if values.ndim else torch.stack)(tensors, out=values.new_empty(0))
-    bits = values.reshape(len(tensors), value_count).view(getattr(torch, f"int{8 * values.element_size()}"))
+    return values.reshape(len(tensors), tensors[0].numel())
+
+
+def _compute_row_checksums(rows: Any) -> Any:
+    torch, value_count = sys.modules["torch"], rows.shape[1]
+    bits = rows.view(getattr(torch, f"int{8 * rows.element_size()}"))
     if value_count > _MAX_BLOCK_COUNT:
         block_length = 1 << (value_count // _MAX_BLOCK_COUNT).bit_length()
         tail_start = value_count // block_length * block_length
@@ -98,82 +117,3 @@ def _compute_batch_checksums(tensors: Sequence[Any]) -> Any:
 def _get_multipliers(device: Any) -> Any:
     multipliers = np.random.default_rng(0).integers(2**62, size=_MAX_BLOCK_COUNT) | 1
     return sys.modules["torch"].from_numpy(multipliers).to(device)
-
-
-class LoadedChecksums:
-    """The checksums that parameters had directly after `load_weights`."""
-
-    def __init__(self) -> None:
-        # By model, and by a parameter's id. A weak reference to a parameter would break `swap_tensors`.
-        self._checksums = weakref.WeakKeyDictionary[Any, dict[int, Any]]()
-
-    def record_checksums(self, model: Any, parameters: Sequence[Any], checksums: Any) -> None:
-        self._checksums[model] = dict(zip(map(id, parameters), checksums, strict=True))
-
-    def get_checksums(self) -> dict[int, Any]:
-        """Return the checksums by a parameter's id."""
-        return dict(collections.ChainMap(*self._checksums.values()))
-
-
-class Observation(NamedTuple):
-    checksums: Any
-    step_number: int | None  # Of the step that has just ended. None if only a write may have happened.
-    is_write_allowed: bool
-
-
-class ChecksumLog:
-    """The states of `parameters` in one attempt. Later attempts of the process recognize them."""
-
-    def __init__(self, parameters: Sequence[Any], loaded_checksums: LoadedChecksums) -> None:
-        checksums = loaded_checksums.get_checksums()
-        self._loaded_checksums = {
-            index: checksums[key] for index, key in enumerate(map(id, parameters)) if key in checksums
-        }
-        self._loaded_value_count = sum(parameters[index].numel() for index in self._loaded_checksums)
-        self.observations: list[Observation] = []
-        with _lock:
-            _unread_logs.append(self)
-
-    def read_states(self) -> list[State]:
-        """Return the state at each observation. This synchronizes with the device."""
-        return [tuple(observation.checksums.tolist()) for observation in list(self.observations)]
-
-    def starts_from_loaded_weights(self, states: Sequence[State]) -> bool:
-        return all(states[0][index] == int(checksum) for index, checksum in self._loaded_checksums.items())
-
-    def has_foreign_checkpoint(self, states: Sequence[State], may_replace_loaded_weights: bool) -> bool:
-        """Return whether an undeclared write has given the loaded parameters a state of another attempt."""
-        if not states or self._loaded_value_count < MIN_VALUE_COUNT:
-            return False
-        with _lock:
-            other_logs = [log for log in _unread_logs if log is not self]
-            _unread_logs.clear()
-        for log in other_logs:
-            log._publish_states(log.read_states())
-        hashes = self._hash_states(states)
-        own_hashes, is_found = set(hashes[: 1 + may_replace_loaded_weights]), False
-        for (_, step_number, is_write_allowed), state_hash in zip(self.observations, hashes[1:], strict=True):
-            is_undeclared = step_number is None and not is_write_allowed
-            is_found |= is_undeclared and state_hash not in own_hashes and state_hash in _known_states
-            own_hashes.add(state_hash)
-        self._publish_states(states)
-        return is_found
-
-    def _hash_states(self, states: Sequence[State]) -> list[int]:
-        """Return the hash of the loaded weights, and then one per state. Parameter order is ignored."""
-        rows = ([state[index] for index in self._loaded_checksums] for state in states)
-        return [hash(tuple(sorted(row))) for row in (list(map(int, self._loaded_checksums.values())), *rows)]
-
-    def _publish_states(self, states: Sequence[State]) -> None:
-        """The result of an edit is left out, because another attempt may repeat that edit."""
-        hashes = self._hash_states(states)
-        steps = zip(self.observations, hashes, hashes[1:], strict=False)
-        results = [
-            new for observation, old, new in steps if observation.step_number is not None and new != old
-        ]
-        with _lock:
-            for state_hash in (hashes[0], *results):
-                _known_states[state_hash] = None
-                _known_states.move_to_end(state_hash)
-            while len(_known_states) > _MAX_KNOWN_STATE_COUNT:
-                _known_states.popitem(last=False)

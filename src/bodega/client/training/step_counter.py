@@ -12,28 +12,17 @@ import operator
 import sys
 import threading
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Sequence, Set
-from typing import Any, NamedTuple
+from collections.abc import Callable, Iterable, Iterator, Set
+from typing import Any
 
-from bodega.client.training.checksums import LoadedChecksums
-from bodega.client.training.parameter_sample import ParameterSample, SubmittedTensor, select_parameters
+from bodega.client.training.stepped_weights import SteppedWeights
+from bodega.client.training.weight_log import Cause
 from bodega.protocol.errors import InputError
 
 _OPTIMIZER_MODULE = "torch.optim.optimizer"
-_MAX_SAMPLE_COUNT = 8  # A loop may step new temporary parameters in each batch.
 
 # The counter of the task whose records this thread or asyncio task has read last.
 _reader_counter = contextvars.ContextVar["StepCounter | None"]("bodega_step_counter", default=None)
-
-
-class MissingSteps(NamedTuple):
-    """What the samples of the parameters show of a delta. See `SampleReport`."""
-
-    undone_steps: set[int]
-    verified_steps: set[int]  # Those of them whose parameters' change is known to be the delta.
-    is_watched_step_undone: bool
-    is_watched_step_on_copy: bool
-    has_foreign_checkpoint: bool
 
 
 class StepCounter:
@@ -41,26 +30,20 @@ class StepCounter:
 
     def __init__(self) -> None:
         self.has_automatic_marks = False
-        self.samples_parameters = True  # False if a connector runs the attempt's loop.
-        self.before_next_step: Callable[[], None] | None = None
+        self.logs_weights = True  # False if a connector runs the attempt's loop, and keeps its own log.
+        self.weights = SteppedWeights()
         # They get the trained fraction of the task's `max_records`, and may refuse the attempt's update.
         self.rate_checks: list[Callable[[float], None]] = []
         self.parameter_ids: set[int] = set()  # Of the optimizers that have stepped in this attempt.
         self.watched_ids: set[int] = set()  # Of the parameters whose steps a connector marks.
-        self.watched_steps: set[int] = set()  # The numbers of the steps that `iter_steps` marks.
-        self.submitted_ids: set[int] = set()  # Of the parameters whose change is known to be the delta.
-        self.loaded_checksums = LoadedChecksums()
-        self.has_allowed_writes = False  # In this attempt.
-        self._unloaded_steps: set[int] = set()  # Watched steps of parameters that `load_weights` has not set.
         self._is_watched_model_overwritten = False
-        self._is_write_allowed = False
+        self.write_cause = Cause.UNDECLARED  # Of a write outside a step.
         self._optimizers: weakref.WeakSet[Any] = weakref.WeakSet()
         self.retired_optimizers: weakref.WeakSet[Any] = weakref.WeakSet()  # Their steps are refused.
         self._skip_flags: list[Any] = []  # By step number: a bool, or a tensor that stays on its device.
         self._overwritten_step_count = 0
         self._parameter_lists: dict[int, list[Any]] = {}  # By the id of their optimizer.
         self._versions: dict[int, int] = {}  # By a parameter's id, its version counter after its last step.
-        self._samples: list[ParameterSample] = []
         self._reader_parameter_ids: set[int] = set()  # Stepped by a thread that reads the task's batches.
         self._other_thread_steps: dict[int, int] = {}  # By step number, the id of a stepped parameter.
 
@@ -84,38 +67,19 @@ class StepCounter:
         self.parameter_ids, self._optimizers = set(), weakref.WeakSet()
         self.watched_ids, self._is_watched_model_overwritten = set(), False
         self._parameter_lists, self._versions = {}, {}
-        self.watched_steps, self.submitted_ids = set(), set()
-        self._samples, self.samples_parameters, self.before_next_step = [], True, None
-        self.loaded_checksums, self.has_allowed_writes = LoadedChecksums(), False
-        self.rate_checks, self._unloaded_steps = [], set()
+        self.weights, self.logs_weights, self.rate_checks = SteppedWeights(), True, []
         self._reader_parameter_ids, self._other_thread_steps = set(), {}
-
-    def save_attempt(self) -> Callable[[], None]:
-        """Return a function that undoes `reset` and any retirement, provided that no step has run since."""
-        state = vars(self) | {"retired_optimizers": self.retired_optimizers.copy()}
-        del state["has_automatic_marks"], state["_is_write_allowed"]
-
-        def restore_attempt() -> None:
-            vars(self).update(state)
-            self._accept_versions()
-
-        return restore_attempt
 
     @contextlib.contextmanager
     def allow_writes(self) -> Iterator[None]:
         """State that the writes to the parameters in this context undo no step."""
-        for sample in self._samples:
-            sample.start_step(self._is_write_allowed)
-        was_allowed, self._is_write_allowed, self.has_allowed_writes = self._is_write_allowed, True, True
+        self.weights.observe_parameters(self.write_cause)
+        previous_cause, self.write_cause = self.write_cause, Cause.DECLARED
         try:
             yield
         finally:
-            self._is_write_allowed = was_allowed
-        for sample in self._samples:
-            sample.start_step(is_write_allowed=True)
-        self._accept_versions()
-
-    def _accept_versions(self) -> None:
+            self.write_cause = previous_cause
+        self.weights.observe_parameters(Cause.DECLARED)
         self._versions = {}
         for parameters in list(self._parameter_lists.values()):
             self.record_versions(parameters)
@@ -135,40 +99,13 @@ class StepCounter:
             if not parameter_ids.isdisjoint(map(id, _list_parameters(optimizer)))
         ]
 
-    def has_applied_step(self, steps: Iterable[int], excluded_steps: Set[int] = frozenset()) -> bool:
+    def start_batch(self) -> None:
+        if self.logs_weights:
+            self.weights.start_batch()
+
+    def has_applied_step(self, steps: Iterable[int]) -> bool:
         """This reads flags from the device, so call it only when the task is submitted."""
-        return any(
-            number not in excluded_steps and self._is_own_step(number) and not self._skip_flags[number]
-            for number in steps
-        )
-
-    def count_applied_steps(self, steps: Iterable[int]) -> int:
-        return sum(self.has_applied_step([number]) for number in steps)
-
-    def find_missing_steps(self, tensors: Sequence[SubmittedTensor], is_unchanged: bool) -> MissingSteps:
-        """Read the samples from the device. `is_unchanged` says that the submitted delta is 0."""
-        undone_steps, verified_steps, has_foreign_checkpoint = set[int](), set[int](), False
-        # The loaded parameters into which the trainer may have merged the steps of a copy.
-        merged_ids = set(self.loaded_checksums.get_checksums())
-        model_ids = set(self.submitted_ids)
-        for sample in self._samples:
-            sample.start_step(self._is_write_allowed)
-            report, ids = sample.read_report(tensors, model_ids, is_unchanged), sample.list_parameter_ids()
-            undone_steps |= report.undone_steps
-            has_foreign_checkpoint |= report.has_foreign_checkpoint
-            if report.is_submitted:
-                self.submitted_ids |= ids
-            if not is_unchanged and (report.is_submitted or not ids.isdisjoint(model_ids)):
-                verified_steps |= report.undone_steps
-                if report.exclusive_steps is not None and report.exclusive_steps <= self.watched_steps:
-                    merged_ids -= ids
-        return MissingSteps(
-            undone_steps,
-            verified_steps,
-            self.has_applied_step(undone_steps & self.watched_steps),
-            not merged_ids and self.has_applied_step(self._unloaded_steps),
-            has_foreign_checkpoint,
-        )
+        return any(self._is_own_step(number) and not self._skip_flags[number] for number in steps)
 
     def count_overwritten_steps(self) -> int:
         """Return how many steps precede the last write, outside a step, to all parameters of an optimizer."""
@@ -182,29 +119,17 @@ class StepCounter:
         return self._is_watched_model_overwritten
 
     def start_step(self, optimizer: Any, is_own_step: bool) -> None:
-        if self.before_next_step:
-            self.before_next_step()
         if optimizer in self.retired_optimizers:
             raise InputError(
                 "load_weights has discarded this optimizer's earlier steps, and their records are untrained "
                 "again; create a new optimizer after load_weights. To evaluate the task's initial weights "
                 "during training, load them into another model object"
             )
+        parameters = _list_parameters(optimizer)
         if self._versions:
-            self._check_versions(_list_parameters(optimizer))
-        for sample in (samples := self._list_samples(optimizer)):
-            sample.start_step(self._is_write_allowed)
-        # A sample of another model may share a local parameter with this optimizer.
-        loaded_ids = (
-            self.loaded_checksums.get_checksums().keys() & map(id, _list_parameters(optimizer))
-            if samples
-            else ()
-        )
-        if loaded_ids and all(sample.list_parameter_ids().isdisjoint(loaded_ids) for sample in samples):
-            samples = []
-        needs_sample = self.samples_parameters and not samples and len(self._samples) < _MAX_SAMPLE_COUNT
-        if needs_sample and is_own_step and (parameters := select_parameters(_list_parameters(optimizer))):
-            self._samples.append(ParameterSample(parameters, self.loaded_checksums, self.has_allowed_writes))
+            self._check_versions(parameters)
+        if self.logs_weights:
+            self.weights.start_step(id(optimizer), parameters, self.write_cause, may_add_log=is_own_step)
 
     def finish_step(self, optimizer: Any, is_counted: bool, is_reader_thread: bool) -> None:
         if optimizer not in self._optimizers:
@@ -213,14 +138,10 @@ class StepCounter:
         self.record_versions(parameters := _list_parameters(optimizer))
         if (is_counted and self.has_automatic_marks) or not self.watched_ids.isdisjoint(map(id, parameters)):
             self._parameter_lists[id(optimizer)] = parameters
-        if not (self.has_automatic_marks or self.samples_parameters):
+        if self.logs_weights:
+            self.weights.finish_step(id(optimizer), parameters)
+        elif not self.has_automatic_marks:
             return
-        for sample in self._list_samples(optimizer):
-            sample.finish_step(self.step_count)
-        if self.step_count in self.watched_steps:
-            loaded_ids = self.loaded_checksums.get_checksums().keys()
-            if loaded_ids and loaded_ids.isdisjoint(map(id, parameters)):
-                self._unloaded_steps.add(self.step_count)
         if is_counted and is_reader_thread:
             self._reader_parameter_ids.update(map(id, parameters))
         elif is_counted and parameters:
@@ -230,15 +151,14 @@ class StepCounter:
     def _is_own_step(self, step_number: int) -> bool:
         """If the batches' thread steps the submitted model, other threads' steps count only for that."""
         parameter_id, reader_ids = self._other_thread_steps.get(step_number), self._reader_parameter_ids
-        return parameter_id is None or reader_ids.isdisjoint(self.submitted_ids) or parameter_id in reader_ids
-
-    def _list_samples(self, optimizer: Any) -> list[ParameterSample]:
-        groups = optimizer.param_groups if self._samples else ()
-        ids = {id(parameter) for group in groups for parameter in group["params"]}
-        return [sample for sample in self._samples if not ids.isdisjoint(sample.list_parameter_ids())]
+        return (
+            parameter_id is None
+            or parameter_id in reader_ids
+            or reader_ids.isdisjoint(self.weights.submitted_ids)
+        )
 
     def _check_versions(self, parameters: list[Any]) -> None:
-        if self._is_write_allowed:
+        if self.write_cause is Cause.DECLARED:
             return
         if self._are_all_written(parameter for parameter in parameters if id(parameter) in self.watched_ids):
             self._is_watched_model_overwritten = True

@@ -7,10 +7,11 @@ from typing import NamedTuple
 import numpy as np
 
 from bodega.client.models.model import Model, ModelTensor
-from bodega.client.training.parameter_sample import SubmittedTensor
 from bodega.client.training.pending_update import probe_arrays
 from bodega.client.training.rotated_delta import unwrap_rotated_deltas
 from bodega.client.training.step_counter import has_created_optimizer
+from bodega.client.training.stepped_weights import Submission
+from bodega.client.training.submitted_weights import SubmittedTensor
 from bodega.client.training.task_state import TaskState
 from bodega.client.training.tensor_rotation import iter_array_pieces
 from bodega.client.training.update_encoding import (
@@ -38,6 +39,7 @@ class SubmitArguments(NamedTuple):
     buffer_names: Collection[str] | None
     buffer_values: Delta | None
     allow_unchanged: bool
+    allow_other_weights: bool = False
 
 
 def get_rotated_bit_counts(state: TaskState, buffer_names: Collection[str] | None = None) -> dict[str, int]:
@@ -53,12 +55,11 @@ def get_rotated_bit_counts(state: TaskState, buffer_names: Collection[str] | Non
 
 def create_weight_change(state: TaskState, arguments: SubmitArguments, may_change: bool) -> WeightChange:
     """This runs on the trainer's thread. After InputError the task is as it was."""
-    delta, weights, buffer_names, buffer_values, _ = arguments
+    delta, weights, buffer_names, buffer_values, *_ = arguments
     if state.records.is_sealed:  # The caller gets the first submission's verdict, or an error.
         return WeightChange({}, None, may_change)
     for finish_loop in list(state.records.loop_finalizers):
         finish_loop()
-    state.records.end_suspension()
     state.records.metrics.read_values()
     bit_counts, seed = get_rotated_bit_counts(state, buffer_names), b""
     rotated_weights: Delta = {}
@@ -144,11 +145,13 @@ def _check_covered_records(
     # Only `submit_weights` passes a rotated delta, which it has computed from the parameters.
     is_comparable = arguments.weights is not None or not is_rotated
     needs_tensors = has_steps and records.trained_count and is_comparable
-    tensors = _list_submitted_tensors(state, arguments.weights, delta) if needs_tensors else []
-    records.check_unambiguous(has_optimizer, state.has_lost_lease, tensors, is_unchanged)
+    tensors = _list_submitted_tensors(state, arguments, delta) if needs_tensors else []
+    is_refused_as_unchanged = is_unchanged and expects_change and not arguments.allow_unchanged
+    submission = Submission(tensors, arguments.allow_other_weights or is_refused_as_unchanged)
+    records.check_unambiguous(has_optimizer, state.has_lost_lease, submission)
     for check_rate in records.steps.rate_checks if records.trained_count else ():
         check_rate(records.trained_count / state.max_records)
-    if is_unchanged and expects_change and not arguments.allow_unchanged:
+    if is_refused_as_unchanged:
         raise InputError(
             f"update {state.update_id} was not sent: it leaves the initial weights unchanged, although "
             f"{records.trained_count} records count as trained. Submit the weights that the optimizer has "
@@ -157,7 +160,14 @@ def _check_covered_records(
         )
 
 
-def _list_submitted_tensors(state: TaskState, weights: Delta | None, delta: Delta) -> list[SubmittedTensor]:
+def _list_submitted_tensors(
+    state: TaskState, arguments: SubmitArguments, delta: Delta
+) -> list[SubmittedTensor]:
+    weights, buffer_names = (
+        arguments.weights,
+        _list_all_buffer_names(state, arguments.weights or delta, arguments.buffer_names),
+    )
+
     def get_base(name: str, values: np.ndarray) -> ModelTensor | None:
         if (
             state.model
@@ -170,8 +180,13 @@ def _list_submitted_tensors(state: TaskState, weights: Delta | None, delta: Delt
     return [
         SubmittedTensor(values, get_base(name, values), is_delta=weights is None)
         for name, values in (weights or delta).items()
-        if values.dtype.name in ("float16", "bfloat16", "float32", "float64")
+        if values.dtype.name in ("float16", "bfloat16", "float32", "float64") and name not in buffer_names
     ]
+
+
+def _list_all_buffer_names(state: TaskState, delta: Delta, buffer_names: Collection[str] | None) -> set[str]:
+    names = {*list_buffer_names(delta, state.manifest.model_metadata)}
+    return names.union(buffer_names if isinstance(buffer_names, Collection) else ())
 
 
 def _is_unchanged(
@@ -180,8 +195,7 @@ def _is_unchanged(
     """PyTorch changes statistics and counters in a forward pass, so only the other tensors show a step."""
     arrays = []
     if has_created_optimizer():
-        names = {*list_buffer_names(delta, state.manifest.model_metadata)}
-        names.update(buffer_names if isinstance(buffer_names, Collection) else ())
+        names = _list_all_buffer_names(state, delta, buffer_names)
         arrays = [
             array for name, array in delta.items() if name not in names and array.dtype.kind not in "biu"
         ]

@@ -141,3 +141,20 @@ def test_edit_weights_allows_a_return_to_an_earlier_state(counting_run, tmp_path
         with contextlib.nullcontext() if is_declared else pytest.raises(bodega.InputError):
             run_train_model(task, model, keep_first_step, tmp_path)
     assert sum(counting_run.fetch_counts()) == BATCH_SIZE * is_declared
+
+
+@pytest.mark.parametrize("run_connector", [run_train_model, run_train_task, run_fit_task])
+def test_most_values_may_be_written_in_a_forward_pass_but_not_between_steps(
+    counting_run, tmp_path, run_connector
+):
+    def add_one(*_):
+        model.counts.data.add_(1)
+
+    model = CountingModule() if run_connector is run_fit_task else CountingModel()
+    with counting_run.create_client() as client:
+        task = next(client.iter_tasks())
+        with pytest.raises(bodega.InputError, match=r"most trainable values.*edit_weights"):
+            run_connector(task, model, add_one, tmp_path)
+        model.register_forward_pre_hook(add_one)
+        assert run_connector(task, model, lambda: None, tmp_path).record_count == RECORD_COUNT
+    assert counting_run.fetch_counts() == [1 + STEP_COUNT] * RECORD_COUNT

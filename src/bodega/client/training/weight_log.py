@@ -1,0 +1,237 @@
+"""Checks that each optimizer step starts from the weights that the previous one has left.
+
+Any other write is declared by `edit_weights`, or must be an edit: it restores no earlier state, and outside a
+forward pass it changes at most half of the values. See journal/continuity.md. Nothing is read from the device
+before `read_history`. This module never imports PyTorch.
+"""
+
+import collections
+import copy
+import enum
+import itertools
+import sys
+import threading
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from bodega.client.training.checksums import scan_tensors
+
+_MIN_VALUE_COUNT = 32  # Fewer values may equal an earlier state by chance, as after clamping.
+_SAMPLED_VALUE_COUNT = 2**16  # Of all parameters together.
+_MIN_SAMPLE_LENGTH = 64
+_MAX_KNOWN_STATE_COUNT = 2**14
+_MAX_UNREAD_LOG_COUNT = 8
+
+EDIT_ADVICE = (
+    "If the write keeps the steps of exactly the records that are marked as trained, make it inside "
+    "`with edit_weights(task, model):`, or without load_weights inside `with batch.edit_weights():`"
+)
+_RESTORED_REASON = (
+    "trainable parameters were written outside an optimizer step with earlier values, as when a checkpoint "
+    f"is restored, so records would be done without being trained. {EDIT_ADVICE}"
+)
+_REWRITTEN_REASON = (
+    "most trainable values were written outside an optimizer step, as when a checkpoint or an average is "
+    f"loaded, so it is unknown which steps the weights contain. {EDIT_ADVICE}"
+)
+_FOREIGN_REASON = (
+    "the weights of load_weights were overwritten with a checkpoint of another task or attempt, which would "
+    f"undo or repeat records. {EDIT_ADVICE}"
+)
+_DISCARDED_REASON = (
+    "the trained weights were restored after load_weights had made their records untrained, which would "
+    "repeat them. To evaluate the initial weights, load them into another model object, or call copy_weights "
+    "and restore the trained ones inside `with edit_weights(task, model):`"
+)
+
+_lock = threading.Lock()
+_known_states: collections.OrderedDict[int, None] = collections.OrderedDict()  # Hashes, of all attempts.
+_unread_logs: collections.deque["WeightLog"] = collections.deque(maxlen=_MAX_UNREAD_LOG_COUNT)
+
+
+class Cause(enum.Enum):
+    """What has changed the weights since the previous observation."""
+
+    STEP = enum.auto()
+    DECLARED = enum.auto()
+    UNDECLARED = enum.auto()
+
+
+class _Observation(NamedTuple):
+    cause: Cause
+    checksums: Any
+    changed_counts: Any  # Per parameter, the sampled values that changed before the batch, or else at all.
+
+
+class WeightLog:
+    """The states of a fixed list of parameters in one attempt. It keeps no reference to them.
+
+    `is_loaded` says that they have the task's initial weights, so that later attempts recognize their states.
+    """
+
+    def __init__(self, parameters: Sequence[Any], is_loaded: bool = False) -> None:
+        self.layouts = [(tuple(parameter.shape), parameter.dtype) for parameter in parameters]
+        self.is_loaded = is_loaded
+        self._value_counts = np.array([parameter.numel() for parameter in parameters], np.int64)
+        sample_length = max(_SAMPLED_VALUE_COUNT // max(1, len(parameters)), _MIN_SAMPLE_LENGTH)
+        self._sample_length = min(sample_length, int(self._value_counts.max(initial=1)))
+        checksums, samples = scan_tensors(parameters, self._sample_length)
+        self._observations = [_Observation(Cause.STEP, checksums, None)]
+        self.initial_samples = self.samples = samples
+        # The index and the samples of the latest state that a step or a declared write has left.
+        self.trained_index, self.trained_samples = 0, samples
+        self.discarded_checksums: Any = None  # Of the trained weights that the load has replaced.
+        self._counts_before_batch: Any = None
+        self._step_starts = collections.defaultdict[int, list[int]](list)  # By the id of an optimizer.
+        self._register()
+
+    @property
+    def has_declared_write(self) -> bool:
+        """This reads the device."""
+        return any(
+            new.cause is Cause.DECLARED and new.checksums.tolist() != old.checksums.tolist()
+            for old, new in itertools.pairwise(self._observations)
+        )
+
+    def select_parameters(self, indices: list[int]) -> "WeightLog":
+        """Return a log that continues the history of these parameters."""
+
+        def select_rows(rows: Any) -> Any:
+            return rows if rows is None or indices == list(range(len(rows))) else rows[indices]
+
+        log = copy.copy(self)
+        log.layouts, log._value_counts = [self.layouts[i] for i in indices], self._value_counts[indices]
+        log._observations = [
+            _Observation(item[0], *map(select_rows, item[1:])) for item in self._observations
+        ]
+        for name in (
+            "initial_samples",
+            "samples",
+            "trained_samples",
+            "discarded_checksums",
+            "_counts_before_batch",
+        ):
+            setattr(log, name, select_rows(getattr(self, name)))
+        log._step_starts = collections.defaultdict(list)
+        log._register()
+        return log
+
+    @property
+    def is_in_batch(self) -> bool:
+        return self._counts_before_batch is not None
+
+    def start_batch(self, parameters: Sequence[Any]) -> None:
+        """Until the next observation, a forward pass may write any number of values."""
+        samples = scan_tensors(parameters, self._sample_length, needs_checksums=False).samples
+        self._counts_before_batch = self._count_changes(samples)
+
+    def start_step(self, parameters: Sequence[Any], cause: Cause, optimizer_id: int = 0) -> None:
+        self.observe_parameters(parameters, cause)
+        self._step_starts[optimizer_id].append(len(self._observations))
+
+    def finish_step(self, parameters: Sequence[Any], optimizer_id: int = 0) -> None:
+        """An optimizer may write around the step of its base class, or of an optimizer that it wraps."""
+        self.observe_parameters(parameters, Cause.STEP)
+        if starts := self._step_starts[optimizer_id]:
+            for index in range(starts.pop(), len(self._observations) - 1):
+                self._observations[index] = self._observations[index]._replace(cause=Cause.STEP)
+
+    def observe_parameters(self, parameters: Sequence[Any], cause: Cause) -> None:
+        checksums, samples = scan_tensors(parameters, self._sample_length)
+        counts = self._counts_before_batch
+        if cause is not Cause.UNDECLARED:
+            self.trained_index, self.trained_samples = len(self._observations), samples
+        elif counts is None:
+            counts = self._count_changes(samples)
+        self._observations.append(_Observation(cause, checksums, counts))
+        self.samples, self._counts_before_batch = samples, None
+
+    def read_history(self) -> NDArray[np.int64]:
+        """Return the checksums, with one row per observation. This synchronizes with the device."""
+        return _read_rows([item.checksums for item in list(self._observations)])
+
+    def find_violation(
+        self, is_checked: NDArray[np.bool_] | None = None, stop: int | None = None
+    ) -> str | None:
+        """Describe an undeclared write that is no edit, among the observations before `stop`.
+
+        `is_checked` selects the parameters, because an optimizer may also have local ones.
+        """
+        all_checksums, observations = self.read_history(), self._observations[:stop]
+        columns = slice(None) if is_checked is None else is_checked
+        checksums, value_counts = all_checksums[: len(observations), columns], self._value_counts[columns]
+        known_states = self._list_known_states()
+        discarded = checksums[0]
+        if self.discarded_checksums is not None:
+            discarded = _read_rows([self.discarded_checksums])[0, columns]
+        for index in np.flatnonzero((checksums[1:] != checksums[:-1]).any(1)) + 1:
+            is_discarded = (checksums[index] == discarded).all() and (discarded != checksums[0]).any()
+            if is_discarded and observations[index].cause is not Cause.STEP:
+                return _DISCARDED_REASON
+            if observations[index].cause is not Cause.UNDECLARED:
+                continue
+            is_written, is_equal = (
+                checksums[index] != checksums[index - 1],
+                checksums[:index] == checksums[index],
+            )
+            is_restored = is_written & is_equal.any(0) & (value_counts >= _MIN_VALUE_COUNT)
+            if is_restored.any() or is_equal.all(1).any():
+                return _RESTORED_REASON
+            if _hash_state(all_checksums[index]) in known_states:
+                return _FOREIGN_REASON
+            fractions = _read_rows([observations[index].changed_counts])[0, columns] / self._sample_length
+            if (fractions * is_written) @ value_counts > max(value_counts.sum() / 2, _MIN_VALUE_COUNT):
+                return _REWRITTEN_REASON
+        return None
+
+    def _count_changes(self, samples: Any) -> Any:
+        return (samples != self.samples.to(samples.device)).sum(1)
+
+    @property
+    def _is_recognizable(self) -> bool:
+        return self.is_loaded and self._value_counts.sum() >= _MIN_VALUE_COUNT
+
+    def _register(self) -> None:
+        if self._is_recognizable:
+            with _lock:
+                _unread_logs.append(self)
+
+    def _list_known_states(self) -> set[int]:
+        """Return the hashes of the states that loads and steps of this process have left.
+
+        The result of an edit is left out, because another attempt may repeat that edit.
+        """
+        if not self._is_recognizable:
+            return set()
+        with _lock:
+            logs = list(_unread_logs)
+            _unread_logs.clear()
+        hashes: list[int] = []
+        for log in {*logs, self}:
+            checksums = log.read_history()
+            is_new = [True, *(checksums[1:] != checksums[:-1]).any(1)]
+            hashes += (
+                _hash_state(row)
+                for row, observation, is_changed in zip(checksums, log._observations, is_new, strict=False)
+                if is_changed and observation.cause is Cause.STEP
+            )
+        with _lock:
+            for state_hash in hashes:
+                _known_states[state_hash] = None
+                _known_states.move_to_end(state_hash)
+            while len(_known_states) > _MAX_KNOWN_STATE_COUNT:
+                _known_states.popitem(last=False)
+            return set(_known_states)
+
+
+def _hash_state(checksums: NDArray[np.int64]) -> int:
+    """The order of the parameters is ignored."""
+    return hash(np.sort(checksums).tobytes())
+
+
+def _read_rows(rows: list[Any]) -> NDArray[np.int64]:
+    device = rows[-1].device  # The model may have moved after its load.
+    return sys.modules["torch"].stack([row.to(device) for row in rows]).cpu().numpy()  # type: ignore[no-any-return]
