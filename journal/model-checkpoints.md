@@ -1,6 +1,6 @@
 # Exact weights only at checkpoints
 
-**Built, measured and removed;** [a second design](#the-second-design) is a prototype. Every published version has exact weights. The design is in `experiments/model_checkpoints.patch`.
+The first design was **built, measured and removed**, and is in `experiments/model_checkpoints.patch`. [The second](#the-second-design) is in the product.
 
 **Problem.** With 16 members a version holds two updates of 0.27 bytes per parameter. It wrote 12 bytes of weights, round sum and momentum to two stores, although tasks read only its difference of 0.4 bytes.
 
@@ -54,22 +54,44 @@ After their removal, and with third copies counted, it takes 13.8-14.0, and down
 
 ## The second design
 
-**Not in the product.** With sampled uploads, the copies of versions are 10 to 13 bytes between servers per uploaded byte, from 16 to 1,024 sessions. [Folds are now reproducible](slice-owners.md#the-arithmetic-stays), so checkpoints can return under one invariant: **every published version that is retained can be reproduced, bit for bit, from durable copies alone.**
+With sampled uploads, the copies of versions are 10 to 13 bytes between servers per uploaded byte, from 16 to 1,024 sessions. [Folds are now reproducible](slice-owners.md#the-arithmetic-stays), so checkpoints can return under one invariant: **every published version that is retained can be reproduced, bit for bit, from durable copies alone.**
 
-- A *logged* version publishes the digests of its weights, and stores only its anchor, step and difference. Attestations therefore name the same digests as today.
-- A *checkpoint* is an ordinary stored version, so no blob gets a new format. One follows after 31 logged versions, once the log's updates have as many bytes as a version, if an owner cannot keep its slices, and on demand.
-- The newest version lists the last two *segments*: a checkpoint and the cuts after it. Their blobs are among its own, and the stores keep the updates after the older checkpoint. Repair, audit and node removal need only that number.
-- An aggregator without a slice replays the segment, cut by cut, and compares the result with the published digest.
+- A *logged* version publishes the digests of its weights, and stores only its anchor, step and difference. Attestations therefore name the same digests as before.
+- A *checkpoint* is an ordinary stored version, so no blob has a new format. One follows after 15 logged versions, once the log's updates have as many bytes as a version, if an owner cannot keep its slices, and on demand.
+- The newest version lists its *segments*: a checkpoint and the cuts after it. Their blobs are among its own, and the stores keep the updates after the oldest checkpoint. Repair, audit and node removal need only that number.
+- An aggregator without a slice replays the segment, cut by cut, and compares the result with the published digest. The operator's export runs the same code.
 
-| Event | Handling |
-|---|---|
-| The version before a bad update is needed | The operator replays any version of the two segments from the stores. |
-| Every aggregator is dead | The same replay needs none. |
-| An export, exact download or backup | It makes a checkpoint due, which may have no new update. |
-| A store restarts or loses a copy | The ledger makes a checkpoint due. An update that a version contains cannot be skipped. |
-| An update is skipped while a version is computed | The ledger refuses a logged version whose range has a skipped update, because a replay would omit what an owner may have added. |
+| Event | Handling | Test in `tests/simulation/test_checkpoints.py` |
+|---|---|---|
+| The version before a bad update is needed (the first failure) | The operator replays any version of the log from the stores, also after the run. | `the_version_before_any_recent_update` |
+| Every aggregator is dead (the second) | The same replay needs none. A member's download fails and says how old the checkpoint is. | `without_an_aggregator` |
+| An update of the log is lost (the third) | It cannot be skipped. The store whose repair fails asks for a checkpoint, which the owners write from memory. The segment leaves the log once every store has confirmed the loss. | `a_lost_update`, `an_unreachable_update` |
+| An owner dies | Its successor replays. | `the_successor_of_a_killed_owner` |
+| An export, exact download, attestation or backup | It makes a checkpoint due, which may have no new update. A backup has no log. | `an_exact_download`, `a_cut` |
+| An update is skipped while a version is computed | The ledger refuses a logged version whose range has a skipped update, because a replay would omit what an owner may have added. | `skipped_during_its_fold` |
+| A replay gives other bits | Nothing is exported or published. The arithmetic is now part of the cluster version. | `a_replay_with_other_bits` |
+| A checkpoint is late, or a disk is short | The aggregator that decides on a version also writes it, so no checkpoint can be late. A short disk drops the log, and versions are stored as before. | `lacks_space` |
 
-A prototype of about 300 lines does this. It passed tests of the first, second and fourth row, of an exact download and of killed owners, and 48 seeds of random faults, in which 624 replayed slices matched their digests.
+After each step that publishes a version or deletes a blob, the simulator checks that every input of every segment is on a store whose disk no fault can take. At the end it replays each segment.
+
+### Choices
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| How does a logged version get stored on demand? | A command that adds blobs to it, or a new version without updates | The new version. Stores delete what a published version does not name, the history's rows are immutable, and both stay true. |
+| Staggered checkpoints | By slice, or whole versions | Whole versions. A staggered one is no stored version, so backups, exact downloads and the retained list would all need a replay. The price is that every sixteenth version is as slow as before. |
+| Which segments stay? | The last two, or those with one of the last 16 versions | The second, up to three. Our own test of the first failure broke the first: the checkpoint at the end of a run closed a segment of one version, and evicted the full one before it. |
+| What triggers a checkpoint after a fault? | Any restart of a store or election, as in the prototype, or a failed repair | The failed repair. One lost copy is repaired like that of a version. |
+| When does a segment leave after a loss? | When a read finds no copy, or when all stores confirm it | The second. With the first, 10 reports in 104 seeds asked for that although a copy existed, or the blob had just left the log. |
+| When are the last updates deleted? | When the run is idle, or by the operator | By the operator. An idle run is exactly when one looks for the version before a bad update. |
+| Members of 0.6.0 | | They would fetch the weights of a logged version, so it is a feature. It is the default only where they are refused anyway. |
+
+A logged version keeps naming the round state of its checkpoint while that is valid, so the next checkpoint of the same round writes 4 bytes per parameter, and not 12.
+The cache identified a slice by the digests of its weights and state. A logged version has no digest of its state, and two attempts with different cuts can have equal weights but other remainders, so the cut is now part of the key.
+
+### Results
+
+The prototype, with 31 logged versions per checkpoint:
 
 | | Stored versions | Prototype |
 |---|---|---|
@@ -80,11 +102,3 @@ A prototype of about 300 lines does this. It passed tests of the first, second a
 
 We expected 8 CPU-ms. Versions came twice as often instead, updates lived long enough to get their third copy, and every round still stores an anchor of 2 bytes per parameter. A member alone ends a round with each update, so anchors are three quarters of what it still writes.
 An anchor follows from an earlier one and its steps, so most could be logged too, but members that join would have to ask for the stored one.
-
-Before the design can enter the product, it needs:
-
-- `model export` and `model list` to use the replay. Only a function does, so with every aggregator dead an export still fails.
-- The invariant checked after every step of the simulator, under lost disks, changes of topology and restores. Backups are untested.
-- A report when a segment has lost an update, and the segment's removal from the log. Otherwise repair and the audit would keep looking for it.
-- Checkpoints staggered by slice, a bound on a slow replay that does not exclude the replaying owner, and a checkpoint before each upgrade. Any later change of the arithmetic must keep the old one for replays.
-- The deletion of the last segment's updates when a run ends. Updates reveal more about records than a model does.

@@ -18,7 +18,7 @@ export function downloadNewestModel(router) {
   let missingVersion;
   return router.retryCall(async () => {
     const request = { type: "GetModelVersion", starts_task: true, wait_seconds: 30 };
-    const model = await router.callGateway(request);
+    let model = await router.callGateway(request);
     if (model === null) throw new CallError({ code: "not_found", message: "the aggregator has not published the version that a task needs" });
     try {
       if (model.anchor) return { version: model.version, data: await anchors.downloadVersion(router, model) };
@@ -28,6 +28,11 @@ export function downloadNewestModel(router) {
       const isLost = missingVersion === model.version;
       missingVersion = model.version;
       if (!isLost) throw error;
+    }
+    if (model.is_logged) { // No store has its exact weights, so ask for a checkpoint.
+      const minUpdateNumber = model.last_update_number;
+      model = await router.callGateway({ type: "GetModelVersion", min_update_number: minUpdateNumber, is_checkpoint: true, wait_seconds: 30 });
+      if (model.last_update_number < minUpdateNumber) throw new CallError({ code: "not_found", message: "the aggregator has not stored the exact weights" });
     }
     const slices = [];
     for (const slice of model.slices ?? [[model.digest, 0, []]]) {

@@ -6,7 +6,7 @@ import { CallError } from "./connection.js";
 
 const RELEASE = "node-example";
 /** The member features of docs/protocol.md that this client implements. */
-const FEATURES = ["rotated-uploads", "sampled-uploads", "difference-downloads"];
+const FEATURES = ["rotated-uploads", "sampled-uploads", "difference-downloads", "logged-versions"];
 const UNSAMPLED = [1, 0];
 const TagState = { won: 1, contested: 2 };
 const RENEWALS_PER_LEASE = 5;

@@ -19,7 +19,7 @@ def create_layout(dtype_name, element_count):
 
 
 def create_state(weights):
-    return SliceState(0, SliceDigests(b"", None, None), {"weights": weights}, StoredState({}, {}))
+    return SliceState(0, SliceDigests(0, b"", None, None), {"weights": weights}, StoredState({}, {}))
 
 
 def test_the_smallest_default_holds_the_weights_and_the_anchor_of_a_small_model():

@@ -1,12 +1,15 @@
 """The Node.js example must decode anchors and differences to the same bits as the Python client."""
 
+import asyncio
 import hashlib
 import subprocess
 
 import numpy as np
 
 import bodega
+from bodega.cluster.model import fetch_model_file
 from bodega.protocol.tensors import encode_tensors, get_dtype
+from tests.cluster.commands import run_command
 from tests.integrations.extras import REPOSITORY_PATH, require_node_client
 
 require_node_client()
@@ -50,6 +53,7 @@ def test_node_client_follows_the_anchors_of_every_dtype(tmp_path, start_new_clus
 
     (model_path := tmp_path / "initial.safetensors").write_bytes(encode_tensors(create_tensors()))
     cluster = start_new_cluster(model_path=model_path, node_count=1, download_encoding="differences")
+    run_command("feature", "enable", cluster.path, "logged-versions")
     credentials = cluster.add_member("member", tmp_path / "member.toml")
     command = ["node", "--input-type=module", "--eval", SCRIPT, tmp_path / "member.toml"]
     options = {"cwd": REPOSITORY_PATH / "examples" / "node-client", "text": True}
@@ -67,5 +71,10 @@ def test_node_client_follows_the_anchors_of_every_dtype(tmp_path, start_new_clus
             if task.model_version == 0:
                 print("difference", file=process.stdin, flush=True)
                 assert process.stdout.readline().split() == [initial_digest, "difference", "model"]
+            if task.model_version == 2:  # It is logged, so the substitute is a checkpoint.
+                print("difference", file=process.stdin, flush=True)
+                digest, *kinds = process.stdout.readline().split()
+                exact_digest = hashlib.sha256(asyncio.run(fetch_model_file(cluster))[1]).hexdigest()
+                assert (digest, kinds) == (exact_digest, ["difference", "model"])
             list(task.iter_batches())
             assert task.submit(create_tensors()).accepted

@@ -7,7 +7,8 @@ counts only if PublishModelVersion accepts it. So a crash or a second active agg
 repeat an update. A publication carries the mark at which its inputs were read, so a restored ledger
 refuses one that was computed from the lost history.
 
-The ledger decides when a version is due; see ledger/version_schedule.py.
+The ledger decides when a version is due; see ledger/version_schedule.py. In a run with LOGGED_VERSIONS, only
+checkpoints store their weights; see `_may_log_version`.
 """
 
 import asyncio
@@ -16,6 +17,7 @@ import itertools
 import logging
 from collections.abc import Iterable
 
+from bodega.aggregation.replay import has_round_end
 from bodega.aggregation.settings import AggregatorSettings
 from bodega.aggregation.slice_scheduler import SliceScheduler
 from bodega.aggregation.slice_worker import SliceWorker
@@ -36,9 +38,10 @@ from bodega.protocol.errors import (
     NotFoundError,
     OutcomeUnknownError,
 )
-from bodega.protocol.features import DIFFERENCE_DOWNLOADS, SAMPLED_UPLOADS
+from bodega.protocol.features import DIFFERENCE_DOWNLOADS, LOGGED_VERSIONS, SAMPLED_UPLOADS
 from bodega.protocol.identity import Peer
 from bodega.protocol.ledger_messages import (
+    MAX_LOGGED_VERSION_COUNT,
     AcceptedUpdate,
     AggregationState,
     GetAggregationState,
@@ -93,7 +96,9 @@ class Aggregator:
         self._progress_deadline = 0.0  # While active: when the current step should have ended.
         self._is_link_slow = False  # To the ledger. A standby then competes although each step is in time.
         self._is_blocked = False
+        self._is_model_cached = False  # By the owners, after the last version that this process has computed.
         self._published_version_count = 0
+        self._logged_version_count = 0
         self._folded_update_count = 0
         self._version_seconds = 0.0  # From the start of each published version's slices to its publication.
 
@@ -112,6 +117,7 @@ class Aggregator:
             "model_version": version.version if version else -1,
             "aggregated_update_count": version.last_update_number if version else 0,
             "published_versions_total": self._published_version_count,
+            "logged_versions_total": self._logged_version_count,
             "folded_updates_total": self._folded_update_count,
             "version_seconds_total": self._version_seconds,
             **self._worker.get_metrics(),
@@ -217,7 +223,7 @@ class Aggregator:
                 continue
             prepared_state = None
             updates = await self._list_version_updates(state)
-            if not updates:
+            if not updates and not (state.is_checkpoint_due and state.model.log):
                 continue
             start_time = loop.time()
             await self._publish_version(state, updates)
@@ -261,25 +267,30 @@ class Aggregator:
 
     async def _publish_version(self, state: AggregationState, updates: list[AcceptedUpdate]) -> None:
         base, start_time = state.model, asyncio.get_running_loop().time()
-        byte_count = sum(map(self._estimate_update_bytes, updates)) + 2 * self._version_byte_count
+        byte_count = sum(map(self._estimate_update_bytes, updates))
+        byte_count += (3 if base and base.is_logged else 2) * self._version_byte_count  # A replay reads two.
         slice_seconds = byte_count / len(self._worker.layout.slices) / _MIN_BYTES_PER_SECOND
         self._expect_progress(slice_seconds)
 
-        async def fold_slices(action: AnchorAction | None) -> list[FoldedSlice]:
+        async def fold_slices(request: FoldSlice) -> list[FoldedSlice]:
             return await self._scheduler.fold_slices(
-                FoldSlice(base, updates, 0, action),
-                self._list_peers(),
-                lambda: self._expect_progress(slice_seconds),
+                request, self._list_peers(), lambda: self._expect_progress(slice_seconds)
             )
 
-        slices = await fold_slices(action := self._choose_anchor_action(base, updates))
+        action = self._choose_anchor_action(base, updates)
+        slices = await fold_slices(
+            fold := FoldSlice(base, updates, 0, action, self._may_log_version(state, updates))
+        )
         if action and not all(part.differences for part in slices):  # The base's anchor is lost.
-            slices = await fold_slices(AnchorAction.CREATE)
+            slices = await fold_slices(fold := FoldSlice(base, updates, 0, AnchorAction.CREATE))
+        self._is_model_cached = all(part.is_cached for part in slices)
         request = create_publication(
             base.version + 1 if base else 0,
-            updates[-1].update_number if updates else 0,
+            fold.last_update_number,
             slices,
             base,
+            fold.is_logged,
+            state.min_log_start_number,
         )
         request.mark = state.mark
         self._newest_version = await call_ledger(self._router, request, RECEIPT_TIMEOUT_SECONDS)
@@ -288,8 +299,25 @@ class Aggregator:
             return
         self._is_blocked = False
         self._published_version_count += 1
+        self._logged_version_count += fold.is_logged
         self._folded_update_count += len(updates)
         self._version_seconds += asyncio.get_running_loop().time() - start_time
+
+    def _may_log_version(self, state: AggregationState, updates: list[AcceptedUpdate]) -> bool:
+        """A segment ends before its updates have more bytes than a checkpoint."""
+        base = state.model
+        if base is None or base.anchor is None or not updates or state.is_checkpoint_due:
+            return False
+        update_count = updates[-1].update_number - base.checkpoint.last_update_number
+        mean_byte_count = sum(map(self._estimate_update_bytes, updates)) / len(updates)
+        return (
+            self._requires_feature(LOGGED_VERSIONS)
+            and self._is_model_cached
+            and base.checkpoint.last_update_number >= state.min_log_start_number
+            and base.version - base.checkpoint.version < MAX_LOGGED_VERSION_COUNT
+            and update_count * mean_byte_count < self._version_byte_count
+            and all(update.weight and not update.is_lost for update in updates)
+        )
 
     async def _limit_version_rate(self, aggregated_count: int, publication_seconds: float) -> None:
         """Pause unless somebody waits for a version.
@@ -311,8 +339,7 @@ class Aggregator:
     ) -> AnchorAction | None:
         if base is None or base.anchor is None:
             return AnchorAction.CREATE if self._requires_feature(DIFFERENCE_DOWNLOADS) else None
-        ends_round = any(update.weight is None or update.weight.ends_round for update in updates)
-        return AnchorAction.ADVANCE if ends_round else AnchorAction.KEEP
+        return AnchorAction.ADVANCE if has_round_end(updates) else AnchorAction.KEEP
 
     def _expect_progress(self, seconds: float) -> None:
         self._progress_deadline = (
@@ -326,4 +353,4 @@ class Aggregator:
 
 def _is_version_due(state: AggregationState) -> bool:
     has_backlog = state.accepted_count > state.aggregated_count
-    return state.model is None or (has_backlog and state.is_version_due)
+    return state.model is None or (has_backlog and state.is_version_due) or state.is_checkpoint_due

@@ -12,6 +12,9 @@ value, so finite updates never produce an infinity or NaN.
 Each version has a private *state*, so that the result does not depend on where versions begin and end.
 It holds F32 master weights of the F16 and BF16 tensors, the rounding remainders of integers, and the
 round's sum, momentum and buffer means. A tensor that is absent is zero.
+
+A replay must reproduce published digests, so a change of any bit needs a new cluster version, and this
+arithmetic must stay for the versions before it (journal/model-checkpoints.md).
 """
 
 import functools

@@ -17,6 +17,9 @@ _ARRAY_OBJECT_BYTES = 400  # With its name and its entry in a dictionary.
 
 
 class SliceDigests(NamedTuple):
+    """Identifies a slice of a version. A logged version has no digest of its state, which the cut decides."""
+
+    last_update_number: int
     weights: bytes
     state: bytes | None
     round_state: bytes | None

@@ -19,9 +19,10 @@ from bodega.transport.tensors import TensorReader
 
 def get_slice_digests(version: ModelVersion, index: int) -> SliceDigests:
     round_digest = location.digest if (location := _find_round_location(version, index)) else None
-    if index < len(version.slices):
-        return SliceDigests(version.slices[index].digest, version.slices[index].state_digest, round_digest)
-    return SliceDigests(version.digest, version.master_digest, None)  # Format 1 stored a model as one blob.
+    if index >= len(version.slices):  # Format 1 stored a model as one blob.
+        return SliceDigests(version.last_update_number, version.digest, version.master_digest, None)
+    part = version.slices[index]
+    return SliceDigests(version.last_update_number, part.digest, part.state_digest, round_digest)
 
 
 async def load_slice(

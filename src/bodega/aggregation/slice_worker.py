@@ -9,7 +9,7 @@ import contextlib
 import functools
 import itertools
 import logging
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from bodega.aggregation.anchor_writer import AnchorWriter
 from bodega.aggregation.base_reader import BaseVersionReader, current_base
@@ -17,7 +17,8 @@ from bodega.aggregation.fold_metrics import FoldMetrics, Stage, StageTimer
 from bodega.aggregation.folding import SliceUpdate, UpdateAccumulator, list_weights
 from bodega.aggregation.memory_budget import choose_default_bytes, plan_memory
 from bodega.aggregation.progress_reporter import ProgressReporter
-from bodega.aggregation.round_state import StoredState, join_state, split_state
+from bodega.aggregation.replay import SliceReplayer, compute_split_version
+from bodega.aggregation.round_state import StoredState, join_state
 from bodega.aggregation.settings import AggregatorSettings
 from bodega.aggregation.slice_cache import (
     PartialFold,
@@ -61,6 +62,7 @@ class SliceWorker:
         self._rounded_names = find_rounded_names(self.layout.schema, config.manifest)
         self._reader = TensorReader(context.router, config.name, BaseVersionReader)
         self._updates = UpdateReader(self._reader, self.layout, self._aggregation)
+        self._replayer = SliceReplayer(context.router, self._reader, self.layout)
         self._anchors = AnchorWriter(self._reader.blob_reader, self.layout, config.manifest)
         self._initial_model = InitialModel(context, self.layout)
         settings = config.get_settings("aggregator", AggregatorSettings)
@@ -188,22 +190,35 @@ class SliceWorker:
                 base.version,
                 get_slice_digests(base, index),
             ):
-                state = await load_slice(self._reader, self.layout, base, index)
+                state = await self._load_slice(base, index)
                 self._metrics.load_count += 1
             state.anchor = await self._anchors.read_anchor(base, index, state.anchor)
         return state
 
+    async def _load_slice(self, base: ModelVersion, index: int) -> SliceState:
+        if not base.is_logged:
+            return await load_slice(self._reader, self.layout, base, index)
+        record_progress = functools.partial(self._record_progress, index, "replay", itertools.count())
+        return await self._replayer.replay_slice(base.log[-1], base, index, record_progress)
+
+    def _record_progress(self, index: int, stage: str, positions: Iterator[int]) -> None:
+        position = next(positions)
+        if self._progress:
+            self._progress.record_position(index, stage, position)
+
     async def _compute_slice(
         self, request: FoldSlice, base: SliceState, timer: StageTimer
     ) -> tuple[Tensors, StoredState]:
+        if not request.updates:  # A checkpoint of the base version.
+            return base.model, base.stored
         fold = await self._add_updates(base, request.updates, request.slice_index, timer, is_early=False)
 
         def compute_version() -> tuple[Tensors, StoredState]:
-            weights, state = fold.accumulator.compute_version()
             if request.anchor_action is None:
+                weights, state = fold.accumulator.compute_version()
                 return weights, StoredState(state, {})
             reusable_state = base.stored if request.anchor_action == AnchorAction.KEEP else None
-            return weights, split_state(weights, state, fold.accumulator.get_step_factors(), reusable_state)
+            return compute_split_version(fold.accumulator, reusable_state)
 
         with timer.measure_stage(Stage.ENCODING):
             return await asyncio.to_thread(compute_version)
@@ -219,11 +234,7 @@ class SliceWorker:
         )
         new_updates = updates[len(fold.updates) :]
         weights = (weight for _, weight in weighted_updates[len(fold.updates) :])
-
-        def record_progress() -> None:
-            position = next(fold.positions)
-            if self._progress:
-                self._progress.record_position(index, "fold", position)
+        record_progress = functools.partial(self._record_progress, index, "fold", fold.positions)
 
         async def add_batch(batch: Sequence[SliceUpdate]) -> None:
             with timer.measure_stage(Stage.ADDING):
@@ -265,12 +276,16 @@ class SliceWorker:
 
         async def upload_slice(kind: BlobKind, data: BlobData) -> UploadedBlob:
             digest = await compute_digest(data)
+            if request.is_logged and kind == BlobKind.MODEL:
+                return UploadedBlob(digest, len(data), [])
             name = format_model_blob_name(version, digest, kind)
             on_progress = functools.partial(progress.record_position, index, kind)
             return await upload_blob(self._router, name, data, digest, self._node, on_progress)
 
         async def upload_state(tensors: Tensors) -> UploadedBlob | None:
-            return await upload_slice(BlobKind.STATE, view_file(tensors)) if tensors else None
+            if request.is_logged or not tensors:
+                return None
+            return await upload_slice(BlobKind.STATE, view_file(tensors))
 
         rounded_blob = difference_blobs = anchor = None
         uploads = (
@@ -293,12 +308,13 @@ class SliceWorker:
         finally:
             cancel_futures(uploads)
         digests = SliceDigests(
+            request.last_update_number,
             weights_blob.digest,
             state_blob.digest if state_blob else None,
             round_blob.digest if round_blob else kept_digest,
         )
-        self._cache.store_state(index, SliceState(version, digests, model, stored, anchor))
+        is_cached = self._cache.store_state(index, SliceState(version, digests, model, stored, anchor))
         self._metrics.stored_slice_count += 1
         return FoldedSlice(
-            weights_blob, state_blob, rounded_blob, difference_blobs, round_blob, bool(kept_digest)
+            weights_blob, state_blob, rounded_blob, difference_blobs, round_blob, bool(kept_digest), is_cached
         )

@@ -54,12 +54,15 @@ class _PlannedRead(NamedTuple):
 
 
 class UpdateReader:
-    def __init__(self, reader: TensorReader, layout: ModelLayout, aggregation: Aggregation) -> None:
+    def __init__(
+        self, reader: TensorReader, layout: ModelLayout, aggregation: Aggregation, is_node: bool = True
+    ) -> None:
+        """Only a node may fetch several small updates with one ReadBlobs."""
         self._is_mean = aggregation == Aggregation.MEAN
         self._reader = reader
         self._layout = layout
-        is_sliced = len(layout.slices) > 1
-        self._small_batch_size = 1 if is_sliced else compute_batch_size(estimate_update_bytes(layout.schema))
+        is_batched = is_node and len(layout.slices) == 1
+        self._small_batch_size = compute_batch_size(estimate_update_bytes(layout.schema)) if is_batched else 1
         self._plans: dict[tuple[int, int], _SlicePlan] = {}  # The last one by slice index and sample divisor.
         self._header_locks = weakref.WeakValueDictionary[BlobKey, asyncio.Lock]()
 

@@ -1,6 +1,7 @@
 """`bodega model`."""
 
 import asyncio
+import functools
 from pathlib import Path
 
 import click
@@ -15,17 +16,19 @@ from bodega.cluster.access.roster_exchange import fetch_merged_roster
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.history_check import check_ledger_history
 from bodega.cluster.health.update_reports import iter_update_reports
+from bodega.cluster.model_replay import replay_model
 from bodega.cluster.operations.lost_updates import discard_updates, find_lost_updates
 from bodega.migrations.cluster.initial_version import check_initial_version
 from bodega.node.blob_copies import count_version_copies
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import ForgetModelVersion, SetNormLimits
-from bodega.protocol.limits import CALL_TIMEOUT_SECONDS
+from bodega.protocol.limits import CALL_TIMEOUT_SECONDS, MAX_WAIT_SECONDS
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.outliers import LimitKind
 from bodega.protocol.timeouts import QUERY_TIMEOUT_SECONDS
 from bodega.transport.ordered_changes import send_change
 
+_CHECKPOINT_TIMEOUT_SECONDS = 600.0
 _UPDATE_ROW_FORMAT = "{:>10} {:>8} {:>10} {:>10} {:>10} {:>12}  {}"
 
 _allow_incomplete_option = click.option(
@@ -63,11 +66,16 @@ def export_as_operator(
     _check_ledger(cluster)
 
     async def export_version() -> ExportedModel:
-        metadata = cluster.read_config().plan.manifest.model_metadata
+        plan = cluster.read_config().plan
         async with cluster.connect_as_operator() as router:
             await check_initial_version(cluster, router)
             return await export_model(
-                router, output_path, metadata, version, allow_incomplete=allow_incomplete
+                router,
+                output_path,
+                plan.manifest.model_metadata,
+                version,
+                allow_incomplete=allow_incomplete,
+                replay=functools.partial(replay_model, plan.model_schema),
             )
 
     _print_exported_model(asyncio.run(export_version()))
@@ -124,13 +132,18 @@ def list_versions(cluster: ClusterDirectory, as_json: bool) -> None:
 @manage_models.command("forget")
 @cluster_argument
 @click.option("--version", type=click.IntRange(0, 2**48), required=True, help="Any but the newest.")
-def forget_version(cluster: ClusterDirectory, version: int) -> None:
+@click.option(
+    "--include-log", is_flag=True, help="Also delete the logged versions and updates that share its data."
+)
+def forget_version(cluster: ClusterDirectory, version: int, include_log: bool) -> None:
     """Delete a retained version permanently, or acknowledge that it is lost."""
     _check_ledger(cluster)
 
     async def send_request() -> None:
         async with cluster.connect_as_operator() as router:
-            await router.call_leader(ForgetModelVersion(version), CALL_TIMEOUT_SECONDS)
+            request = ForgetModelVersion(version, include_log, MAX_WAIT_SECONDS * include_log)
+            timeout_seconds = _CHECKPOINT_TIMEOUT_SECONDS if include_log else CALL_TIMEOUT_SECONDS
+            await router.call_leader(request, timeout_seconds)
 
     asyncio.run(send_request())
     print_progress(f"Version {version} is not retained any more.")
@@ -220,6 +233,13 @@ async def _skip_lost_updates(cluster: ClusterDirectory, accept_data_loss: bool) 
         updates, silent_stores = await find_lost_updates(router)
         if not updates:
             print_progress("Every accepted update is aggregated, skipped or on a store.")
+            for model, copy_count, _ in (await count_version_copies(router, router.topology))[-1:]:
+                if model.is_logged and not copy_count:
+                    raise click.ClickException(
+                        f"no store that responds has an input of the logged model version {model.version}, "
+                        "and an update that a published version contains cannot be skipped. If aggregation "
+                        "stays blocked with every store up, restore a backup"
+                    )
             return
         roster = await fetch_merged_roster(cluster, router, QUERY_TIMEOUT_SECONDS)
         names = {member.number: member.name for member in roster.members}

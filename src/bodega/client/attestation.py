@@ -126,7 +126,9 @@ async def fetch_statement(
     """Without `version`, attest the newest one, after a bounded wait for the accepted updates."""
     if version is None:
         accepted_count = await router.call_leader(CountAcceptedUpdates())
-        await router.call_leader(GetModelVersion(accepted_count, _AGGREGATION_WAIT_SECONDS))
+        await router.call_leader(
+            GetModelVersion(accepted_count, _AGGREGATION_WAIT_SECONDS, is_checkpoint=True)
+        )
     tags = select_distinct_tags(tags)
 
     async def run_attempt() -> tuple[SignedStatement, list[TagBatch]]:

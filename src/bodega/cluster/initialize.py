@@ -67,7 +67,7 @@ from bodega.protocol.encodings import (
     replace_upload_option,
 )
 from bodega.protocol.errors import InputError, NotFoundError
-from bodega.protocol.features import PASSAGES
+from bodega.protocol.features import DIFFERENCE_DOWNLOADS, LOGGED_VERSIONS, PASSAGES, SAMPLED_UPLOADS
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.limits import MAX_SHARD_COUNT
 from bodega.protocol.manifest import (
@@ -88,6 +88,8 @@ from bodega.protocol.run_settings import (
     check_member_quota,
     get_initial_settings,
 )
+from bodega.protocol.slices import MIN_SLICE_BYTES
+from bodega.protocol.tensors import count_tensor_bytes
 from bodega.protocol.topology import ProcessRole, Topology
 from bodega.protocol.versions import LATEST_CLUSTER_VERSION
 from bodega.raft.storage import bootstrap_replica
@@ -191,6 +193,11 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         manifest = msgspec.structs.replace(manifest, trimmed_norm_fraction=fraction)
     manifest = replace_upload_option(manifest, upload_encoding)
     manifest = replace_download_option(manifest, download_encoding)
+    # Such a run refuses members of 0.6.0 anyway. The versions of a smaller model are cheap to store.
+    has_new_encodings = {SAMPLED_UPLOADS, DIFFERENCE_DOWNLOADS} <= {*manifest.required_features}
+    if has_new_encodings and count_tensor_bytes(model_schema) > MIN_SLICE_BYTES:
+        features = (*manifest.required_features, LOGGED_VERSIONS)
+        manifest = msgspec.structs.replace(manifest, required_features=features)
     plan = ClusterPlan(
         manifest,
         topology,

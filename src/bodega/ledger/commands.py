@@ -289,6 +289,8 @@ def encode_command(command: Command) -> bytes:
     """Use the earliest format that can represent `command`."""
     if isinstance(command, ClusterVersionCommand):  # A release without that version must not apply it.
         return bytes([command.version]) + msgspec.msgpack.encode(command)
+    if isinstance(command, PublishCommand) and command.model.log:
+        return bytes([CLUSTER_VERSION_6]) + msgspec.msgpack.encode(command)
     if field_count := _FORMAT_5_FIELD_COUNTS.get(type(command)):
         values = msgspec.structs.astuple(command)
         if len(values) == field_count or command == type(command)(*values[:field_count]):

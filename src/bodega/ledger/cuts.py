@@ -2,7 +2,7 @@
 
 The weighting and outlier state exist only for the last accepted update, and the weights only for the end of a
 model version. So a cut copies the state at once, and the aggregator is told of no later update until it has
-published a version that ends there. Cuts are not replicated: after an election, a backup gets a new one.
+published a checkpoint that ends there. Cuts are not replicated: a new leader creates new ones.
 """
 
 import msgspec
@@ -37,9 +37,11 @@ class LedgerCuts:
     def record_model(self) -> None:
         """Call this after each publication."""
         live = self._state.live
+        if live.model is None or live.model.is_logged:
+            return
         for cut in self._cuts.values():
-            if cut.model is None and live.model and live.model.last_update_number == cut.update_number:
-                cut.model, cut.mark = live.model, live.get_mark()
+            if cut.model is None and live.model.last_update_number == cut.update_number:
+                cut.model, cut.mark = msgspec.structs.replace(live.model, log=()), live.get_mark()
 
     def limit_aggregation(self, accepted_count: int) -> int:
         """Return the last update number that the next model version may contain."""

@@ -329,7 +329,27 @@ class LedgerLeader:
         await self._commit_command(commands.DiscardCommand(request.update_number))
 
     async def forget_model_version(self, peer: Peer, request: messages.ForgetModelVersion) -> None:
-        await self._commit_command(commands.ForgetVersionCommand(request.version))
+        await self._leadership.confirm_leadership()
+        live, version = self._live, request.version
+        newest = live.model
+        segment = newest.find_segment(version) if newest and version < newest.version else None
+        if newest and segment and not request.includes_log:
+            raise InputError(
+                f"model version {version} is in the log, whose versions {newest.log[0].versions[0]} to "
+                f"{segment.versions[-1]} are computed from each other; nothing was changed. With "
+                "--include-log, the logged ones among them are deleted too, and so are their updates"
+            )
+        await self._commit_command(commands.ForgetVersionCommand(version))
+
+        def has_left_log() -> bool:
+            return live.model is None or live.model.find_segment(version) is None
+
+        if segment:
+            self._schedule.truncate_log(segment.checkpoint.last_update_number + 1)
+            self._update_signal.notify_waiters()
+            await self._wait_until(self._model_signal, has_left_log, request.wait_seconds)
+            if not has_left_log():
+                raise OutcomeUnknownError(f"model version {version} stays until the next checkpoint")
 
     async def set_norm_limits(self, peer: Peer, request: messages.SetNormLimits) -> Any:
         return await self._commit_command(commands.NormLimitsCommand(request.changes))
@@ -341,13 +361,18 @@ class LedgerLeader:
         if request.starts_task and self._config.manifest.aggregation == Aggregation.MEAN:
             min_number = max(min_number, self._backlog.find_required_update_number(peer.member_number))
 
+        def get_model() -> messages.ModelVersion | None:
+            return live.model.checkpoint if live.model and request.is_checkpoint else live.model
+
         def is_published() -> bool:
-            return live.model is not None and live.model.last_update_number >= min_number
+            return (model := get_model()) is not None and model.last_update_number >= min_number
 
         if request.wait_seconds and not is_published():
             self._awaited_update_numbers[min_number] += 1
             if min_number <= live.update_count:  # Otherwise that update's acceptance requests the version.
                 self._request_version(min_number)
+            if request.is_checkpoint:
+                self.request_checkpoint(min(min_number, live.update_count))
             try:
                 await self._wait_until(self._model_signal, is_published, request.wait_seconds)
             finally:
@@ -355,7 +380,7 @@ class LedgerLeader:
                 if not self._awaited_update_numbers[min_number]:
                     del self._awaited_update_numbers[min_number]
         await self._leadership.confirm_leadership()
-        return live.model if is_published() or not request.starts_task else None
+        return get_model() if is_published() or not request.starts_task else None
 
     async def get_aggregation_state(
         self, peer: Peer, request: messages.GetAggregationState
@@ -365,7 +390,8 @@ class LedgerLeader:
         def has_work() -> bool:
             if live.model and request.waits_until_due:
                 return self._schedule.is_due
-            return live.model is None or live.model.last_update_number < live.update_count
+            is_behind = live.model is None or live.model.last_update_number < live.update_count
+            return is_behind or self._schedule.is_checkpoint_due
 
         await self._wait_until(self._update_signal, has_work, request.wait_seconds)
         await self._leadership.confirm_leadership()
@@ -376,6 +402,8 @@ class LedgerLeader:
             self._backlog.compute_idle_seconds(),
             () if peer.role == Role.NODE else live.lost_update_numbers,
             self._schedule.is_due,
+            self._schedule.is_checkpoint_due,
+            live.update_count if self._submissions.is_space_low else self._schedule.min_log_start_number,
         )
 
     async def report_aggregation_progress(
@@ -390,6 +418,7 @@ class LedgerLeader:
         if request.is_retained and self._live.model is not None:
             newest = self._live.model  # Unlike its row in the history, it names its anchor.
             retained_versions = {newest.version, *dict(self._live.retained_models)}
+            retained_versions.update(*(segment.versions for segment in newest.log))
             models = self._read_models(sorted(retained_versions), request.first_version)
             return models and [*models[:-1], newest]
         versions = range(
@@ -409,7 +438,11 @@ class LedgerLeader:
         await self._check_marks([request.mark])
         self._submissions.is_store_low_on_space[request.store] = request.is_low_on_space
         if request.has_refused_update:
+            self._schedule.truncate_log(self._live.update_count)
             self._request_version(self._live.update_count)
+        if request.min_checkpoint_number:
+            self._schedule.truncate_log(request.min_log_start_number)
+            self.request_checkpoint(request.min_checkpoint_number)
         challenge = self._submissions.incarnations.record_report(
             request.store, request.incarnation, request.challenge
         )
@@ -580,6 +613,10 @@ class LedgerLeader:
             for version in versions
             if version >= first_version
         ]
+
+    def request_checkpoint(self, update_number: int) -> None:
+        self._schedule.request_checkpoint(update_number)
+        self._update_signal.notify_waiters()
 
     def _request_version(self, update_number: int) -> None:
         self._schedule.request_version(update_number)

@@ -46,6 +46,10 @@ class RequiredFeatures:
             raise InputError(f"{name} would change every tag; start a run with `init --granularity passage`")
         if name == features.DIFFERENCE_DOWNLOADS:
             _check_difference_downloads(self._manifest)
+        if name == features.LOGGED_VERSIONS:
+            check_cluster_version(self._live.cluster_version, CLUSTER_VERSION_6, f"the feature {name}")
+            if features.DIFFERENCE_DOWNLOADS not in self._proposed_features:
+                raise InputError(f"cannot enable {name}: it needs {features.DIFFERENCE_DOWNLOADS}")
         if name not in self._initial_features:
             applied = self._leadership.propose_command(encode_command(FeatureCommand(name)))
             self._proposed_features.add(name)

@@ -24,7 +24,7 @@ def add_retained_model(
     while len(retained) > max_count:
         numbers = [number for _, number in retained]
         _, index = min(
-            ((numbers[index + 1] - numbers[index - 1]) / (numbers[-1] - numbers[index - 1]), index)
+            ((numbers[index + 1] - numbers[index - 1]) / max(1, numbers[-1] - numbers[index - 1]), index)
             for index in range(1, len(retained) - 1)
         )
         retained = retained[:index] + retained[index + 1 :]

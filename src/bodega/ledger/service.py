@@ -280,7 +280,9 @@ class LedgerService:
         if self._attestations and isinstance(request, AttestationRequest):
             return await self._attestations.handle_request(peer, request)
         if isinstance(request, ReadLedgerCut):
-            return await cuts.read_page(request)
+            page = await cuts.read_page(request)
+            leader.request_checkpoint(page.update_number)  # No version passes the cut until then.
+            return page
         response = await _HANDLERS[type(request)](leader, peer, request)
         if isinstance(response, messages.AggregationState) and peer.role == Role.NODE:
             response.accepted_count = cuts.limit_aggregation(response.accepted_count)

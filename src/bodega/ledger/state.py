@@ -518,17 +518,31 @@ class LedgerState:
         if newest is None:
             is_valid = model.version == 0 and model.last_update_number == 0
         else:
-            is_valid = newest.last_update_number < model.last_update_number <= self.live.final_update_count
+            may_be_empty = bool(newest.log) and not model.is_logged
+            min_number = newest.last_update_number + (not may_be_empty)
+            is_valid = min_number <= model.last_update_number <= self.live.final_update_count
+            is_valid &= model.log == newest.create_next_log(
+                model.last_update_number, model.is_logged, model.log_start_number
+            )
+            # An owner may have added the update before it was skipped, and a replay would omit it.
+            if model.is_logged and any(
+                min_number <= number <= model.last_update_number for number in self.live.lost_update_numbers
+            ):
+                return ConflictError(
+                    f"model version {model.version} has a skipped update, so it must be stored"
+                )
         if not is_valid:
             return InputError(
                 f"{model} cannot follow {newest} with {self.live.update_count} accepted updates"
             )
         self.live.model = model
-        self._history.add_model(msgspec.structs.replace(model, anchor=None, differences=(), round_states=()))
+        self._history.add_model(
+            msgspec.structs.replace(model, anchor=None, differences=(), round_states=(), log=())
+        )
         if self.live.rule_version >= 4 and newest is not None and not self.live.retained_models:
             # Format 1 published `newest`, and kept no list.
             self.live.retained_models = add_retained_model((), newest)
-        if self.live.has_left_format_1:
+        if self.live.has_left_format_1 and not model.is_logged:
             self.live.retained_models = add_retained_model(
                 self.live.retained_models, model, max_retained_bytes
             )

@@ -63,6 +63,10 @@ class Submissions:
             state, lambda: create_rule(state.live.model_norms or manifest_norms), backlogs.get_report
         )
 
+    @property
+    def is_space_low(self) -> bool:
+        return any(map(self.is_store_low_on_space.get, self._get_topology().active_stores))
+
     def find_rebase_version(self, member_number: int, request: GetRebaseVersion) -> ModelVersion | None:
         return self._decider.find_rebase_version(member_number, request) if self._logs_decisions() else None
 
@@ -160,7 +164,7 @@ class Submissions:
             if not self._has_quorum(copies):
                 return _create_quorum_error(key)
         max_retained_bytes = MAX_RETAINED_BYTES
-        if any(map(self.is_store_low_on_space.get, self._get_topology().active_stores)):
+        if self.is_space_low:
             version_bytes = sum(part.byte_count for part in request.model.slices)
             max_retained_bytes = min(
                 max_retained_bytes, max(1, len(self._state.live.retained_models) * version_bytes)

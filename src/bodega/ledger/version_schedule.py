@@ -25,6 +25,8 @@ class VersionSchedule:
         # Numbers of unaggregated updates, each with the approximate time at which this replica applied it.
         self._samples: collections.deque[tuple[int, float]] = collections.deque(maxlen=_MAX_SAMPLE_COUNT)
         self._requested_update_number = 0
+        self._checkpoint_update_number = 0  # A checkpoint with this update is requested.
+        self.min_log_start_number = 0
         self._due_time = math.inf  # Since when a version has been due without interruption.
 
     @property
@@ -33,7 +35,28 @@ class VersionSchedule:
 
     @property
     def is_due(self) -> bool:
-        return self._find_due_time() <= asyncio.get_running_loop().time()
+        return self.is_checkpoint_due or self._find_due_time() <= asyncio.get_running_loop().time()
+
+    @property
+    def is_checkpoint_due(self) -> bool:
+        """A run without sessions may have ended, so its final weights are stored."""
+        if (model := self._live.model) is None:
+            return False
+        min_number = max(
+            self._checkpoint_update_number, 0 if self._live.sessions else model.last_update_number
+        )
+        return model.checkpoint.last_update_number < min_number or (
+            bool(model.log) and model.log_start_number < self.min_log_start_number
+        )
+
+    def request_checkpoint(self, update_number: int) -> None:
+        """Make a checkpoint due until one contains the accepted update with `update_number`."""
+        self._checkpoint_update_number = max(self._checkpoint_update_number, update_number)
+        self.request_version(update_number)
+
+    def truncate_log(self, update_number: int) -> None:
+        """Make a checkpoint due until no log segment needs the update with `update_number`."""
+        self.min_log_start_number = max(self.min_log_start_number, update_number)
 
     def request_version(self, update_number: int) -> None:
         """Make a version due until one contains the accepted update with `update_number`."""

@@ -30,7 +30,7 @@ class BlobCopies(NamedTuple):
 
 class VersionCopies(NamedTuple):
     model: ModelVersion
-    copy_count: int  # Of the slice with the fewest, on any store.
+    copy_count: int  # Of the blob with the fewest, on any store.
     is_moving: bool  # A store that should hold a slice does not confirm it.
 
 
@@ -50,13 +50,13 @@ async def iter_accepted_updates(
 
 
 async def count_blob_copies(router: Router, topology: Topology) -> list[BlobCopies]:
-    """Cover the newest model and each accepted update that it lacks. A silent store has no copies."""
+    """Cover the newest model, its log and the updates that it lacks. A silent store has no copies."""
     before = await router.call_leader(GetLedgerSummary(), CALL_TIMEOUT_SECONDS)
     if before.model is None:
         return []
     blobs: list[tuple[BlobLocation, int]] = [(location, 0) for location in before.model.blob_locations]
     async for update in iter_accepted_updates(
-        router, before.model.last_update_number, before.accepted_update_count
+        router, before.model.log_start_number, before.accepted_update_count
     ):
         if not update.is_lost:
             blobs.append((update.location, update.update_number))
@@ -76,7 +76,7 @@ async def count_blob_copies(router: Router, topology: Topology) -> list[BlobCopi
     model = await router.call_leader(GetModelVersion(), CALL_TIMEOUT_SECONDS) or before.model
     copies = []
     for (location, update_number), stores in zip(blobs, assignments, strict=True):
-        if update_number > model.last_update_number or location.key in model.blob_keys:
+        if update_number > model.log_start_number or location.key in model.blob_keys:
             key = location.key
             receipt_stores = [store for store in stores if key in found_keys[store]]
             is_retiring = any(key in found_keys[store] for store in retiring_stores)
@@ -89,7 +89,8 @@ async def count_version_copies(router: Router, topology: Topology) -> list[Versi
     """Cover the weights of the retained versions, oldest first. A silent store has no copies."""
     request = ListModelVersions(0, is_retained=True)
     models = await router.call_leader(request, CALL_TIMEOUT_SECONDS)
-    keys = [location.key for model in models for location in model.weight_locations]
+    locations = await _list_version_locations(router, models)
+    keys = list({location.key: None for part in locations.values() for location in part})
     stores_by_key, _ = await locate_blobs(router, topology.get_process_names(ProcessRole.STORE), keys)
 
     def is_moving(location: BlobLocation) -> bool:
@@ -100,12 +101,25 @@ async def count_version_copies(router: Router, topology: Topology) -> list[Versi
     return [
         VersionCopies(
             model,
-            min(len(stores_by_key[location.key]) for location in model.weight_locations),
-            any(map(is_moving, model.weight_locations)),
+            min(len(stores_by_key[location.key]) for location in locations[model.version]),
+            not model.is_logged and any(map(is_moving, model.weight_locations)),
         )
         for model in models
         if model.version in versions or model is models[-1]
     ]
+
+
+async def _list_version_locations(
+    router: Router, models: list[ModelVersion]
+) -> dict[int, list[BlobLocation]]:
+    """Return the blobs that an export of each version reads. The last of `models` is the newest."""
+    locations = {model.version: model.weight_locations for model in models}
+    for segment in models[-1].log if models else ():
+        start = segment.checkpoint.last_update_number
+        updates = [update.location async for update in iter_accepted_updates(router, start, segment.cuts[-1])]
+        for version, cut in zip(segment.versions[1:], segment.cuts, strict=True):
+            locations[version] = segment.checkpoint.blob_locations + updates[: cut - start]
+    return locations
 
 
 async def _find_reachable_blobs(router: Router, store: str, keys: list[BlobKey]) -> list[BlobKey]:

@@ -30,6 +30,7 @@ class FoldedSlice(msgspec.Struct):
     differences: DifferenceBlobs | None = None  # Also None if the base's anchor is lost.
     round_state: UploadedBlob | None = None  # A new one.
     keeps_round_state: bool = False  # That of the base version.
+    is_cached: bool = False  # Otherwise the version after a logged one needs a replay of this slice.
 
 
 class FoldSlice(Request[FoldedSlice]):
@@ -43,6 +44,13 @@ class FoldSlice(Request[FoldedSlice]):
     updates: list[AcceptedUpdate]
     slice_index: Count
     anchor_action: AnchorAction | None = None
+    is_logged: bool = False  # Then `weights` has no receipts, and no state is stored.
+
+    @property
+    def last_update_number(self) -> int:
+        if self.updates:
+            return self.updates[-1].update_number
+        return self.base.last_update_number if self.base else 0
 
 
 class PrepareSlices(Request[None]):

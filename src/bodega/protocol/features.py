@@ -13,6 +13,7 @@ from bodega.protocol.errors import InputError
 ROTATED_UPLOADS = "rotated-uploads"
 SAMPLED_UPLOADS = "sampled-uploads"
 DIFFERENCE_DOWNLOADS = "difference-downloads"
+LOGGED_VERSIONS = "logged-versions"
 LEARNING_RATE_SCHEDULE = "learning-rate-schedule"
 PASSAGES = "passages"  # Fixed at `init`, together with the normalization of that name.
 # The features that this release's servers and its Python client implement. docs/protocol.md defines each.
@@ -20,6 +21,7 @@ SUPPORTED_FEATURES: tuple[str, ...] = (
     ROTATED_UPLOADS,
     SAMPLED_UPLOADS,
     DIFFERENCE_DOWNLOADS,
+    LOGGED_VERSIONS,
     LEARNING_RATE_SCHEDULE,
     PASSAGES,
 )

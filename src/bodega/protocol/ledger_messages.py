@@ -300,6 +300,23 @@ class RoundState(msgspec.Struct, frozen=True, array_like=True):
         return self.blob.locate_blob(self.version, BlobKind.STATE)
 
 
+# A segment has at most this many logged versions, which bounds the arithmetic of a replay. It stays in the
+# log for as many later versions, unless the log is full.
+MAX_LOGGED_VERSION_COUNT = 15
+MAX_SEGMENT_COUNT = 3
+
+
+class LogSegment(msgspec.Struct, frozen=True, array_like=True):
+    """A checkpoint and the logged versions after it (journal/model-checkpoints.md)."""
+
+    checkpoint: "ModelVersion"  # Without its anchor, differences and log.
+    cuts: tuple[Count, ...]  # The `last_update_number` of each logged version.
+
+    @property
+    def versions(self) -> range:
+        return range(self.checkpoint.version, self.checkpoint.version + len(self.cuts) + 1)
+
+
 class ModelVersion(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     version: Count  # 0 is the initial model.
     digest: Digest  # Of the only slice, or of the concatenated digests of the slices.
@@ -311,6 +328,42 @@ class ModelVersion(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     anchor: Anchor | None = None
     differences: tuple[StoredSlice, ...] = ()  # From each slice of the anchor to that of this version.
     round_states: tuple[RoundState, ...] = ()  # Oldest first. Only in such a run, and not in the history.
+    # In a run with LOGGED_VERSIONS, no store has the weights of a *logged* version, and `slices` has only
+    # their digests. A replay of its segment reproduces them. Every other version is a *checkpoint*.
+    is_logged: bool = False
+    log: tuple[LogSegment, ...] = ()  # Oldest first. The history omits them.
+
+    @property
+    def checkpoint(self) -> "ModelVersion":
+        """The last version, up to this one, whose weights are stored."""
+        return self.log[-1].checkpoint if self.is_logged else self
+
+    @property
+    def log_start_number(self) -> int:
+        """The stores keep the updates after this one while this version is the newest."""
+        return (self.log[0].checkpoint if self.log else self).last_update_number
+
+    def find_segment(self, version: int) -> LogSegment | None:
+        return next((segment for segment in self.log if version in segment.versions), None)
+
+    def create_next_log(
+        self, last_update_number: int, is_logged: bool, min_start_number: int = 0
+    ) -> tuple[LogSegment, ...]:
+        """Return the `log` of the next version. Only its own segment may start before `min_start_number`."""
+        segments = list(self.log)
+        if is_logged:
+            checkpoint = msgspec.structs.replace(self.checkpoint, anchor=None, differences=(), log=())
+            cuts = segments.pop().cuts if self.is_logged else ()
+            segments.append(LogSegment(checkpoint, (*cuts, last_update_number)))
+        return tuple(
+            segment
+            for segment in segments[-MAX_SEGMENT_COUNT:]
+            if self.version - segment.versions[-1] < MAX_LOGGED_VERSION_COUNT
+            and (
+                segment.checkpoint.last_update_number >= min_start_number
+                or self.version + 1 in segment.versions
+            )
+        )
 
     @functools.cached_property
     def weight_locations(self) -> list[BlobLocation]:
@@ -338,16 +391,21 @@ class ModelVersion(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     @functools.cached_property
     def location_groups(self) -> list[list[BlobLocation]]:
         """Each group has the blobs of one kind and version number."""
+        checkpoints = [segment.checkpoint for segment in self.log]
+        # Consecutive versions may share a round state, which is listed once.
+        round_states = dict.fromkeys(state for part in (*checkpoints, self) for state in part.round_states)
         return [
-            self.weight_locations,
+            [] if self.is_logged else self.weight_locations,
             list(filter(None, self.state_locations)),
             self.rounded_locations,
             locate_slices(self.differences, self.version, BlobKind.DIFFERENCE),
             *(self.anchor.list_location_groups() if self.anchor else ()),
             *(
                 [state.location for state in states]
-                for _, states in itertools.groupby(self.round_states, lambda state: state.version)
+                for _, states in itertools.groupby(round_states, lambda state: state.version)
             ),
+            *(part.weight_locations for part in checkpoints),
+            *(list(filter(None, part.state_locations)) for part in checkpoints),
         ]
 
     @property
@@ -376,12 +434,14 @@ class GetModelVersion(LedgerRequest[ModelVersion | None]):
 
     Such a wait makes the aggregator publish that update at once. With `starts_task`, it also waits for the
     accepted updates that a task of a `mean` run needs, and returns None instead of a version that lacks any.
+    With `is_checkpoint`, logged versions do not count, and a wait makes the aggregator store a version.
     """
 
     roles = MEMBERS | NODES | OPERATORS
     min_update_number: Count = 0
     wait_seconds: WaitSeconds = 0.0
     starts_task: bool = False
+    is_checkpoint: bool = False
 
 
 class GetRebaseVersion(LedgerRequest[ModelVersion | None]):
@@ -410,6 +470,8 @@ class AggregationState(msgspec.Struct):
     idle_seconds: float = 0.0  # Since the last publication, report of progress or election.
     skipped_update_numbers: tuple[int, ...] = ()  # See DiscardUpdate. Empty for a node.
     is_version_due: bool = True  # See ledger/version_schedule.py.
+    is_checkpoint_due: bool = False  # The next version must be a checkpoint, and needs no new update.
+    min_log_start_number: int = 0  # For the `log_start_number` of the next version.
 
     @property
     def aggregated_count(self) -> int:
@@ -434,14 +496,20 @@ class ListModelVersions(LedgerRequest[list[ModelVersion]]):
     roles = NODES | OPERATORS
     first_version: Count
     max_count: Count = 4096
-    is_retained: bool = False  # List only the newest version and those that the stores keep.
+    is_retained: bool = False  # List only the newest version and those that the stores keep or can reproduce.
 
 
 class ForgetModelVersion(LedgerRequest[None]):
-    """Stop retaining a superseded version. The stores then delete its weights."""
+    """Stop retaining a superseded version. The stores then delete its weights.
+
+    Fails with InputError if the version is in a log segment, unless `includes_log`. That segment and
+    earlier ones then leave the log with the next version. Until then, the outcome is unknown.
+    """
 
     roles = OPERATORS
     version: Count
+    includes_log: bool = False
+    wait_seconds: WaitSeconds = 0.0
 
 
 class PublishModelVersion(LedgerRequest[ModelVersion]):
@@ -462,7 +530,7 @@ class BlobRetention(msgspec.Struct):
     model: ModelVersion | None
     last_update_number: int
     # The asked sessions that have expired. An update of theirs is needed only if it is accepted and
-    # its number is above model.last_update_number; it is then at most `last_update_number`.
+    # its number is above model.log_start_number; it is then at most `last_update_number`.
     expired_session_ids: list[int]
     # The member number of each open session after `after_session_id`. It saves a GetSessionOwner per store.
     session_owners: dict[int, int] = {}
@@ -490,6 +558,10 @@ class GetBlobRetention(LedgerRequest[BlobRetention]):
     is_low_on_space: bool = False  # Then the number of retained versions does not grow.
     topology_version: Count = 0  # The store's. A ledger with a lower one may be from an old disk.
     has_refused_update: bool = False  # Since its last request. A version is then due, which frees updates.
+    # If no reachable store has a blob of the log: a checkpoint with this update does without it.
+    min_checkpoint_number: Count = 0
+    # The same number for the log's start, once every store has confirmed the loss.
+    min_log_start_number: Count = 0
 
 
 class GetSessionOwner(LedgerRequest[int]):

@@ -156,7 +156,10 @@ class Admission:
         if info.byte_count > member_quota_bytes:
             raise QuotaExceededError(f"an update of {info.byte_count} bytes exceeds {member_quota_bytes=}")
         stored_byte_count = self._storage.index.member_byte_counts[info.member_number]
-        if stored_byte_count + (0 if is_replica else info.byte_count) > member_quota_bytes:
+        max_byte_count = member_quota_bytes - (0 if is_replica else info.byte_count)
+        if stored_byte_count > max_byte_count:
+            stored_byte_count -= self._collector.count_logged_bytes(info.member_number)
+        if stored_byte_count > max_byte_count:
             if is_replica:
                 self.replica_refusals.add(info.member_number)
             raise RequestRefusedError(

@@ -1,8 +1,8 @@
 """Follows the ledger to learn which blobs are needed, and deletes the others.
 
 Each deletion rests on facts that a committed ledger prefix shows and that never change back:
-- an update, if a published version contains it;
-- any other blob of a session, if the session has expired and no pending update names that blob;
+- an update, if a published checkpoint contains it and no log segment needs it;
+- any other blob of a session, if the session has expired and no needed update names that blob;
 - a slice of a model or its state, if it is not in the published version and its version is not higher. The
   weights of the versions that the ledger retains stay, however short the disk is.
 
@@ -18,11 +18,12 @@ import math
 from bodega.protocol.blobs import BlobLocation, parse_blob_name
 from bodega.protocol.errors import HistoryLostError
 from bodega.protocol.history import START_MARK
-from bodega.protocol.ledger_messages import AcceptedUpdate, GetBlobRetention, ModelVersion
+from bodega.protocol.ledger_messages import AcceptedUpdate, GetBlobRetention, GetModelVersion, ModelVersion
 from bodega.protocol.limits import DOWNLOAD_TIMEOUT_SECONDS
 from bodega.protocol.process_messages import MIN_PARTITION_SECONDS
 from bodega.protocol.store_messages import BlobKey
 from bodega.protocol.timeouts import FAILOVER_SECONDS
+from bodega.protocol.topology import ProcessRole
 from bodega.runtime.batch_interval import compute_batch_delay
 from bodega.runtime.waiting import ChangeSignal
 from bodega.store.blob_storage import BlobStorage
@@ -30,6 +31,7 @@ from bodega.store.partial_upload import PartialUpload
 from bodega.store.settings import StoreSettings
 from bodega.store.space_limits import SpaceLimits
 from bodega.transport.accepted_updates import LIST_PAGE_UPDATES, call_ledger, list_updates
+from bodega.transport.blobs import locate_blobs
 from bodega.transport.service import ServiceContext
 
 logger = logging.getLogger(__name__)
@@ -73,6 +75,8 @@ class Collector:
         self.model: ModelVersion | None = None
         self.retained_models: dict[int, ModelVersion] = {}  # By version. Only their weights are kept.
         self.pending_updates: dict[BlobKey, AcceptedUpdate] = {}  # Accepted, and not in `model`.
+        self.needed_updates: dict[BlobKey, AcceptedUpdate] = {}  # Those, and the ones in its log.
+        self._min_checkpoint_number = self._min_log_start_number = 0  # See GetBlobRetention.
         self.collected_update_number = 0
         self.session_owners: dict[int, int] = {}  # Expired sessions are removed.
         self._mark = START_MARK
@@ -111,7 +115,7 @@ class Collector:
     def is_missing(self, key: BlobKey) -> bool:
         """Tell whether the ledger needs the blob and this store lacks it. It may belong on other stores."""
         return key not in self._index.blobs and (
-            key in self.pending_updates
+            key in self.needed_updates
             or key in self._retained_keys
             or (self.model is not None and key in self.model.blob_keys)
         )
@@ -120,8 +124,38 @@ class Collector:
         return [
             *(self.model.blob_locations if self.model else ()),
             *(location for model in self.retained_models.values() for location in model.weight_locations),
-            *(update.location for update in self.pending_updates.values()),
+            *(update.location for update in self.needed_updates.values()),
         ]
+
+    def count_logged_bytes(self, member_number: int) -> int:
+        """Return the bytes of the member's updates here that only the log needs."""
+        return sum(
+            blob.info.byte_count
+            for key, update in self.needed_updates.items()
+            if update.member_number == member_number
+            and key not in self.pending_updates
+            and (blob := self._index.blobs.get(key))
+        )
+
+    async def report_unavailable_blob(self, key: BlobKey) -> None:
+        """Ask for a checkpoint while owners have the blob's result. If it is lost, its segments also end."""
+        if self.model is None or not self.model.log:
+            return
+        checkpoints = (segment.checkpoint for segment in self.model.log)
+        numbers = [part.last_update_number + 1 for part in checkpoints if key in part.blob_keys]
+        if update := self.needed_updates.get(key):
+            numbers.append(update.update_number)
+        if (number := max(numbers, default=0)) <= self._min_log_start_number:
+            return
+        self._min_checkpoint_number, nonce = max(self._min_checkpoint_number, number), self._nonce
+        stores = self._router.topology.get_process_names(ProcessRole.STORE)
+        stores_by_key, silent_stores = await locate_blobs(self._router, stores, [key])
+        if stores_by_key[key] or silent_stores:
+            return
+        newest = await call_ledger(self._router, GetModelVersion())  # Stores delete what has left its log.
+        if newest and newest.log_start_number < number and nonce == self._nonce:
+            logger.error("no store has %s, so the model versions that need it leave the log", key[0])
+            self._min_log_start_number = max(self._min_log_start_number, number)
 
     async def wait_for_pass(self, pass_count: int) -> None:
         await self.pass_finished.wait_until(lambda: self.pass_count >= pass_count)
@@ -163,6 +197,8 @@ class Collector:
                 self._storage.free_byte_count < self._limits.retention_bytes,
                 topology_version=self._router.topology.version,
                 has_refused_update=has_refused_update,
+                min_checkpoint_number=self._min_checkpoint_number,
+                min_log_start_number=self._min_log_start_number,
             ),
         )
         self._contact_deadline = math.inf
@@ -180,19 +216,19 @@ class Collector:
         for version in self.retained_models.keys() - retention.retained_versions:
             locations = self.retained_models.pop(version).weight_locations
             self._retained_keys.difference_update(location.key for location in locations)
-        aggregated_number = self.model.last_update_number if self.model else 0
-        await self._refresh_pending_updates(aggregated_number, retention.last_update_number)
+        released_number = self.model.log_start_number if self.model else 0
+        await self._refresh_needed_updates(released_number, retention.last_update_number)
         if not self._reported_incarnation:
             infos = (blob.info for blob in self._index.blobs.values() if blob.info.member_number)
             self.collected_update_number = min(
-                [aggregated_number, *(info.collected_update_number for info in infos)]
+                [released_number, *(info.collected_update_number for info in infos)]
             )
         self._reported_incarnation, self.listed_topology_digest = incarnation, topology_digest
         self.pass_count += 1
         self.pass_finished.notify_waiters()
         self._collect_expired_sessions(retention.expired_session_ids)
         self._collect_models([*self._listed_downloads, *self._download_deadlines])
-        await self._collect_aggregated_updates(aggregated_number)
+        await self._collect_released_updates(released_number)
         await self._discard_abandoned_uploads(frozenset(retention.expired_session_ids))
         await self._storage.reclaim_space(self.collected_update_number)
 
@@ -204,8 +240,8 @@ class Collector:
             deadlines |= dict.fromkeys(self._listed_downloads, now + DOWNLOAD_TIMEOUT_SECONDS)
         self._listed_downloads, self._download_deadlines = download_names, deadlines
 
-    async def _refresh_pending_updates(self, aggregated_number: int, last_update_number: int) -> None:
-        self._listed_update_number = max(self._listed_update_number, aggregated_number)
+    async def _refresh_needed_updates(self, released_number: int, last_update_number: int) -> None:
+        self._listed_update_number = max(self._listed_update_number, released_number)
         while (missing_count := last_update_number - self._listed_update_number) > 0:
             updates = await list_updates(
                 self._router,
@@ -214,30 +250,28 @@ class Collector:
                 self._settings.collection_interval_seconds,
                 self._mark,
             )
-            self.pending_updates.update((update.blob_key, update) for update in updates)
+            self.needed_updates.update((update.blob_key, update) for update in updates)
             self._listed_update_number += len(updates)
-        for key, update in self.pending_updates.items():  # These need not be listed again.
+        for key, update in self.needed_updates.items():  # These need not be listed again.
             if (
                 self._reported_incarnation
-                and update.update_number == self.collected_update_number + 1 <= aggregated_number
+                and update.update_number == self.collected_update_number + 1 <= released_number
             ):
                 self._late_names[key[0]] = None
                 self.collected_update_number += 1
-        self.pending_updates = {
-            key: update
-            for key, update in self.pending_updates.items()
-            if update.update_number > aggregated_number
-        }
+        self.needed_updates = _select_later_updates(self.needed_updates, released_number)
+        aggregated_number = self.model.last_update_number if self.model else 0
+        self.pending_updates = _select_later_updates(self.needed_updates, aggregated_number)
 
     def _collect_expired_sessions(self, session_ids: list[int]) -> None:
         for session_id in session_ids:
             self.session_owners.pop(session_id, None)
             for key in list(self._index.session_blobs.get(session_id, ())):
-                if key not in self.pending_updates:
+                if key not in self.needed_updates:
                     self.delete_blob(key)
 
-    async def _collect_aggregated_updates(self, aggregated_number: int) -> None:
-        update_count = min(aggregated_number - self.collected_update_number, _MAX_COLLECTED_UPDATES_PER_PASS)
+    async def _collect_released_updates(self, released_number: int) -> None:
+        update_count = min(released_number - self.collected_update_number, _MAX_COLLECTED_UPDATES_PER_PASS)
         for update in await list_updates(
             self._router, self.collected_update_number, update_count, mark=self._mark
         ):
@@ -257,7 +291,7 @@ class Collector:
             return (
                 idle_seconds > self._settings.partial_timeout_seconds
                 or (idle_seconds > _LATE_UPLOAD_TIMEOUT_SECONDS and key[0] in self._late_names)
-                or (upload.info.session_id in expired_session_ids and key not in self.pending_updates)
+                or (upload.info.session_id in expired_session_ids and key not in self.needed_updates)
             )
 
         await self._storage.discard_partial_uploads(is_abandoned)
@@ -290,3 +324,9 @@ class Collector:
 
     def delete_blob(self, key: BlobKey) -> None:
         self.deleted_blob_count += self._index.remove_blob(key)
+
+
+def _select_later_updates(
+    updates: dict[BlobKey, AcceptedUpdate], update_number: int
+) -> dict[BlobKey, AcceptedUpdate]:
+    return {key: update for key, update in updates.items() if update.update_number > update_number}

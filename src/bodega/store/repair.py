@@ -96,7 +96,7 @@ class Repairer:
         """A copy with a receipt is due at once. The third waits, as most blobs are needed only briefly."""
         now, topology = asyncio.get_running_loop().time(), self._router.topology
         model = self._collector.model
-        pending_locations = (update.location for update in self._collector.pending_updates.values())
+        update_locations = (update.location for update in self._collector.needed_updates.values())
         if topology is not self._assignment_topology:
             self._assignments, self._retained_assignments = {}, {}
         known_assignments = self._assignments
@@ -107,7 +107,7 @@ class Repairer:
             self._storage.free_byte_count - self._update_byte_count >= self._limits.third_copy_bytes
         )
         locations = []
-        for location in (*(model.blob_locations if model else []), *pending_locations):
+        for location in (*(model.blob_locations if model else []), *update_locations):
             if (key := location.key) in self._storage.index.blobs:
                 continue
             # After a start, the blob may have been waiting for any length of time.
@@ -222,6 +222,8 @@ class Repairer:
                     self.lost_versions[parse_blob_name(*key).model_version] = (
                         asyncio.get_running_loop().time()
                     )
+                if isinstance(error, NotFoundError):
+                    await self._collector.report_unavailable_blob(key)
         if key in self._storage.index.blobs:
             self.repaired_blob_count += 1
             self.missing_blob_count -= 1
@@ -240,7 +242,7 @@ class Repairer:
         key = location.key
         if not self._is_missing(key):
             return 0
-        update = self._collector.pending_updates.get(key)
+        update = self._collector.needed_updates.get(key)
         session_id, member_number = (update.session_id, update.member_number) if update else (None, 0)
         update_number = self._collector.collected_update_number
         info = BlobInfo(*key, chunk.byte_count, session_id, member_number, update_number)

@@ -14,6 +14,7 @@ from bodega.protocol.store_messages import (
 )
 from bodega.protocol.upload_messages import ReplicateChunks, UploadChunk
 from bodega.store.admission import Admission
+from bodega.store.blob_index import BlobIndex
 from bodega.store.blob_storage import BlobStorage
 from bodega.store.collector import Collector
 from bodega.store.reads import ReadServer
@@ -51,6 +52,14 @@ class StoreService:
         self._space_recovery = SpaceRecovery(context, storage, collector, self._admission)
         self._suspect_resolver = SuspectFileResolver(context.router, storage, collector, self._repairer)
         self._is_loaded = False
+
+    @property
+    def index(self) -> BlobIndex:
+        return self._index
+
+    @property
+    def is_loaded(self) -> bool:
+        return self._is_loaded
 
     def get_handlers(self) -> Handlers:
         return {

@@ -35,7 +35,7 @@ class SpaceRecovery:
                 self._admission.slice_refusal_times.clear()
                 self._withdraw_unpublished_slices()
                 await self._delete_third_copies()
-            elif self._admission.is_refusing_updates and not self._collector.pending_updates:
+            elif self._admission.is_refusing_updates and not self._collector.needed_updates:
                 await self._delete_third_copies()
 
     def _withdraw_stalled_updates(self, member_number: int | None) -> None:
@@ -58,7 +58,7 @@ class SpaceRecovery:
             if member_number in (None, upload.info.member_number)
         }
         previous_offsets, start_time = self._stalls.pop(member_number, (None, now))
-        if any(key in self._collector.pending_updates for key in offsets):
+        if any(key in self._collector.needed_updates for key in offsets):
             return  # Their aggregation frees space and quota.
         if offsets != previous_offsets:
             start_time = now

@@ -28,7 +28,12 @@ _MAX_CACHED_HEADERS = 8192
 
 
 def create_publication(
-    version: int, last_update_number: int, parts: Sequence[FoldedSlice], base: ModelVersion | None = None
+    version: int,
+    last_update_number: int,
+    parts: Sequence[FoldedSlice],
+    base: ModelVersion | None = None,
+    is_logged: bool = False,
+    min_log_start_number: int = 0,
 ) -> PublishModelVersion:
     base_anchor = base.anchor if base else None
     round_states = [
@@ -58,7 +63,7 @@ def create_publication(
     digest = hash_blob(digests) if len(slices) > 1 else digests
     blobs = [part.differences for part in parts if part.differences]
     uploads = (
-        [part.weights for part in parts],
+        [] if is_logged else [part.weights for part in parts],
         [part.state for part in parts],
         [part.rounded for part in parts],
         [part.difference for part in blobs],
@@ -75,6 +80,8 @@ def create_publication(
         anchor=_describe_new_anchor(version, blobs, base_anchor) or base_anchor,
         differences=_describe_blobs(part.difference for part in blobs),
         round_states=tuple(round_states),
+        is_logged=is_logged,
+        log=base.create_next_log(last_update_number, is_logged, min_log_start_number) if base else (),
     )
     return PublishModelVersion(model, receipts)
 

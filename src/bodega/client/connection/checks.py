@@ -163,7 +163,7 @@ class ConnectionChecks:
 
     async def fetch_model_version(self) -> ModelVersion | None:
         self._require_connection()
-        return await self._router.call_leader(GetModelVersion(), QUERY_TIMEOUT_SECONDS)
+        return await self._router.call_leader(GetModelVersion(is_checkpoint=True), QUERY_TIMEOUT_SECONDS)
 
     def _require_connection(self) -> None:
         if not self._is_connected:

@@ -100,6 +100,8 @@ async def fetch_version(
         is_substituted = (
             newest.anchor is not None and newest.version == missing_version and not is_substituted
         )
+        if newest.is_logged and (is_exact or is_substituted):
+            newest = await _wait_for_checkpoint(router, newest.last_update_number)
         try:
             return await _download_version(
                 router,
@@ -115,6 +117,13 @@ async def fetch_version(
             missing_version = newest.version
             later_version = await router.call_leader(GetModelVersion())
             newest = later_version or newest
+
+
+async def _wait_for_checkpoint(router: Router, update_number: int) -> ModelVersion:
+    request = GetModelVersion(update_number, MAX_WAIT_SECONDS, is_checkpoint=True)
+    while not (version := await router.call_leader(request)) or version.last_update_number < update_number:
+        logger.warning("waiting for the aggregator to store the exact weights with update %d", update_number)
+    return version
 
 
 async def _download_version(

@@ -2,11 +2,12 @@
 
 import asyncio
 import contextlib
+import functools
 import mmap
 import tempfile
 from collections.abc import Awaitable, Callable, Mapping
 from pathlib import Path
-from typing import TypeVar
+from typing import TypeAlias, TypeVar
 
 import msgspec
 
@@ -21,6 +22,7 @@ from bodega.protocol.ledger_messages import (
 )
 from bodega.protocol.tensors import view_tensors
 from bodega.protocol.timeouts import QUERY_TIMEOUT_SECONDS
+from bodega.runtime.disk import Disk
 from bodega.runtime.tasks import run_blocking
 from bodega.runtime.temporary_files import open_output_file
 from bodega.transport.router import Router
@@ -31,6 +33,10 @@ _DOWNLOAD_TIMEOUT_SECONDS = 120.0
 _MIN_BYTES_PER_SECOND = 1e5  # Extends the timeout of a download.
 
 ResultT = TypeVar("ResultT")
+# Computes a logged version, and passes each part of its file to the last argument, with the offset.
+ReplayFunction: TypeAlias = Callable[
+    [Router, ModelVersion, Callable[[memoryview, int], None]], Awaitable[None]
+]
 
 
 class ExportedModel(msgspec.Struct, frozen=True):
@@ -47,13 +53,20 @@ async def export_model(
     version: int | None = None,
     *,
     allow_incomplete: bool = False,
+    replay: ReplayFunction | None = None,
 ) -> ExportedModel:
     """Write the final model, or the operator's `version`, to `path`, which a failure leaves as it was.
 
-    `metadata` is the manifest's.
+    `metadata` is the manifest's. Only the operator may read updates, and so pass `replay`.
     """
     path = choose_output_file(path, metadata)
     skipped_count = 0
+
+    async def write_weights(model: ModelVersion, descriptor: int) -> None:
+        if model.is_logged and replay:
+            await replay(router, model, functools.partial(Disk().write_at, descriptor))
+        else:
+            await download_model_file(router, model, descriptor, can_restart=version is None)
 
     async def download_file(router: Router, model: ModelVersion) -> None:
         nonlocal skipped_count
@@ -61,16 +74,16 @@ async def export_model(
         skipped_count = sum(number <= model.last_update_number for number in state.skipped_update_numbers)
         if not metadata:
             with open_output_file(path, is_private=False) as descriptor:
-                await download_model_file(router, model, descriptor, can_restart=version is None)
+                await write_weights(model, descriptor)
             return
         with tempfile.TemporaryFile(dir=path.parent) as file:
-            await download_model_file(router, model, file.fileno(), can_restart=version is None)
+            await write_weights(model, file.fileno())
             data = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
             await run_blocking(write_exported_model, path, view_tensors(data), metadata)
 
     try:
         if version is None:
-            model, _ = await download_final_model(router, download_file, allow_incomplete)
+            model, _ = await download_final_model(router, download_file, allow_incomplete, replay is not None)
         else:
             model = await _download_retained_version(router, download_file, version)
     except OSError as error:
@@ -82,21 +95,27 @@ async def download_final_model(
     router: Router,
     download: Callable[[Router, ModelVersion], Awaitable[ResultT]],
     allow_incomplete: bool = False,
+    can_replay: bool = False,
 ) -> tuple[ModelVersion, ResultT]:
     """Call `download` with the newest version, once it has every update that was accepted before the call.
 
-    If aggregation stalls first, raise NotFoundError unless `allow_incomplete`.
+    If aggregation stalls first, raise NotFoundError unless `allow_incomplete`. With `can_replay`,
+    `download` then gets a logged version instead of the older checkpoint.
     """
     accepted_count = (await _fetch_aggregation_state(router)).accepted_count
     await router.refresh_topology()
-    aggregated_count = await _wait_for_aggregation(router, accepted_count)
+    newest = await _wait_for_checkpoint(router, accepted_count)
+    aggregated_count = newest.checkpoint.last_update_number if newest else 0
+    if newest and (can_replay := can_replay and aggregated_count < accepted_count):
+        aggregated_count = newest.last_update_number
     if aggregated_count < accepted_count and not allow_incomplete:
         raise NotFoundError(
-            f"the newest model version has only {aggregated_count} of the {accepted_count} accepted updates, "
+            f"the newest {'stored ' * bool(newest and newest.is_logged and not can_replay)}model version "
+            f"has only {aggregated_count} of the {accepted_count} accepted updates, "
             f"and aggregation has stalled for {_STALL_TIMEOUT_SECONDS:g} s; the operator's `bodega status` "
             "shows the cause, and --allow-incomplete (allow_incomplete=True) takes that version anyway"
         )
-    return await download_newest_version(router, download, _DOWNLOAD_TIMEOUT_SECONDS)
+    return await download_newest_version(router, download, _DOWNLOAD_TIMEOUT_SECONDS, can_replay)
 
 
 async def list_retained_versions(router: Router) -> list[ModelVersion]:
@@ -137,28 +156,34 @@ async def _fetch_aggregation_state(router: Router) -> AggregationState:
     return await router.call_leader(GetAggregationState(), QUERY_TIMEOUT_SECONDS)
 
 
-async def _wait_for_aggregation(router: Router, update_count: int) -> int:
-    """Return the aggregated count once it reaches `update_count`, or the aggregators make no progress."""
+async def _wait_for_checkpoint(router: Router, update_count: int) -> ModelVersion | None:
+    """Return the newest version once a checkpoint has `update_count`, or the aggregators make no progress."""
     wait_seconds = _STALL_TIMEOUT_SECONDS
     while True:
         # Each election restarts the long poll, so only the next call's timeout shows that the ledger is down.
         with contextlib.suppress(OutcomeUnknownError):
-            await router.call_leader(GetModelVersion(update_count, wait_seconds), 2 * wait_seconds)
+            request = GetModelVersion(update_count, wait_seconds, is_checkpoint=True)
+            await router.call_leader(request, 2 * wait_seconds)
         state = await _fetch_aggregation_state(router)
         wait_seconds = _STALL_TIMEOUT_SECONDS - state.idle_seconds
-        if wait_seconds <= 0 or (state.model and state.aggregated_count >= update_count):
-            return state.aggregated_count
+        if wait_seconds <= 0 or (state.model and state.model.checkpoint.last_update_number >= update_count):
+            return state.model
 
 
 async def download_newest_version(
-    router: Router, download: Callable[[Router, ModelVersion], Awaitable[ResultT]], timeout_seconds: float
+    router: Router,
+    download: Callable[[Router, ModelVersion], Awaitable[ResultT]],
+    timeout_seconds: float,
+    can_replay: bool = False,
 ) -> tuple[ModelVersion, ResultT]:
     start_time = asyncio.get_running_loop().time()
     missing_model = None
     try:
         async with asyncio.timeout(timeout_seconds) as timeout:
             while True:
-                model = await router.call_leader(GetModelVersion(), QUERY_TIMEOUT_SECONDS)
+                model = await router.call_leader(
+                    GetModelVersion(is_checkpoint=not can_replay), QUERY_TIMEOUT_SECONDS
+                )
                 if model is None:
                     raise NotFoundError("no model version is published yet; is the aggregator running?")
                 timeout.reschedule(start_time + timeout_seconds + _estimate_download_seconds(model))

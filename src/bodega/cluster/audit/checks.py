@@ -101,22 +101,23 @@ def find_count_mismatches(
 
 
 def find_version_errors(versions: list[ModelVersion], accepted_update_count: int) -> list[str]:
-    """Each version must add the next updates, so that every aggregated update is in exactly one."""
+    """Each version must add the next updates, so that every aggregated update is in exactly one.
+
+    A checkpoint that ends or drops a log segment may add none.
+    """
     errors = []
-    last_update_number = -1
+    last_update_number, may_have_log = -1, False
     for expected_version, model in enumerate(versions):
         if model.version != expected_version:
             errors.append(f"model version {model.version} is stored where {expected_version} is expected")
-        if (
-            not last_update_number
-            < model.last_update_number
-            <= (accepted_update_count if model.version else 0)
-        ):
+        min_number = last_update_number + (model.is_logged or not may_have_log)
+        if not min_number <= model.last_update_number <= (accepted_update_count if model.version else 0):
             errors.append(
                 f"model version {model.version} ends at update {model.last_update_number}, its predecessor "
                 f"at {last_update_number}, and {accepted_update_count} updates are accepted"
             )
         last_update_number = model.last_update_number
+        may_have_log |= model.is_logged
     return errors
 
 
@@ -240,20 +241,21 @@ class _Audit:
         self._report.findings += find_version_errors(versions[:version_count], summary.accepted_update_count)
 
     async def _iter_needed_blobs(self, summary: LedgerSummary) -> AsyncIterator[BlobLocation]:
-        """Yield the newest model, the accepted updates that it lacks, and the retained versions."""
+        """Yield the newest model, its log, the updates that it lacks, and the retained versions."""
         if models := await self._router.call_leader(
             ListModelVersions(0, is_retained=True), _CALL_TIMEOUT_SECONDS
         ):
             for location in models[-1].blob_locations:
                 yield location
             async for update in iter_accepted_updates(
-                self._router, models[-1].last_update_number, summary.accepted_update_count
+                self._router, models[-1].log_start_number, summary.accepted_update_count
             ):
                 if not update.is_lost:
                     yield update.location
             for model in models[:-1]:
-                for location in model.weight_locations:
-                    yield location
+                if not models[-1].find_segment(model.version):
+                    for location in model.weight_locations:
+                        yield location
 
     async def _check_blobs(self, summary: LedgerSummary) -> None:
         silent_stores = set()

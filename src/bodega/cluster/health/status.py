@@ -239,7 +239,8 @@ async def _is_model_missing(router: Router, poll: StatusPoll, summary: LedgerSum
     stores = [name for name in router.topology.get_process_names(ProcessRole.STORE) if name in poll.statuses]
     if summary is None or summary.model is None:
         return False
-    keys = summary.model.blob_keys
+    own_segments = summary.model.log[-1:] if summary.model.is_logged else ()
+    keys = msgspec.structs.replace(summary.model, log=own_segments).blob_keys
     with contextlib.suppress(RetryableError, TimeoutError):
         async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
             found = await asyncio.gather(*(find_blobs(router, store, list(keys)) for store in stores))

@@ -17,6 +17,7 @@ from bodega.cluster.audit.checks import AuditReport, check_exclusions
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.model import download_newest_model
+from bodega.cluster.model_replay import replay_model
 from bodega.cluster.planning.granularity import Granularity
 from bodega.cluster.planning.machines import assign_consecutive_ports, create_local_machines
 from bodega.cluster.planning.plan import OPERATOR
@@ -34,17 +35,20 @@ from bodega.protocol.ledger_messages import (
     GetModelVersion,
     ListModelVersions,
     ListUpdates,
+    ModelVersion,
 )
 from bodega.protocol.manifest import Aggregation, Encoding, TagScheme
 from bodega.protocol.process_messages import GetStateDigest
 from bodega.protocol.run_parameters import compute_run_parameters
 from bodega.protocol.shard_messages import ClaimTags, RegisterTags
 from bodega.protocol.tensors import decode_tensors, encode_tensors
+from bodega.protocol.topology import LEDGER_GROUP
 from bodega.protocol.versions import CLUSTER_VERSION_6, LATEST_CLUSTER_VERSION
 from bodega.raft.interface import StateMachine
 from bodega.runtime.disk import Disk
 from bodega.runtime.environment import Runtime
 from bodega.simulation.deterministic.disk import DiskThrottle, FaultyDisk
+from bodega.simulation.deterministic.log_durability import LogDurabilityChecker
 from bodega.simulation.deterministic.network import Endpoint, NetworkConditions, VirtualNetwork
 from bodega.simulation.deterministic.processes import (
     ClientProfile,
@@ -62,6 +66,7 @@ from bodega.simulation.history.exclusions import list_excludable_tags
 from bodega.simulation.history.mean_model import check_tiled_tensor, check_weights
 from bodega.simulation.history.report import CheckReport
 from bodega.simulation.history.restores import RestoredPrefix
+from bodega.store.service import StoreService
 from bodega.transport.router import Router
 
 SETTLE_TIMEOUT_SECONDS = 180.0
@@ -124,6 +129,7 @@ class SimulatedCluster:
         self.network = VirtualNetwork(self.scheduler)
         self.loop = ProcessLoop(self.scheduler, OPERATOR.name)
         self.recording = Recording()
+        self.log_checker = LogDurabilityChecker(self.scheduler)
         self.network.observe_duplicate = lambda frame: self.recording.record_duplicate(
             frame, self.scheduler.now
         )
@@ -147,6 +153,7 @@ class SimulatedCluster:
             machines.append(msgspec.structs.replace(aggregator, name=f"aggregator-{number}"))
         model_path = None
         is_encoded = shape.aggregation == Aggregation.MEAN and shape.has_encoded_model
+        self.has_difference_downloads = is_encoded
         if shape.aggregation == Aggregation.MEAN:
             model = {name: tensor.astype(float) for name, tensor in create_fake_model().items()}
             if is_encoded:
@@ -274,7 +281,7 @@ class SimulatedCluster:
             forbids_hoarding=self.shape.cluster_version >= CLUSTER_VERSION_6,
         )
         await self.router.call_leader(
-            GetModelVersion(len(updates), wait_seconds=30.0), SETTLE_TIMEOUT_SECONDS
+            GetModelVersion(len(updates), wait_seconds=30.0, is_checkpoint=True), SETTLE_TIMEOUT_SECONDS
         )
         await self.router.refresh_topology()
         _, model_data = await download_newest_model(self.router, SETTLE_TIMEOUT_SECONDS)
@@ -285,6 +292,7 @@ class SimulatedCluster:
         if self.shape.aggregation == Aggregation.MEAN:
             versions = await self.router.call_leader(ListModelVersions(0, 2**20), SETTLE_TIMEOUT_SECONDS)
             check_weights(report, updates, versions)
+            await self._replay_log(versions)
         check_training(
             report, updates, self.recording.trained_texts, required_texts, model, _FAKE_TRAINER_SEED, versions
         )
@@ -294,6 +302,14 @@ class SimulatedCluster:
             await check_exclusions(self.router, audit := AuditReport())
             self.scheduler.failures += audit.findings
         return report
+
+    async def _replay_log(self, versions: list[ModelVersion]) -> None:
+        """The stores alone must reproduce the digests of each segment's last version."""
+        newest = await self.router.call_leader(GetModelVersion(), SETTLE_TIMEOUT_SECONDS)
+        schema = self.operator_directory.read_config().plan.model_schema
+        for segment in newest.log if newest else ():
+            await replay_model(schema, self.router, versions[segment.versions[-1]], lambda *_: None)
+            self.counters["log segment replayed"] += 1
 
     def _list_required_texts(self, client: SimulatedClient) -> list[str]:
         """A client must train the records of every lift that had ended before its last claim or update."""
@@ -344,6 +360,9 @@ class SimulatedCluster:
     def _observe_server(self, server: ServerProcess) -> None:
         if server.registry is not None:
             self._check_applied_commands(server.registry)
+        if isinstance(server.service, StoreService):
+            context = server.context
+            self.log_checker.observe_store(context.config.name, context.process_name, server.service)
 
     def _check_applied_commands(self, registry: RegistryService) -> None:
         """State machine safety: no two replicas ever apply different commands at one index."""
@@ -356,11 +375,15 @@ class SimulatedCluster:
             def apply_checked_command(index: int, command: bytes) -> Any:
                 loop = asyncio.get_running_loop()
                 is_live = isinstance(loop, ProcessLoop) and not loop.is_dead
+                is_first = is_live and (group, index) not in self._applied_commands
                 if is_live and self._applied_commands.setdefault((group, index), bytes(command)) != command:
                     self.scheduler.failures.append(
                         f"replicas of {group} applied different commands at {index=}"
                     )
-                return apply_command(index, command)
+                result = apply_command(index, command)
+                if is_first and group == LEDGER_GROUP:
+                    self.log_checker.observe_ledger_command(command, result)
+                return result
 
             state_machine.apply_command = apply_checked_command  # type: ignore[method-assign]
             return state_machine

@@ -8,8 +8,11 @@ import shutil
 
 import msgspec
 
+from bodega.protocol.features import LOGGED_VERSIONS
+from bodega.protocol.ledger_messages import EnableFeature
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.steering_messages import SetPaused
+from bodega.protocol.versions import CLUSTER_VERSION_6
 from bodega.runtime.paths import is_regular_file, list_descendants
 from bodega.simulation.deterministic.cluster import ClusterShape, SimulatedCluster
 from bodega.simulation.deterministic.disk import damage_file
@@ -59,6 +62,8 @@ async def run_random_scenario(cluster: SimulatedCluster) -> None:
             tasks.create_task(run_random_exclusions(cluster, phase_seconds))
         if cluster.shape.has_run_pause:
             tasks.create_task(_pause_run(cluster, phase_seconds))
+        if cluster.has_difference_downloads and cluster.shape.cluster_version >= CLUSTER_VERSION_6:
+            tasks.create_task(cluster.router.call_leader(EnableFeature(LOGGED_VERSIONS)))
         await _inject_faults(cluster, phase_seconds, is_long)
         cluster.clear_faults()  # The operator's calls may be waiting for a server that no fault restarts.
 
@@ -100,6 +105,7 @@ class RandomFaults:
         self._cluster = cluster
         self._random = cluster.random
         self._unreliable_node = self._random.choice(cluster.nodes)
+        cluster.log_checker.unreliable_node = self._unreliable_node
         self.kinds = [
             self.crash_process,
             self.crash_inside_write,

@@ -25,6 +25,7 @@ class Scheduler:
         self.now = 0.0
         self.callback_count = 0
         self.failures: list[str] = []
+        self.step_check: Callable[[], None] | None = None  # Runs once, after the current callback.
         self.callback_seconds = 0.0  # The CPU time of one callback, on loops that are created from now on.
         # An entry without a handle runs the first callback of the loop's backlog.
         self._queue: list[tuple[float, int, ProcessLoop, asyncio.Handle | None]] = []
@@ -57,6 +58,9 @@ class Scheduler:
                     self.callback_count += 1
                     asyncio._set_running_loop(loop)
                     handle._run()
+                    if check := self.step_check:
+                        self.step_check = None
+                        check()
         finally:
             asyncio._set_running_loop(None)
 
