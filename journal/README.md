@@ -158,6 +158,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Surviving a mass join](overload.md)
 - [Why the peak rate fell](peak-regression.md)
 - [One view of health](failure-detection.md)
+- [Routing by observed progress](routing-by-progress.md)
 - [A warm successor, and the return of leadership](leader-warm-up.md)
 - [The rehearsal of the second target](rehearsal.md)
 

@@ -19,6 +19,7 @@ from bodega.protocol.store_messages import BlobChunk
 from bodega.protocol.tensors import describe_tensors, view_update
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 from bodega.transport.chunk_window import MAX_TRANSFER_CHUNKS, ChunkWindow
+from bodega.transport.progress import ProgressTable
 from bodega.transport.tensors import TensorReader
 from tests.aggregation.test_folding import create_rounds
 
@@ -140,7 +141,10 @@ def test_later_batches_overlap_a_slow_read_unless_the_link_is_slow(
     ("stores", "expected_store"), [(("b1", "a2", "a1"), "a1"), (("b1", "a2", "c1"), "a2")]
 )
 def test_an_aggregator_reads_from_the_nearest_copy(stores, expected_store):
-    router = mock.Mock(call_process=mock.AsyncMock())
+    def start_call(*_):
+        return asyncio.create_task(asyncio.sleep(0, mock.MagicMock()))
+
+    router = mock.Mock(start_call=mock.Mock(side_effect=start_call), progress=ProgressTable(lambda _: None))
     router.runtime.random = Random(0)
     router.health = types.SimpleNamespace(rank_peers=list, is_suspect=lambda _: False)
     processes = {
@@ -150,4 +154,4 @@ def test_an_aggregator_reads_from_the_nearest_copy(stores, expected_store):
     reader = TensorReader(router, "a1").blob_reader
     for _ in range(20):
         asyncio.run(reader.read_prefix(BlobLocation("update.1.1", bytes(32), stores), 1))
-    assert {call.args[0] for call in router.call_process.call_args_list} == {expected_store}
+    assert {call.args[0] for call in router.start_call.call_args_list} == {expected_store}

@@ -56,6 +56,8 @@ def describe_problems(create_cluster):
 def test_a_slow_node_is_named_unless_all_are_as_slow(describe_problems):
     assert describe_problems() == []
     slow_disk, packet_loss = {"disk_sync_seconds": 0.45}, {"tcp_retransmitted_fraction": 0.2}
+    assert describe_problems({"server-3": packet_loss}) == []  # Its own check finds only congestion.
+    packet_loss["has_packet_loss"] = 1.0
     assert describe_problems({"server-2": slow_disk, "server-3": packet_loss}) == [
         "server-2 has a slow disk: a sync takes 0.45 s.",
         "server-3 loses packets: it retransmits 20% of its TCP segments.",
@@ -90,7 +92,9 @@ def test_two_spellings_of_a_zone_are_reported(create_cluster):
 def test_retransmissions_are_no_reason_to_remove_a_server(create_cluster):
     cluster = create_cluster(shard_count=1)
     topology = cluster.read_topology()
-    poll = build_poll(topology, node_metrics={"server-2": {"tcp_retransmitted_fraction": 0.16}})
+    poll = build_poll(
+        topology, node_metrics={"server-2": {"tcp_retransmitted_fraction": 0.16, "has_packet_loss": 1.0}}
+    )
     problems = Diagnosis(cluster, topology, poll, topology.processes).list_problems(None, None)
     [action] = [problem.action for problem in problems if "retransmits" in problem.description]
     assert "bandwidth" in action
@@ -276,3 +280,10 @@ def test_advice_for_a_refused_certificate_suits_the_operators_file(
     with mock.patch.object(type(cluster), "is_directory", is_directory):
         problems = Diagnosis(cluster, topology, poll, topology.processes).list_problems(None, None)
     assert expected_advice in str(problems)
+
+
+def test_a_node_that_fails_its_trials_is_named_with_both_rates(describe_problems):
+    metrics = {"slow_disk_bytes_per_second": 30 * 2**20, "reference_disk_bytes_per_second": 410 * 2**20}
+    assert describe_problems({"server-2": metrics}) == [
+        "server-2 is slow: it writes to its disk at 30.0 MiB/s, and a peer 410.0 MiB/s in the same test."
+    ]

@@ -11,6 +11,7 @@ from bodega.protocol.topology import Topology
 from bodega.protocol.upload_messages import UploadChunk, UploadProgress
 from bodega.store.peer_sender import PeerSender
 from bodega.store.settings import StoreSettings
+from bodega.transport.progress import ProgressTable
 from bodega.transport.transfer_meter import TransferMeter
 from tests.virtual_time import run_in_virtual_time
 
@@ -29,6 +30,7 @@ def create_sender(replies):
 
     router = SimpleNamespace(
         start_call=lambda _peer, _request, seconds: asyncio.create_task(answer_call(seconds)),
+        progress=ProgressTable(lambda _: None),
         transfer_meter=TransferMeter(lambda: Topology(1, {}, {})),
     )
     return PeerSender("peer", router, StoreSettings())

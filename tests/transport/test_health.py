@@ -16,6 +16,8 @@ def test_failed_peers_rank_after_defective_ones_and_those_after_their_neighbours
         table, names = HealthTable(describe_process), ["a11", "b12", "a12", "a21", "c11", "b21"]
         table.record_failure("a11")
         table.record_defects("b11", (Defect.SLOW_DISK,))
+        assert table.rank_peers(names) == ["a21", "c11", "b21", "a12", "b12", "a11"]
+        table.record_failure("a31")  # Only a second node makes zone "a" suspect.
         assert table.rank_peers(names) == ["c11", "b21", "a21", "a12", "b12", "a11"]
         table.record_defects("b11", ())
         await asyncio.sleep(FAILURE_MEMORY_SECONDS + 1)

@@ -12,7 +12,7 @@ from bodega.protocol.bulk_messages import compute_ticket_prefix
 from bodega.protocol.enrollment_messages import CertifyMember, DescribeRun, EnrollMember, RunDescription
 from bodega.protocol.errors import BodegaError, RequestRefusedError, UnreachableError
 from bodega.protocol.gateway_messages import WatchGroups, WatchRecords
-from bodega.protocol.health_messages import Ping
+from bodega.protocol.health_messages import AvoidNode, Ping
 from bodega.protocol.identity import Peer
 from bodega.protocol.process_messages import (
     GetNodeSettings,
@@ -50,6 +50,7 @@ class GatewayService:
         self._notices = Notices(context.router, self._leaders, context.config.manifest.shard_count)
         local_types: list[type] = [
             *self.get_handlers(),
+            AvoidNode,
             GetTopology,
             OfferTopology,
             GetProcessStatus,

@@ -65,12 +65,13 @@ class DefectLatch:
     def __init__(self, health: HealthTable, defect: Defect) -> None:
         self._health = health
         self._defect = defect
+        self.is_present = False
         self._hold_seconds = 0.0
         self._end_time = -math.inf
 
     def record_sample(self, now: float, evidence: str | None) -> None:
         """`evidence` describes the symptom, and is None without one."""
-        was_present = self._defect in self._health.own_report.defects
+        was_present = self.is_present
         if evidence is not None:
             if not was_present:
                 min_seconds, max_seconds = _HOLD_RANGE_SECONDS
@@ -80,7 +81,8 @@ class DefectLatch:
             self._end_time = now + self._hold_seconds
         elif was_present and now >= self._end_time:
             logger.info("the defect %s has ended", self._defect)
-        self._health.report_defect(self._defect, now < self._end_time)
+        self.is_present = now < self._end_time
+        self._health.report_defect(self._defect, self.is_present)
 
 
 class SelfCheck:
@@ -241,9 +243,12 @@ class SelfCheck:
                     samples[-1][field][nodes[transport]] += (
                         counts[field] - previous_count + 2**31
                     ) % 2**32 - 2**31
-            resent_count = max(0, sum(resent[node] for node in set(nodes.values()) for resent, *_ in samples))
+            resent_counts = [sum(resent[node] for resent, *_ in samples) for node in set(nodes.values())]
+            resent_count = max(0, sum(resent_counts))
             sent_count = sum(sent.total() for _, sent, _ in samples) if resent_count else 0
-            self.metrics["tcp_retransmitted_fraction"] = resent_count / max(sent_count, _MIN_SEGMENT_COUNT)
+            # The peers of a node that drops incoming packets retransmit too, but only to that node.
+            own_count = max(0, resent_count - max(resent_counts)) if resent_counts[1:] else resent_count
+            self.metrics["tcp_retransmitted_fraction"] = own_count / max(sent_count, _MIN_SEGMENT_COUNT)
             evidence = None
             is_node_reported = self._router.health.is_reported(self._process.name)
             max_byte_rate = math.inf if is_node_reported else _CONGESTION_BYTES_PER_SECOND
@@ -259,6 +264,7 @@ class SelfCheck:
                     resent, {node: sent[node] for node in nodes.values() if sent[node]}
                 )
             latch.record_sample(self._loop.time(), evidence if may_report else None)
+            self.metrics["has_packet_loss"] = float(latch.is_present)
 
     def _list_server_transports(self) -> dict[asyncio.Transport, str]:
         """Return the connections to other nodes, with each node's name.

@@ -13,6 +13,7 @@ import psutil
 
 from bodega.node.control import ControlFollower, load_control_state
 from bodega.node.gateway_reports import follow_gateway_reports
+from bodega.node.lag_reports import LagReporter
 from bodega.node.layout import get_control_path, get_data_directory
 from bodega.node.parameter_check import ParameterCheck
 from bodega.node.process_config import read_process_config
@@ -23,7 +24,7 @@ from bodega.node.status_poll import AUDIT_REFUSAL_MESSAGE
 from bodega.protocol.bulk_messages import BulkTicket, IssueBulkTicket
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import ConflictError, InputError, RequestRefusedError
-from bodega.protocol.health_messages import Defect, FindLeaders, GetSyncSeconds, HealthReport
+from bodega.protocol.health_messages import AvoidNode, Defect, FindLeaders, GetSyncSeconds, HealthReport
 from bodega.protocol.identity import OPERATOR_ROLES, Peer, Role
 from bodega.protocol.process_messages import (
     MIN_PARTITION_SECONDS,
@@ -101,12 +102,15 @@ class ServerProcess:
         self.service: Service = pkgutil.resolve_name(_SERVICE_CLASSES[info.role])(self.context)
         self.registry = cast("RegistryService", self.service) if info.role == ProcessRole.REGISTRY else None
         self._self_check = SelfCheck(self.context, lambda: self.rpc_server)
+        lag_reporter = LagReporter(self.context)
+        router.progress.on_overdue = lag_reporter.report_lag
         service_handlers = self.service.get_handlers()
         if info.role == ProcessRole.STORE:
             service_handlers = {**service_handlers, IssueBulkTicket: self._issue_bulk_ticket}
         if not self.registry:
             service_handlers = {key: check.guard_handler(value) for key, value in service_handlers.items()}
         handlers: Handlers = {
+            AvoidNode: lag_reporter.avoid_node,
             FindLeaders: self._find_leaders,
             GetSyncSeconds: self._self_check.get_sync_seconds,
             **service_handlers,
@@ -175,6 +179,7 @@ class ServerProcess:
                 **self._self_check.metrics,
                 **self.context.credits.get_metrics(),
                 **self.context.router.transfer_meter.get_metrics(),
+                **self.context.router.progress.get_metrics(),
                 **self.service.get_metrics(),
                 **(_measure_resource_usage() if includes_resource_usage else {}),
             },

@@ -1,6 +1,7 @@
 """What a server process reports about its own health, and the requests that check a peer."""
 
 import enum
+from typing import Annotated
 
 import msgspec
 
@@ -12,7 +13,7 @@ class Defect(enum.StrEnum):
     """Why a process that still answers should be used only if no other can do its work."""
 
     SLOW_DISK = "slow_disk"  # Like the next one, it applies to every process of the node.
-    PACKET_LOSS = "packet_loss"
+    PACKET_LOSS = "packet_loss"  # Also reported after AvoidNode, whatever the cause.
     # A gateway is cut off from a leader or from all stores, or any other process is drained. A drain has
     # no value of its own, because clients cannot decode an unknown one.
     NO_ROUTE = "no_route"
@@ -37,6 +38,58 @@ class GetSyncSeconds(Request[float]):
     """Return the longest of the recent probes of the process's disk, the running one included."""
 
     roles = NODES
+
+
+class Resource(enum.StrEnum):
+    LINK = "link"  # Includes the CPU time that a transfer needs.
+    DISK = "disk"
+
+
+class Slowdown(msgspec.Struct, frozen=True):
+    resource: Resource
+    bytes_per_second: float
+    reference_bytes_per_second: float
+
+
+# The names under which a store reports the two rates of its node's Slowdown.
+SLOWDOWN_METRICS = {
+    resource: (f"slow_{resource}_bytes_per_second", f"reference_{resource}_bytes_per_second")
+    for resource in Resource
+}
+
+
+class ReportLag(Request[None]):
+    """Tell a store that a call to its node is overdue. This and the next four need cluster version 6."""
+
+    roles = NODES
+
+
+class CompareStores(Request[Slowdown | None]):
+    """Time the same work at two other stores. Return None unless `reference` is `min_ratio` times as fast."""
+
+    roles = NODES
+    store: str
+    reference: str
+    min_ratio: float
+    timeout_seconds: float  # Of each measurement.
+
+
+class EchoBytes(Request[bytes]):
+    roles = NODES
+    data: bytes
+
+
+class WriteBytes(Request[float]):
+    """Write 1 MiB to a temporary file, and sync it. Return the seconds that it took."""
+
+    roles = NODES
+
+
+class AvoidNode(Request[None]):
+    """From a store to each process of its node: report a defect for the next `seconds`."""
+
+    roles = NODES
+    seconds: Annotated[float, msgspec.Meta(ge=0, le=3600)]
 
 
 class FindLeaders(Request[dict[str, str]]):

@@ -10,14 +10,12 @@ from bodega.transport.router import Router
 from bodega.transport.store_choice import ReadSources, find_zone_cache
 from bodega.transport.transfer_meter import TransferPurpose
 
-_MIN_HEDGE_DELAY_SECONDS = 2.0  # Below a member's, which would otherwise leave this store for a relay.
-
 
 class CacheFiller:
     def __init__(self, router: Router, store: str, node: str) -> None:
         self._router = router
         self._store = store
-        self._sources = ReadSources(router, node, store, _MIN_HEDGE_DELAY_SECONDS)
+        self._sources = ReadSources(router, node, store)
 
     async def fetch_chunk(
         self, location: BlobLocation, offset: int, may_use_zone_cache: bool
@@ -32,7 +30,7 @@ class CacheFiller:
             requests = {cache: ReadChunk(*location.key, offset, holders=location.receipt_stores), **requests}
         for store, request in requests.items():
             with contextlib.suppress(BodegaError):
-                source, chunk = await self._sources.call_with_hedge(store, request, location)
+                source, chunk = await self._sources.race_replicas(store, request, location)
                 self._router.transfer_meter.record_bytes(TransferPurpose.CACHE_FILL, source, len(chunk.data))
                 if len(chunk.data) < MIN_PAYLOAD_BYTES:  # The view would retain all frames of its read.
                     chunk.data = bytes(chunk.data)

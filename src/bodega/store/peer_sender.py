@@ -30,12 +30,15 @@ class _QueuedChunk(NamedTuple):
 
 
 class PeerSender:
-    def __init__(self, peer: str, router: Router, settings: StoreSettings) -> None:
+    def __init__(
+        self, peer: str, router: Router, settings: StoreSettings, on_lag: Callable[[], None] = lambda: None
+    ) -> None:
         self.window = ChunkWindow(_MAX_WINDOW_CHUNKS)
         self.blob_byte_count = 0  # Of the blobs that are being sent.
         self._peer = peer
         self._router = router
         self._settings = settings
+        self._on_lag = on_lag
         self._slots: FairQueue[asyncio.Event] = FairQueue(self._compute_capacity(), asyncio.Event.set)
         self._small_blobs: list[_QueuedChunk] = []
         self._is_sending_small_blobs = False
@@ -114,6 +117,7 @@ class PeerSender:
         call = self._router.start_call(self._peer, request, _PEER_TIMEOUT_SECONDS)
         if byte_count := sum(len(item.chunk.data) for item in batch):
             self.window.track_call(call, BULK_ROUND_TRIP_COUNT, byte_count)
+        self._router.progress.track_call(self._peer, ReplicateChunks, call, byte_count, self._on_lag)
         call.add_done_callback(finish_batch)
         return call
 

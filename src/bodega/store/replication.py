@@ -1,15 +1,17 @@
 """Copies what this store receives to the rest of a quorum: on other nodes, one per zone if possible.
 
 A replication follows the local copy, and reads a chunk only when its peer's window has room. So a slow peer
-costs time, and no memory. It tries a few peers once; if all fail, the uploader gets a refusal and tries
-another store. It is cancelled once its uploader has stopped asking.
+costs no memory. If a peer lags, another one races it for the same copy. A replication tries a few peers once;
+if all fail, the uploader gets a refusal and tries another store. It is cancelled once its uploader has
+stopped asking.
 """
 
 import asyncio
 import contextlib
 import dataclasses
 import functools
-from collections.abc import Iterator
+import itertools
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from bodega.protocol.blobs import BlobReceipt
@@ -27,7 +29,7 @@ from bodega.store.peer_sender import PeerSender
 from bodega.store.settings import StoreSettings
 from bodega.transport.chunk_window import MAX_TRANSFER_CHUNKS
 from bodega.transport.service import ServiceContext
-from bodega.transport.store_choice import rank_replica_stores
+from bodega.transport.store_choice import is_preferred, rank_replica_stores
 from bodega.transport.uploads import choose_first_offset, send_chunks
 
 _MAX_LAG_CHUNKS = MAX_TRANSFER_CHUNKS
@@ -39,21 +41,60 @@ _RETRY_SECONDS = 0.1
 
 
 @dataclasses.dataclass(slots=True)
+class _Attempt:
+    task: asyncio.Task[None]
+    requested_offset: int = 0
+    confirmed_offset: int = 0
+
+
+@dataclasses.dataclass(slots=True)
+class _Copy:
+    """One of the copies that the quorum needs."""
+
+    attempts: dict[str, _Attempt] = dataclasses.field(default_factory=dict)  # By peer, oldest first.
+    peer_count: int = 0  # Including the peers that have failed or lost.
+    outcome: list[BlobReceipt] | str | None = None
+
+    @property
+    def confirmed_offset(self) -> int:
+        return max(attempt.confirmed_offset for attempt in self.attempts.values())
+
+    def cancel_attempts(self, peers: Iterable[str]) -> None:
+        for peer in list(peers):
+            self.attempts.pop(peer).task.cancel()
+
+
+@dataclasses.dataclass(slots=True)
 class Replication:
     info: BlobInfo
     is_retry: bool  # A peer may have the blob already.
     suspects: tuple[str, ...]  # The uploader's. Otherwise each store would wait for its own timeout in turn.
+    topology: Topology
+    untried_peers: list[str] = dataclasses.field(default_factory=list)
+    copies: list[_Copy] = dataclasses.field(default_factory=list)  # Empty if this store alone is a quorum.
     request_time: float = 0.0  # When the uploader's last request ended.
     request_count: int = 0  # In progress.
-    task: asyncio.Task[None] | None = None
-    peer_offsets: dict[str, int] = dataclasses.field(default_factory=dict)  # Without the failed peers.
-    # The peers' receipts, none if this store alone is a quorum, or why there is no quorum.
-    outcome: list[BlobReceipt] | str | None = None
     changed: ChangeSignal = dataclasses.field(default_factory=ChangeSignal)
 
     @property
     def peer(self) -> str:
-        return next(iter(self.peer_offsets), "")
+        return next((peer for copy in self.copies for peer in copy.attempts), "")
+
+    @property
+    def confirmed_offset(self) -> int:
+        return min((copy.confirmed_offset for copy in self.copies if copy.attempts), default=0)
+
+    @property
+    def outcome(self) -> list[BlobReceipt] | str | None:
+        """The peers' receipts, or why there is no quorum. None until every copy has ended."""
+        receipts: list[BlobReceipt] = []
+        if any(copy.outcome is None for copy in self.copies):
+            return None
+        for copy in self.copies:
+            if isinstance(copy.outcome, str):
+                return copy.outcome
+            receipts += copy.outcome or ()
+        return receipts
 
 
 class Replicator:
@@ -63,7 +104,9 @@ class Replicator:
         self._router = router = context.router
         self._context = context
         self._storage = storage
-        self._get_sender = functools.cache(lambda peer: PeerSender(peer, router, settings))
+        self._get_sender = functools.cache(
+            lambda peer: PeerSender(peer, router, settings, functools.partial(self._race_peer, peer))
+        )
         self._small_blob_peers: tuple[Topology | None, list[str]] = None, []
 
     async def run(self) -> None:
@@ -82,8 +125,7 @@ class Replicator:
         """Replicate the local copy as it grows, unless that is already under way."""
         replication = self.replications.get(info.key)
         if replication is None:
-            replication = self.replications[info.key] = Replication(info, not chunk.data, chunk.suspects)
-            replication.task = self._router.start_background_task(self._run_replication(replication))
+            replication = self.replications[info.key] = self._start_replication(info, chunk)
         if info.byte_count > MAX_BLOB_CHUNK_BYTES and not self._router.topology.is_blob_quorum((self._name,)):
             self._storage.mark_replicated(info)
         replication.request_count += 1
@@ -103,10 +145,7 @@ class Replicator:
         is_complete = offset == replication.info.byte_count
         min_offset = offset + 1 if is_complete else offset - _MAX_LAG_CHUNKS * MAX_BLOB_CHUNK_BYTES
         await replication.changed.wait_until(
-            lambda: (
-                replication.outcome is not None
-                or min(replication.peer_offsets.values(), default=0) >= min_offset
-            ),
+            lambda: replication.outcome is not None or replication.confirmed_offset >= min_offset,
             timeout_seconds,
         )
         outcome = replication.outcome
@@ -122,59 +161,96 @@ class Replicator:
     def _remove_replication(self, replication: Replication) -> None:
         if self.replications.get(replication.info.key) is replication:
             del self.replications[replication.info.key]
-        if replication.task is not None:
-            replication.task.cancel()
+        for copy in replication.copies:
+            copy.cancel_attempts(copy.attempts)
+            copy.outcome = copy.outcome or "the replication was cancelled"
+        replication.changed.notify_waiters()
 
-    async def _run_replication(self, replication: Replication) -> None:
-        outcome: list[BlobReceipt] | str = "the replication was cancelled"
-        try:
-            if self._router.topology.is_blob_quorum((self._name,)):
-                outcome = []
-                return
-            peers = list(self._list_peers(replication.info))
-            copy_blob = functools.partial(self._copy_blob, replication, self._router.topology, peers)
-            if (peer_count := self._router.topology.blob_quorum_size - 1) <= 1:
-                outcome = await copy_blob()  # Saves a task for each update.
-                return
-            results = await asyncio.gather(*(copy_blob() for _ in range(peer_count)))
-            receipts = [receipt for result in results if isinstance(result, list) for receipt in result]
-            outcome = next((result for result in results if isinstance(result, str)), receipts)
-        finally:
-            replication.outcome, replication.task = outcome, None
-            replication.changed.notify_waiters()
+    def _start_replication(self, info: BlobInfo, chunk: UploadChunk) -> Replication:
+        topology = self._router.topology
+        replication = Replication(info, not chunk.data, chunk.suspects, topology)
+        if not topology.is_blob_quorum((self._name,)):
+            replication.untried_peers = list(self._list_peers(info))
+            replication.copies = [_Copy() for _ in range(max(1, topology.blob_quorum_size - 1))]
+            for copy in replication.copies:
+                self._restart_copy(replication, copy, "too few other stores are active")
+        return replication
 
-    async def _copy_blob(
-        self, replication: Replication, topology: Topology, untried_peers: list[str]
-    ) -> list[BlobReceipt] | str:
-        """Add one copy, or return why that failed. Concurrent calls share `untried_peers`."""
+    def _restart_copy(self, replication: Replication, copy: _Copy, failure: str) -> None:
+        if peer := self._choose_peer(replication, copy):
+            self._start_attempt(replication, copy, peer)
+        else:
+            copy.outcome = failure
+
+    def _race_peer(self, lagging_peer: str) -> None:
+        """Repeat the copies that wait for `lagging_peer`, but not those that wait for their uploaders."""
+        progress = self._router.progress
+        for replication in self.replications.values():
+            for copy in replication.copies:
+                attempt = copy.attempts.get(lagging_peer)
+                if (
+                    attempt is not None
+                    and attempt.confirmed_offset < attempt.requested_offset
+                    and progress.may_repeat
+                    and all(map(progress.is_lagging, copy.attempts))
+                    and (peer := self._choose_peer(replication, copy))
+                    and is_preferred(self._router, peer)
+                ):
+                    progress.record_repetition(attempt.requested_offset)
+                    self._start_attempt(replication, copy, peer)
+
+    def _choose_peer(self, replication: Replication, copy: _Copy) -> str | None:
+        """Return a peer that keeps the quorum possible, whichever attempts win the other copies."""
+        topology = replication.topology
+        other_peers = [other.attempts for other in replication.copies if other is not copy and other.attempts]
 
         def extends_quorum(peer: str) -> bool:
-            stores = (self._name, *replication.peer_offsets, peer)
-            return len(stores) < topology.blob_quorum_size or topology.is_blob_quorum(stores)
+            return all(
+                len(stores) < topology.blob_quorum_size or topology.is_blob_quorum(stores)
+                for stores in itertools.product([self._name], [peer], *other_peers)
+            )
 
-        failure = "too few other stores are active"
-        for _ in range(_MAX_PEER_COUNT):
-            holders = self._name, *replication.peer_offsets
-            peers = rank_replica_stores(self._router, untried_peers, holders, replication.suspects)
-            peer = next(filter(extends_quorum, peers), None)
-            if peer is None:
-                break
-            untried_peers.remove(peer)
-            replication.peer_offsets[peer] = 0
-            try:
-                return await self._send_blob(replication, peer)
-            except LookupError as error:
-                return str(error)
-            except TimeoutError:
-                return "a read of the local copy timed out"
-            except BodegaError as error:
-                failure = str(error.with_traceback(None))
-                del replication.peer_offsets[peer]
-        return failure
+        if copy.peer_count >= _MAX_PEER_COUNT:
+            return None
+        holders = self._name, *itertools.chain(*other_peers)
+        peers = rank_replica_stores(self._router, replication.untried_peers, holders, replication.suspects)
+        return next(filter(extends_quorum, peers), None)
 
-    async def _send_blob(self, replication: Replication, peer: str) -> list[BlobReceipt]:
+    def _start_attempt(self, replication: Replication, copy: _Copy, peer: str) -> None:
+        sender, byte_count = self._get_sender(peer), replication.info.byte_count
+
+        def release_sender(_: object) -> None:
+            sender.blob_byte_count -= byte_count
+
+        replication.untried_peers.remove(peer)
+        copy.peer_count += 1
+        copy.attempts[peer] = _Attempt(
+            self._router.start_background_task(self._run_attempt(replication, copy, peer))
+        )
+        sender.blob_byte_count += byte_count
+        copy.attempts[peer].task.add_done_callback(release_sender)
+
+    async def _run_attempt(self, replication: Replication, copy: _Copy, peer: str) -> None:
+        outcome: list[BlobReceipt] | str = "the replication was cancelled"
+        try:
+            outcome = await self._send_blob(replication, copy, peer)
+        except LookupError as error:
+            outcome = str(error)
+        except TimeoutError:
+            outcome = "a read of the local copy timed out"
+        except BodegaError as error:
+            del copy.attempts[peer]
+            if not copy.attempts:
+                self._restart_copy(replication, copy, str(error.with_traceback(None)))
+        finally:
+            if peer in copy.attempts:
+                copy.outcome, copy.attempts[peer].requested_offset = outcome, 0
+                copy.cancel_attempts(name for name in copy.attempts if name != peer)
+            replication.changed.notify_waiters()
+
+    async def _send_blob(self, replication: Replication, copy: _Copy, peer: str) -> list[BlobReceipt]:
         """Raise LookupError if the local copy is gone, and TimeoutError if reading it hangs."""
-        info, sender = replication.info, self._get_sender(peer)
+        info, sender, attempt = replication.info, self._get_sender(peer), copy.attempts[peer]
 
         def choose_request_bytes() -> int:
             return sender.window.choose_request_bytes(self._router.bulk_channels.is_connected(peer))
@@ -197,6 +273,7 @@ class Replicator:
             if start < stop:
                 await self._storage.wait_for_bytes(info, start + 1)
                 stop = await self._storage.wait_for_bytes(info, stop, _MAX_BATCH_DELAY_SECONDS)
+            attempt.requested_offset = stop
             call = await sender.start_chunk(
                 info.member_number, stop - start, lambda: read_chunks(start, stop)
             )
@@ -204,21 +281,23 @@ class Replicator:
             return stop, call
 
         def record_progress(call: asyncio.Future[UploadProgress]) -> None:
-            if not (call.cancelled() or call.exception()) and peer in replication.peer_offsets:
-                replication.peer_offsets[peer] = call.result().next_offset
-                if not call.result().is_finished:  # Otherwise the outcome follows.
-                    replication.changed.notify_waiters()
-
-        sender.blob_byte_count += info.byte_count
-        try:
-            offset = choose_first_offset(info.byte_count, replication.is_retry, choose_request_bytes())
-            _, call = await start_request(offset)
-            # The peer may be ahead, if the upload has moved here from it.
-            progress = await send_chunks(
-                info.byte_count, await call, start_request, lambda _: None, sender.window
+            if call.cancelled() or call.exception() or peer not in copy.attempts:
+                return
+            attempt.confirmed_offset = offset = call.result().next_offset
+            # An attempt that has caught up replaces the older ones, so only their prefix is sent twice.
+            older_peers = itertools.takewhile(peer.__ne__, copy.attempts)
+            copy.cancel_attempts(
+                name for name in older_peers if copy.attempts[name].confirmed_offset < offset
             )
-        finally:
-            sender.blob_byte_count -= info.byte_count
+            if not call.result().is_finished:  # Otherwise the outcome follows.
+                replication.changed.notify_waiters()
+
+        offset = choose_first_offset(info.byte_count, replication.is_retry, choose_request_bytes())
+        _, call = await start_request(offset)
+        # The peer may be ahead, if the upload has moved here from it.
+        progress = await send_chunks(
+            info.byte_count, await call, start_request, lambda _: None, sender.window
+        )
         return progress.receipts
 
     def _list_peers(self, info: BlobInfo) -> list[str]:

@@ -278,7 +278,9 @@ class BlobReader:
         """Return the store that delivered and its chunk. With `may_fill`, `store` need not hold the blob."""
         router, (location, start, stop) = self._router, byte_range
         if self._node:
-            return store, await router.call_process(store, ReadRange(*location.key, start, stop - start))
+            return await self._sources.race_replicas(
+                store, ReadRange(*location.key, start, stop - start), location
+            )
         holders = location.receipt_stores[:MAX_HOLDER_COUNT] if may_fill else None
         request = ReadChunk(*location.key, start, stop - start, holders)
         if not isinstance(router, MemberRouter):

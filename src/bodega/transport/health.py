@@ -2,11 +2,12 @@
 
 A peer is suspect for one of three reasons:
 - It has failed: it is silent or refuses connections (peer_monitor.py), or a store has refused a call.
-- It reports a defect of its own, such as a slow disk (node/self_check.py).
+- It reports a defect of its own, such as a slow disk (node/self_check.py, store/slow_node.py).
 - It is a store, and a gateway of this process suspects it (gateway/routes.py).
 """
 
 import asyncio
+import collections
 import math
 from collections.abc import Callable, Iterable
 
@@ -23,6 +24,12 @@ _ITERATIONS_PER_CONNECTION = 8  # Of the event loop, until it has seen a TCP con
 _MAX_LOCAL_DELAY_SECONDS = 3.0
 
 
+def find_suspect_zones(suspects: Iterable[ProcessInfo]) -> set[str]:
+    """Return the zones with `suspects` on two nodes or more. One server says nothing about its zone."""
+    node_counts = collections.Counter({process.node: process.zone for process in suspects}.values())
+    return {zone for zone, node_count in node_counts.items() if node_count > 1}
+
+
 class HealthTable:
     def __init__(self, get_process: Callable[[str], ProcessInfo | None]) -> None:
         self.changed = ChangeSignal()  # Notified when `is_suspect` or `own_report` may have changed.
@@ -34,6 +41,7 @@ class HealthTable:
         self._late_replies: dict[str, tuple[float, float]] = {}  # The raised ping timeout, and its expiry.
         self._defects: dict[str, tuple[Defect, ...]] = {}  # Only of the peers that report any.
         self._defective_nodes: set[str] = set()
+        self._own_defects: set[tuple[Defect, str]] = set()  # With their sources.
         self.adopts_gateway_suspects = True
         self._suspects_by_gateway: dict[str, tuple[str, ...]] = {}
         self._gateway_suspects: frozenset[str] = frozenset()
@@ -78,10 +86,11 @@ class HealthTable:
             self._gateway_suspects = suspects
             self.changed.notify_waiters()
 
-    def report_defect(self, defect: Defect, is_present: bool) -> None:
-        """Add `defect` to this process's own report, or remove it."""
-        defects = set(self.own_report.defects) - {defect} | ({defect} if is_present else set())
-        self._set_own_report(msgspec.structs.replace(self.own_report, defects=tuple(sorted(defects))))
+    def report_defect(self, defect: Defect, is_present: bool, source: str = "") -> None:
+        """This process's own report has `defect` for as long as any `source` finds it present."""
+        (self._own_defects.add if is_present else self._own_defects.discard)((defect, source))
+        defects = tuple(sorted({defect for defect, _ in self._own_defects}))
+        self._set_own_report(msgspec.structs.replace(self.own_report, defects=defects))
 
     def report_suspects(self, names: Iterable[str]) -> None:
         self._set_own_report(msgspec.structs.replace(self.own_report, suspects=tuple(names)))
@@ -108,13 +117,13 @@ class HealthTable:
     def rank_peers(self, names: Iterable[str]) -> list[str]:
         """Keep the order, but put the suspect peers last, and of those the most recently failed.
 
-        Before them come the peers that share a node or a zone with a failed one, as they may have failed too.
+        Before them come the peers on a failed one's node or in a suspect zone, as they may have failed too.
         """
         if not (self._failures or self._defects or self._gateway_suspects):
             return list(names)
         failed_processes = self._list_processes([*self._failures, *self._gateway_suspects])
         failed_nodes = {process.node for process in failed_processes}
-        failed_zones = {process.zone for process in failed_processes}
+        failed_zones = find_suspect_zones(failed_processes)
 
         def compute_rank(name: str) -> tuple[bool, float, bool, bool, bool]:
             process = self._get_process(name)

@@ -35,6 +35,7 @@ from bodega.transport.framing import FrameKind
 from bodega.transport.health import CHECK_INTERVAL_SECONDS, HealthTable
 from bodega.transport.peer_authentication import PeerConnector
 from bodega.transport.peer_monitor import MAX_SILENCE_SECONDS, PeerMonitor
+from bodega.transport.progress import ProgressTable
 from bodega.transport.retry import MAX_BACKOFF_SECONDS, compute_backoff
 from bodega.transport.transfer_meter import TransferMeter
 
@@ -69,6 +70,7 @@ class Router:
         self.topology = topology
         self.topology_changed = ChangeSignal()
         self.health = HealthTable(lambda name: self.topology.processes.get(name))
+        self.progress = ProgressTable(lambda name: self.topology.processes.get(name))
         self.last_error: RetryableError | None = None  # Why a group call is retrying; None after a success.
         self._is_closed = False
         self._channels: dict[tuple[str, bool], Channel] = {}  # By process name and `is_bulk`.
@@ -113,6 +115,14 @@ class Router:
     def send_notification(self, process_name: str, request: Request[None]) -> None:
         if process_name in self.topology.processes and not self._is_closed:
             self.get_channel(process_name).send_notification(request)
+
+    def send_unawaited_call(self, process_name: str, request: Request[None]) -> None:
+        """For a process without notification handlers. The outcome is ignored, and no failure is recorded."""
+        if (channel := self._find_channel(process_name)) is not None:
+            call = channel.start_call(request)
+            timer = channel.loop.call_later(CALL_TIMEOUT_SECONDS, call.cancel)
+            call.add_done_callback(lambda _: timer.cancel())
+            call.add_done_callback(lambda _: cancel_futures([call]))
 
     async def call_process(
         self,

@@ -3,18 +3,26 @@
 import asyncio
 import zlib
 from collections.abc import Collection, Iterable, Iterator, Sequence
+from typing import cast
 
 import msgspec
 
 from bodega.protocol.blobs import BlobLocation
 from bodega.protocol.limits import CALL_TIMEOUT_SECONDS
-from bodega.protocol.store_messages import BlobChunk, ReadChunk
+from bodega.protocol.store_messages import BlobChunk, ReadChunk, ReadRange
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.tasks import cancel_futures
+from bodega.runtime.waiting import ChangeSignal
+from bodega.transport.health import find_suspect_zones
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.router import Router
 
+_MAX_OVERDUE_READ_SECONDS = 1.0  # A cache fill is often a store's only read, so nothing else is compared.
 _SLOW_STORE_SECONDS = 120.0  # For which a store that has lost against a hedged read comes last.
+
+
+def is_preferred(router: Router, store: str) -> bool:
+    return not (router.health.is_suspect(store) or router.progress.is_lagging(store))
 
 
 def rank_by_distance(router: Router, stores: Iterable[str], node: str = "") -> list[str]:
@@ -34,16 +42,24 @@ def rank_replica_stores(
 ) -> list[str]:
     """Put first the zones without one of `holders`, of which the first is the store that sends the copy.
 
-    Aggregators and members then find a copy in their own zone. The uploader's `suspects` come last.
+    Aggregators and members then find a copy in their own zone. The uploader's `suspects` come last, after
+    the stores that lag.
     """
     processes = router.topology.processes
-    zones = {store: processes[store].zone for store in (*stores, *holders, *suspects) if store in processes}
+    zones = {store: processes[store].zone for store in (*stores, *holders) if store in processes}
     holder_zones = [zones.get(store) for store in holders]
-    suspect_zones = {zones.get(store) for store in suspects}
+    suspect_zones = find_suspect_zones(processes[store] for store in suspects if store in processes)
 
     def compute_rank(store: str) -> tuple[bool, ...]:
         zone = zones.get(store)
-        return store in suspects, zone == holder_zones[0], zone in suspect_zones, zone in holder_zones
+        is_lagging = router.progress.is_lagging(store)
+        return (
+            store in suspects,
+            is_lagging,
+            zone == holder_zones[0],
+            zone in suspect_zones,
+            zone in holder_zones,
+        )
 
     return router.health.rank_peers(sorted(stores, key=compute_rank))
 
@@ -60,7 +76,7 @@ def find_zone_cache(router: Router, store: str, location: BlobLocation) -> str |
     neighbours = [
         name
         for name in topology.active_stores
-        if topology.processes[name].zone == zone and (name == store or not router.health.is_suspect(name))
+        if topology.processes[name].zone == zone and (name == store or is_preferred(router, name))
     ]
     if any(name in location.receipt_stores for name in neighbours if name != store):
         return None
@@ -69,20 +85,19 @@ def find_zone_cache(router: Router, store: str, location: BlobLocation) -> str |
 
 
 class ReadSources:
-    """Orders the stores for the reads of one reader, and learns from its hedged reads which are slow."""
+    """Orders the stores for the reads of one reader, and repeats a slow read at another replica."""
 
     def __init__(
         self,
         router: Router,
         node: str = "",
         excluded_store: str | None = None,
-        min_hedge_delay_seconds: float = CALL_TIMEOUT_SECONDS,
     ) -> None:
         """`node` is that of a server."""
         self.excluded_store = excluded_store
         self._router = router
         self._node = node
-        self._min_hedge_delay_seconds = self._hedge_delay_seconds = min_hedge_delay_seconds
+        self._hedge_delay_seconds = CALL_TIMEOUT_SECONDS
         self._slow_times: dict[str, float] = {}  # Until when each store comes last.
 
     def find_gateway_store(self, blob_name: str) -> str | None:
@@ -136,18 +151,56 @@ class ReadSources:
         """Keep the order, but put the slow stores after the others, and the suspect ones last."""
         processes = self._router.topology.processes
         stores = [store for store in stores if store in processes and store != self.excluded_store]
-        return self._router.health.rank_peers(
-            sorted(stores, key=self._is_slow) if self._slow_times else stores
-        )
+        return self._router.health.rank_peers(sorted(stores, key=self._is_slow))
+
+    async def race_replicas(
+        self, store: str, request: ReadChunk | ReadRange, location: BlobLocation
+    ) -> tuple[str, BlobChunk]:
+        """Like `call_with_hedge`, for a server. It repeats a read as soon as that lags (progress.py)."""
+        router, changed = self._router, ChangeSignal()
+        calls: dict[str, asyncio.Future[BlobChunk]] = {}
+
+        def start_read(source: str, read: ReadChunk | ReadRange) -> None:
+            # A store that may have to fetch the chunk itself has more work than one that holds it.
+            kind = type(read), getattr(read, "holders", None) is None
+            calls[source] = call = router.start_call(source, cast(ReadChunk, read), CALL_TIMEOUT_SECONDS)
+            call.add_done_callback(handle_outcome)
+            router.progress.track_call(
+                source, kind, call, read.max_byte_count, repeat_read, _MAX_OVERDUE_READ_SECONDS
+            )
+
+        def repeat_read() -> None:
+            replicas = (name for name in self.list_replicas(location) if name not in calls)
+            replica = next((name for name in replicas if is_preferred(router, name)), None)
+            if replica is not None and router.progress.may_repeat and not calls[store].done():
+                router.progress.record_repetition(request.max_byte_count)
+                is_chunk = isinstance(request, ReadChunk)
+                start_read(replica, msgspec.structs.replace(request, holders=None) if is_chunk else request)
+
+        def handle_outcome(call: asyncio.Future[BlobChunk]) -> None:
+            if not (call.cancelled() or calls[store].done()) and call.exception() is not None:
+                repeat_read()
+            changed.notify_waiters()
+
+        def find_winner() -> str | None:
+            return next((name for name, call in calls.items() if call.done() and not call.exception()), None)
+
+        try:
+            start_read(store, request)
+            await changed.wait_until(lambda: calls[store].done() or find_winner())
+            source = find_winner() or store
+            return source, calls[source].result()
+        finally:
+            cancel_futures(calls.values())
 
     async def call_with_hedge(
         self, store: str, request: ReadChunk, location: BlobLocation
     ) -> tuple[str, BlobChunk]:
         """Return the store that answered first and its chunk, or raise the error of `store`.
 
-        A read whose queue advances does not time out. So a slow one is repeated at another replica, unless a
-        member's own link is the bottleneck. The delay follows the winner's latency, so that few reads are
-        duplicated if all stores are slow.
+        A member reads too rarely to compare stores, and a read whose queue advances does not time out. So a
+        slow one is repeated at another replica, unless the member's own link is the bottleneck. The delay
+        follows the winner's latency, so that few reads are duplicated if all stores are slow.
         """
         router, loop = self._router, asyncio.get_running_loop()
         start_time = loop.time()
@@ -158,8 +211,8 @@ class ReadSources:
                 await asyncio.wait(calls, timeout=self._hedge_delay_seconds)
                 if read.done():
                     chunk = read.result()
-                    if loop.time() - start_time < self._min_hedge_delay_seconds / 2:
-                        self._hedge_delay_seconds = self._min_hedge_delay_seconds
+                    if loop.time() - start_time < CALL_TIMEOUT_SECONDS / 2:
+                        self._hedge_delay_seconds = CALL_TIMEOUT_SECONDS
                     return store, chunk
                 if not self._is_member_link_busy(store, wait_start_time):
                     break
@@ -175,9 +228,7 @@ class ReadSources:
                 if hedge.exception() is None:
                     self._slow_times.pop(replica, None)
                     self._slow_times[store] = loop.time() + _SLOW_STORE_SECONDS
-                    self._hedge_delay_seconds = max(
-                        self._min_hedge_delay_seconds, 2 * (loop.time() - hedge_time)
-                    )
+                    self._hedge_delay_seconds = max(CALL_TIMEOUT_SECONDS, 2 * (loop.time() - hedge_time))
                     return replica, hedge.result()
             chunk = await read
             self._hedge_delay_seconds = 2 * (loop.time() - start_time)
@@ -216,4 +267,6 @@ class ReadSources:
         )
 
     def _is_slow(self, store: str) -> bool:
-        return store in self._slow_times and asyncio.get_running_loop().time() < self._slow_times[store]
+        return self._router.progress.is_lagging(store) or (
+            store in self._slow_times and asyncio.get_running_loop().time() < self._slow_times[store]
+        )

@@ -19,12 +19,13 @@ from bodega.protocol.ledger_messages import AcceptUpdate
 from bodega.protocol.limits import CALL_TIMEOUT_SECONDS, MAX_BLOB_CHUNK_BYTES, MAX_UNCREDITED_BYTES
 from bodega.protocol.topology import BLOB_REPLICA_COUNT
 from bodega.protocol.upload_messages import MAX_SUSPECT_COUNT, UploadChunk, UploadProgress
-from bodega.runtime.tasks import cancel_futures
+from bodega.runtime.tasks import cancel_futures, cancel_tasks
+from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.blobs import compute_digest
 from bodega.transport.chunk_window import MAX_TRANSFER_CHUNKS, ChunkWindow
 from bodega.transport.retry import compute_backoff
 from bodega.transport.router import Router
-from bodega.transport.store_choice import rank_by_distance
+from bodega.transport.store_choice import is_preferred, rank_by_distance
 from bodega.transport.transfer_meter import get_replica_purpose
 
 logger = logging.getLogger(__name__)
@@ -45,9 +46,31 @@ async def upload_blob(
     node: str = "",
     on_progress: Callable[[int], None] = lambda _: None,
 ) -> UploadedBlob:
-    """Return once the ledger's quorum of stores holds it. Outages and refusals are retried for ever."""
+    """Return once the ledger's quorum of stores holds it. Outages and refusals are retried for ever.
+
+    If a server's upload lags, a second one through another store races it.
+    """
     digest = digest or await compute_digest(data)
-    progress = await Upload(router, blob_name, digest, data, node=node, on_progress=on_progress).run()
+    tasks: list[asyncio.Task[UploadProgress]] = []
+    changed = ChangeSignal()
+
+    def start_upload(on_lag: Callable[[], None]) -> None:
+        upload = Upload(router, blob_name, digest, data, node=node, on_progress=on_progress, on_lag=on_lag)
+        tasks.append(asyncio.create_task(upload.run()))
+        tasks[-1].add_done_callback(lambda _: changed.notify_waiters())
+
+    def repeat_upload() -> None:
+        has_alternative = any(is_preferred(router, store) for store in router.topology.active_stores)
+        if len(tasks) == 1 and not tasks[0].done() and has_alternative and router.progress.may_repeat:
+            router.progress.record_repetition(len(data))
+            start_upload(lambda: None)
+
+    try:
+        start_upload(repeat_upload)
+        await changed.wait_until(lambda: any(task.done() for task in tasks))
+        progress = next(task for task in tasks if task.done()).result()
+    finally:
+        await cancel_tasks(tasks)
     return UploadedBlob(digest, len(data), progress.receipts)
 
 
@@ -102,7 +125,8 @@ def choose_first_offset(byte_count: int, is_retry: bool, max_request_bytes: int)
 class Upload:
     """With `acceptance`, the store that completes the blob also asks the ledger for the verdict.
 
-    `on_progress` gets the offset up to which a store has the blob.
+    `on_progress` gets the offset up to which a store has the blob. With a server's `node`, `on_lag` is called
+    for each request that lags (progress.py).
     """
 
     def __init__(
@@ -115,6 +139,7 @@ class Upload:
         slack_seconds: float = 0.0,
         node: str = "",
         on_progress: Callable[[int], None] = lambda _: None,
+        on_lag: Callable[[], None] = lambda: None,
     ) -> None:
         if not len(data):
             raise InputError(f"blob {blob_name} is empty")
@@ -129,6 +154,7 @@ class Upload:
         self._window = _windows.get(router) or _windows.setdefault(router, ChunkWindow())
         self._node = node  # Of a server.
         self._on_progress = on_progress
+        self._on_lag = on_lag
         self._is_retry = False
         self._partial_upload_stores: list[str] = []  # The store that took the last chunk, and its replica.
         self._reported_offset = self._max_offset = 0
@@ -165,11 +191,11 @@ class Upload:
                 await asyncio.sleep(compute_backoff(router.runtime.random, error, failure_count))
 
     def _choose_store(self, failed_stores: list[str]) -> str:
-        """A large blob prefers the nearest node. Small ones share the fsyncs of a third of the stores."""
+        """A large blob prefers the nearest node. Members' small ones share a third of the stores."""
         router = self._router
         if not (stores := router.topology.active_stores):
             raise InputError("the cluster has no update store")
-        if len(self._data) > MAX_BLOB_CHUNK_BYTES:
+        if len(self._data) > MAX_BLOB_CHUNK_BYTES or self._node in router.topology.node_stores:
             stores = rank_by_distance(router, router.topology.rank_stores(self._blob_name), self._node)
         else:
             index = zlib.crc32(self._blob_name.encode()) % len(stores)
@@ -177,6 +203,7 @@ class Upload:
             group_size = 1 if len(self._data) > MAX_UNCREDITED_BYTES else BLOB_REPLICA_COUNT
             start = index // group_size * group_size
             stores = stores[start:] + stores[:start]
+        stores = sorted(stores, key=router.progress.is_lagging)
         # A failed call is no reason to leave a partial upload: this side may have been offline.
         stores = router.health.rank_peers(self._partial_upload_stores) + router.health.rank_peers(stores)
         return next((store for store in stores if store not in failed_stores), stores[0])
@@ -231,6 +258,8 @@ class Upload:
             store, request, CALL_TIMEOUT_SECONDS, slack_seconds=self._slack_seconds
         )
         self._slack_seconds = 0.0
+        if self._node:
+            self._router.progress.track_call(store, UploadChunk, call, len(data), self._on_lag)
         self._router.transfer_meter.record_bytes(get_replica_purpose(self._blob_name), store, len(data))
 
         def record_attempt(_: object) -> None:

@@ -14,6 +14,7 @@ from bodega.node.start_refusals import read_refusal
 from bodega.node.status_poll import StatusPoll
 from bodega.node.topology_restore import is_topology_lost
 from bodega.protocol.errors import AccessDeniedError, ConflictError, FormatVersionError, TagKeyMismatchError
+from bodega.protocol.health_messages import SLOWDOWN_METRICS, Resource
 from bodega.protocol.ledger_messages import LedgerSummary
 from bodega.protocol.topology import LEDGER_GROUP, ControlState, ProcessInfo, ProcessRole, Topology
 from bodega.transport.certificates import read_expiry_time
@@ -40,6 +41,10 @@ _SLOW_NODE_METRICS = {
         "Compare its traffic with its link's bandwidth: a saturated link also loses packets. "
         "If the link is not saturated, check its cable, interface and switch.",
     ),
+}
+_SLOWDOWN_TEXTS = {
+    Resource.LINK: ("transfers", "its link's speed and packet loss, and what else uses its CPUs"),
+    Resource.DISK: ("writes to its disk at", "its disk's limits, and what else writes to that disk"),
 }
 _STATEFUL_ROLES = (ProcessRole.REGISTRY, ProcessRole.STORE)
 _ROLE_OUTAGES = {
@@ -134,7 +139,8 @@ class Diagnosis:
             *self._check_moves(),
             *self._check_drains(),
             *self._check_disks(),
-            *self._check_slow_nodes(),
+            *(slowdowns := self._find_slowdowns()).values(),
+            *self._check_slow_nodes(slowdowns),
             *self._check_certificate(),
         ]
 
@@ -459,9 +465,32 @@ class Diagnosis:
                     "Free or add space, or add a node. Never delete files under data/.",
                 )
 
-    def _check_slow_nodes(self) -> Iterator[Problem]:
+    def _find_slowdowns(self) -> dict[str, Problem]:
+        """Return them by node. A store reports the rates only if it stays slow after its load has left."""
+        problems = {}
+        for name, process in self._topology.processes.items():
+            metrics = self._poll.statuses[name].metrics if name in self._poll.statuses else {}
+            for resource, metric_names in SLOWDOWN_METRICS.items():
+                if metric_names[0] in metrics:
+                    verb, causes = _SLOWDOWN_TEXTS[resource]
+                    rate, reference_rate = (metrics[metric_name] / 2**20 for metric_name in metric_names)
+                    problems[process.node] = Problem(
+                        f"{process.node} is slow: it {verb} {rate:,.1f} MiB/s, and a peer "
+                        f"{reference_rate:,.1f} MiB/s in the same test.",
+                        f"The other servers have taken over its work, and it gets that back once it is fast. "
+                        f"Check {causes}.",
+                    )
+        return problems
+
+    def _check_slow_nodes(self, named_nodes: Collection[str]) -> Iterator[Problem]:
         """Compare each node with the servers: the other nodes sync too rarely to be a baseline."""
         servers = {p.node for p in self._topology.processes.values() if p.role in _STATEFUL_ROLES}
+        # Busy links between sites retransmit a tenth of their segments at times, so the rate is not enough.
+        lossy_nodes = {
+            process.node
+            for name, process in self._topology.processes.items()
+            if (status := self._poll.statuses.get(name)) and status.metrics.get("has_packet_loss")
+        }
         for metric_name, (min_value, min_ratio, description, remedy) in _SLOW_NODE_METRICS.items():
             values: dict[str, float] = {}
             for name, process in self._topology.processes.items():
@@ -476,6 +505,10 @@ class Diagnosis:
                 ):
                     slow_nodes.append(node)
             for node in slow_nodes:
+                if node in named_nodes or (
+                    metric_name == "tcp_retransmitted_fraction" and node not in lossy_nodes
+                ):
+                    continue
                 action = remedy.format(path=self._path, node=node)
                 if 2 * len(servers.intersection(slow_nodes)) >= len(servers):
                     action = "Half of the servers or more are affected: check their shared disk or network."

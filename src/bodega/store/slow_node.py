@@ -1,0 +1,140 @@
+"""Decides from trials whether this store's node is slow, and then makes all of its processes report a defect.
+
+Members, uploads and leaderships leave such a node. A node that was only busy passes the next trials, and gets
+its work back. One that fails them without its load is slow, and `status` names it for as long as that lasts.
+See journal/routing-by-progress.md.
+"""
+
+import asyncio
+import logging
+import math
+
+from bodega.protocol.errors import BodegaError
+from bodega.protocol.health_messages import (
+    SLOWDOWN_METRICS,
+    AvoidNode,
+    CompareStores,
+    ReportLag,
+    Slowdown,
+)
+from bodega.protocol.identity import Peer
+from bodega.transport.server import Handlers
+from bodega.transport.service import ServiceContext
+from bodega.transport.store_choice import rank_by_distance
+
+logger = logging.getLogger(__name__)
+
+# The least ratio and the timeout of a trial. The first verdict is urgent, and later ones measure the rate.
+_FIRST_LIMITS, _LATER_LIMITS = (4.0, 0.4), (2.0, 2.0)
+_COMPARISON_TIMEOUT_SECONDS = 10.0
+_TRIAL_INTERVAL_SECONDS = 1.5  # While the node is avoided.
+_BACKOFF_RANGE_SECONDS = (0.5, 8.0)  # After a trial that the node has passed.
+_HOLD_RANGE_SECONDS = (6.0, 300.0)
+_MIN_CONFIRMED_HOLD_SECONDS = 30.0  # A fault that comes and goes then moves the load only once.
+_CONFIRMATION_TRIAL_COUNT = 2  # Consecutive trials that set or clear `slowdown`.
+
+
+class SlowNodeCheck:
+    def __init__(self, context: ServiceContext) -> None:
+        self.slowdown: Slowdown | None = None  # Confirmed while the node was avoided.
+        self.trial_count = 0
+        self._name = context.process_name
+        self._node = context.config.name
+        self._router = context.router
+        self._has_lagged = asyncio.Event()
+        self._hold_seconds = 0.0
+        self._end_time = -math.inf  # Until then, the node is avoided.
+
+    def get_handlers(self) -> Handlers:
+        return {ReportLag: self._record_lag}
+
+    def get_metrics(self) -> dict[str, float]:
+        metrics: dict[str, float] = {"trials_total": self.trial_count}
+        if (slowdown := self.slowdown) is not None:
+            rates = slowdown.bytes_per_second, slowdown.reference_bytes_per_second
+            metrics.update(zip(SLOWDOWN_METRICS[slowdown.resource], rates, strict=True))
+        return metrics
+
+    async def run(self) -> None:
+        loop, (min_seconds, max_seconds) = asyncio.get_running_loop(), _BACKOFF_RANGE_SECONDS
+        backoff_seconds = min_seconds
+        while True:
+            wait_start_time = loop.time()
+            await self._has_lagged.wait()
+            if loop.time() - wait_start_time > max_seconds:
+                backoff_seconds = min_seconds
+            # With two observers, neither one bad link nor one burst of load is enough.
+            stores = self._choose_stores()
+            if await self._run_trial(stores, _FIRST_LIMITS) and (
+                slowdown := await self._run_trial(stores[::-1], _FIRST_LIMITS)
+            ):
+                logger.warning("asking all peers to avoid this node: %s", slowdown)
+                await self._avoid_node_while_slow()
+                logger.info("this node is no longer avoided")
+                backoff_seconds = min_seconds
+            self._has_lagged.clear()
+            await asyncio.sleep(backoff_seconds)
+            backoff_seconds = min(2 * backoff_seconds, max_seconds)
+
+    async def _record_lag(self, _peer: Peer, _request: ReportLag) -> None:
+        self._has_lagged.set()
+
+    async def _avoid_node_while_slow(self) -> None:
+        """Some slowdowns appear only under load, so each early relapse doubles the hold."""
+        loop, (min_seconds, max_seconds) = asyncio.get_running_loop(), _HOLD_RANGE_SECONDS
+        is_relapse = loop.time() < self._end_time + 2 * self._hold_seconds
+        self._hold_seconds = min(2 * self._hold_seconds, max_seconds) if is_relapse else min_seconds
+        self._extend_hold()
+        failed_count = passed_count = (
+            0  # Of consecutive trials. A single one may be a stall of a healthy node.
+        )
+        while loop.time() < self._end_time:
+            await asyncio.sleep(_TRIAL_INTERVAL_SECONDS)
+            slowdown = await self._run_trial(self._choose_stores(), _LATER_LIMITS)
+            if slowdown is None:
+                failed_count, passed_count = 0, passed_count + 1
+                if passed_count >= _CONFIRMATION_TRIAL_COUNT:
+                    self.slowdown = None
+                continue
+            failed_count += 1
+            if failed_count >= _CONFIRMATION_TRIAL_COUNT:
+                self.slowdown, passed_count = slowdown, 0
+                self._hold_seconds = max(self._hold_seconds, _MIN_CONFIRMED_HOLD_SECONDS)
+            if passed_count < _CONFIRMATION_TRIAL_COUNT:
+                passed_count = 0
+                self._extend_hold()
+        self.slowdown = None
+
+    def _extend_hold(self) -> None:
+        self._end_time = asyncio.get_running_loop().time() + self._hold_seconds
+        for name, process in self._router.topology.processes.items():
+            if process.node == self._node:
+                self._router.send_unawaited_call(name, AvoidNode(self._hold_seconds))
+
+    def _choose_stores(self) -> list[str]:
+        """Return an observer and a reference on two other nodes, as near as possible.
+
+        Return none unless half of the stores' nodes would remain to take this one's load.
+        """
+        router, processes = self._router, self._router.topology.processes
+        stores = list(router.topology.active_stores)
+        node_count = len({processes[store].node for store in stores})
+        router.runtime.random.shuffle(stores)
+        stores_by_node = {
+            processes[store].node: store
+            for store in rank_by_distance(router, stores, self._node)
+            if processes[store].node != self._node and not router.health.is_suspect(store)
+        }
+        return list(stores_by_node.values())[:2] if len(stores_by_node) >= max(2, node_count / 2) else []
+
+    async def _run_trial(self, stores: list[str], limits: tuple[float, float]) -> Slowdown | None:
+        if not stores:
+            return None
+        self.trial_count += 1
+        observer, reference = stores
+        try:
+            request = CompareStores(self._name, reference, *limits)
+            return await self._router.call_process(observer, request, _COMPARISON_TIMEOUT_SECONDS)
+        except BodegaError as error:
+            logger.debug("the trial at %s failed: %s", observer, error)
+            return None
