@@ -54,7 +54,7 @@ _RECOVERY_TIMEOUT_SECONDS = 120.0
 _POLL_SECONDS = 1.0
 _SLOW_NODE_PATTERN = re.compile(r"(server-\d+) (is slow|has a slow disk|loses packets)")
 _COUNTER_NAMES = ("published_versions_total", "version_seconds_total", "repeated_bytes_total")
-_LATENCY_KINDS = ("upload", "download", "fold", "claim")
+_LATENCY_KINDS = ("upload", "download", "fold", "claim", "settled_upload", "settled_download")
 
 
 class Case(NamedTuple):
@@ -252,7 +252,9 @@ def _describe_phase(phase: Phase, logs: list[ModelLog]) -> dict[str, float]:
     def list_seconds(transfers: list[tuple[float, float]]) -> list[float]:
         return [end - start for start, end in transfers if start < phase.end_time and end > phase.start_time]
 
-    samples = list_seconds(uploads), list_seconds(downloads), phase.fold_seconds, [phase.claim_p99_seconds]
+    samples = [list_seconds(uploads), list_seconds(downloads), phase.fold_seconds, [phase.claim_p99_seconds]]
+    settled_time = phase.start_time + min(_SETTLE_SECONDS, duration_seconds / 2)
+    samples += [list_seconds([t for t in kind if t[0] >= settled_time]) for kind in (uploads, downloads)]
     update_count = sum(phase.start_time <= end < phase.end_time for _, end in uploads)
     return {
         "updates_per_second": round(update_count / duration_seconds, 3),
