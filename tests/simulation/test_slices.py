@@ -132,31 +132,6 @@ def test_one_aggregator_replaces_a_silent_one_before_a_long_fold_ends(monkeypatc
     assert run_scenario(run_training, 0, msgspec.structs.replace(SHAPE, aggregator_count=5)).failures == []
 
 
-def test_idle_aggregators_take_over_the_remaining_slices_of_a_slow_owner(monkeypatch):
-    monkeypatch.setattr("bodega.aggregation.memory_budget._MAX_SLOT_COUNT", 1)
-    monkeypatch.setattr("bodega.aggregation.aggregator._MIN_BYTES_PER_SECOND", 10)  # No fold counts as stuck.
-    slice_counts, fold_slice = collections.Counter(), SliceWorker.fold_slice
-
-    async def run_training(cluster):
-        async def fold_slowly(worker, request):
-            is_slow = worker is cluster.servers[name].server.service._worker
-            slice_counts[is_slow] += request.base.version == 0
-            await asyncio.sleep(8.0 if is_slow else 0.1)
-            return await fold_slice(worker, request)
-
-        cluster.clear_faults()
-        await cluster.router.call_leader(GetModelVersion(0, 20.0))
-        name = min(cluster.router.topology.get_process_names("aggregator"))
-        monkeypatch.setattr(SliceWorker, "fold_slice", fold_slowly)
-        client = cluster.add_client(ClientProfile(["record"]))
-        client.start()
-        await cluster.wait_until(lambda: client.has_settled)
-        await cluster.router.call_leader(GetModelVersion(1, 20.0))
-
-    assert run_scenario(run_training, 0, msgspec.structs.replace(SHAPE, aggregator_count=2)).failures == []
-    assert slice_counts == {True: 1, False: 7}  # Each owns four.
-
-
 @pytest.mark.parametrize("seed", [1, 5])
 def test_random_faults_during_early_folds(monkeypatch, seed):
     monkeypatch.setattr("bodega.ledger.version_schedule.count_updates_per_version", lambda _: 4)

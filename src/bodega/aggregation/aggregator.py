@@ -22,6 +22,7 @@ from bodega.aggregation.settings import AggregatorSettings
 from bodega.aggregation.slice_scheduler import SliceScheduler
 from bodega.aggregation.slice_worker import SliceWorker
 from bodega.protocol.aggregator_messages import (
+    ActivateAggregator,
     AnchorAction,
     CheckActivity,
     FoldedSlice,
@@ -54,6 +55,7 @@ from bodega.protocol.manifest import Aggregation
 from bodega.protocol.sampled_blocks import SAMPLE_DIVISORS
 from bodega.protocol.topology import ProcessRole
 from bodega.protocol.versions import CLUSTER_VERSION_6
+from bodega.runtime.tasks import cancel_futures
 from bodega.transport.accepted_updates import LIST_PAGE_UPDATES, call_ledger, list_updates
 from bodega.transport.blobs import RECEIPT_TIMEOUT_SECONDS
 from bodega.transport.server import Handlers
@@ -107,6 +109,7 @@ class Aggregator:
             FoldSlice: self._fold_slice,
             PrepareSlices: self._prepare_slices,
             CheckActivity: self._check_activity,
+            ActivateAggregator: self._activate,
         }
 
     def get_metrics(self) -> dict[str, float]:
@@ -160,6 +163,39 @@ class Aggregator:
         is_in_time = asyncio.get_running_loop().time() < self._progress_deadline
         return self._is_active and is_in_time and not self._is_link_slow
 
+    async def _activate(self, peer: Peer, request: ActivateAggregator) -> bool:
+        if self._scheduler.is_reported(self._name):
+            return False
+        self._is_active = True
+        self._expect_progress(_POLL_SECONDS)
+        return True
+
+    async def _hand_over_if_reported(self) -> None:
+        """Let a peer publish instead of this process, if this node is slow and that peer's is not."""
+        if not self._scheduler.is_reported(self._name) or self._context.cluster_version < CLUSTER_VERSION_6:
+            return
+        health = self._router.health
+        if names := [name for name in self._list_peers() if not health.is_suspect(name)]:
+            with contextlib.suppress(BodegaError):
+                request, timeout_seconds = ActivateAggregator(), self._settings.takeover_seconds
+                if await self._router.call_process(names[0], request, timeout_seconds):
+                    logger.info("this node is slow, so %s publishes the next versions", names[0])
+                    self._is_active = False
+
+    async def _follow_owners(self) -> None:
+        """Stay active while the owners make progress. Under overload, a second fold would only add work."""
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+        while True:
+            await asyncio.sleep(self._settings.takeover_seconds / 2)
+            with contextlib.suppress(BodegaError):
+                state = await self._router.call_leader(GetAggregationState())
+                # A fold that has been slow for long may also pause for long.
+                deadline = loop.time() + (loop.time() - start_time) / 2 - state.idle_seconds
+                self._progress_deadline = max(
+                    self._progress_deadline, deadline + self._settings.takeover_seconds
+                )
+
     def _list_peers(self) -> list[str]:
         return [
             name
@@ -185,7 +221,9 @@ class Aggregator:
         if not _is_version_due(await self._wait_for_due_version()):
             return False
         await asyncio.sleep(self._settings.takeover_seconds)
-        if await call_ledger(self._router, GetModelVersion()) != version:
+        state = await call_ledger(self._router, GetAggregationState())
+        is_folding = self._is_sliced and state.idle_seconds < self._settings.takeover_seconds
+        if state.model != version or is_folding or self._is_active:
             return False
         if any((replies := await self._check_peers(self._list_peers())).values()):
             return False
@@ -200,6 +238,9 @@ class Aggregator:
         prepared_state: AggregationState | None = None
         while self._is_active:
             self._expect_progress(_POLL_SECONDS)
+            await self._hand_over_if_reported()
+            if not self._is_active:
+                return
             self._delete_initial_model()
             folds_early = self._is_sliced and self._context.cluster_version >= CLUSTER_VERSION_6
             if folds_early:
@@ -226,7 +267,11 @@ class Aggregator:
             if not updates and not (state.is_checkpoint_due and state.model.log):
                 continue
             start_time = loop.time()
-            await self._publish_version(state, updates)
+            followers = [asyncio.create_task(self._follow_owners())] if self._is_sliced else []
+            try:
+                await self._publish_version(state, updates)
+            finally:
+                cancel_futures(followers)
             if self._is_active and self._aggregation == Aggregation.SUM:
                 await self._limit_version_rate(updates[-1].update_number, loop.time() - start_time)
 

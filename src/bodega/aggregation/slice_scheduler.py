@@ -1,13 +1,17 @@
 """Sends each slice of a version to its owner, which has the slice in memory (journal/slice-owners.md).
 
-An idle aggregator takes over the remaining slices of an owner that falls far behind. A slice whose aggregator
-fails or stalls is computed again elsewhere; both results are the same.
+A slice's *holder* has computed it last. The two differ after an owner has become slow or has returned. Both
+then get the slice, so the new owner loads it while the holder serves. Their results are the same.
 """
 
 import asyncio
+import collections
 import contextlib
+import dataclasses
+import functools
 import logging
 import math
+import statistics
 from collections.abc import Callable
 
 import msgspec
@@ -23,9 +27,26 @@ from bodega.transport.router import Router
 logger = logging.getLogger(__name__)
 
 _CALL_TIMEOUT_SECONDS = 3600.0  # A slow call is overtaken long before that.
-_SLOW_SLICE_RATIO = 3.0  # To the slowest finished slice.
-_SLOW_OWNER_RATIO = 2.0  # To the fastest owner. Another aggregator must first load the slices.
-_EXCLUSION_SECONDS = 30.0  # Of an aggregator that has failed or was overtaken.
+_SLOW_OWNER_RATIO = 2.0  # To the median owner. It doubles while fewer than half have finished.
+_COLD_SLICE_WEIGHT = 3  # A slice that must be loaded first counts as this many.
+_EXCLUSION_SECONDS = 30.0  # An aggregator that has failed or was slow owns no slice for this long.
+
+_Call = asyncio.Task[FoldedSlice | BodegaError]
+
+
+@dataclasses.dataclass
+class _VersionFold:
+    first_request: FoldSlice
+    start_time: float
+    end_time: float = math.inf
+    results: dict[int, FoldedSlice] = dataclasses.field(default_factory=dict)  # By slice index.
+    own_errors: dict[int, BodegaError] = dataclasses.field(default_factory=dict)
+    started: set[tuple[str, int]] = dataclasses.field(default_factory=set)  # Name and slice index.
+    slow_names: set[str] = dataclasses.field(default_factory=set)
+    # By name: since when it has had slices without a pause, and the weight of those that it has started.
+    busy_times: dict[str, float] = dataclasses.field(default_factory=dict)
+    loads: collections.Counter[str] = dataclasses.field(default_factory=collections.Counter)
+    references: dict[str, tuple[float, int]] = dataclasses.field(default_factory=dict)  # Seconds and load.
 
 
 class SliceScheduler:
@@ -33,18 +54,20 @@ class SliceScheduler:
         self._name = name
         self._router = router
         self._worker = worker
+        self._slice_count = len(worker.layout.slices)
         self._min_timeout_seconds = min_timeout_seconds
-        self._exclusion_ends: dict[str, float] = {}
+        self._exclusion_ends: dict[str, float] = {}  # After a failure. Such an aggregator gets no call.
+        self._slow_ends: dict[str, float] = {}
+        self._owners: tuple[str, ...] = ()  # By slice index.
+        self._holders: list[str] = []
+        self._calls: dict[_Call, str] = {}  # With those that an earlier version has not waited for.
+        self._last_version_seconds = 0.0
         self._preparing_names: set[str] = set()  # A slow peer gets no further request until it has replied.
 
     def prepare_slices(self, base: ModelVersion, updates: list[AcceptedUpdate], peers: list[str]) -> None:
         """Let the owners add the first `updates` of the version after `base`, without waiting for them."""
-        names = self._list_usable_names(peers)
-        owners = assign_owners(len(self._worker.layout.slices), frozenset(names))
-        for name in names:
-            request = PrepareSlices(
-                base, updates, [index for index, owner in enumerate(owners) if owner == name]
-            )
+        for name, indexes in self._assign_slices(peers).items():
+            request = PrepareSlices(base, updates, indexes)
             if name == self._name:
                 self._worker.prepare_slices(request)
             elif name not in self._preparing_names:
@@ -55,72 +78,62 @@ class SliceScheduler:
         self, first_request: FoldSlice, peers: list[str], on_progress: Callable[[], None]
     ) -> list[FoldedSlice]:
         """Send `first_request` with each slice index. Raise the errors of this process's own worker."""
-        slice_count = len(self._worker.layout.slices)
-        if slice_count == 1:
+        if self._slice_count == 1:
             return [await self._worker.fold_slice(first_request)]
         loop = asyncio.get_running_loop()
-        names, version_start_time = self._list_usable_names(peers), loop.time()
-        unassigned_indexes = list(range(slice_count))
-        calls: dict[asyncio.Future[FoldedSlice], tuple[str, int, float]] = {}  # Name, index and start time.
-        results: dict[int, FoldedSlice] = {}
-        max_seconds, stealing_time = 0.0, math.inf
-
-        def assign_slice(name: str) -> None:
-            nonlocal stealing_time
-            owners = assign_owners(slice_count, frozenset(names))
-            index = next((index for index in unassigned_indexes if owners[index] == name), None)
-            if index is None and all(call[0] != name for call in calls.values()):
-                seconds = max(
-                    self._min_timeout_seconds, _SLOW_OWNER_RATIO * (loop.time() - version_start_time)
-                )
-                stealing_time = min(stealing_time, version_start_time + seconds)
-            if index is None and loop.time() >= stealing_time:
-                index = unassigned_indexes[-1]
-            if index is not None:
-                unassigned_indexes.remove(index)
-                request = msgspec.structs.replace(first_request, slice_index=index)
-                calls[self._start_call(name, request)] = name, index, loop.time()
-
-        def exclude_peer(name: str, reason: object) -> None:
-            logger.warning("continuing without aggregator %s: %s", name, reason)
-            self._exclusion_ends[name] = loop.time() + _EXCLUSION_SECONDS
-            names.remove(name)
-            for call in [call for call in calls if calls[call][0] == name]:
-                unassigned_indexes.append(calls.pop(call)[1])
-                cancel_futures([call])
-
+        fold = _VersionFold(first_request, loop.time())
         try:
-            while len(results) < slice_count:
-                for slot in range(self._worker.slot_count):
-                    for name in names:
-                        if unassigned_indexes and sum(call[0] == name for call in calls.values()) <= slot:
-                            assign_slice(name)
+            while len(fold.results) < self._slice_count:
+                assignment = self._assign_slices(
+                    peers, may_rebalance=not fold.busy_times and not fold.results
+                )
+                self._raise_own_error(fold, assignment)
+                self._start_calls(fold, assignment)
+                result_count, calls = len(fold.results), list(self._calls)
                 await asyncio.wait(
                     calls, timeout=self._min_timeout_seconds / 4, return_when="FIRST_COMPLETED"
                 )
+                for call in calls:
+                    if call.done() and not call.cancelled():
+                        call.result()  # Only a defect of the program raises here.
+                if len(fold.results) > result_count:
+                    on_progress()
+                self._find_slow_owners(fold, assignment)
                 for name in self._router.list_silent_peers(self._min_timeout_seconds):
-                    if name in names:
-                        exclude_peer(name, "it answers no ping")
-                for call, (name, index, start_time) in list(calls.items()):
-                    seconds = loop.time() - start_time
-                    if call not in calls:
-                        continue
-                    if not call.done():
-                        timeout_seconds = max(self._min_timeout_seconds, _SLOW_SLICE_RATIO * max_seconds)
-                        # A peer is given up only once this process has nothing else to do.
-                        is_idle = all(other[0] != self._name for other in calls.values())
-                        if is_idle and not unassigned_indexes and seconds > timeout_seconds:
-                            exclude_peer(name, f"slice {index} has taken {seconds:.1f} s")
-                    elif name != self._name and isinstance(call.exception(), BodegaError):
-                        exclude_peer(name, call.exception())
-                    else:
-                        results[index] = call.result()
-                        del calls[call]
-                        max_seconds = max(max_seconds, seconds)
-                        on_progress()
-        finally:
-            cancel_futures(calls)
-        return [results[index] for index in range(slice_count)]
+                    if name in assignment:
+                        self._exclude_peer(fold, name, "it answers no ping")
+        except BaseException:
+            cancel_futures(self._calls)
+            raise
+        fold.end_time = loop.time()
+        self._last_version_seconds = fold.end_time - fold.start_time
+        return [fold.results[index] for index in range(self._slice_count)]
+
+    def _assign_slices(self, peers: list[str], may_rebalance: bool = True) -> dict[str, list[int]]:
+        """Return the slices that each usable aggregator holds, followed by the others that it owns.
+
+        Without `may_rebalance`, a slice that stays with a fast owner is not also given to another.
+        """
+        names, now = self._list_usable_names(peers), asyncio.get_running_loop().time()
+        fast_names = [name for name in names if self._slow_ends.get(name, 0.0) <= now] or names
+        candidates = frozenset([name for name in fast_names if not self.is_reported(name)] or fast_names)
+        owners = assign_owners(self._slice_count, candidates)
+        if not may_rebalance:
+            pairs = zip(self._owners, owners, strict=True)
+            owners = tuple(old if old in candidates else new for old, new in pairs)
+        self._owners, self._holders = owners, self._holders or list(owners)
+        assignment: dict[str, list[int]] = {name: [] for name in names}
+        for index, holder in enumerate(self._holders):
+            if holder in assignment:
+                assignment[holder].append(index)
+        for index, owner in enumerate(owners):
+            if self._holders[index] != owner:
+                assignment[owner].append(index)
+        return assignment
+
+    def is_reported(self, name: str) -> bool:
+        health = self._router.health
+        return health.is_reported(name) or (name == self._name and bool(health.own_report.defects))
 
     def _list_usable_names(self, peers: list[str]) -> list[str]:
         now = asyncio.get_running_loop().time()
@@ -134,12 +147,87 @@ class SliceScheduler:
             ),
         ]
 
+    def _raise_own_error(self, fold: _VersionFold, assignment: dict[str, list[int]]) -> None:
+        """A holder may still deliver a slice that this process cannot load."""
+        for index, error in fold.own_errors.items():
+            others = (indexes for name, indexes in assignment.items() if name != self._name)
+            if index not in fold.results and not any(index in indexes for indexes in others):
+                raise error
+
+    def _start_calls(self, fold: _VersionFold, assignment: dict[str, list[int]]) -> None:
+        call_counts = collections.Counter(self._calls.values())
+        for name, indexes in assignment.items():
+            indexes = [index for index in indexes if index not in fold.results]
+            if indexes:
+                fold.busy_times.setdefault(name, asyncio.get_running_loop().time())
+            new_indexes = [index for index in indexes if (name, index) not in fold.started]
+            for index in new_indexes[: max(0, self._worker.slot_count - call_counts[name])]:
+                fold.started.add((name, index))
+                fold.loads[name] += self._weigh_slice(name, index)
+                request = msgspec.structs.replace(fold.first_request, slice_index=index)
+                call = self._router.start_background_task(self._fold_slice(name, request))
+                self._calls[call] = name
+                call.add_done_callback(functools.partial(self._record_outcome, fold, index))
+
+    def _weigh_slice(self, name: str, index: int) -> int:
+        return 1 if self._holders[index] == name else _COLD_SLICE_WEIGHT
+
+    async def _fold_slice(self, name: str, request: FoldSlice) -> FoldedSlice | BodegaError:
+        try:
+            if name == self._name:
+                return await self._worker.fold_slice(request)
+            return await self._router.call_process(name, request, _CALL_TIMEOUT_SECONDS)
+        except BodegaError as error:
+            return error
+
+    def _record_outcome(self, fold: _VersionFold, index: int, call: _Call) -> None:
+        name, now = self._calls.pop(call), asyncio.get_running_loop().time()
+        if call.cancelled() or call.exception() is not None:
+            return
+        if isinstance(outcome := call.result(), FoldedSlice):
+            # A new owner that finishes second takes the slice if it is not much slower than the version.
+            is_in_time = now - fold.start_time <= _SLOW_OWNER_RATIO * (fold.end_time - fold.start_time)
+            if index not in fold.results or (is_in_time and name == self._owners[index]):
+                self._holders[index] = name
+            fold.results.setdefault(index, outcome)
+        elif index not in fold.results and name == self._name:
+            fold.own_errors[index] = outcome
+        elif index not in fold.results:
+            self._exclude_peer(fold, name, outcome)
+
+    def _exclude_peer(self, fold: _VersionFold, name: str, reason: object) -> None:
+        logger.warning("continuing without aggregator %s: %s", name, reason)
+        self._exclusion_ends[name] = asyncio.get_running_loop().time() + _EXCLUSION_SECONDS
+        fold.busy_times.pop(name, None)
+        fold.started = {pair for pair in fold.started if pair[0] != name}
+        cancel_futures([call for call in self._calls if self._calls[call] == name])
+
+    def _find_slow_owners(self, fold: _VersionFold, assignment: dict[str, list[int]]) -> None:
+        """Compare the aggregators for which `fold` still waits with those that have finished."""
+        now, busy_loads = asyncio.get_running_loop().time(), {}
+        for name, indexes in assignment.items():
+            indexes = [index for index in indexes if index not in fold.results]
+            if indexes and name in fold.busy_times:
+                new_indexes = (index for index in indexes if (name, index) not in fold.started)
+                busy_loads[name] = fold.loads[name] + sum(self._weigh_slice(name, i) for i in new_indexes)
+            elif name in fold.busy_times:
+                seconds, load = now - fold.busy_times.pop(name), fold.loads.pop(name, 0)
+                if load and name not in self._calls.values():
+                    fold.references.setdefault(name, (seconds, load))
+        ratio = _SLOW_OWNER_RATIO * (1 if len(fold.references) >= len(busy_loads) else 2)
+        for name, load in busy_loads.items():
+            expected = [
+                seconds * max(1, load / other_load) for seconds, other_load in fold.references.values()
+            ]
+            if not expected and len(busy_loads) < len(assignment):  # The other aggregators have no slice.
+                expected = [max(self._last_version_seconds, _EXCLUSION_SECONDS)]
+            max_seconds = max(self._min_timeout_seconds, ratio * statistics.median(expected or [math.inf]))
+            if (seconds := now - fold.busy_times[name]) > max_seconds and name not in fold.slow_names:
+                logger.warning("moving the slices of aggregator %s, which has taken %.1f s", name, seconds)
+                fold.slow_names.add(name)
+        self._slow_ends |= dict.fromkeys(fold.slow_names & busy_loads.keys(), now + _EXCLUSION_SECONDS)
+
     async def _send_preparation(self, name: str, request: PrepareSlices) -> None:
         with contextlib.suppress(BodegaError):
             await self._router.call_process(name, request)
         self._preparing_names.remove(name)
-
-    def _start_call(self, name: str, request: FoldSlice) -> asyncio.Future[FoldedSlice]:
-        if name == self._name:
-            return asyncio.create_task(self._worker.fold_slice(request))
-        return self._router.start_call(name, request, _CALL_TIMEOUT_SECONDS)

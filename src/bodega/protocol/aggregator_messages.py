@@ -69,3 +69,9 @@ class CheckActivity(Request[bool]):
     """Return whether this aggregator publishes versions, and has recently made progress."""
 
     roles = NODES
+
+
+class ActivateAggregator(Request[bool]):
+    """Publish versions instead of the sender, whose node is slow. Return False to refuse. From version 6."""
+
+    roles = NODES
