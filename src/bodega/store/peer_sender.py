@@ -57,7 +57,9 @@ class PeerSender:
         slot, failed_call_count = asyncio.Event(), self._failed_call_count
         result: asyncio.Future[UploadProgress] = asyncio.get_running_loop().create_future()
         result.add_done_callback(lambda _: self._slots.remove_item(slot))
-        self._slots.add_item(slot, member_number, byte_count + _CHUNK_OVERHEAD_BYTES, not member_number)
+        # A model's chunks have no sender, so each is urgent anew and overtakes those of all updates.
+        cost = byte_count + _CHUNK_OVERHEAD_BYTES
+        self._slots.add_item(slot, member_number or None, cost, not member_number)
         try:
             await slot.wait()
             if self._failed_call_count > failed_call_count:  # The queued chunks would time out in turn.

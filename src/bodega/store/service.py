@@ -17,6 +17,7 @@ from bodega.store.admission import Admission
 from bodega.store.blob_index import BlobIndex
 from bodega.store.blob_storage import BlobStorage
 from bodega.store.collector import Collector
+from bodega.store.pacing import TransferPacing
 from bodega.store.reads import ReadServer
 from bodega.store.repair import Repairer
 from bodega.store.replication import Replicator
@@ -43,6 +44,7 @@ class StoreService:
         self._index = storage.index
         self._collector = collector = Collector(context, storage, settings, limits)
         self._admission = Admission(context, storage, collector, settings, limits.update_byte_count, limits)
+        self._pacing = TransferPacing(context, collector, limits.update_byte_count)
         self._replicator = Replicator(context, storage, settings)
         self._receiver = UploadReceiver(
             context, storage, collector, self._admission, self._replicator, self._check_loaded
@@ -107,6 +109,7 @@ class StoreService:
             "corrupt_blobs_total": self._storage.corrupt_blob_count,
             "repaired_blobs_total": self._repairer.repaired_blob_count,
             **self._slow_node_check.get_metrics(),
+            **self._pacing.get_metrics(),
         }
 
     async def run(self) -> None:
@@ -115,6 +118,7 @@ class StoreService:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._storage.log.run())
             tasks.create_task(self._collector.run())
+            tasks.create_task(self._pacing.run())
             tasks.create_task(self._replicator.run())
             tasks.create_task(self._reads.run())
             tasks.create_task(self._repairer.run())

@@ -158,6 +158,7 @@ class Channel(FramedConnection):
         self._credit_call_ids: dict[int, int] = {}
         self._uncredited_byte_counts: dict[int, int] = {}
         self._uncredited_byte_count = 0
+        self._queued_call_ids: set[int] = set()  # The peer has reported that they wait.
         self._last_call_id = 0
         self._silence_start_time = -math.inf
         self._unsent_frames: dict[int, Frame] = {}  # By call id, until the connection is made.
@@ -233,12 +234,15 @@ class Channel(FramedConnection):
         return call_id
 
     def forget_call(self, call_id: int, sends_cancel: bool = False) -> None:
-        """If the call is unanswered, and is bulk or has `sends_cancel`, the peer is told to drop it."""
+        """If the call is unanswered, and is bulk, queued or has `sends_cancel`, the peer should drop it."""
         if (credit_id := self._credit_call_ids.pop(call_id, None)) is not None:
             sends_cancel = credit_id not in self._calls
             self.forget_call(credit_id, sends_cancel=True)
         elif (byte_count := self._uncredited_byte_counts.pop(call_id, None)) is not None:
             self._uncredited_byte_count -= byte_count
+            sends_cancel = True
+        if call_id in self._queued_call_ids:
+            self._queued_call_ids.remove(call_id)
             sends_cancel = True
         self._unsent_frames.pop(call_id, None)
         if self._calls.pop(call_id, None) is not None and sends_cancel:
@@ -319,6 +323,7 @@ class Channel(FramedConnection):
             elif (call := self._calls.get(call_id)) is not None:
                 call.receive_reply(kind, body)
                 self._calls.pop(call_id, None)
+                self._queued_call_ids.discard(call_id)
         except msgspec.DecodeError as error:
             self.close(InputError(f"malformed response from {self.process.name}: {error}"))
 
@@ -339,6 +344,7 @@ class Channel(FramedConnection):
         for call_id in call_ids or ():
             if (call := self._calls.get(call_id)) is not None:
                 call.progress_time = self.receive_time
+                self._queued_call_ids.add(call_id)
 
     async def _connect(self, network: Network | PeerConnector, target: ProcessInfo) -> None:
         def start_handshake() -> Channel:

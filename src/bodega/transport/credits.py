@@ -8,6 +8,8 @@ all members, and holds a few bytes per waiting request. A bulk request passes th
 2. `bulk_queue` bounds the bytes whose handlers have started.
 3. The process's scheduler chooses the moment at which the handler starts.
 
+Under overload, a store's `pacer` comes before them, and also holds downloads.
+
 Small bulk requests need no credit, and wait only in `small_queue`. Callers get PROGRESS frames while they
 wait, so only at a process whose disk hangs does waiting end in a timeout and a retry. A request without
 credit is still served: the credit may have expired on a slow link, or have come from a previous leader.
@@ -22,11 +24,14 @@ from collections.abc import AsyncIterator, Callable, Hashable
 from typing import Any, Protocol, TypeAlias
 
 from bodega.protocol.errors import RequestRefusedError
+from bodega.protocol.identity import Peer
 from bodega.protocol.limits import CREDIT_SECONDS, MAX_UNCREDITED_BYTES
+from bodega.protocol.request import Request
 from bodega.protocol.timeouts import REFUSAL_RETRY_SECONDS
 from bodega.runtime.fair_queue import FairQueue
 from bodega.runtime.scheduler import Scheduler, Step
 from bodega.transport.framing import CONNECTION_CALL_ID, Frame, FrameKind, encode_frame
+from bodega.transport.pacer import Pacer
 
 REQUEST_COST_BYTES = 8192  # The fixed work of a request, as a number of bytes that cause as much.
 
@@ -103,6 +108,8 @@ class CreditPool:
 
     def __init__(self) -> None:
         self.scheduler = Scheduler()
+        self.pacer = Pacer()
+        self.estimate_link_bytes: Callable[[Peer, Request[Any]], int] = lambda *_: 0  # For `pacer`.
         self.buffer: CallQueue = FairQueue(_BUFFER_BYTES, self._grant_credit)
         # Replaces `buffer` for small or urgent requests while suspended requests may fill that.
         self._reserve_buffer: CallQueue = FairQueue(_RESERVE_BUFFER_BYTES, self._grant_credit)
@@ -124,6 +131,16 @@ class CreditPool:
     def create_queue(self, capacity: int, min_charge: int = 0) -> CallQueue:
         """Return a queue for `add_request` whose handlers start without waiting for the scheduler."""
         return FairQueue(capacity, self._start_call, min_charge)
+
+    def pace_call(self, call: QueuedCall, byte_count: int, resume_call: Callable[[], None]) -> None:
+        """Hold `call` until `pacer` grants its sender `byte_count` bytes."""
+
+        def start_call() -> None:
+            self._remove_waiting_call(call)
+            resume_call()
+
+        if self._add_waiting_call(call):
+            self.pacer.add_item(call, call.sender, byte_count, start_call)
 
     def request_credit(self, credit: QueuedCall) -> None:
         if self._add_waiting_call(credit):
@@ -210,6 +227,8 @@ class CreditPool:
                 return
             self._remove_waiting_call(call)
             connection.finish_call(call.frame_byte_count, None)
+            if self.pacer.remove_item(call):
+                return
             if call.queue is None:
                 self._drop_credit(call)
             else:

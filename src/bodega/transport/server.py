@@ -4,6 +4,7 @@ import asyncio
 import collections
 import functools
 import logging
+import math
 import operator
 from collections.abc import Awaitable, Callable, Collection, Mapping
 from typing import Any, Protocol, TypeAlias
@@ -422,11 +423,21 @@ class ServerConnection(FramedConnection):
             if is_bulk or peer.role != Role.MEMBER
             else server.choose_queue(peer, request, not slack_seconds)
         )
-        if queue is None and not is_bulk:
+        link_byte_count, pacer = server.credits.estimate_link_bytes(peer, request), server.credits.pacer
+        is_paced = (
+            link_byte_count > limits.MAX_UNCREDITED_BYTES
+            and peer.role == Role.MEMBER
+            and pacer.bytes_per_second < math.inf
+        )
+        if link_byte_count and not is_paced:
+            pacer.charge_bytes(
+                min(link_byte_count, limits.MAX_SERVER_FRAME_BYTES)
+            )  # It is not validated yet.
+        if queue is None and not (is_bulk or is_paced):
             start_handler(None)
             return
         # A claim in the bulk queue must not wait for its own member's registrations.
-        sender = (peer.member_number or peer.name) if is_bulk else (peer.member_number, type(request))
+        sender = (peer.member_number or peer.name) if queue is None else (peer.member_number, type(request))
         is_urgent = is_bulk and not slack_seconds
         call = QueuedCall(self, call_id, len(body), sender, len(encoded_request), is_urgent, timeout_seconds)
         if isinstance(request, RequestCredit):
@@ -435,7 +446,12 @@ class ServerConnection(FramedConnection):
                     f"frame of {request.byte_count} bytes exceeds the limit of {self.max_frame_bytes}"
                 )
             call.byte_count = request.byte_count
-            self.credits.request_credit(call)
+            if is_paced:
+                self.credits.pace_call(call, link_byte_count, lambda: self.credits.request_credit(call))
+            else:
+                self.credits.request_credit(call)
+        elif is_paced:
+            self.credits.pace_call(call, link_byte_count, lambda: start_handler(None))
         else:
             call.start_handler = start_handler
             self.credits.add_request(call, queue)

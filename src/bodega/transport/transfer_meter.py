@@ -35,6 +35,7 @@ def get_replica_purpose(blob_name: str) -> TransferPurpose:
 class TransferMeter:
     def __init__(self, get_topology: Callable[[], Topology]) -> None:
         self.own_process: ProcessInfo | None = None  # Without it, as on a member, nothing is counted.
+        self.observe_bytes: Callable[[int], None] = lambda _: None
         self._get_topology = get_topology
         self._lock = threading.Lock()
         self._byte_counts = dict.fromkeys(METRIC_NAMES, 0)
@@ -45,6 +46,7 @@ class TransferMeter:
         if own_process is not None and process is not None and process.node != own_process.node:
             with self._lock:
                 self._byte_counts[purpose, process.zone != own_process.zone] += byte_count
+            self.observe_bytes(byte_count)
 
     def record_relayed_bytes(self, store: str, is_download: bool, byte_count: int) -> None:
         purpose = TransferPurpose.RELAYED_DOWNLOAD if is_download else TransferPurpose.RELAYED_UPLOAD
