@@ -27,6 +27,7 @@ from workload import (
     compute_float_deltas,
     format_text,
     mix_bits,
+    parse_segment,
     sample_record_ids,
     select_excludable_ids,
     summarize_copies,
@@ -37,6 +38,7 @@ from bodega.client.opening import load_credentials
 from bodega.transport.tls import bind_to_run, create_runtime
 
 BLOCKED_LEASE_FRACTION = 1.3
+MEAN_DOCUMENT_LENGTH = 10  # Of records, each of which is then a passage.
 
 
 class TaggedCorpus:
@@ -79,17 +81,20 @@ class Trainer:
 
     def train_batch(self, texts: list[str]) -> float:
         """Return the duration of the step in seconds."""
-        record_ids = [int(text.partition(" ")[0]) for text in texts]
-        if self._job.kind == "text" and texts != list(map(format_text, record_ids)):
-            raise ValueError(f"task {self._task.update_id} got a text that is not a record after NFC")
+        if self._job.kind == "text":
+            record_ids = [record_id for text in texts for record_id in parse_segment(text)]
+        else:
+            record_ids = list(map(int, texts))
         self._record_ids += record_ids
         if self._job.tokens_per_record:
-            self._task.add_trained_tokens(self._job.tokens_per_record * len(texts))
+            self._task.add_trained_tokens(self._job.tokens_per_record * len(record_ids))
         sampled_ids = sample_record_ids(np.array(record_ids, np.uint64), self._job.kind)
         record_event("batch", session_id=self._task.session_id, record_ids=sampled_ids)
         is_slow = time.time() < self._slow_stop_time
         return (
-            len(texts) / PROFILES[self._job.kind].records_per_second * (SLOW_START_FACTOR if is_slow else 1)
+            len(record_ids)
+            / PROFILES[self._job.kind].records_per_second
+            * (SLOW_START_FACTOR if is_slow else 1)
         )
 
     def create_delta(self) -> dict:
@@ -121,8 +126,11 @@ class Trainer:
             record_event("verdict", result=result | {"rejection": "outlier"})
 
 
-def write_texts(path: Path, record_ids: np.ndarray) -> None:
-    texts = (format_text(int(i), random.choice(["NFC", "NFD"])) for i in record_ids)
+def write_texts(path: Path, record_ids: np.ndarray, mean_length: int = 1) -> None:
+    """Each line joins `mean_length` records on average."""
+    sentences, texts = (format_text(int(i), random.choice(["NFC", "NFD"])) for i in record_ids), []
+    while text := " ".join(itertools.islice(sentences, random.randrange(1, 2 * mean_length))):
+        texts.append(text)
     partial_path = path.with_suffix(".partial")
     partial_path.write_text("".join(json.dumps({"text": text}) + "\n" for text in texts))
     partial_path.rename(path)
@@ -130,13 +138,14 @@ def write_texts(path: Path, record_ids: np.ndarray) -> None:
 
 def train_texts(credentials_path: str, work_directory: Path, job: Job, slow_stop_time: float) -> None:
     profile, source_path = PROFILES[job.kind], work_directory / "records.jsonl"
+    mean_length = MEAN_DOCUMENT_LENGTH if load_credentials(credentials_path).manifest.tags.has_passages else 1
     if not source_path.exists():
-        write_texts(source_path, job.generate_record_ids())
+        write_texts(source_path, job.generate_record_ids(), mean_length)
     state_directory = work_directory / "state"
     with bodega.Client(credentials_path, [source_path], state_directory, tagging_worker_count=1) as client:
         for task_index, task in enumerate(client.iter_tasks(job.update_record_count)):
             trainer = Trainer(job, task, task_index, task.load_model(), slow_stop_time)
-            for batch in task.iter_batches(profile.batch_size):
+            for batch in task.iter_batches(profile.batch_size // mean_length):
                 time.sleep(trainer.train_batch(batch.texts))
             with trainer.record_refusal():
                 record_event("verdict", result=task.submit(trainer.create_delta()))

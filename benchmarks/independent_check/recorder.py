@@ -103,6 +103,9 @@ def observe_call(request):
         *(["claims"] if call == "WatchRecords" else []),
     ):
         fields.pop(name, None)
+    for claims in fields["claims"] if call == "AcceptUpdate" else ():
+        if offsets := np.frombuffer(claims.pop("offsets", b""), "<u4").tolist():
+            claims["ranges"] = np.array([(offset, offset + 1) for offset in offsets], "<u4").tobytes()
     if "tags" in fields:
         tags = np.frombuffer(request.tags, np.uint8).reshape(-1, 16)
         is_sampled = tags[:, 0].astype(int) % int(os.environ[MODULUS_VARIABLE]) == 0

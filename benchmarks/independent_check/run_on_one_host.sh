@@ -1,7 +1,7 @@
 #!/bin/bash
 # usage: run_on_one_host.sh NEW_DIRECTORY sum|mean SEED DURATION_SECONDS [NAMESPACE_PREFIX]
 # The whole check on loopback or, with a prefix, on the network namespaces of machines.py.
-# PYTHONPATH may name a modified copy of the product.
+# PYTHONPATH may name a modified copy of the product. GRANULARITY may be `passage`.
 set -eu
 scripts=$(dirname "$(realpath "$0")")
 directory=$1 aggregation=$2 seed=$3 duration_seconds=$4 prefix=${5:-}
@@ -24,7 +24,8 @@ if [ "$aggregation" = mean ]; then
     python "$scripts/workload.py" "$directory/initial.safetensors"
     model_options=(--model "$directory/initial.safetensors")
 fi
-python -m bodega init "$directory/cluster" "${node_options[@]}" --shards 3 --lease-seconds 10 "${model_options[@]}"
+python -m bodega init "$directory/cluster" "${node_options[@]}" --shards 3 --lease-seconds 10 \
+    --granularity "${GRANULARITY:-record}" "${model_options[@]}"
 for node in "$directory"/cluster/nodes/server-*; do  # So that a short run has checkpoints, merges and segments.
     printf '[settings.shard]\ncheckpoint_log_bytes = 2000000\n' >> "$node/node.toml"
     printf '[settings.ledger]\ncheckpoint_log_bytes = 20000\nsegment_update_count = 16\n' >> "$node/node.toml"

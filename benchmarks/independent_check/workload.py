@@ -4,6 +4,7 @@
 """
 
 import dataclasses
+import re
 import sys
 import unicodedata
 
@@ -118,7 +119,16 @@ class Job:
 
 
 def format_text(record_id: int, form: str = "NFC") -> str:
-    return unicodedata.normalize(form, f"{record_id} {MARKER} caf\u00e9 \ud55c")
+    """A sentence that is long enough to be one passage in any document."""
+    return unicodedata.normalize(form, f"Record {record_id} {MARKER} caf\u00e9 \ud55c in many documents.")
+
+
+def parse_segment(text: str) -> list[int]:
+    """Return the ids of the consecutive sentences in `text`, which must have nothing else."""
+    record_ids = list(map(int, re.findall(r"\d+", text)))
+    if not record_ids or text.strip() != " ".join(map(format_text, record_ids)):
+        raise ValueError(f"{text!r} is not a sequence of whole records after NFC")
+    return record_ids
 
 
 def mix_bits(values: np.ndarray) -> np.ndarray:
