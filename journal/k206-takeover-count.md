@@ -12,7 +12,7 @@ With 42 million records and a million overflowed tags, the filter matched about 
 | **The shard confirms, in its answer to the claim** | Chosen. The member learns something only about tags that it has just won. |
 
 **Fix.** A claim that follows a notice sets `report_takeovers`, and the answer lists the offsets of the won tags that an expiry had freed. Other claims do no extra work.
-Every replica keeps the first 64 bits of each freed tag in sorted runs for at least the list's 2 minutes (`shard/freed_set.py`). An earlier version of this file called an exact count impossible after an overflow,
+The leader keeps the first 64 bits of each freed tag in sorted runs for at least the list's 2 minutes (`shard/freed_set.py`). An earlier version of this file called an exact count impossible after an overflow,
 since the shard's memory must stay bounded. That was wrong: 8 bytes per tag are half of what the same replica needed a moment before, for the open claim.
 
 The set also removes the Bloom filter's false positives from `freed_flags`, for 0.4.0 members too, so those records are no longer claimed before their turn.

@@ -14,6 +14,7 @@ from bodega.index.kernel import (
     compile_inner_kernel,
     compile_kernel,
     load_word,
+    prefetch,
     view_read_only,
 )
 from bodega.index.manifest import IndexKind
@@ -36,6 +37,7 @@ REGISTRANT_SHIFT = np.uint64(32)  # A *pair* is a registrant value, shifted by t
 
 _STEP_TAG_COUNT = 2**14
 _KEY_SHIFT = np.uint64(get_key_shift(IndexKind.REGISTRANTS))
+_GROUP_SIZE = 64
 _MIN_ENTRY_BYTES = 5
 _MIN_DIRECTORY_BITS = 14  # Most slots are then empty if the tags are few, and branches are predictable.
 _FIRST_VALUE, _REMAINING_COUNT = range(2)  # The columns of a tag's state.
@@ -150,14 +152,23 @@ def _search_chunks(
         starts[(key >> shift) + np.uint64(1)] += 1
     for slot in range(1 << bit_count):
         starts[slot + 1] += starts[slot]
-    pair_count = 0
+    pair_count, group_keys = 0, np.empty(_GROUP_SIZE, np.uint64)
     for chunk in range(len(chunks)):
-        base, value = chunks[chunk, 0], np.uint64(chunks[chunk, 2])
-        for address in range(base, base + chunks[chunk, 1] * TAG_BYTES, TAG_BYTES):
-            key = compute_key(load_word(address), load_word(address + 8), seed, _KEY_SHIFT)
-            for index in range(starts[key >> shift], starts[(key >> shift) + np.uint64(1)]):
-                if keys[index] == key:
-                    pair_count = _add_value(states, index, value, pairs, pair_count)
+        value = np.uint64(chunks[chunk, 2])
+        # Each entry has two dependent cache misses, so each is prefetched for a whole group.
+        for first_row in range(0, chunks[chunk, 1], _GROUP_SIZE):
+            group = group_keys[: min(_GROUP_SIZE, chunks[chunk, 1] - first_row)]
+            for row in range(len(group)):
+                address = chunks[chunk, 0] + (first_row + row) * TAG_BYTES
+                group[row] = compute_key(load_word(address), load_word(address + 8), seed, _KEY_SHIFT)
+                prefetch(starts, np.int64(group[row] >> shift))
+            for key in group:
+                prefetch(keys, np.int64(starts[key >> shift]))
+                prefetch(states, np.int64(starts[key >> shift]))
+            for key in group:
+                for index in range(starts[key >> shift], starts[(key >> shift) + np.uint64(1)]):
+                    if keys[index] == key:
+                        pair_count = _add_value(states, index, value, pairs, pair_count)
     return pair_count
 
 

@@ -17,6 +17,7 @@ from bodega.shard.state import Session
 
 _MAX_CLOCK_STEP_SECONDS = 5.0  # So that an outage does not count towards the retention time.
 _MIN_RETENTION_SECONDS = 60.0  # However many tags are freed. It is twice the deadline of P4.
+_MAX_SORTED_TAG_COUNT = 2**20  # Bounds the temporary arrays.
 
 _get_stop_position, _get_clock_seconds = attrgetter("stop_position"), attrgetter("clock_seconds")
 
@@ -43,9 +44,8 @@ class ExpiryLog:
         self._settings = settings
         self._clock_seconds = expiries[-1].clock_seconds if expiries else 0.0
         self._clock_step_time = asyncio.get_running_loop().time()
-        self.freed_set = FreedTagSet()
-        for expiry in self.expiries:
-            self.freed_set.add_tags(decode_tags(expiry.tags), expiry.clock_seconds)
+        self._freed_set = FreedTagSet()
+        self._freed_set_position = 0  # Where the tags that it lacks begin.
 
     @property
     def start_position(self) -> int:
@@ -61,21 +61,26 @@ class ExpiryLog:
         self._clock_seconds += min(now - self._clock_step_time, _MAX_CLOCK_STEP_SECONDS)
         self._clock_step_time = now
         position = stop_position - sum(session.open_tag_count for session in expired_sessions)
-        old_count = len(expiries)
         for session in expired_sessions:
             position += session.open_tag_count
             if session.open_tag_count and position > self.stop_position:
                 tags = session.select_open_tags()
                 expiries.append(Expiry(position, session.member_number, tags, self._clock_seconds))
-        if new_tags := b"".join([expiry.tags for expiry in expiries[old_count:]]):
-            self.freed_set.add_tags(decode_tags(new_tags), self._clock_seconds)
         min_clock_seconds = self._clock_seconds - settings.freed_tag_retention_seconds
-        self.freed_set.remove_old_tags(min_clock_seconds)
+        self._freed_set.remove_old_tags(min_clock_seconds)
         excess_count = min(
             bisect.bisect(expiries, stop_position - settings.max_retained_freed_tags, key=_get_stop_position),
             bisect.bisect(expiries, self._clock_seconds - _MIN_RETENTION_SECONDS, key=_get_clock_seconds),
         )
         del expiries[: bisect.bisect_left(expiries, min_clock_seconds, excess_count, key=_get_clock_seconds)]
+
+    def update_freed_set(self) -> FreedTagSet:
+        """Add the newest tags, and return the set. Only leaders call this, so followers sort nothing."""
+        while self._freed_set_position < self.stop_position:
+            tags, self._freed_set_position = self.read_tags(self._freed_set_position, _MAX_SORTED_TAG_COUNT)
+            index = bisect.bisect_left(self.expiries, self._freed_set_position, key=_get_stop_position)
+            self._freed_set.add_tags(tags, self.expiries[index].clock_seconds)
+        return self._freed_set
 
     def read_tags(self, position: int, max_count: int) -> tuple[TagArray, int]:
         """Return the retained tags from `position` on, and the next position."""

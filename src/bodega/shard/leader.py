@@ -165,6 +165,7 @@ class ShardLeader:
         self.claim_table.apply_effects(effects)
         self.outcomes.apply_effects(effects)
         self.holder_notices.remove_old_batches()
+        self._storage.expiry_log.update_freed_set()  # Otherwise one claim would sort all of them.
         self.feed.expiring_session_ids.difference_update(effects.expired_sessions)
         self._progress_signal.notify_waiters()
 
@@ -363,7 +364,7 @@ class ShardLeader:
         takeover_offsets = None
         if claim.request.report_takeovers:
             won_tags = tags[np.frombuffer(decision.states, np.uint8) == TagState.WON.value]
-            was_freed = self._storage.expiry_log.freed_set.match_tags(won_tags)
+            was_freed = self._storage.expiry_log.update_freed_set().match_tags(won_tags)
             takeover_offsets = np.frombuffer(decision.offsets, "<u4")[was_freed].tobytes()
         return ClaimResult(
             decision.states,
