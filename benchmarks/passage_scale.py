@@ -90,9 +90,10 @@ def run_member(directory, arguments, start_time):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--passages", type=int, default=10_000_000)
+    parser.add_argument("--shards", type=int, default=6)
     parser.add_argument("--tag-only", action="store_true")
     arguments = parser.parse_args()
-    options = ClusterOptions(1, 6, 1, tag_scheme=TagScheme.SHARED_KEY, granularity="passage")
+    options = ClusterOptions(1, arguments.shards, 1, tag_scheme=TagScheme.SHARED_KEY, granularity="passage")
     with tempfile.TemporaryDirectory() as name:
         cluster = initialize_cluster((directory := Path(name)) / "cluster", options)
         cluster.add_member("member", directory / "member.toml")

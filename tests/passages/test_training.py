@@ -11,7 +11,9 @@ import numpy as np
 import pytest
 
 from bodega import Texts
-from bodega.client.pipeline.backlog import Stage
+from bodega.client.passages.backlog import REGION_LENGTH, RegionQueues
+from bodega.client.pipeline.backlog import Stage, create_entries, split_by_shard
+from bodega.client.pipeline.record_queue import BlockStore
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import EnableFeature
 from bodega.protocol.shard_messages import ClaimTags
@@ -333,3 +335,15 @@ async def test_new_member_takes_over_enough_passages_to_start_its_first_task(har
         await holder.close()
         # At 5 s, a slow holder with a measured rate would have claimed all that are left.
         assert await asyncio.wait_for(waiting, 3)
+
+
+def test_lookup_of_regions_holds_only_their_entries(tmp_path, monkeypatch):
+    monkeypatch.setattr("bodega.client.passages.backlog._STEP_BLOCK_COUNT", 2)
+    entries = create_entries(np.random.default_rng(0).integers(0, 2**64, (50_000, 2), np.uint64), 0)
+    queues, regions = RegionQueues(BlockStore(tmp_path, 2**30), random.Random(0)), np.array([700, 3, 400, 90])
+    for shard, shard_entries in split_by_shard(entries, 16):
+        queues.append_entries((Stage.UNIQUE, shard), shard_entries)
+    batches = [found.batch for found in asyncio.run(queues.find_entries(regions))]
+    removed = [queues.remove_batch_entries(batch, np.ones(len(batch.entries), np.bool_)) for batch in batches]
+    indexes = np.sort(np.concatenate(removed)["record_index"])
+    assert indexes.tolist() == np.flatnonzero(np.isin(np.arange(50_000) // REGION_LENGTH, regions)).tolist()

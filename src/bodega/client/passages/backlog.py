@@ -1,5 +1,6 @@
 """A backlog from which passages are taken by stretch, across all shards, and the registrar that fills it."""
 
+import asyncio
 import random
 from typing import NamedTuple
 
@@ -27,6 +28,7 @@ from bodega.client.settings import ClientSettings
 from bodega.transport.router import Router
 
 REGION_LENGTH = 64  # The passages that are looked up, and drawn at random, together.
+_STEP_BLOCK_COUNT = 512
 _SCAN_ENTRY_COUNT = 2**16  # Bounds the memory of filtering a queue that is on the disk.
 
 
@@ -57,16 +59,29 @@ class RegionQueues(IndexedQueues):
         np.frombuffer(flags, np.uint8)[regions] = 1
 
     async def find_entries(self, regions: IndexArray) -> list[QueuedEntries]:
-        """Return the entries of all blocks that have one in `regions`."""
+        """Return the entries in `regions`.
+
+        Their blocks have twice as many entries per shard as the regions, so they are read in steps.
+        """
         keys = await self._region_index.find_keys(regions.astype(np.uint64) << np.uint64(POSITION_BITS))
         blocks_by_queue: dict[QueueId, list[int]] = {}
         for number in np.unique(keys & np.uint64(2**POSITION_BITS - 1)).tolist():
-            if self._blocks.get_mask(number):
-                blocks_by_queue.setdefault(self._blocks.queue_ids[number], []).append(number)
-        return [
-            QueuedEntries(Stage(stage), shard, self._read_batch(numbers))
-            for (stage, shard), numbers in blocks_by_queue.items()
-        ]
+            blocks_by_queue.setdefault(self._blocks.queue_ids[number], []).append(number)
+        is_selected = np.zeros(
+            regions.max(initial=0) + 2, np.bool_
+        )  # The last one is for all higher regions.
+        is_selected[regions] = True
+        found = []
+        for (stage, shard), numbers in blocks_by_queue.items():
+            for start in range(0, len(numbers), _STEP_BLOCK_COUNT):
+                if len(keys) > _STEP_BLOCK_COUNT:
+                    await asyncio.sleep(0)
+                if blocks := list(filter(self._blocks.get_mask, numbers[start : start + _STEP_BLOCK_COUNT])):
+                    batch = self._read_batch(blocks)
+                    is_found = is_selected.take(batch.entries["record_index"] // REGION_LENGTH, mode="clip")
+                    batch = QueuedBatch(batch.entries.compress(is_found), blocks, batch.indexes[is_found])
+                    found.append(QueuedEntries(Stage(stage), shard, batch))
+        return found
 
     def close(self) -> None:
         super().close()
@@ -133,7 +148,6 @@ class PassageBacklog(Backlog):
         regions = self._generator.choice(regions, min(region_count, len(regions)), replace=False)
         append_count, found = self._append_count, await self._unasked_queues.find_entries(regions)
         entries = np.concatenate([decode_entries(b""), *(f.batch.entries for f in found if f.stage == stage)])
-        entries = entries.compress(np.isin(entries["record_index"] // REGION_LENGTH, regions))
         entry_regions = entries["record_index"] // REGION_LENGTH
         self._close_empty_regions(stage, regions, entries, append_count)
         order = regions.argsort()

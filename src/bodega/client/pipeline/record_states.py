@@ -12,7 +12,7 @@ import asyncio
 import enum
 import logging
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 import numpy as np
@@ -23,7 +23,7 @@ from bodega.client.connection.history import HistoryVerifier
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.tags import TagArray
-from bodega.runtime.checked_file import read_checked_file, write_checked_file
+from bodega.runtime.checked_file import read_checked_file, write_checked_parts
 from bodega.runtime.disk import Disk
 from bodega.runtime.executors import run_in_thread
 from bodega.runtime.tasks import run_blocking
@@ -148,23 +148,19 @@ class RecordStates:
         if not self._has_changed:
             return
         path, self._has_changed = self._path, False
-        low_bits, high_bits = map(bytes, self._planes)
-        marks, blocks = self._history.get_marks(), self._blocks.copy()
-
-        def write_states() -> None:
-            saved = _SavedStates(
-                self._owner,
-                marks,
-                blocks,
-                low_bits,
-                high_bits,
-                is_done_final=True,
-                member_number=self._member_number,
-            )
-            write_checked_file(self._disk, path, saved, FORMAT_VERSION)
-
+        low_bits, high_bits = (cast(bytes, plane) for plane in self._planes)
+        saved = _SavedStates(
+            self._owner,
+            self._history.get_marks(),
+            self._blocks,
+            low_bits,
+            high_bits,
+            is_done_final=True,
+            member_number=self._member_number,
+        )
+        data = msgspec.msgpack.encode(saved)  # The only copy of the states.
         try:
-            await run_blocking(write_states)
+            await run_blocking(write_checked_parts, self._disk, path, [data], FORMAT_VERSION)
         except OSError as error:
             logger.warning("cannot save %s, so the next start will ask about more records: %s", path, error)
         except asyncio.CancelledError:
