@@ -3,6 +3,7 @@
 import asyncio
 import json
 import random
+import shutil
 import textwrap
 
 import pytest
@@ -16,7 +17,9 @@ from bodega.cluster.planning.granularity import Granularity, choose_normalizatio
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import Normalization
 from tests.client.real_processes import fetch_summary
+from tests.cluster.browser import open_page
 from tests.cluster.commands import run_command
+from tests.cluster.dashboard_process import run_dashboard
 from tests.passages.corpora import MANIFEST, list_passages
 from tests.passages.texts import create_documents, create_sentence
 from tests.sources.corpus_support import write_json_lines
@@ -122,3 +125,21 @@ def test_next_run_inherits_the_granularity_unless_it_is_given():
     assert choose_normalization(Granularity.RECORD, None, MANIFEST) == Normalization.LINES
     with pytest.raises(InputError, match="needs --granularity record"):
         choose_normalization(None, Normalization.WHITESPACE, MANIFEST)
+
+
+def test_backup_counts_passages(cluster, tmp_path):
+    result = run_command("backup", cluster.path, "--output", tmp_path / "backups")
+    assert " passages)" in result.stdout + result.stderr
+
+
+@pytest.mark.skipif(not shutil.which("chromium"), reason="needs chromium")
+def test_dashboard_counts_passages(cluster, tmp_path):
+    async def read_page(url):
+        async with open_page(url, tmp_path / "browser") as page:
+            await page.wait_for_text("#progress-text", "passages done")
+            return await page.read_text("#content")
+
+    with run_dashboard(cluster) as (_, url):
+        text = asyncio.run(read_page(url))
+    assert "Passages per second" in text
+    assert "record" not in text.lower()

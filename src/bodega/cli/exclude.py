@@ -69,7 +69,8 @@ def exclude_records(
         count = asyncio.run(complete_exclusions(member_credentials)).total_record_count
         if as_json:
             print_json_report({"total_record_count": count}, None)
-        print_progress(f"The run does not wait for this member, which has excluded {count:,} records.")
+        unit = member_credentials.manifest.tags.unit_name
+        print_progress(f"The run does not wait for this member, which has excluded {count:,} {unit}.")
         return
 
     async def run_exclusion() -> None:

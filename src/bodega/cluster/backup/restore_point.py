@@ -79,7 +79,8 @@ class RestorePoint(msgspec.Struct, frozen=True, kw_only=True):
     def describe_cut(self) -> str:
         return (
             f"restore point {self.number} ({self.format_time()}, model version {self.model.version}, "
-            f"{self.model.last_update_number:,} updates, {self.record_count:,} records)"
+            f"{self.model.last_update_number:,} updates, "
+            f"{self.record_count:,} {self.manifest.tags.unit_name})"
         )
 
     def has_lineage(self, manifest: RunManifest, authority_certificate: str) -> bool:

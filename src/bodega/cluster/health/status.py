@@ -93,6 +93,7 @@ class ClusterStatus(msgspec.Struct):
     are_exclusions_suspended: bool = False  # A restored or next run has replaced this one.
     is_paused: bool | None = None  # None unless the ledger's leader answers.
     is_finished: bool | None = None  # A finished run is also paused.
+    unit: str = "records"  # Or "passages": what the counts of records and tags count.
 
 
 class Observation(NamedTuple):
@@ -295,6 +296,7 @@ def _build_status(
     manifest = cluster.read_config().plan.manifest
     return ClusterStatus(
         run_id=manifest.run_id,
+        unit=manifest.tags.unit_name,
         is_serving=has_model and has_gateway and can_upload and are_groups_serving(poll, groups),
         is_healthy=not problems,
         done_tag_count=poll.sum_current_metric(topology.replicas, "done_tag_count"),

@@ -1,6 +1,6 @@
 // The plots of the whole run, from the history that the ledger keeps.
 
-import { createElement, formatCount, formatQuantity, formatTime, getElement, setChildren } from "./dom.js";
+import { applyUnit, createElement, formatCount, formatQuantity, formatTime, getElement, setChildren } from "./dom.js";
 import { computeFittedRange, createPlot, formatCompact } from "./plots.js";
 
 const LOSS_AXIS = { computeRange: computeFittedRange, allowsLogScale: true };
@@ -9,9 +9,9 @@ function createCurveCard(title, points, { emptyText = "No update has been submit
   const lastValue = points.at(-1)?.[1] ?? null;
   const valueText = lastValue === null ? "not reported" : formatCompact(lastValue);
   const content = points.some(([, y]) => y !== null)
-    ? [createElement("p", "muted", createElement("span", "value", valueText), ` ${note}`), createPlot(title, points, options)]
+    ? [createElement("p", "muted", createElement("span", "value", valueText), ` ${note}`), createPlot(applyUnit(title), points, options)]
     : [createElement("p", "muted", emptyText)];
-  return createElement("section", "card", createElement("h2", "", title), ...content);
+  return createElement("section", "card", createElement("h2", "", applyUnit(title)), ...content);
 }
 
 export function renderCurves(curves, staleTime) {

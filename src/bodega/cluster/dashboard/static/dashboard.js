@@ -1,7 +1,7 @@
 // Polls snapshot.json and renders it.
 
 import { renderCurves } from "./curves.js";
-import { createElement, formatCount, formatQuantity, formatTime, getElement, renderTable, setChildren } from "./dom.js";
+import { applyUnit, createElement, formatCount, formatQuantity, formatTime, getElement, renderTable, setChildren, setUnit } from "./dom.js";
 import { renderMembers } from "./members.js";
 import { createPlot } from "./plots.js";
 
@@ -35,7 +35,7 @@ function formatUpdateAge({ update_age_seconds, is_age_lower_bound }) {
   return `${is_age_lower_bound ? "over " : ""}${formatDuration(update_age_seconds)} ago`;
 }
 
-const createCard = (title, content) => createElement("section", "card", createElement("h2", "", title), content);
+const createCard = (title, content) => createElement("section", "card", createElement("h2", "", applyUnit(title)), content);
 const createState = (isGood, text) => createElement("span", isGood ? "good" : "bad", text);
 
 function renderHealth(isGood, text) {
@@ -66,7 +66,7 @@ function renderLostLeases(lostLeases, members) {
   const names = new Map(members.map((member) => [member.number, member.name]));
   const formatTakeover = ([freedCount, claimedCount], isCurrent) => `${isCurrent ? "" : "unknown; earlier "}about ${formatCount(claimedCount)} of ${formatCount(freedCount)}`;
   const rows = lostLeases?.map((lease) => [names.get(lease.member_number), formatTime(lease.time), lease.counts ? formatTakeover(lease.counts, lease.is_current) : "unknown, or none freed"]);
-  renderTable("lost-leases", ["Member", "Time", "Records taken over"], rows ?? [["unknown", "", ""]]);
+  renderTable("lost-leases", ["Member", "Time", applyUnit("Records taken over")], rows ?? [["unknown", "", ""]]);
 }
 
 function renderProgress(doneCount, registeredCount, exclusionCount) {
@@ -74,12 +74,14 @@ function renderProgress(doneCount, registeredCount, exclusionCount) {
   const totalCount = Math.max(registeredCount, doneCount);
   const exclusions = exclusionCount ? `, not counting the records of ${formatQuantity(exclusionCount, "exclusion")}` : "";
   const text = `${formatCount(doneCount)} records done, of about ${formatCount(totalCount)} distinct records registered so far${exclusions}`;
-  setChildren("progress-text", isKnown ? text : "The progress is unknown, because some shard does not answer or is starting");
+  setChildren("progress-text", isKnown ? applyUnit(text) : "The progress is unknown, because some shard does not answer or is starting");
   Object.assign(getElement("progress"), { max: totalCount || 1, value: doneCount ?? 0, hidden: !isKnown });
 }
 
 function renderSnapshot({ status, progress, members, lost_leases, curves, stale_curves_time, report }) {
   const { samples, activity } = progress;
+  setUnit(status.unit);
+  setChildren("record-order", applyUnit("By records"));
   setChildren("run", `run ${status.run_id}, model version ${formatCount(status.model_version)}`);
   const createProblem = ({ description, action }) =>
     createElement("li", "", createElement("p", "", description), createElement("p", "muted", action));
@@ -99,10 +101,10 @@ function renderSnapshot({ status, progress, members, lost_leases, curves, stale_
   };
   setChildren("figures", ...Object.entries(figures).map(([title, text]) => createCard(title, createElement("p", "figure", text))));
   const exclusionNote = status.awaited_excluder_count ? "Training waits for the members' exclusions; see bodega exclusions list. " : "";
-  setChildren("state-notes", exclusionNote + (status.is_finished ? "The operator has finished the run." : (STATE_NOTES[activity?.state] ?? "")));
+  setChildren("state-notes", exclusionNote + (status.is_finished ? "The operator has finished the run." : applyUnit(STATE_NOTES[activity?.state] ?? "")));
   renderCurves(curves, stale_curves_time);
   const listPoints = (field) => samples.map((sample) => [sample.time, sample[field]]);
-  setChildren("plots", ...Object.entries(SERIES).map(([field, title]) => createCard(title, createPlot(title, listPoints(field), { allowsLogScale: LOG_SCALE_SERIES.includes(field) }))));
+  setChildren("plots", ...Object.entries(SERIES).map(([field, title]) => createCard(title, createPlot(applyUnit(title), listPoints(field), { allowsLogScale: LOG_SCALE_SERIES.includes(field) }))));
   renderNodes(status.processes);
   renderGroups(status.groups);
   renderLostLeases(lost_leases, members);

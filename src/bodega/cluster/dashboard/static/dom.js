@@ -33,3 +33,12 @@ export function renderTable(id, headings, rows) {
   const createRow = (name, cells) => createElement("tr", "", ...cells.map((cell) => createElement(name, "", cell)));
   setChildren(id, createRow("th", headings), ...rows.map((row) => createRow("td", row)));
 }
+
+let hasPassages = false;
+
+export function setUnit(unit) {
+  hasPassages = unit === "passages";
+}
+
+// Only for the page's own labels: a member's name must stay as it is.
+export const applyUnit = (label) => (hasPassages ? label.replaceAll("record", "passage").replaceAll("Record", "Passage") : label);

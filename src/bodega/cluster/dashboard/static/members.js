@@ -1,6 +1,6 @@
 // The table of members. Its order changes only when the user asks, so rows do not move while they are read.
 
-import { formatCount, formatTime, getElement, renderTable, setChildren } from "./dom.js";
+import { applyUnit, formatCount, formatTime, getElement, renderTable, setChildren } from "./dom.js";
 
 const PAGE_ROW_COUNT = 100;
 const HEADINGS = ["Member", "State", "Records", "Updates", "Refused", "Leases lost", "Last seen", "Offered", "Trained by others", "Still open"];
@@ -53,7 +53,7 @@ export function renderMembers(newMembers = members) {
   pageIndex = Math.min(pageIndex, lastPageIndex);
   const start = pageIndex * PAGE_ROW_COUNT;
   const page = matches.slice(start, start + PAGE_ROW_COUNT);
-  renderTable("members", HEADINGS, page.map(formatRow));
+  renderTable("members", HEADINGS.map(applyUnit), page.map(formatRow));
   const range = `${formatCount(start + 1)} to ${formatCount(start + page.length)} of ${formatCount(matches.length)}`;
   const orderNote = sortField ? `, in the order of ${formatTime(sortTime)}` : "";
   setChildren("member-range", page.length ? range + orderNote : "No member");
