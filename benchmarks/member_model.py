@@ -37,6 +37,7 @@ from bodega.protocol.manifest import Aggregation, Encoding, TensorSpec
 from bodega.protocol.sampled_blocks import Sampling
 from bodega.protocol.store_messages import BlobChunk
 from bodega.protocol.tensors import encode_header
+from bodega.transport.chunk_window import ChunkWindow
 
 SLICE_VALUE_COUNT = 2**24
 MANIFEST = mock.Mock(
@@ -52,7 +53,10 @@ class StubReader(contextlib.nullcontext):
     def __init__(self, blobs, *_, **__):
         super().__init__(self)
         self.set_held_blobs = self.record_progress = lambda *_: None
-        self._blobs = blobs
+        self.direct_keys, self.window, self._blobs = set(), ChunkWindow(), blobs
+
+    def iter_stream(self, blob):
+        return self.iter_chunks([blob])
 
     async def iter_chunks(self, ranges):
         for location, start, stop in ranges:

@@ -296,8 +296,9 @@ def test_a_joiner_reads_from_the_receipt_store_if_it_reaches_that_gateway(monkey
                     cluster.servers[f"{holder.node}-gateway"].kill()
         assert b"".join(chunks) == data
         filled_fraction = sum_transfer_bytes(cluster)["cache_fill_bytes_within_zone_total"] / len(data)
-        if fault != "cut":  # A hedged read then continues at another receipt store.
-            assert filled_fraction < 0.1 if fault == "none" else filled_fraction > 0.4
+        # The reads in flight at a fault may be filled. Later ones go to another receipt store.
+        max_fraction = 0.1 if fault == "none" else 0.2
+        assert filled_fraction > 0.4 if fault == "firewall" else filled_fraction < max_fraction
         await member.router.close()
 
     use_small_chunks(monkeypatch, 8)

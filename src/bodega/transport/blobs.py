@@ -53,6 +53,7 @@ _MAX_BACKOFF_SECONDS = 0.5
 # Of the window, if they are short. A store limits the reads that one member has in progress.
 _MAX_READS_PER_CHUNK = 2
 _MAX_SERVER_READS_PER_CHUNK = 16
+_STREAM_WINDOW_FRACTION = 0.5
 
 
 async def compute_digest(data: BlobData) -> bytes:
@@ -195,10 +196,21 @@ class BlobReader:
             async for chunk in chunks:
                 yield chunk
 
+    async def iter_stream(self, blob: ByteRange) -> AsyncGenerator[BlobChunk, None]:
+        """Like `iter_chunks`, for one of several blobs that are read at once and share the window."""
+        try:
+            async with contextlib.aclosing(self.iter_chunks([blob], _STREAM_WINDOW_FRACTION)) as chunks:
+                async for chunk in chunks:
+                    yield chunk
+        finally:
+            self._sources.release_direct_store(blob.location)
+
     async def read_prefix(self, location: BlobLocation, max_byte_count: int) -> BlobChunk:
         return await self._read_chunk(ByteRange(location, 0, max_byte_count), [])
 
-    async def iter_chunks(self, ranges: Iterable[ByteRange]) -> AsyncGenerator[BlobChunk, None]:
+    async def iter_chunks(
+        self, ranges: Iterable[ByteRange], window_fraction: float = 1.0
+    ) -> AsyncGenerator[BlobChunk, None]:
         """Yield the bytes of `ranges` in order. Each store has checked them against its checksums.
 
         Raise NotFoundError if a majority of a blob's stores lack it and no reachable store has it.
@@ -216,10 +228,11 @@ class BlobReader:
                 sources: list[str] = []
                 while start < stop:
                     request_bytes = window.choose_request_bytes(allows_ranges := bool(self._node))
-                    if sum(reads.values()) + min(request_bytes, stop - start) > window.byte_count:
+                    window_bytes = max(request_bytes, window_fraction * window.byte_count)
+                    if sum(reads.values()) + min(request_bytes, stop - start) > window_bytes:
                         yield await pop_read()
                         # The requests that refill half of the window then share one packet.
-                        while sum(reads.values()) > window.byte_count // 2:
+                        while sum(reads.values()) > window_bytes // 2:
                             yield await pop_read()
                         continue
                     if not allows_ranges:

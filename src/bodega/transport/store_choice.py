@@ -1,6 +1,7 @@
 """Every choice of the store that a transfer uses. The caller tries the ranked stores in order."""
 
 import asyncio
+import collections
 import zlib
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from typing import cast
@@ -9,7 +10,7 @@ import msgspec
 
 from bodega.protocol.blobs import BlobLocation
 from bodega.protocol.limits import CALL_TIMEOUT_SECONDS
-from bodega.protocol.store_messages import BlobChunk, ReadChunk, ReadRange
+from bodega.protocol.store_messages import BlobChunk, BlobKey, ReadChunk, ReadRange
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.tasks import cancel_futures
 from bodega.runtime.waiting import ChangeSignal
@@ -84,6 +85,17 @@ def find_zone_cache(router: Router, store: str, location: BlobLocation) -> str |
     return None if cache == store else cache
 
 
+def _connect_directly(router: MemberRouter, store_name: str) -> bool:
+    """Tell whether reads reach the store through the gateway on its own node. If not, try to open that."""
+    store = router.topology.processes[store_name]
+    for link in router.gateways.links:
+        if link.process.node == store.node and not (link.is_balanced or router.health.is_suspect(link.name)):
+            return link is router.gateways.current or router.bulk_channels.connect_directly(
+                store, link.process
+            )
+    return False
+
+
 class ReadSources:
     """Orders the stores for the reads of one reader, and repeats a slow read at another replica."""
 
@@ -99,6 +111,7 @@ class ReadSources:
         self._node = node
         self._hedge_delay_seconds = CALL_TIMEOUT_SECONDS
         self._slow_times: dict[str, float] = {}  # Until when each store comes last.
+        self._direct_stores: dict[BlobKey, str] = {}  # Of the blobs that are being read directly.
 
     def find_gateway_store(self, blob_name: str) -> str | None:
         """Return the store on the node of a member's gateway. It serves a model's blob without a relay."""
@@ -110,25 +123,24 @@ class ReadSources:
         return stores[zlib.crc32(blob_name.encode()) % len(stores)] if stores else None
 
     def find_direct_store(self, location: BlobLocation) -> str | None:
-        """Return the nearest receipt store, if a member reaches it through the gateway on that store's node.
+        """Return a receipt store that a member reaches through the gateway on that store's node.
 
-        For a blob that few members read, a fill would send the bytes twice and gain no hit.
+        For a blob that few members read, a fill would send the bytes twice and gain no hit. A blob keeps its
+        store. A new one gets the nearest of those with the fewest blobs that were not released yet.
         """
-        router = self._router
+        router, blob_counts = self._router, collections.Counter(self._direct_stores.values())
         if not isinstance(router, MemberRouter):
             return None
-        if not (stores := rank_by_distance(router, filter(self._is_usable, location.receipt_stores))):
-            return None
-        store = router.topology.processes[stores[0]]
-        for link in router.gateways.links:
-            if link.process.node == store.node and not (
-                link.is_balanced or router.health.is_suspect(link.name)
-            ):
-                is_direct = link is router.gateways.current or router.bulk_channels.connect_directly(
-                    store, link.process
-                )
-                return store.name if is_direct else None
+        last_store = self._direct_stores.get(location.key)
+        stores = rank_by_distance(router, filter(self._is_usable, location.receipt_stores))
+        for store in sorted(stores, key=lambda store: (store != last_store, blob_counts[store])):
+            if _connect_directly(router, store):
+                self._direct_stores[location.key] = store
+                return store
         return None
+
+    def release_direct_store(self, location: BlobLocation) -> None:
+        self._direct_stores.pop(location.key, None)
 
     def iter_stores(
         self, location: BlobLocation, preferred_stores: Iterable[str | None] = ()

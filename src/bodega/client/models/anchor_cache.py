@@ -5,7 +5,6 @@ is compared with the digest in the version at each download, so no download mixe
 """
 
 import asyncio
-import collections
 import contextlib
 import functools
 import itertools
@@ -17,7 +16,7 @@ from typing import NamedTuple
 import numpy as np
 
 from bodega.client.models.anchor_file import AnchorFile
-from bodega.client.models.anchor_slices import AnchorSlice, DamagedSliceError, EncodedVersion, VersionSlice
+from bodega.client.models.anchor_slices import AnchorSlice, EncodedVersion, VersionSlice
 from bodega.client.models.spool import Spool
 from bodega.codec.differences import Difference, RangeReader
 from bodega.protocol.anchors import Anchor, StoredSlice
@@ -35,6 +34,7 @@ logger = logging.getLogger(__name__)
 
 _CONCURRENT_SLICE_COUNT = 3  # One arrives while worker threads decode the others.
 _MIN_DIRECT_BYTES = 64 * 2**20  # A smaller anchor fits every store's cache, and is not worth connections.
+_MIN_PARALLEL_WINDOW = 4  # In chunks. With a smaller window, one stream fills the member's link.
 _MIN_POLL_SECONDS = 2.0
 _MAX_POLL_SECONDS = 300.0
 _POLL_GROWTH_FACTOR = 1.5
@@ -120,6 +120,10 @@ class AnchorCache:
         max_byte_count = max(part.byte_count for part in anchor.slices)
         buffers = [_allocate_buffer(max_byte_count) for _ in range(_CONCURRENT_SLICE_COUNT)]
 
+        def is_direct(plan: SlicePlan) -> bool:
+            """Such a slice has its own stream of reads, since the next one is probably on another server."""
+            return plan.whole.location.key in reader.direct_keys and plan.steps is None
+
         async def finish_slice(
             plan: SlicePlan, data: memoryview, steps: list[memoryview], difference: memoryview | None
         ) -> None:
@@ -136,39 +140,49 @@ class AnchorCache:
                     )
                 return True
 
-            if not await run_blocking(keep_slice, plan.steps is None):
+            if not is_direct(plan):
+                if await run_blocking(keep_slice, plan.steps is None):
+                    return
                 logger.warning("slice %d of the cached anchor does not match its digest", plan.slice_index)
-                async with contextlib.aclosing(reader.iter_chunks([plan.whole])) as whole_chunks:
-                    await _take_blob(whole_chunks, plan.whole, data)
-                await run_blocking(keep_slice, True)
+            async with contextlib.aclosing(reader.iter_stream(plan.whole)) as whole_chunks:
+                await _take_blob(whole_chunks, plan.whole, data)
+            await run_blocking(keep_slice, True)
 
         async with reader, self._lock:
             plans = await run_blocking(self._plan_slices, anchor, buffers[0], reader.record_progress)
             plans = [plan for plan in plans if differences or plan.list_ranges()]
-            ranges = [
-                byte_range
-                for index, plan in enumerate(plans)
-                for byte_range in (*plan.list_ranges(), *differences[index : index + 1])
-            ]
-            reader.set_held_blobs(byte_range.location for byte_range in ranges)
             wholes = [plan.whole for plan in plans if plan.steps is None]
             if sum(whole.stop for whole in wholes) >= _MIN_DIRECT_BYTES:
                 reader.direct_keys = {whole.location.key for whole in wholes}
-            tasks: collections.deque[asyncio.Task[None]] = collections.deque()
+            direct_ranges = [plan.whole for plan in plans if is_direct(plan)]
+            ranges = [
+                byte_range
+                for index, plan in enumerate(plans)
+                for byte_range in (
+                    *([] if is_direct(plan) else plan.list_ranges()),
+                    *differences[index : index + 1],
+                )
+            ]
+            reader.set_held_blobs(byte_range.location for byte_range in (*direct_ranges, *ranges))
+            tasks: dict[asyncio.Task[None], memoryview] = {}  # With the buffer of each.
             try:
                 async with contextlib.aclosing(reader.iter_chunks(ranges)) as chunks:
                     for index, plan in enumerate(plans):
-                        if len(tasks) == len(buffers):
-                            await tasks.popleft()
-                        data, steps = buffers[index % len(buffers)][: plan.whole.stop], []
-                        if plan.steps is None:
-                            await _take_blob(chunks, plan.whole, data)
-                        else:
+                        is_serial = is_direct(plan) and reader.window.chunk_count < _MIN_PARALLEL_WINDOW
+                        while tasks and (is_serial or not buffers):
+                            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+                            for task in [task for task in tasks if task.done()]:
+                                buffers.append(tasks.pop(task))
+                                task.result()
+                        data, steps = (buffer := buffers.pop())[: plan.whole.stop], []
+                        if plan.steps is not None:
                             steps = await self._take_steps(chunks, plan)
+                        elif not is_direct(plan):
+                            await _take_blob(chunks, plan.whole, data)
                         difference = await _take_blob(chunks, differences[index]) if differences else None
-                        tasks.append(asyncio.create_task(finish_slice(plan, data, steps, difference)))
+                        tasks[asyncio.create_task(finish_slice(plan, data, steps, difference))] = buffer
                 await asyncio.gather(*tasks)
-                byte_count = sum(byte_range.stop for byte_range in ranges)
+                byte_count = sum(byte_range.stop for byte_range in (*direct_ranges, *ranges))
                 return byte_count, [version_slices.pop(index) for index in range(len(differences))]
             finally:  # No thread may still write when the lock is released.
                 cancel_futures(tasks)
@@ -210,12 +224,13 @@ class AnchorCache:
         self, plan: SlicePlan, steps: list[memoryview], data: memoryview, spools: _Spools
     ) -> bool:
         """Apply `steps` to the cached slice, in `data`. Return whether the result has the expected digest."""
-        if (cached := plan.cached) and cached.has_obsolete_bytes() and not self._file.has_write_failed:
-            # A write that fails may have torn the slice that a running task needs, so it stays in memory.
-            fallback = Spool(None, is_in_memory=True)
-            with contextlib.suppress(DamagedSliceError):
-                cached.rewrite(functools.partial(self._store_slice, plan.file_offset, fallback))
-        if not (cached.read_slice(data) if cached else self._read_file(plan, data)):
+        # A write that fails may have torn the slice that a running task needs, so it then stays in memory.
+        store_bytes = functools.partial(self._store_slice, plan.file_offset, Spool(None, is_in_memory=True))
+        if cached := plan.cached:
+            is_read = cached.read_slice(data, None if self._file.has_write_failed else store_bytes)
+        else:
+            is_read = self._file.read_slice(data, plan.file_offset, plan.sibling_path)
+        if not is_read:
             return False
         step_type = self._get_step_type(plan)
         for step in steps:
@@ -232,16 +247,12 @@ class AnchorCache:
     def _get_step_type(self, plan: SlicePlan) -> type[Difference]:
         return Difference
 
-    def _read_file(self, plan: SlicePlan, data: memoryview) -> bool:
-        return self._file.read_slice(data, plan.file_offset, plan.sibling_path)
-
     def _replace_slice(
         self, plan: SlicePlan, data: memoryview, spools: _Spools, is_in_file: bool = False
     ) -> None:
         offset = plan.file_offset
         if (old_slice := self._slices.get(offset)) and old_slice.readers:
-            with contextlib.suppress(DamagedSliceError):  # Its readers get the same error.
-                old_slice.rewrite(spools.anchors.add_bytes)
+            old_slice.move_slice(spools.anchors.add_bytes)
         if is_in_file:
             read_stored = self._file.create_reader(offset)
         else:

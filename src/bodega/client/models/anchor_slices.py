@@ -6,16 +6,22 @@ the slice, and applied at each read, until no version needs the slice without th
 """
 
 import bisect
+import contextlib
 import errno
 import itertools
 import threading
 import weakref
 from collections.abc import Callable, Sequence
+from typing import TypeAlias
 
+import numpy as np
 import xxhash
 
 from bodega.codec.differences import Difference, RangeReader
 
+SliceWriter: TypeAlias = Callable[[memoryview], RangeReader]  # Stores a copy, and returns its reader.
+
+_PIECE_BYTES = 2**20
 _CHECKSUM_BYTES = 2**15  # The unit of a read.
 _MAX_PENDING_STEP_COUNT = 8  # They have the size of a second anchor, which is faster to read.
 
@@ -69,20 +75,35 @@ class AnchorSlice:
             raise DamagedSliceError(*error.args) from error
         return data
 
-    def read_slice(self, output: memoryview) -> bool:
-        """Fill `output` with the slice at its last position. Return False if it is damaged."""
+    def read_slice(self, output: memoryview, store_bytes: SliceWriter | None) -> bool:
+        """Fill `output` with the slice at its last position. Return False if it is damaged.
+
+        If no version needs the stored position any more, `store_bytes` replaces it with the first that is.
+        """
+        position = self._find_first_used_position()
         try:
-            output[:] = self.read_range(self.last_position, 0, self.byte_count)
-        except DamagedSliceError:
+            self._copy_slice(position, output)
+            if store_bytes and position > self._stored_position:
+                self._store_slice(position, output, store_bytes)
+            for step in self._steps[position - self._stored_position :]:
+                step.advance_range(output, 0)
+        except OSError:
             return False
         return True
 
-    def has_obsolete_bytes(self) -> bool:
-        return self._find_first_used_position() > self._stored_position
+    def move_slice(self, store_bytes: SliceWriter) -> None:
+        """Give the versions in use another copy, so that the present one may be overwritten."""
+        position, data = self._find_first_used_position(), np.empty(self.byte_count, np.uint8).data
+        with contextlib.suppress(DamagedSliceError):  # The versions get the same error.
+            self._copy_slice(position, data)
+            self._store_slice(position, data, store_bytes)
 
-    def rewrite(self, store_bytes: Callable[[memoryview], RangeReader]) -> None:
-        """Store the slice at the first position in use. `store_bytes` may overwrite the present copy."""
-        data = self.read_range(position := self._find_first_used_position(), 0, self.byte_count)
+    def _copy_slice(self, position: int, output: memoryview) -> None:
+        for start in range(0, self.byte_count, _PIECE_BYTES):
+            stop = min(start + _PIECE_BYTES, self.byte_count)
+            np.asarray(output)[start:stop] = self.read_range(position, start, stop)  # Without the GIL.
+
+    def _store_slice(self, position: int, data: memoryview, store_bytes: SliceWriter) -> None:
         checksums = _compute_checksums(data)
         with self._lock:
             self._read_stored, self._checksums = store_bytes(data), checksums
