@@ -37,5 +37,8 @@ class MemoryPassageCorpus(PassageCorpus):
         index_ranges = map(np.arange, starts, starts + lengths)
         return _Segments([self._passages.read_records(indexes).texts for indexes in index_ranges])
 
+    def count_distinct_records(self) -> int:
+        return self._passages.count_distinct_records()
+
     def close(self) -> None:
         self._passages.close()
