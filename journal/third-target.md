@@ -50,3 +50,8 @@ Stored versions are over half of the bytes between servers.
 **168 million parameters cannot be measured on one machine.** With 24 clients and nine nodes on one disk, the cores waited for I/O 60 to 90% of the time, while that disk wrote at least 600 MB/s. Only 92 updates were accepted, a task waited 18 s, claims' p99 was 2.9 s,
 and the shards found no ledger leader for a moment. No answer was wrong. We infer that most writes were the members' local copies of the model, but did not attribute them.
 The open question needs separate machines: do these gains hold between sites, with a disk for each server?
+
+## The question for separate machines
+
+Do sampled uploads, slice owners and local downloads hold between sites, and what does the second target's load now cost? What limits the peak, and what does one slow server or an overload cost?
+One machine cannot answer it, as the last paragraph shows. The smallest cluster that does is that of the starting point: nine servers of 8 cores in three sites, and enough load machines to encode 25 updates a second.

@@ -58,7 +58,11 @@ def smallest_windows(monkeypatch):
 
 def count_wrong_slices(weights):
     return model_replay.count_wrong_slices(
-        MODEL, weights, UPDATES, ENCODINGS, UPDATE_COUNT // VERSION_UPDATE_COUNT
+        MODEL,
+        model_replay.select_windows(weights, len(UPDATES)),
+        UPDATES,
+        ENCODINGS,
+        UPDATE_COUNT // VERSION_UPDATE_COUNT,
     )
 
 

@@ -17,7 +17,7 @@ from bodega.bench.crowd_corpus import CorpusSpec
 from bodega.bench.model_claim_probe import measure_claim_p99_ms
 from bodega.bench.model_deltas import StandInModel
 from bodega.bench.model_members import MemberSlot, ModelConfig, ModelLog, ModelWorker
-from bodega.bench.model_replay import count_wrong_slices
+from bodega.bench.model_replay import count_wrong_slices, select_windows
 from bodega.bench.options import BenchOptions
 from bodega.bench.population import get_session_count
 from bodega.bench.testbed import Testbed, read_peak_mebibytes, start_testbed
@@ -71,7 +71,8 @@ async def check_model(testbed: Testbed, model: StandInModel, logs: list[ModelLog
     max_divisor = max(encodings[update.digest].sampling.divisor for update in updates)
     counts = {"wrong_model_block": model.count_wrong_blocks(weights, updates, versions, max_divisor)}
     if max_divisor > 1:
-        counts["wrong_model_slice"] = count_wrong_slices(model, weights, updates, encodings, len(versions))
+        windows = select_windows(weights, len(updates))
+        counts["wrong_model_slice"] = count_wrong_slices(model, windows, updates, encodings, len(versions))
     return {kind: count for kind, count in counts.items() if count}
 
 

@@ -35,9 +35,26 @@ class SentEncoding(NamedTuple):
     sampling: Sampling
 
 
+class WeightWindow(NamedTuple):
+    slice_index: int
+    tensor_range: TensorRange
+    data: bytes  # F32 values.
+
+
+def select_windows(weights: Tensors, update_count: int) -> list[WeightWindow]:
+    """Return the parts of each slice of `weights` that a replay of `update_count` updates can check."""
+    slices = ModelLayout(describe_tensors(weights)).slices
+    value_count = max(_MIN_SLICE_VALUE_COUNT, _MAX_REPLAYED_VALUE_COUNT // (update_count * len(slices)))
+    return [
+        WeightWindow(index, part, weights[part.name][part.start : part.stop].tobytes())
+        for index, parts in enumerate(slices)
+        for part in _iter_windows(parts, value_count)
+    ]
+
+
 def count_wrong_slices(
     model: StandInModel,
-    weights: Tensors,
+    windows: Sequence[WeightWindow],
     updates: Sequence[AcceptedUpdate],
     encodings: Mapping[bytes, SentEncoding],
     version_count: int,
@@ -45,31 +62,23 @@ def count_wrong_slices(
     """`encodings` has the digest of each of the `updates`, of which none may be rebased."""
     unit_vectors = (np.eye(1, len(updates), index)[0] for index in range(len(updates)))
     coefficients = replay_mean((len(updates),), updates, unit_vectors)
-    layout = ModelLayout(describe_tensors(weights))
-    value_count = max(
-        _MIN_SLICE_VALUE_COUNT, _MAX_REPLAYED_VALUE_COUNT // (len(updates) * len(layout.slices))
-    )
-    windows = [
-        (index, part)
-        for index, parts in enumerate(layout.slices)
-        for part in _iter_windows(parts, value_count)
-    ]
     initial_weights = model.create_initial_weights()
+    schema = describe_tensors(initial_weights)
     expected_values = [
-        initial_weights[name][start:stop].astype(np.float64) for _, (name, start, stop) in windows
+        initial_weights[name][start:stop].astype(np.float64) for _, (name, start, stop), _ in windows
     ]
     for update, coefficient in zip(updates, coefficients, strict=True):
         delta, encoding = model.get_delta(update.update_id), encodings[update.digest]
-        for (_, window), expected in zip(windows, expected_values, strict=True):
-            if is_encoded(layout.schema[window.name], Encoding.ROTATED2):
+        for (_, window, _), expected in zip(windows, expected_values, strict=True):
+            if is_encoded(schema[window.name], Encoding.ROTATED2):
                 indexes, values = _replay_encoding(delta[window.name], window, encoding)
                 expected[indexes] += coefficient * values
             else:
                 expected += coefficient * delta[window.name][window.start : window.stop].astype(np.float64)
     wrong_indexes = set()
-    for (index, (name, start, stop)), expected in zip(windows, expected_values, strict=True):
+    for (index, _, data), expected in zip(windows, expected_values, strict=True):
         max_error = _ROUNDING_ERROR * math.sqrt(version_count) * np.abs(expected).max()
-        if not np.abs(weights[name][start:stop] - expected).max() <= max_error:
+        if not np.abs(np.frombuffer(data, np.float32) - expected).max() <= max_error:
             wrong_indexes.add(index)
     return len(wrong_indexes)
 

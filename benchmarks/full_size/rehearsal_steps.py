@@ -1,12 +1,11 @@
-"""The operator's schedule. Its `pause` ends the load, and its `resume` lets the nodes stop."""
+"""The schedule of a rehearsal: an upgrade from the previous release, a backup and the loss of a site."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 
-from benchmarks.rehearsal.checks import check_cluster
-from benchmarks.rehearsal.context import Context
-from benchmarks.rehearsal.plan import LOST_SITE
+from benchmarks.full_size.context import Context
+from benchmarks.full_size.plan import LOST_SITE
 from bodega.protocol.features import DIFFERENCE_DOWNLOADS, ROTATED_UPLOADS
-from bodega.protocol.ledger_messages import GetLedgerSummary
 from bodega.protocol.process_messages import GetProcessStatus
 
 FEATURES = (ROTATED_UPLOADS, DIFFERENCE_DOWNLOADS)
@@ -36,8 +35,9 @@ async def run_operator(context: Context) -> None:
     await context.wait_until_healthy()
     await context.run_phase("recovered")
 
-    context.start_phase("end")
-    await context.run_command("pause", path)
-    await context.wait_for_response(GetLedgerSummary(), lambda summary: not summary.sessions)
-    context.result.ledger = await check_cluster(context, context.cluster)
-    await context.run_command("resume", path)
+
+async def raise_load(context: Context, set_load_fraction: Callable[[float], Awaitable[None]]) -> None:
+    await context.wait_for_control_state(lambda control: set(FEATURES) <= set(control.enabled_features))
+    # Members learn of the features at their next renewal, and then download a whole anchor.
+    await asyncio.sleep(context.plan.phase_seconds / 2)
+    await set_load_fraction(context.plan.load_fraction)

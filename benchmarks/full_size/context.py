@@ -7,8 +7,8 @@ import sys
 import time
 from collections.abc import Callable
 
-from benchmarks.rehearsal.plan import RunDirectory
-from benchmarks.rehearsal.results import MachineResult
+from benchmarks.full_size.plan import RunDirectory
+from benchmarks.full_size.results import MachineResult
 from bodega.protocol.errors import BodegaError, RetryableError
 from bodega.protocol.ledger_messages import WatchControlState
 from bodega.protocol.process_messages import GetProcessStatus
@@ -39,7 +39,7 @@ class Context:
         await asyncio.sleep(self.plan.phase_seconds)
 
     async def run_command(self, *arguments: object, is_required: bool = True) -> None:
-        """Run a `bodega` command. Its failure fails the rehearsal, and ends it if `is_required`."""
+        """Run a `bodega` command. Its failure fails the run, and ends it if `is_required`."""
         words, start_time = list(map(str, arguments)), time.monotonic()
         process = await asyncio.create_subprocess_exec(
             sys.executable,
@@ -86,7 +86,19 @@ class Context:
             await asyncio.sleep(POLL_SECONDS)
 
     async def wait_for_control_state(self, predicate: Callable[[ControlState], object]) -> None:
-        await self.wait_for_response(WatchControlState(-1), predicate)
+        """Use long polls, which add no load to the ledger."""
+        digest = -1
+        while True:
+            with contextlib.suppress(RetryableError):
+                request = WatchControlState(digest, CALL_TIMEOUT_SECONDS)
+                if control := await self.router.call_leader(request, 2 * CALL_TIMEOUT_SECONDS):
+                    if predicate(control):
+                        return
+                    digest = control.digest
+            await asyncio.sleep(POLL_SECONDS)
+
+    async def wait_until_paused(self) -> None:
+        await self.wait_for_control_state(lambda control: control.is_paused)
 
     async def wait_until_upgraded(self, node: str) -> None:
         for name, process in self.router.topology.processes.items():

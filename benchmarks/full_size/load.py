@@ -6,15 +6,16 @@ import logging
 import math
 import random
 import time
-from collections.abc import Callable
 from pathlib import Path
 from typing import Self
 
 import msgspec
 
-from benchmarks.rehearsal.member import SHARED_FRACTION, Member, plan_corpus
-from benchmarks.rehearsal.plan import RunDirectory
-from benchmarks.rehearsal.results import LoadLog, Wait
+from benchmarks.full_size.member import SHARED_FRACTION, Member, MemberEnvironment, plan_corpus
+from benchmarks.full_size.pacing import CycleClock, TaskSchedule
+from benchmarks.full_size.plan import RunDirectory
+from benchmarks.full_size.results import LoadLog, WaitKind
+from benchmarks.full_size.stand_in import StandInDownloader
 from bodega.bench.crowd import FIRST_TEXT_SHARED_ID
 from bodega.bench.crowd_corpus import CorpusSpec
 from bodega.bench.model_members import MAX_SPEED_RATIO, open_passive_sessions
@@ -22,6 +23,9 @@ from bodega.bench.testbed import create_member
 from bodega.client.session import Session
 from bodega.runtime.tasks import cancel_tasks
 
+logger = logging.getLogger(__name__)
+
+_GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
 _FIRST_PASSIVE_NUMBER, FIRST_JOINER_NUMBER = 100_000, 200_000  # Trainers count from 1.
 _LOOP_CHECK_SECONDS = 0.1
 _STOP_TIMEOUT_SECONDS = 120.0
@@ -38,12 +42,12 @@ class LoadWorker:
 
     def __init__(self, config: LoadConfig) -> None:
         self._config = config
-        self._run = RunDirectory(Path(config.run_path))
-        self._plan = self._run.plan
-        self._cluster_config = self._run.cluster.read_config()
-        self._model = self._plan.create_model()
-        self._load_fraction = self._plan.previous_load_fraction
-        self._log = LoadLog()
+        run = RunDirectory(Path(config.run_path))
+        self._plan = plan = run.plan
+        self._cluster_config = run.cluster.read_config()
+        self._environment = MemberEnvironment(plan, plan.create_model(), run.path)
+        self._log = self._environment.log
+        self._clock = CycleClock(plan.compute_cycle_seconds(plan.first_load_fraction))
         self._passive_sessions: list[Session] = []
         self._members: dict[asyncio.Task[None], Member] = {}
         self._schedules: list[asyncio.Task[None]] = []  # They run until `stop_load`.
@@ -53,7 +57,15 @@ class LoadWorker:
         await cancel_tasks([*self._schedules, *self._members])
 
     async def set_load_fraction(self, load_fraction: float) -> None:
-        self._load_fraction = load_fraction
+        self._clock.set_cycle_seconds(self._plan.compute_cycle_seconds(load_fraction))
+
+    async def take_log(self) -> LoadLog:
+        """Return the entries since the previous call."""
+        for session in [session for session in self._passive_sessions if session.has_ended]:
+            self._passive_sessions.remove(session)
+            self._log.expired_passive_ids.append(session.session_id)
+            logger.warning("passive session %d has expired", session.session_id)
+        return self._log.move_entries(LoadLog())
 
     async def stop_load(self) -> LoadLog:
         self._log.errors += [repr(task.exception()) for task in self._schedules if task.done()]
@@ -65,12 +77,15 @@ class LoadWorker:
         ):
             self._log.errors.append(f"{len(pending)} members did not stop in {_STOP_TIMEOUT_SECONDS:g} s")
             await cancel_tasks(pending)
-        self._log.expired_passive_count = sum(session.has_ended for session in self._passive_sessions)
+        log = await self.take_log()
         await asyncio.gather(*(session.close() for session in self._passive_sessions))
-        return self._log
+        return log
 
-    def _start_member(self, member: Member, get_cycle_seconds: Callable[[], float]) -> asyncio.Task[None]:
-        self._members[task := asyncio.create_task(member.run(get_cycle_seconds))] = member
+    def _create_member(self, number: int, corpus: CorpusSpec) -> Member:
+        return Member(self._environment, create_member(self._cluster_config, number), number, corpus)
+
+    def _start_member(self, member: Member, schedule: TaskSchedule) -> asyncio.Task[None]:
+        self._members[task := asyncio.create_task(member.run(schedule))] = member
         task.add_done_callback(self._members.pop)
         return task
 
@@ -85,34 +100,36 @@ class TrainerWorker(LoadWorker):
             for index in range(plan.member_count - plan.trainer_count)[share]
         ]
         self._passive_sessions = await open_passive_sessions(members, plan.model_options.records_per_task)
-        slots = map(self._run_slot, range(plan.trainer_count)[share])
-        self._schedules += map(asyncio.create_task, [*slots, self._kill_members(), self._time_event_loop()])
+        self._downloader = StandInDownloader(self._environment.directory)
+        schedules = [*map(self._run_slot, range(plan.trainer_count)[share]), self._time_event_loop()]
+        if plan.kill_interval_seconds:
+            schedules.append(self._kill_members())
+        self._schedules += map(asyncio.create_task, schedules)
         return self
 
     async def _run_slot(self, slot: int) -> None:
-        plan, generator = self._plan, random.Random(slot)
-        # Speeds are log-uniform, with a mean of 1.
-        speed = MAX_SPEED_RATIO ** generator.random() * math.log(MAX_SPEED_RATIO) / (MAX_SPEED_RATIO - 1)
-
-        def get_cycle_seconds() -> float:
-            return plan.compute_cycle_seconds(self._load_fraction) / speed
-
-        await asyncio.sleep(generator.random() * get_cycle_seconds())
+        plan = self._plan
+        # Speeds are log-uniform, with a mean of 1. The quantiles are evenly spread over any range of slots.
+        quantile = slot * _GOLDEN_RATIO % 1
+        speed = MAX_SPEED_RATIO**quantile * math.log(MAX_SPEED_RATIO) / (MAX_SPEED_RATIO - 1)
+        await self._clock.wait_until(random.Random(slot).random() / speed)
+        schedule = TaskSchedule(self._clock, speed)
+        downloader = None if slot >= plan.trainer_count - plan.production_trainer_count else self._downloader
         for number in itertools.count(slot + 1, plan.trainer_count):
-            member = Member(plan, self._model, self._log, number, plan_corpus(plan, number))
-            member.create_tagged_client(create_member(self._cluster_config, number), self._run.path)
-            self._start_member(member, get_cycle_seconds)
+            member = self._create_member(number, plan_corpus(plan, number))
+            member.create_tagged_client(slot, downloader)
+            self._start_member(member, schedule)
             await member.has_left_slot.wait()
 
     async def _kill_members(self) -> None:
-        generator, interval_seconds = random.Random(self._config.index), self._plan.churn_interval_seconds
+        generator, interval_seconds = random.Random(self._config.index), self._plan.kill_interval_seconds
         await asyncio.sleep((self._config.index + 1) * interval_seconds)
         while True:
             if self._members:
                 task, member = generator.choice(list(self._members.items()))
                 member.cut_link()
                 task.cancel()
-                self._log.killed_count += 1
+                self._log.killed_numbers.append(member.number)
             await asyncio.sleep(self._config.count * interval_seconds)
 
     async def _time_event_loop(self) -> None:
@@ -121,7 +138,7 @@ class TrainerWorker(LoadWorker):
             due_time = time.time() + _LOOP_CHECK_SECONDS
             await asyncio.sleep(_LOOP_CHECK_SECONDS)
             if (seconds := time.time() - due_time) > _LOOP_CHECK_SECONDS:
-                self._log.waits.append(Wait("event_loop", due_time, seconds))
+                self._log.add_wait(WaitKind.EVENT_LOOP, due_time, seconds)
 
 
 class JoinerWorker(LoadWorker):
@@ -135,12 +152,12 @@ class JoinerWorker(LoadWorker):
         start_time = time.monotonic()
         async with asyncio.TaskGroup() as joiners:
             for index in itertools.count(self._config.index, self._config.count):
-                await asyncio.sleep(start_time + index * self._plan.churn_interval_seconds - time.monotonic())
+                await asyncio.sleep(start_time + index * self._plan.join_interval_seconds - time.monotonic())
                 joiners.create_task(self._run_joiner(FIRST_JOINER_NUMBER + index))
 
     async def _run_joiner(self, number: int) -> None:
-        plan, cycle_seconds = self._plan, self._plan.compute_cycle_seconds(self._load_fraction)
-        task_count = math.ceil(plan.trainer_count * plan.churn_interval_seconds / cycle_seconds)
+        plan = self._plan
+        task_count = math.ceil(plan.trainer_count * plan.join_interval_seconds / self._clock.cycle_seconds)
         record_count = task_count * plan.model_options.records_per_task
         corpus = CorpusSpec(
             record_count,
@@ -149,14 +166,12 @@ class JoinerWorker(LoadWorker):
             0,
             first_shared_id=FIRST_TEXT_SHARED_ID,
         )
-        member = Member(plan, self._model, self._log, number, corpus)
-        await asyncio.to_thread(
-            member.create_text_client, create_member(self._cluster_config, number), self._run.path
-        )
-        task = self._start_member(member, lambda: cycle_seconds)
+        member = self._create_member(number, corpus)
+        await asyncio.to_thread(member.create_text_client)
+        task = self._start_member(member, TaskSchedule(self._clock, speed=1.0))
         while (await asyncio.wait([task], timeout=0.5))[1]:
             statistics = member.client.get_statistics()
             if statistics.registered_record_count >= record_count and statistics.accepted_update_count:
-                self._log.joiner_count += 1
+                self._log.joiner_numbers.append(number)
                 member.client.stop()
                 return

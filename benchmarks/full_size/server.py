@@ -1,4 +1,4 @@
-"""The schedule of one node: the previous release, its turn in the upgrade, and the loss of its site."""
+"""Runs one node. In a rehearsal it starts on the previous release, is upgraded, and may be lost."""
 
 import asyncio
 import shutil
@@ -7,8 +7,8 @@ import subprocess
 import sys
 from pathlib import Path
 
-from benchmarks.rehearsal.context import CALL_TIMEOUT_SECONDS, POLL_SECONDS, STEP_TIMEOUT_SECONDS, Context
-from benchmarks.rehearsal.plan import LOST_SITE
+from benchmarks.full_size.context import CALL_TIMEOUT_SECONDS, POLL_SECONDS, STEP_TIMEOUT_SECONDS, Context
+from benchmarks.full_size.plan import LOST_SITE
 from bodega.node.supervisor import list_started_processes
 from bodega.protocol.ledger_messages import GetLedgerSummary, LedgerSummary
 from bodega.protocol.process_messages import GetProcessStatus, ProcessStatus
@@ -43,28 +43,33 @@ class _Node:
 
 
 async def run_node(context: Context, index: int) -> None:
-    machines = context.plan.list_machines()
-    node = _Node(context.cluster.get_node_directory(name := machines[index].name))
-    node.start(context.plan.previous_python)
+    node = _Node(context.cluster.get_node_directory(context.plan.list_machines()[index].name))
+    node.start(context.plan.previous_python or sys.executable)
     try:
-        if index:
-            await context.wait_until_upgraded(machines[index - 1].name)
-        else:
-            await _measure_previous_release(context)
-        await context.wait_until_healthy()
-        await context.run_command(
-            "node", "drain", context.cluster.path, name, "--timeout-seconds", STEP_TIMEOUT_SECONDS
-        )
-        await node.stop()
-        node.start(sys.executable)
-        if machines[index].zone == LOST_SITE:
-            await _lose_node(context, node)
-        await context.wait_for_control_state(lambda control: control.is_paused)
+        if context.plan.is_rehearsal:
+            await _rehearse_node(context, node, index)
+        await context.wait_until_paused()
         await context.wait_for_control_state(lambda control: not control.is_paused)
         await asyncio.sleep(CALL_TIMEOUT_SECONDS)  # The other nodes need the ledger to see the same.
     finally:
         node.send_signal(signal.SIGCONT)
         await node.stop()
+
+
+async def _rehearse_node(context: Context, node: _Node, index: int) -> None:
+    machines = context.plan.list_machines()
+    if index:
+        await context.wait_until_upgraded(machines[index - 1].name)
+    else:
+        await _measure_previous_release(context)
+    await context.wait_until_healthy()
+    await context.run_command(
+        "node", "drain", context.cluster.path, machines[index].name, "--timeout-seconds", STEP_TIMEOUT_SECONDS
+    )
+    await node.stop()
+    node.start(sys.executable)
+    if machines[index].zone == LOST_SITE:
+        await _lose_node(context, node)
 
 
 async def _measure_previous_release(context: Context) -> None:

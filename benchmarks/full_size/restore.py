@@ -4,11 +4,12 @@ import asyncio
 
 import numpy as np
 
-from benchmarks.rehearsal.checks import check_cluster
-from benchmarks.rehearsal.context import Context
-from benchmarks.rehearsal.load import FIRST_JOINER_NUMBER
-from benchmarks.rehearsal.member import Member, plan_corpus
-from benchmarks.rehearsal.results import LoadLog, RestoreResult
+from benchmarks.full_size.checks import check_cluster
+from benchmarks.full_size.context import Context
+from benchmarks.full_size.load import FIRST_JOINER_NUMBER
+from benchmarks.full_size.member import Member, MemberEnvironment, plan_corpus
+from benchmarks.full_size.pacing import CycleClock, TaskSchedule
+from benchmarks.full_size.results import RestoreResult
 from bodega.bench.crowd_corpus import CorpusSpec, draw_record_ids
 from bodega.bench.testbed import create_member
 from bodega.bench.workload import compute_tags
@@ -26,6 +27,7 @@ from bodega.transport.tls import bind_to_run, create_runtime
 _SHARD_COUNT = 4
 _SAMPLED_CORPUS_COUNT = 32
 _MEMBER_NUMBER = 300_000
+_CYCLE_SECONDS = 0.01
 
 
 async def restore_backup(context: Context) -> None:
@@ -86,11 +88,12 @@ async def _claim_sample(context: Context, credentials: Credentials) -> tuple[byt
 
 async def _train_new_records(context: Context, credentials: Credentials) -> list[str]:
     """Return the ids of the accepted updates."""
-    plan, log = context.plan, LoadLog()
-    corpus = CorpusSpec(2 * plan.model_options.records_per_task, 1, 0.0, seed=0)
-    member = Member(plan, plan.create_model(), log, _MEMBER_NUMBER, corpus)
-    member.create_tagged_client(credentials, context.run.path)
-    await member.run(lambda: 0.0)
+    plan = context.plan
+    environment = MemberEnvironment(plan, plan.create_model(), context.run.path)
+    corpus, log = CorpusSpec(2 * plan.model_options.records_per_task, 1, 0.0, seed=0), environment.log
+    member = Member(environment, credentials, _MEMBER_NUMBER, corpus)
+    member.create_tagged_client()
+    await member.run(TaskSchedule(CycleClock(_CYCLE_SECONDS), speed=1.0))
     context.result.errors += log.errors
     context.result.violations["restored_record_untrained"] = abs(
         corpus.record_count - sum(task.record_count for task in log.tasks)

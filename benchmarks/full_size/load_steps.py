@@ -1,0 +1,19 @@
+"""The schedule of a run on the current release: phases of load. Faults come from outside."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+from benchmarks.full_size.context import Context
+from bodega.protocol.ledger_messages import GetAggregationState
+
+
+async def run_phases(context: Context, set_load_fraction: Callable[[float], Awaitable[None]]) -> None:
+    """Each load machine runs this. They start together, once every slot could have submitted two tasks."""
+    min_count = 2 * context.plan.trainer_count
+    await context.wait_for_response(GetAggregationState(), lambda state: state.accepted_count >= min_count)
+    loop = asyncio.get_running_loop()
+    end_time = loop.time()
+    for phase in context.plan.phases:
+        context.start_phase(phase.name)
+        await set_load_fraction(phase.load_fraction)
+        await asyncio.sleep((end_time := end_time + phase.seconds) - loop.time())
