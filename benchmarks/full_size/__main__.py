@@ -103,7 +103,9 @@ def main() -> None:
     """Run the main job, report where its time goes, and check every answer."""
     logging.basicConfig(format="%(asctime)s %(message)s")
     logging.getLogger("benchmarks").setLevel(logging.INFO)
-    os.environ["PYTHONPATH"] = str(Path(__file__).parents[2])  # The load processes import this package.
+    # The load processes import this package.
+    paths = str(Path(__file__).parents[2]), os.environ.get("PYTHONPATH")
+    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, paths))
     resource.setrlimit(resource.RLIMIT_NOFILE, 2 * resource.getrlimit(resource.RLIMIT_NOFILE)[1:])
 
 
