@@ -21,7 +21,8 @@ from bodega.bench.member_link import MemberLink
 from bodega.bench.model_deltas import EXACT_TENSOR_NAME, StandInModel
 from bodega.bench.model_replay import SentEncoding
 from bodega.client.async_client import AsyncClient
-from bodega.client.models.model_copy import Model, fetch_version, wait_for_base_version
+from bodega.client.models.model import Model
+from bodega.client.models.model_copy import fetch_version, wait_for_base_version
 from bodega.client.task import AsyncTask
 from bodega.protocol.buffers import BlobData
 from bodega.protocol.config import Credentials
@@ -153,9 +154,7 @@ class Member:
     async def _run_task(self, task: AsyncTask, schedule: TaskSchedule) -> None:
         self._idle_seconds = 0.0
         self._record_wait(WaitKind.RECORDS)
-        exact_bytes = (await task.load_model())[EXACT_TENSOR_NAME].tobytes()
-        if not self._downloader:
-            self._load_log.loaded_models.append((task.model_version, exact_bytes))
+        await self._load_model(task)
         self._record_wait(WaitKind.MODEL)
         record_ids = await self._train_task(task, schedule)
         self._log.record_ids[task.update_id] = np.array(record_ids, np.uint64).tobytes()
@@ -175,6 +174,10 @@ class Member:
             < self._plan.model_options.records_per_task
         ):
             self.has_left_slot.set()
+
+    async def _load_model(self, task: AsyncTask) -> None:
+        if weights := await task.load_model():  # A stand-in gets none.
+            self._load_log.loaded_models.append((task.model_version, weights[EXACT_TENSOR_NAME].tobytes()))
 
     async def _train_task(self, task: AsyncTask, schedule: TaskSchedule) -> list[int]:
         """A member that has left its slot to a successor trains its last records at once."""

@@ -11,7 +11,8 @@ import itertools
 from collections.abc import Iterator
 from pathlib import Path
 
-from bodega.client.models.model_copy import Model, fetch_version
+from bodega.client.models.model import Model
+from bodega.client.models.model_copy import fetch_version
 from bodega.protocol.anchors import StoredSlice
 from bodega.protocol.blobs import BlobKind
 from bodega.protocol.errors import NotFoundError
@@ -35,8 +36,8 @@ class StandInDownloader:
     async def fetch_version(self, router: Router, version: ModelVersion, is_new_member: bool) -> Model:
         async with self._lock:
             if self._model is None:
-                self._model = await fetch_version(router, self._directory, version)
-                await asyncio.to_thread(lambda: self._model.quantizable_schema)  # The copies share it.
+                model = await fetch_version(router, self._directory, version)
+                self._model = await asyncio.to_thread(_create_shared_model, version, model)
         while True:
             try:
                 await _read_version(router, version, is_new_member)
@@ -47,6 +48,13 @@ class StandInDownloader:
         model = copy.copy(self._model)
         model.version, model.last_update_number = version.version, version.last_update_number
         return model
+
+
+def _create_shared_model(version: ModelVersion, downloaded: Model) -> Model:
+    model = Model(version, downloaded.data)
+    model.create_arrays = dict  # A stand-in's `load_model` returns no tensors.
+    _ = model.quantizable_schema  # The copies share this cached property.
+    return model
 
 
 async def _read_version(router: Router, version: ModelVersion, is_new_member: bool) -> None:
