@@ -147,9 +147,18 @@ class WeightRule(Format4WeightRule):
         update_count = _count_updates_since(update, base)
         finished_work = self._get_work_since(base) * min(1.0, task_count / max(1, update_count))
         running_count = max(0, task_count - update_count)
-        tasks = (item for item in weighting.tasks.items() if item[1] is not own_task)
         max_count = task_count if reported_works else running_count
-        works = list(itertools.starmap(estimate_task_work, itertools.islice(tasks, max_count)))
+        # This loop visits thousands of tasks for each update. One without a limit has trained at most its
+        # size, so its progress matters only above `own_work`, and only if `max_task_work` allows more.
+        max_plain_size = own_work if own_work < max_task_work else math.inf
+        mean_work = weighting.get_mean_work_per_record()
+        works = [
+            estimate_task_work(session_id, task)
+            if task.reported_count or (size := task.work or task.record_count * mean_work) > max_plain_size
+            else (size if size < own_work else own_work)
+            for session_id, task in itertools.islice(weighting.tasks.items(), max_count + 1)
+            if task is not own_task
+        ][:max_count]
         return max(finished_work + sum(works[:running_count]), sum(works))
 
     def _is_limit_confirmed(self, session_id: int, task: Task) -> bool:
