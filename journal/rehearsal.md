@@ -8,7 +8,7 @@ One host cannot answer it. There, nine servers passed the whole rehearsal at 15%
 and the members' own codec work takes more cores than the servers. The smallest cluster that answers it has nine servers and nine load machines of 8 cores:
 the members need about 20 cores for the codec, and 115 MB/s per load machine.
 
-**The answer is yes with nine servers, and 92% with six**, after two fixes. [The figures](../docs/performance/rehearsal.md) are those of the third run. The 18 machines were held for 61 minutes.
+**The answer is yes with nine servers, and 92% with six**, after two fixes. [The figures](#the-figures-of-the-third-run) are those of the third run. The 18 machines were held for 61 minutes.
 
 ## Design
 
@@ -66,3 +66,29 @@ In the simulator, 32 computations of 8 slices became 8, and the last began after
 Wrong guess: that the aggregators' chunk window collapses under congestion. It had all 8 chunks at the end of the three slowest folds, though only 2 at that of the fourth.
 The slow aggregators were on three of the four machines with the slowest tunnels.
 An earlier rehearsal saw a member wait 29 s during the upgrade, which did not recur. This one does not count the end of a corpus, where a member waits for a killed member's lease of 30 s.
+
+## The figures of the third run
+
+It upgraded from 0.4.0 to 0.5.0, with a tenth of the target's model, 400 production clients and an empty index. The command is now `benchmarks.full_size --previous-python`.
+
+Nine servers and nine load machines of 8 cores. Round trips took 30, 55 and 80 ms between the sites, and 30 ms from the members. The machines' speeds differed, and they were connected by tunnels that carried
+260 to 530 MB/s of plain TCP each. This is one run, of 42 million records, with `--stores 2 --previous-load-ratio 0.2`; the two earlier, worse ones are above.
+
+| Phase | Seconds | Records/s | Million parameters/s | Server CPU-s per million records | Longest wait for records; a download; a verdict, in s | Trainers' idle time per task |
+|---|---|---|---|---|---|---|
+| Release 0.4.0, at 20% of the load | 60 | 20,100 | 226 | 378 | 0.1; 4.2; 3.5 | 1.5 s, 0.5% |
+| Rolling upgrade | 189 | 19,800 | 222 | 459 | 0.1; 3.4; 5.4 | 1.3 s, 0.4% |
+| Finalization | 19 | 19,300 | 218 | 326 | 0.0; 2.3; 4.7 | 1.7 s, 0.5% |
+| Features, and rising load | 63 | 37,100 | 421 | 182 | 0.8; 5.2; 5.3 | 1.3 s, 0.8% |
+| **Full load** | 60 | 95,300 | 1,083 | **122** | 1.1; 8.9; 5.5 | 1.6 s, 2.5% |
+| Backup | 40 | 99,900 | 1,154 | 128 | 0.1; 5.0; 11.3 | 1.2 s, 2.0% |
+| **A site is lost** | 60 | 91,200 | 1,032 | 110 | 1.5; 11.4; 13.2 | 2.5 s, 3.8% |
+| It returns empty, until `status` is healthy | 131 | 93,800 | 1,064 | 137 | 1.5; 16.4; 13.3 | 2.2 s, 3.4% |
+| Afterwards | 60 | 98,400 | 1,113 | 129 | 0.1; 5.9; 6.5 | 1.4 s, 2.3% |
+
+- A wait counts in each phase that it overlaps, so the backup's 11.3 s are due to the lost site. A new member waited up to 26 s for its first task. The longest claim took 3.9 s, including its deliberate delay for batching.
+- The percentage is of the task duration at which 4,000 members would make that phase's updates. A trainer shortens its next task by its waits, so that they do not lower the load.
+- Release 0.4.0 was not tried above 20%. Its cost per record includes five times the share of the 4,000 sessions' fixed cost.
+- At full load the servers use 11.6 cores: stores 6.1, registries 2.3, gateways 1.8, aggregators 1.1 and key services 0.3.
+- **The network is the bottleneck without a site.** The busiest server sends 286 MB/s with nine, and 383 with six, where its tunnel drops packets. The aggregators then fell more than one round behind, which caused the wait of 16 s.
+- `bodega audit` took 4 minutes, because it reads the retained models one chunk at a time.

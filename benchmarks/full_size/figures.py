@@ -56,7 +56,7 @@ def describe_servers(samples: WindowSamples) -> dict[str, Figures]:
 def _describe_load(samples: WindowSamples) -> Figures:
     update_rate = len(samples.tasks) / samples.seconds or np.nan
     record_rate = sum(task.record_count for task in samples.tasks) / samples.seconds or np.nan
-    cores = np.array([samples.sum_rates(f"{role}/cpu_seconds") for role in _SERVER_ROLES])
+    cores = np.array([samples.sum_rates(f"{role}/cpu_seconds") for role in (*_SERVER_ROLES, "supervisor")])
     key_cores = samples.sum_rates(f"{ProcessRole.KEY_SERVICE}/cpu_seconds")
     end_times = sorted([samples.start_time, *(task.end_time for task in samples.tasks), samples.end_time])
     idle_seconds = np.mean([task.idle_seconds for task in samples.tasks if task.idle_seconds] or np.nan)
@@ -71,9 +71,11 @@ def _describe_load(samples: WindowSamples) -> Figures:
             cores.sum() / record_rate * 1e6,
             key_cores / record_rate * 1e6,
         ],
-        f"  {_ROLE_NAMES}": cores / record_rate * 1e6,
-        f"Cores: {_ROLE_NAMES}": cores,
-        "  in the kernel": [samples.sum_rates(f"{role}/system_cpu_seconds") for role in _SERVER_ROLES],
+        f"  {_ROLE_NAMES}, supervisor": cores / record_rate * 1e6,
+        "  the same in cores": cores,
+        "  of those in the kernel": [
+            samples.sum_rates(f"{role}/system_cpu_seconds") for role in _SERVER_ROLES
+        ],
         # The percentage is of the task duration at which all members would make this window's updates.
         "A trainer's idle time per task: s, %": [
             idle_seconds,

@@ -65,6 +65,8 @@ class UsageSampler:
         if pid := self._context.cluster.get_local_process(process).read_pid():
             times, transfers = (handle := psutil.Process(pid)).cpu_times(), handle.io_counters()
             self._counters[f"{process.role}/cpu_seconds"][pid] = times.user + times.system
+            if supervisor := handle.parent():
+                self._counters["supervisor/cpu_seconds"][supervisor.pid] = sum(supervisor.cpu_times()[:2])
             self._counters[f"{process.role}/system_cpu_seconds"][pid] = times.system
             self._counters[f"{process.role}/written_mb"][pid] = transfers.write_bytes // 10**6
             self._gauges[f"{process.role}/resident_mb"][process.name] = handle.memory_info().rss // 10**6
