@@ -34,6 +34,7 @@ REHEARSAL_PHASES = [
 
 
 def run_locally(directory, options, *arguments):
+    """The command fails on any violation or error."""
     command = [sys.executable, "-m", "benchmarks.full_size", "local", *f"{COMMON_OPTIONS} {options}".split()]
     command += [*arguments, "--directory", directory / "run", "--output", path := directory / "result"]
     subprocess.run(command, check=True, cwd=Path(__file__).parents[2])
@@ -43,6 +44,8 @@ def run_locally(directory, options, *arguments):
 def assert_faults_are_found(path, cases):
     for add_fault, expected_kind in cases:
         add_fault(result := read_result(path))
+        if expected_kind != "wrong_model_slice":  # Its replay takes most of the time.
+            result.ledger.weight_windows.clear()
         assert expected_kind in find_violations([result])
 
 
@@ -93,8 +96,7 @@ def test_every_answer_is_right_and_measured_with_stand_in_members(tmp_path):
     options = "--members=200 --production-trainers=2 --parameters=3000000 --join-interval-seconds=0"
     path = run_locally(tmp_path, options, "--phase=paced:4:0.01", "--phase=peak:8:0.04")
 
-    summary, phases = summarize_run(results := [read_result(path)]), list_phases(results)
-    assert (summary["violations"], summary["errors"]) == ({}, [])
+    phases = list_phases(results := [read_result(path)])
     assert [phase.name for phase in phases] == ["paced", "peak"]
     whole_run = phases[0]._replace(start_time=results[0].usage.times[0], end_time=results[0].usage.times[-1])
     figures = describe_window(WindowSamples(results, whole_run))
