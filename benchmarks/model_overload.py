@@ -35,10 +35,13 @@ from bodega.client.models.model_copy import wait_for_base_version
 from bodega.client.session import Session
 from bodega.cluster.health.status import poll_cluster
 from bodega.codec.deltas import rotate_deltas
+from bodega.codec.sampling import sample_update
 from bodega.protocol.blobs import BlobKind
+from bodega.protocol.buffers import BlobData
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import NotFoundError
 from bodega.protocol.ledger_messages import GetAggregationState, GetLedgerSummary, GetModelVersion, ReportTask
+from bodega.protocol.sampled_blocks import UNSAMPLED, Sampling
 from bodega.protocol.tags import compute_shards
 from bodega.protocol.tensors import view_update
 from bodega.protocol.topology import ProcessRole
@@ -112,8 +115,8 @@ class LoadWorker:
         tags[:, 1] = tags[0, 1]
         shard = int(compute_shards(tags, self._load.members[0].manifest.shard_count)[0])
         offsets = {shard: (await session.claim(shard, tags)).offsets}
-        session._last_share = float(self._load.is_dense)  # A member with a large share sends all blocks.
-        verdict = await session.submit(f"task-{number}", self._base_versions[index], offsets, self._update)
+        update = self._update if self._load.is_dense else self._encode_sample
+        verdict = await session.submit(f"task-{number}", self._base_versions[index], offsets, update)
         acceptance_time = time.monotonic()
         await router.call_leader(ReportTask(session.session_id, f"after-{number}", RECORDS_PER_TASK, number))
         version = await wait_for_base_version(router, lambda: False)
@@ -126,6 +129,9 @@ class LoadWorker:
         self._base_versions[index] = version.version
         times = start_time, acceptance_time, download_start_time, time.monotonic()
         return Cycle(index, *times, verdict.accepted)
+
+    async def _encode_sample(self, sampling: Sampling) -> BlobData:
+        return self._update if sampling == UNSAMPLED else sample_update(self._update, sampling, bytes(16))
 
     async def _download_version(self, router, version) -> None:
         ranges = []

@@ -107,6 +107,8 @@ class RegistryService:
         )
         self.host.disk_process_count = process_count
         self.host.get_cluster_version = lambda: context.cluster_version
+        # A trial of that node may then also move the members from its gateway.
+        self.host.on_follower_lag = lambda peer: context.router.progress.on_overdue(peer)
         self.host.has_backlog = self._claim_queues.has_backlog
         self._feed = FeedSubscription(
             context, lambda: len(context.router.topology.get_process_names(ProcessRole.REGISTRY))

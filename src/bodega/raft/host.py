@@ -70,6 +70,7 @@ class ReplicaHost:
         `memory_bytes` is the budget of the whole process, of which the logs take fixed fractions.
         """
         self.has_backlog: Callable[[], bool] = lambda: False
+        self.on_follower_lag: Callable[[str], None] = lambda _: None
         self.get_cluster_version: Callable[[], int] = lambda: LATEST_CLUSTER_VERSION
         self.failure_domains: FailureDomains = {}  # Takes effect with `set_group`.
         self.disk_process_count = 1  # The processes whose replicas share the disk.
@@ -152,6 +153,7 @@ class ReplicaHost:
         if tick_count % _LAG_INTERVAL_TICKS == 0 and self.get_cluster_version() >= CLUSTER_VERSION_6:
             for peer, group in self._follower_timer.finish_interval():
                 self._send_message(group, peer, LagNotice())
+                self.on_follower_lag(peer)
         self.is_lagging = self._lag_verdict.is_lagging(asyncio.get_running_loop().time())
         self._is_degraded = self._is_low_on_space or self.has_defect or self.is_lagging
         may_hand_over = True  # One group per tick, as each handover fails the group's queued requests.

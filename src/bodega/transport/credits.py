@@ -110,6 +110,7 @@ class CreditPool:
         self.scheduler = Scheduler()
         self.pacer = Pacer()
         self.estimate_link_bytes: Callable[[Peer, Request[Any]], int] = lambda *_: 0  # For `pacer`.
+        self.count_unsent_bytes: Callable[[], int] = lambda: 0  # Of the replies in write buffers.
         self.buffer: CallQueue = FairQueue(_BUFFER_BYTES, self._grant_credit)
         # Replaces `buffer` for small or urgent requests while suspended requests may fill that.
         self._reserve_buffer: CallQueue = FairQueue(_RESERVE_BUFFER_BYTES, self._grant_credit)

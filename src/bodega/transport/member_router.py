@@ -6,6 +6,7 @@ a timeout in which its gateway has not mentioned it and no long frame has moved 
 
 import asyncio
 import contextlib
+import logging
 import math
 from typing import TYPE_CHECKING, Any
 
@@ -42,10 +43,13 @@ from bodega.transport.router import Attempt, Router
 if TYPE_CHECKING:
     from bodega.transport.cache_reader import CacheReader
 
+logger = logging.getLogger(__name__)
+
 _DIRECT_ROLES = (ProcessRole.KEY_SERVICE, ProcessRole.AGGREGATOR)
 _BULK_SILENCE_SECONDS = 0.5
 _TRANSFER_STALL_SECONDS = 5.0
 _TRANSFER_RETRY_SECONDS = 15.0  # A transfer that is still needed fails again within this time.
+_MIN_REPORTED_WAIT_SECONDS, _WAIT_WARNING_INTERVAL_SECONDS = 20.0, 60.0
 
 
 def _is_large(request: Request[Any]) -> bool:
@@ -57,6 +61,7 @@ def _is_large(request: Request[Any]) -> bool:
 class MemberRouter(Router):
     def __init__(self, runtime: Runtime, topology: Topology) -> None:
         super().__init__(runtime, topology)
+        self._wait_warning_time = -math.inf
         self.gateways = GatewayLinks(
             runtime, self._connector, topology, self.health, self.schedule_topology_refresh
         )
@@ -249,6 +254,14 @@ class MemberRouter(Router):
         return max((a.channel.slow_transfer_time for a in self._attempts.values()), default=-math.inf)
 
     def _check_peer(self, call: FutureCall, attempt: Attempt, now: float) -> None:
+        queued_seconds = call.progress_time - attempt.start_time
+        if attempt.store and queued_seconds >= _MIN_REPORTED_WAIT_SECONDS and now >= self._wait_warning_time:
+            self._wait_warning_time = now + _WAIT_WARNING_INTERVAL_SECONDS
+            logger.warning(
+                "a transfer has waited %.0f s for its turn at %s; the session and its task are kept",
+                queued_seconds,
+                attempt.store,
+            )
         if isinstance(attempt.channel, BulkChannel):
             self._check_bulk_channel(attempt.channel, attempt.due_time, now)
         elif attempt.due_time < now or attempt.channel.transport is None:

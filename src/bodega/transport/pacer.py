@@ -52,6 +52,18 @@ class Pacer:
             if turn.items or now - turn.grant_time < _TURN_TIMEOUT_SECONDS
         }
 
+    def count_members(self, max_idle_seconds: float) -> int:
+        """Count those that wait, or have had a grant within `max_idle_seconds`."""
+        min_time = asyncio.get_running_loop().time() - max_idle_seconds
+        return sum(bool(turn.items) or turn.grant_time >= min_time for turn in self._turns.values())
+
+    def try_grant(self, member: Hashable, byte_count: int) -> bool:
+        """Grant the bytes at once if no limit applies. The order of the turns is kept for a later one."""
+        if self._bytes_per_second < math.inf:
+            return False
+        self._grant_bytes(member, byte_count, asyncio.get_running_loop().time())
+        return True
+
     def charge_bytes(self, byte_count: int) -> None:
         """Count bytes that do not wait."""
         self.byte_count += byte_count
@@ -63,8 +75,7 @@ class Pacer:
     def add_item(self, item: Hashable, member: Hashable, byte_count: int, start: Callable[[], None]) -> None:
         """`start` is called in a later iteration of the event loop, unless `item` is removed first."""
         loop = asyncio.get_running_loop()
-        turn = self._turns.get(member) or self._turns.setdefault(member, _Turn(self.turn_bytes, loop.time()))
-        turn.items[item] = byte_count, start
+        self._get_turn(member, loop.time()).items[item] = byte_count, start
         self._members[item] = member
         self._timer = self._timer or loop.call_later(0, self._start_items)
 
@@ -82,11 +93,18 @@ class Pacer:
             member, turn = next(pair for pair in self._turns.items() if pair[1].items)
             byte_count, start = turn.items[item := next(iter(turn.items))]
             self.remove_item(item)
-            self.charge_bytes(byte_count)
+            self._grant_bytes(member, byte_count, now)
             self._guaranteed_time = now + byte_count / (_MIN_MEMBER_FRACTION * self._bytes_per_second)
-            turn.remaining_bytes, turn.grant_time = turn.remaining_bytes - byte_count, now
-            if turn.remaining_bytes <= 0:
-                turn.remaining_bytes = self.turn_bytes
-                self._turns[member] = self._turns.pop(member)
             start()
         self._timer = loop.call_at(due_time, self._start_items) if self._members else None
+
+    def _get_turn(self, member: Hashable, now: float) -> _Turn:
+        return self._turns.get(member) or self._turns.setdefault(member, _Turn(self.turn_bytes, now))
+
+    def _grant_bytes(self, member: Hashable, byte_count: int, now: float) -> None:
+        self.charge_bytes(byte_count)
+        turn = self._get_turn(member, now)
+        turn.remaining_bytes, turn.grant_time = turn.remaining_bytes - byte_count, now
+        if turn.remaining_bytes <= 0:
+            turn.remaining_bytes = self.turn_bytes
+            self._turns[member] = self._turns.pop(member)

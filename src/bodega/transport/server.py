@@ -4,7 +4,6 @@ import asyncio
 import collections
 import functools
 import logging
-import math
 import operator
 from collections.abc import Awaitable, Callable, Collection, Mapping
 from typing import Any, Protocol, TypeAlias
@@ -111,6 +110,11 @@ class RpcServer:
     ) -> None:
         self.network = network
         self.credits = credits or CreditPool()
+        self.credits.count_unsent_bytes = lambda: sum(
+            connection.transport.get_write_buffer_size()
+            for connection in self.connections
+            if connection.transport
+        )
         # For other servers. A member's upload waits for another store, so a shared pool could deadlock.
         self.node_credits = CreditPool()
         self.node_credits.buffer.capacity = self.node_credits.bulk_queue.capacity = _NODE_CREDIT_BYTES
@@ -423,16 +427,13 @@ class ServerConnection(FramedConnection):
             if is_bulk or peer.role != Role.MEMBER
             else server.choose_queue(peer, request, not slack_seconds)
         )
-        link_byte_count, pacer = server.credits.estimate_link_bytes(peer, request), server.credits.pacer
-        is_paced = (
-            link_byte_count > limits.MAX_UNCREDITED_BYTES
-            and peer.role == Role.MEMBER
-            and pacer.bytes_per_second < math.inf
-        )
-        if link_byte_count and not is_paced:
-            pacer.charge_bytes(
-                min(link_byte_count, limits.MAX_SERVER_FRAME_BYTES)
-            )  # It is not validated yet.
+        is_paced = False
+        if link_byte_count := server.credits.estimate_link_bytes(peer, request):
+            link_byte_count = min(link_byte_count, limits.MAX_BULK_FRAME_BYTES)  # It is not validated yet.
+            if peer.role == Role.MEMBER and link_byte_count > limits.MAX_UNCREDITED_BYTES:
+                is_paced = not server.credits.pacer.try_grant(peer.member_number, link_byte_count)
+            else:
+                server.credits.pacer.charge_bytes(link_byte_count)
         if queue is None and not (is_bulk or is_paced):
             start_handler(None)
             return

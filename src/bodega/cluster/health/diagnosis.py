@@ -99,6 +99,10 @@ _SERVICE_PROBLEMS = {  # By the metric that is not 0 while the problem lasts.
         "Add disk space, disk quota or a node, or give up retained versions with `bodega model forget`. "
         "If many updates are not aggregated, check the aggregators.",
     ),
+    "paced_request_count": Problem(
+        "Making members' transfers wait, because the run is overloaded and model versions were late",
+        "No task is lost. For more throughput, add servers or bandwidth, or make the tasks longer.",
+    ),
     "lost_version_count": Problem(
         "Unable to restore a retained model version, which no store that responds has",
         "`bodega model list` names it. Bring its stores back with their disks. Only if those are lost, run "
