@@ -106,6 +106,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Stopping and sizing tasks in a batch queue](batch-queues.md)
 - [What a task costs on the trainer's device](device-overhead.md)
 - [Continuity replaces the search for checkpoints](continuity.md)
+- [The connectors' overhead](connector-overhead.md)
 - [Batched checksums, an eager packing check and packed recipes](batched-checksums.md)
 - [Lightning on the planner](lightning-connector.md)
 - [Recipes: fine-tuning without code](recipes.md)

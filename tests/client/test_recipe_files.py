@@ -59,6 +59,12 @@ def test_a_recipe_cannot_lower_the_members_minimum(recipe_count, expected_count)
     assert apply_minimum(recipe, 100).records_per_update == expected_count
 
 
+def test_a_recipe_without_a_task_size_stores_none_so_that_earlier_members_read_their_default():
+    recipe = msgspec.convert(RECIPE, Recipe)
+    assert b"records_per_update" not in msgspec.json.encode(recipe)
+    assert apply_minimum(recipe, 100).records_per_update == 256
+
+
 def test_a_changed_recipe_needs_the_members_confirmation(create_member, monkeypatch):
     def serve_recipe(**changes):
         pinned = {"recipe": RECIPE | changes, "model_config": "{}", "tokenizer_hashes": {}}
@@ -77,7 +83,7 @@ def test_a_changed_recipe_needs_the_members_confirmation(create_member, monkeypa
     content = path.read_bytes()
     for command in ("refresh", "replace-key"):
         message = run_command(command, "--credentials", path, expected_exit_code=2).stderr
-        assert "records_per_update: 256 -> 1" in message
+        assert "records_per_update: (none) -> 1" in message
         assert "model.name" not in message
     assert path.read_bytes() == content
 

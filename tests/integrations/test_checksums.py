@@ -11,10 +11,24 @@ require_modules("torch")
 import torch
 from torch.utils._python_dispatch import TorchDispatchMode
 
-from bodega.client.training.checksums import _MAX_CPU_BATCH_BYTES, _get_multipliers, compute_checksums
+from bodega import InputError
+from bodega.client.training import checksums
+from bodega.client.training.checksums import (
+    _MAX_BATCH_BYTES,
+    _get_multipliers,
+    compute_checksums,
+    list_sample_indices,
+    scan_tensors,
+)
 
 SHAPES = [(), (0,), (3, 0), (1,), (64, 64), (4097,), (16, 512), (3, 5, 23, 29), (700, 1001)]
 DTYPES = [torch.float32, torch.bfloat16, torch.float16, torch.float64, torch.complex64, torch.float8_e4m3fn]
+
+
+@pytest.fixture(autouse=True, params=["host", "device"])
+def scanner(request, monkeypatch):
+    """The code for accelerators runs on CPU tensors too."""
+    monkeypatch.setattr(checksums, "are_on_host", lambda _: request.param == "host")
 
 
 def get_bits(tensor):
@@ -78,8 +92,26 @@ def test_adapter_needs_fewer_operator_calls_than_it_has_tensors():
     assert 0 < recorder.call_count < len(tensors)
 
 
+@pytest.mark.parametrize("scanner", ["device"], indirect=True)
 def test_temporary_tensors_are_bounded():
-    tensors = [torch.zeros(shape) for shape in [(16, 4096)] * 64 + [(1024, 1024)] * 2]
+    tensors = [torch.zeros(shape) for shape in [(16, 4096)] * 192 + [(4096, 2100)] * 2]
     with OperatorRecorder() as recorder:
         compute_checksums(tensors)
-    assert 0 < recorder.max_result_bytes <= _MAX_CPU_BATCH_BYTES
+    assert 0 < recorder.max_result_bytes <= _MAX_BATCH_BYTES
+
+
+@pytest.mark.parametrize("needs_checksums", [False, True])
+def test_samples_have_the_values_at_the_listed_indices(needs_checksums):
+    dtypes = [torch.float32, torch.bfloat16, torch.float16]
+    tensors = [torch.randn(shape).to(dtype) for shape in SHAPES * 2 if 0 not in shape for dtype in dtypes]
+    tensors += [tensor.T for tensor in tensors if tensor.ndim == 2]
+    expected = [tensor.flatten()[list_sample_indices(tensor.numel(), 100)].tolist() for tensor in tensors]
+    assert scan_tensors(tensors, 100, needs_checksums).samples.tolist() == expected
+
+
+@pytest.mark.parametrize("scanner", ["host"], indirect=True)
+@pytest.mark.parametrize("offset", [0, 50])
+def test_freed_memory_is_not_read(offset):
+    (tensor := torch.ones(100)[offset:]).untyped_storage().resize_(0)
+    with pytest.raises(InputError, match="freed"):
+        compute_checksums([tensor])

@@ -16,6 +16,7 @@ import transformers
 from bodega.integrations.collation import PaddingCollator, collate_batch
 from bodega.integrations.recipes import packing
 from bodega.integrations.recipes.packing import PACKED_MODEL_TYPES, create_collator
+from bodega.integrations.recipes.sample_losses import measure_losses
 
 SEQUENCE_LENGTH = 24
 SIZES = {"vocab_size": 32, "hidden_size": 16, "num_hidden_layers": 2, "num_attention_heads": 2}
@@ -89,3 +90,11 @@ def test_unlisted_model_is_padded():
 def test_listed_model_that_fails_the_packing_check_is_padded(monkeypatch):
     monkeypatch.setattr(packing, "PACKED_MODEL_TYPES", {"bloom"})
     assert create_collator(create_model("bloom"), SEQUENCE_LENGTH, 3) == PaddingCollator(3)
+
+
+@pytest.mark.parametrize("model_type", ["llama", "gemma2", "bloom", "mamba"])
+def test_batched_losses_of_the_divergence_check_equal_those_of_single_sequences(model_type):
+    model = create_model(model_type, **OPTIONS if model_type in PACKED_MODEL_TYPES else {})
+    items = create_items([5, 20, 2, 9, 7, 3], random.Random(0))
+    expected = [model(**PaddingCollator()([item]), use_cache=False).loss.item() for item in items]
+    assert measure_losses(model, items, batch_size=4).tolist() == pytest.approx(expected, rel=1e-4)

@@ -38,6 +38,7 @@ from bodega.client.statistics import StepStatistics
 from bodega.client.stopping import WARNING_SIGNAL, Deadline
 from bodega.client.task import DEFAULT_BATCH_SIZE, Task
 from bodega.client.training.batch import Batch
+from bodega.client.training.task_sizer import TaskSizer
 from bodega.client.training.task_state import SubmitResult
 from bodega.client.training.update_encoding import Delta
 from bodega.protocol.config import Credentials
@@ -89,7 +90,7 @@ def _parse_deadline(_context: click.Context, _option: click.Parameter, text: str
 @click.option(
     "--records-per-update",
     type=click.IntRange(1, MAX_UPDATE_RECORDS),
-    help=f"The most records in one update.  [default: the recipe's, else {DEFAULT_MAX_RECORDS}]",
+    help=f"The most records in one update.  [default: the recipe's or by time, else {DEFAULT_MAX_RECORDS}]",
 )
 @click.option(
     "--min-update-records",
@@ -205,13 +206,13 @@ def train_records(
             else None
         )
         max_records = records_per_update or (
-            apply_minimum(pinned.recipe, min_count, has_passages).records_per_update
+            apply_minimum(pinned.recipe, min_count, has_passages).initial_task_size
             if pinned
             else max(DEFAULT_MAX_RECORDS, min_count)
         )
-        if pinned and not records_per_update and max_records > pinned.recipe.records_per_update:
+        if pinned and not records_per_update and max_records > pinned.recipe.initial_task_size:
             click.echo(
-                f"The recipe's records_per_update={pinned.recipe.records_per_update} is below your minimum; "
+                f"The recipe's records_per_update={pinned.recipe.initial_task_size} is below your minimum; "
                 f"using {max_records}.",
                 err=True,
             )
@@ -219,7 +220,10 @@ def train_records(
 
         async def train() -> None:
             if recipe_trainer is not None:
-                await _run_recipe(client, recipe_trainer, max_records, seconds_per_update)
+                is_size_fixed = records_per_update or (pinned and pinned.recipe.records_per_update)
+                await _run_recipe(
+                    client, recipe_trainer, max_records, seconds_per_update, bool(is_size_fixed)
+                )
             elif trainer is not None:
                 await _run_trainer(
                     client,
@@ -283,10 +287,17 @@ def _create_recipe_trainer(
 
 
 async def _run_recipe(
-    client: AsyncClient, trainer: "RecipeTrainer", records_per_update: int, seconds_per_update: float | None
+    client: AsyncClient,
+    trainer: "RecipeTrainer",
+    records_per_update: int,
+    seconds_per_update: float | None,
+    is_size_fixed: bool,
 ) -> None:
-    async for task in client.iter_tasks(records_per_update, max_seconds=seconds_per_update):
-        await asyncio.to_thread(trainer.train_task, task.create_blocking_task())
+    sizer = TaskSizer(records_per_update)
+    while task := await anext(client.iter_tasks(sizer.record_count, max_seconds=seconds_per_update), None):
+        times = await asyncio.to_thread(trainer.train_task, task.create_blocking_task())
+        if not is_size_fixed:
+            sizer.add_task(task.record_count, times, client.get_statistics())
 
 
 async def _run_trainer(

@@ -18,6 +18,8 @@ from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.protocol.manifest import RunManifest
 from bodega.protocol.model_metadata import RECIPE_KEY, decode_compressed
 
+_DEFAULT_TASK_SIZE = 256
+
 _HubName: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"^\w[\w.-]*(/\w[\w.-]*)?\Z")]
 _Identifier: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"^\w[\w.-]*\Z")]
 _PositiveInteger: TypeAlias = Annotated[int, msgspec.Meta(gt=0)]
@@ -71,12 +73,19 @@ class Recipe(_Section, frozen=True):
     sequence_length: Annotated[int, msgspec.Meta(ge=2)] = 1024
     assistant_only_loss: bool = False
     gradient_checkpointing: bool = False
-    records_per_update: Annotated[int, msgspec.Meta(gt=0, le=MAX_UPDATE_RECORDS)] = 256
+    # Without it, `bodega train` sizes its tasks by time. `apply_minimum` always sets it.
+    records_per_update: Annotated[int, msgspec.Meta(gt=0, le=MAX_UPDATE_RECORDS)] | msgspec.UnsetType = (
+        msgspec.UNSET
+    )
 
     def __post_init__(self) -> None:
         SourceOptions(self.text_field)  # Refuses a repeated field.
         if self.adapter is None and self.model.dtype != "float32":
             raise ValueError(f"model.dtype={self.model.dtype!r} loses small steps, so it needs an [adapter]")
+
+    @property
+    def initial_task_size(self) -> int:
+        return _DEFAULT_TASK_SIZE if self.records_per_update is msgspec.UNSET else self.records_per_update
 
     @property
     def field_paths(self) -> tuple[str, ...]:
@@ -105,7 +114,7 @@ def apply_minimum(recipe: Recipe, min_update_records: int, has_passages: bool = 
     if has_passages:  # A task of passages may end when it is half full.
         min_update_records = min(2 * PASSAGES_PER_RECORD * min_update_records, MAX_UPDATE_RECORDS)
     return msgspec.structs.replace(
-        recipe, records_per_update=max(recipe.records_per_update, min_update_records)
+        recipe, records_per_update=max(recipe.initial_task_size, min_update_records)
     )
 
 

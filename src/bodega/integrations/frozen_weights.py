@@ -21,12 +21,13 @@ _MAX_SAMPLE_LENGTH = 2**18  # Values per row or column. A longer one is read wit
 
 
 class _Signature(NamedTuple):
-    """A write through `.data`, as when PEFT merges an adapter, shows only in the sample."""
+    """A write through `.data`, as when PEFT merges an adapter, shows only in the last two."""
 
     tensor_id: int
     address: int
     version: int
     sample_hash: int
+    checksum: int | None
 
 
 class FrozenWeights:
@@ -76,33 +77,34 @@ class FrozenWeights:
 
 
 def _compute_signatures(tensors: NamedTensors) -> dict[str, _Signature]:
-    """This reads each device once."""
-    samples: dict[torch.device, NamedTensors] = {}
+    """This reads each device twice."""
+    groups: dict[torch.device, NamedTensors] = {}
     for name, tensor in tensors.items():
-        samples.setdefault(tensor.device, {})[name] = _sample_bytes(get_local_tensor(tensor).detach())
+        groups.setdefault(tensor.device, {})[name] = get_local_tensor(tensor).detach()
     signatures = {}
-    for group in samples.values():
-        host_samples = torch.cat(list(group.values())).cpu().split(list(map(len, group.values())))
-        for name, sample in zip(group, host_samples, strict=True):
+    for group in groups.values():
+        names = [name for name, values in group.items() if has_checksum(values)]
+        checksums = dict(zip(names, compute_checksums(map(group.get, names)).tolist(), strict=True))
+        samples = list(map(_sample_bytes, group.values()))
+        for name, sample in zip(group, torch.cat(samples).cpu().split(list(map(len, samples))), strict=True):
             tensor = tensors[name]
             version = 0 if tensor.is_inference() else tensor._version
             sample_hash = xxhash.xxh3_64_intdigest(sample.numpy().data)
             signatures[name] = _Signature(
-                id(tensor), get_local_tensor(tensor).data_ptr(), version, sample_hash
+                id(tensor), group[name].data_ptr(), version, sample_hash, checksums.get(name)
             )
     return signatures
 
 
 def _sample_bytes(tensor: torch.Tensor) -> torch.Tensor:
-    """Return a checksum of all values, if the type has one, and the middle row and column.
+    """Return the middle row and column.
 
-    The checksum misses a permutation within a block, and for 8-bit values one change of a block in 256.
+    A checksum misses a permutation within a block, and for 8-bit values one change of a block in 256.
     """
     is_matrix = tensor.ndim > 1 and tensor.numel() > 0
     parts = [tensor.select(axis, tensor.shape[axis] // 2) for axis in (0, 1)] if is_matrix else [tensor]
     values = torch.cat([part.reshape(-1)[:: 1 + part.numel() // _MAX_SAMPLE_LENGTH] for part in parts])
-    checksums = [compute_checksums([tensor])] if has_checksum(tensor) else []
-    return torch.cat([part.view(torch.uint8) for part in (values, *checksums)])
+    return values.view(torch.uint8)
 
 
 def _is_exact(tensor: torch.Tensor) -> bool:

@@ -243,7 +243,9 @@ def _list_tensors_as_named(model: torch.nn.Module, run_names: Collection[str]) -
     if any(COMPILED_PREFIX in name for name in run_names):  # Release 0.2.0 removed only DDP's prefix.
         is_parallel = isinstance(model, torch.nn.parallel.DistributedDataParallel)
         return list_wrapped_tensors(model.get_submodule("module") if is_parallel else model)
-    tensors, by_path = list_tensors(model), list_tensors_by_path(model)
+    if (tensors := list_tensors(model)).keys() >= set(run_names):
+        return tensors
+    by_path = list_tensors_by_path(model)
     return by_path if tensors.keys() & run_names < by_path.keys() & run_names else tensors
 
 

@@ -2,16 +2,17 @@
 
 import collections
 import functools
+import operator
 import sys
 from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 
+from bodega.protocol.errors import InputError, InvariantError
+
 _MAX_BLOCK_COUNT = 4096  # Per tensor. Each block's sum has its own multiplier, so positions matter.
-# The temporary memory of one batch. A CPU gains from its cache, and an accelerator from fewer launches.
-_MAX_CPU_BATCH_BYTES = 2**21
-_MAX_ACCELERATOR_BATCH_BYTES = 2**25
+_MAX_BATCH_BYTES = 2**25  # The temporary memory of one batch on an accelerator.
 _SAMPLE_STRIDE = 2_654_435_761  # A prime, so the sample of a matrix has all rows and columns.
 
 _Layout: TypeAlias = tuple[Any, Any, Any]  # A tensor's shape, dtype and device.
@@ -45,27 +46,70 @@ def list_sample_indices(value_count: int, sample_length: int) -> Any:
 
 
 def scan_tensors(tensors: Sequence[Any], sample_length: int, needs_checksums: bool = True) -> Scan:
-    """Small tensors of one shape, dtype and device share their operator calls (journal/batched-checksums.md).
+    """Tensors of one dtype, and on an accelerator of one shape, share their calls.
 
-    A tensor's results do not depend on the other tensors. An empty tensor has no sample.
+    A tensor's results do not depend on the others. An empty one has no sample (journal/batched-checksums.md).
     """
     torch = sys.modules["torch"]
     if not tensors:
         return Scan(torch.zeros(0, dtype=torch.int64), torch.zeros(0, sample_length))
+    if are_on_host(tensors) and len(set(map(operator.attrgetter("dtype"), tensors))) == 1:
+        scan = _scan_on_host(tensors, sample_length, needs_checksums)
+        return Scan(
+            scan.checksums if needs_checksums else None,
+            _convert_samples(scan.samples) if sample_length else None,
+        )
     batches, result_indices = _plan_batches(
-        tuple((tensor.shape, tensor.dtype, tensor.device) for tensor in tensors)
+        tuple(map(operator.attrgetter("shape", "dtype", "device"), tensors))
     )
     checksums, samples, device = [], [], result_indices.device
     with torch.no_grad():
         for batch in batches:
-            rows = _stack_rows([tensors[index] for index in batch])
+            part = [tensors[index] for index in batch]
+            scan_batch = _scan_on_host if are_on_host(part[:1]) else _scan_on_device
+            scan = scan_batch(part, sample_length, needs_checksums)
             if needs_checksums:
-                checksums.append(_compute_row_checksums(rows).to(device))
+                checksums.append(scan.checksums.to(device))
             if sample_length:
-                sample = rows.index_select(1, _get_sample_indices(rows.shape[1], sample_length, rows.device))
-                sample = sample.real + sample.imag if sample.is_complex() else sample
-                samples.append(sample.to(device, None if sample.itemsize >= 4 else torch.float32))
+                samples.append(_convert_samples(scan.samples).to(device))
         return Scan(*(torch.cat(parts)[result_indices] if parts else None for parts in (checksums, samples)))
+
+
+def are_on_host(tensors: Sequence[Any]) -> bool:
+    return all(map(operator.attrgetter("is_cpu"), tensors))
+
+
+def _convert_samples(samples: Any) -> Any:
+    samples = samples.real + samples.imag if samples.is_complex() else samples
+    return samples if samples.itemsize >= 4 else samples.float()
+
+
+def _scan_on_host(tensors: Sequence[Any], sample_length: int, needs_checksums: bool) -> Scan:
+    from bodega.client.training.checksum_kernel import scan_memory  # A client without PyTorch never needs it.
+
+    torch, dtype = sys.modules["torch"], tensors[0].dtype
+    tensors = list(map(torch.Tensor.contiguous, tensors))
+    addresses, value_counts, offsets = (
+        np.fromiter(map(method, tensors), np.int64, len(tensors))
+        for method in (torch.Tensor.data_ptr, torch.Tensor.numel, torch.Tensor.storage_offset)
+    )
+    if ((addresses <= offsets * dtype.itemsize) & (value_counts > 0)).any():
+        raise InputError("the memory of a parameter has been freed, as FSDP1 does; that is not supported")
+    if sample_length and not value_counts.all():
+        raise InvariantError(f"{sample_length=} for an empty tensor")
+    checksums = np.empty(len(tensors) * needs_checksums, np.int64)
+    samples = np.empty((len(tensors), sample_length), f"int{8 * dtype.itemsize}")
+    scan_memory(addresses, value_counts, _create_multipliers(), _SAMPLE_STRIDE, checksums, samples)
+    return Scan(torch.from_numpy(checksums), torch.from_numpy(samples).view(dtype) if sample_length else None)
+
+
+def _scan_on_device(tensors: Sequence[Any], sample_length: int, needs_checksums: bool) -> Scan:
+    rows = _stack_rows(tensors)
+    indices = _get_sample_indices(rows.shape[1], sample_length, rows.device) if sample_length else None
+    return Scan(
+        _compute_row_checksums(rows) if needs_checksums else None,
+        rows.index_select(1, indices) if sample_length else None,
+    )
 
 
 @functools.lru_cache(maxsize=1024)  # Copying the indices to a device synchronizes with it.
@@ -80,11 +124,10 @@ def _plan_batches(layouts: tuple[_Layout, ...]) -> tuple[list[list[int]], Any]:
     for index, layout in enumerate(layouts):
         groups[layout].append(index)
     batches: list[list[int]] = []
-    for (shape, dtype, device), indices in groups.items():
+    for (shape, dtype, _), indices in groups.items():
         # A tensor needs its copy, and per block a sum, its conversion to int64 and an int64 product.
         byte_count = shape.numel() * dtype.itemsize + 24 * min(shape.numel(), _MAX_BLOCK_COUNT)
-        max_byte_count = _MAX_CPU_BATCH_BYTES if device.type == "cpu" else _MAX_ACCELERATOR_BATCH_BYTES
-        batch_size = max(1, max_byte_count // max(1, byte_count))
+        batch_size = max(1, _MAX_BATCH_BYTES // max(1, byte_count))
         batches += (indices[start : start + batch_size] for start in range(0, len(indices), batch_size))
     result_indices = np.argsort(np.concatenate(batches))
     return batches, sys.modules["torch"].from_numpy(result_indices).to(layouts[0][2])
@@ -115,5 +158,9 @@ def _compute_row_checksums(rows: Any) -> Any:
 
 @functools.cache
 def _get_multipliers(device: Any) -> Any:
-    multipliers = np.random.default_rng(0).integers(2**62, size=_MAX_BLOCK_COUNT) | 1
-    return sys.modules["torch"].from_numpy(multipliers).to(device)
+    return sys.modules["torch"].from_numpy(_create_multipliers()).to(device)
+
+
+@functools.cache
+def _create_multipliers() -> Any:
+    return np.random.default_rng(0).integers(2**62, size=_MAX_BLOCK_COUNT) | 1

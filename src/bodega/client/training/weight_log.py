@@ -20,8 +20,10 @@ from numpy.typing import NDArray
 from bodega.client.training.checksums import scan_tensors
 
 _MIN_VALUE_COUNT = 32  # Fewer values may equal an earlier state by chance, as after clamping.
-_SAMPLED_VALUE_COUNT = 2**16  # Of all parameters together.
-_MIN_SAMPLE_LENGTH = 64
+# Of all parameters together. Without a load a delta may have no base, and then only its sample is compared.
+_SAMPLED_VALUE_COUNT = 2**16
+_LOADED_SAMPLED_VALUE_COUNT = 2**13
+_MIN_SAMPLE_LENGTH = 16
 _MAX_KNOWN_STATE_COUNT = 2**14
 _MAX_UNREAD_LOG_COUNT = 8
 
@@ -76,7 +78,8 @@ class WeightLog:
         self.layouts = [(tuple(parameter.shape), parameter.dtype) for parameter in parameters]
         self.is_loaded = is_loaded
         self._value_counts = np.array([parameter.numel() for parameter in parameters], np.int64)
-        sample_length = max(_SAMPLED_VALUE_COUNT // max(1, len(parameters)), _MIN_SAMPLE_LENGTH)
+        sampled_count = _LOADED_SAMPLED_VALUE_COUNT if is_loaded else _SAMPLED_VALUE_COUNT
+        sample_length = max(sampled_count // max(1, len(parameters)), _MIN_SAMPLE_LENGTH)
         self._sample_length = min(sample_length, int(self._value_counts.max(initial=1)))
         checksums, samples = scan_tensors(parameters, self._sample_length)
         self._observations = [_Observation(Cause.STEP, checksums, None)]

@@ -11,7 +11,8 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from bodega.integrations.batch_fields import IGNORED_LABEL
+from bodega.integrations.batch_fields import IGNORED_LABEL, move_to_device
+from bodega.integrations.collation import PaddingCollator
 
 _Sample: TypeAlias = Sequence[Mapping[str, list[int]]]
 
@@ -27,17 +28,28 @@ def select_sample(sequences: Any) -> list[Any]:
     return [sequences[index * len(sequences) // sample_size] for index in range(sample_size)]
 
 
-def measure_losses(model: Any, sample: _Sample) -> NDArray[np.float64]:
-    """Return each sequence's mean cross-entropy without dropout. It leaves `model` in training mode."""
+def measure_losses(model: Any, sample: _Sample, batch_size: int = 1) -> NDArray[np.float64]:
+    """Return each sequence's mean cross-entropy without dropout. It leaves `model` in training mode.
 
-    def compute_loss(sequence: Mapping[str, list[int]]) -> float:
-        batch = {name: torch.tensor([values], device=model.device) for name, values in sequence.items()}
-        return float(model(**batch, use_cache=False).loss)
-
+    Sequences of similar lengths share a batch, and the device is read once.
+    """
+    order = sorted(range(len(sample)), key=lambda index: len(sample[index]["input_ids"]))
+    losses: list[torch.Tensor] = []
     model.eval()
     try:
         with torch.no_grad():
-            return np.array([compute_loss(sequence) for sequence in sample])
+            for start in range(0, len(order), batch_size):
+                items = [sample[index] for index in order[start : start + batch_size]]
+                batch = move_to_device(PaddingCollator()(items), model.device)
+                # No token attends to the padding after it, and Transformers reads a mask on the host.
+                logits = model(input_ids=batch["input_ids"], use_cache=False).logits
+                losses += (
+                    torch.nn.functional.cross_entropy(
+                        row[:-1].float(), labels[1:], ignore_index=IGNORED_LABEL
+                    )
+                    for row, labels in zip(logits, batch["labels"], strict=True)
+                )
+        return np.array(torch.stack(losses).tolist() if losses else [])[np.argsort(order)]
     finally:
         model.train()
 

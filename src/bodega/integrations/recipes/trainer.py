@@ -6,10 +6,13 @@ import time
 from collections.abc import Iterator
 from typing import Any
 
+import numpy as np
 import torch
+from numpy.typing import NDArray
 
 from bodega.client.statistics import StepStatistics
 from bodega.client.task import Task
+from bodega.client.training.task_sizer import TaskTimes
 from bodega.integrations.recipes.encoding import RecordEncoder
 from bodega.integrations.recipes.loading import LoadedRecipe
 from bodega.integrations.recipes.packing import create_collator
@@ -37,7 +40,11 @@ class RecipeTrainer:
         self.device = choose_device()
         self.statistics: StepStatistics | None = None  # Replaced as a whole, since another thread reads it.
         self._model = model.to(self.device)
+        self._has_bfloat16 = self.device.type == "cuda" and torch.cuda.is_bf16_supported(
+            including_emulation=False
+        )
         self._sequence_count = 0  # Of the running task.
+        self._training_seconds = 0.0  # Of its tokenization and steps.
         self._collate_items = create_collator(
             self._model, self._recipe.sequence_length, self._tokenizer.pad_token_id
         )
@@ -48,8 +55,8 @@ class RecipeTrainer:
         sizes = range(1, min(step_size, max_batch_size or _DEFAULT_MAX_BATCH_SIZE) + 1)
         self._batch_size = max(size for size in sizes if step_size % size == 0)
 
-    def train_task(self, task: Task) -> None:
-        has_bfloat16 = self.device.type == "cuda" and torch.cuda.is_bf16_supported(including_emulation=False)
+    def train_task(self, task: Task) -> TaskTimes:
+        start_time, self._training_seconds = time.monotonic(), 0.0
         fetch_base(task)  # The measured rates exclude the download.
         meter = _StepMeter(task)
 
@@ -63,12 +70,12 @@ class RecipeTrainer:
                 compute_loss=lambda model, batch: model(**batch, use_cache=False).loss,
                 create_optimizer=functools.partial(self._create_optimizer, task),
                 create_scheduler=self._create_scheduler,
-                split_row=self._encode_row,
+                split_row=self._measure_training()(self._encode_row),
                 batch_size=self._batch_size,
                 accumulation_steps=self._recipe.optimizer.batch_size // self._batch_size,
                 collate_fn=self._collate_items,
                 max_grad_norm=self._recipe.optimizer.max_grad_norm,
-                autocast_dtype=torch.bfloat16 if has_bfloat16 else None,
+                autocast_dtype=torch.bfloat16 if self._has_bfloat16 else None,
                 after_step=record_step,
                 training_context=self._refuse_divergence,
                 allow_rising_loss=True,  # `_refuse_divergence` replaces the weaker check of the step losses.
@@ -81,14 +88,16 @@ class RecipeTrainer:
             ) from error
         if statistics := meter.measure_steps() or self.statistics:
             self.statistics = statistics._replace(unsubmitted_record_count=0)
+        return TaskTimes(self._training_seconds, time.monotonic() - start_time - self._training_seconds)
 
     @contextlib.contextmanager
     def _refuse_divergence(self, dataset: TaskDataset) -> Iterator[None]:
         self._sequence_count = len(dataset)
         sample = select_sample(dataset)
-        initial_losses = measure_losses(self._model, sample)
-        yield
-        final_losses = measure_losses(self._model, sample)
+        initial_losses = self._measure_losses(sample)
+        with self._measure_training():
+            yield
+        final_losses = self._measure_losses(sample)
         if has_loss_risen(sample, initial_losses, final_losses):
             advice = (
                 f"a run whose recipe has an optimizer.learning_rate below "
@@ -104,6 +113,16 @@ class RecipeTrainer:
                 f"the operator for {advice}"
             )
 
+    @contextlib.contextmanager
+    def _measure_training(self) -> Iterator[None]:
+        start_time = time.monotonic()
+        yield
+        self._training_seconds += time.monotonic() - start_time
+
+    def _measure_losses(self, sample: list[Any]) -> NDArray[np.float64]:
+        with torch.autocast(self.device.type, torch.bfloat16, enabled=self._has_bfloat16):
+            return measure_losses(self._model, sample, self._batch_size)
+
     def _create_optimizer(self, task: Task, parameters: list[torch.nn.Parameter]) -> torch.optim.Optimizer:
         section = self._recipe.optimizer
         create_adamw = functools.partial(torch.optim.AdamW, fused=self.device.type == "cuda")
@@ -114,7 +133,7 @@ class RecipeTrainer:
     def _create_scheduler(self, optimizer: torch.optim.Optimizer, _: int) -> Any:
         """The first steps of a new AdamW move every weight by the whole rate, however few the sequences."""
         section = self._recipe.optimizer
-        full_count = min(_MIN_FULL_RATE_STEP_COUNT * section.batch_size, self._recipe.records_per_update)
+        full_count = min(_MIN_FULL_RATE_STEP_COUNT * section.batch_size, self._recipe.initial_task_size)
         max_factor = min(1.0, self._sequence_count / full_count)
         return torch.optim.lr_scheduler.LambdaLR(
             optimizer, lambda step: min(max_factor, (step + 1) / (section.warmup_steps + 1))

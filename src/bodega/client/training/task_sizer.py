@@ -1,0 +1,46 @@
+"""Sizes a recipe's tasks so that the time between them is a small part of the training time.
+
+See journal/connector-overhead.md.
+"""
+
+import collections
+from typing import NamedTuple
+
+from bodega.client.statistics import Statistics
+from bodega.protocol.limits import MAX_UPDATE_RECORDS
+
+_MAX_PAUSE_FRACTION = 0.01  # Of a task's training time.
+_MAX_TASK_SECONDS = 600.0  # A crash loses one task, and a longer one is staler.
+_MIN_TASK_COUNT = 8  # Of one member. A run of fewer rounds ends with a higher loss.
+_MAX_GROWTH_FACTOR = 4
+_KEPT_PAUSE_COUNT = 3  # Their minimum ignores an outage, and the first task's download of the whole model.
+
+
+class TaskTimes(NamedTuple):
+    training_seconds: float
+    pause_seconds: float  # Of the transfers and checks, which do not depend on the task's size.
+
+
+class TaskSizer:
+    """`record_count` is the size of the next task, and at least `min_record_count`."""
+
+    def __init__(self, min_record_count: int) -> None:
+        self.record_count = self._min_record_count = min_record_count
+        self._pauses = collections.deque[float](maxlen=_KEPT_PAUSE_COUNT)
+
+    def add_task(self, trained_count: int, times: TaskTimes, statistics: Statistics) -> None:
+        if not (trained_count and times.training_seconds):
+            return
+        self._pauses.append(times.pause_seconds)
+        seconds = min(min(self._pauses) / _MAX_PAUSE_FRACTION, _MAX_TASK_SECONDS)
+        # Other members may train the shared records.
+        total_count = (
+            statistics.trained_record_count + statistics.unique_record_count + statistics.hot_record_count
+        )
+        record_count = min(
+            round(seconds * trained_count / times.training_seconds),
+            _MAX_GROWTH_FACTOR * self.record_count,
+            total_count // _MIN_TASK_COUNT,
+            MAX_UPDATE_RECORDS,
+        )
+        self.record_count = max(record_count, self._min_record_count)
