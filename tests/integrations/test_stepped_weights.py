@@ -247,3 +247,15 @@ def test_optimizer_may_write_around_the_step_of_its_base_class():
         for parameter.grad in torch.randn(3, 100):
             optimizer.step()
         assert not read_violation(counter, [SubmittedTensor(parameter.detach().numpy() - 1, None)])
+
+
+def test_scalar_with_an_optimizer_of_its_own_may_be_clamped_to_an_earlier_value():
+    weight, scalar = nn.Parameter(torch.zeros(100)), nn.Parameter(torch.zeros(1))
+    with contextlib.closing(StepCounter()) as counter:
+        counter.start()
+        for parameter in [weight, scalar] * 3:
+            parameter.grad = torch.ones_like(parameter)
+            torch.optim.SGD([parameter], lr=1).step()
+            scalar.data.clamp_(min=0)
+        tensors = [SubmittedTensor(parameter.detach().numpy(), None) for parameter in (weight, scalar)]
+        assert not read_violation(counter, tensors)

@@ -12,7 +12,7 @@ import numpy as np
 
 from bodega.client.training.checksums import has_checksum
 from bodega.client.training.submitted_weights import ParameterState, SubmittedTensor, pair_tensors
-from bodega.client.training.weight_log import EDIT_ADVICE, Cause, WeightLog
+from bodega.client.training.weight_log import EDIT_ADVICE, MIN_VALUE_COUNT, Cause, WeightLog
 
 _MAX_LOG_COUNT = 16  # A loop may step new temporary parameters in each batch.
 
@@ -138,10 +138,13 @@ class SteppedWeights:
                 return _OTHER_WEIGHTS_REASON
             self.submitted_ids |= (ids := paired_ids)
         ids = ids or self._guess_submitted_ids(submission.tensors)
-        for tracked in self._logs:
-            is_checked = np.array([key in ids for key in tracked.ids])
-            stop = None if is_final else tracked.log.trained_index + 1
-            if is_checked.any() and (reason := tracked.log.find_violation(is_checked, stop)):
+        masks = {tracked.log: np.array([key in ids for key in tracked.ids]) for tracked in self._logs}
+        # A clamped scalar with an optimizer of its own often returns to an earlier value.
+        value_counts = {log: log.value_counts[mask].sum() for log, mask in masks.items()}
+        min_count = MIN_VALUE_COUNT if max(value_counts.values()) >= MIN_VALUE_COUNT else 1
+        for log, mask in masks.items():
+            stop = None if is_final else log.trained_index + 1
+            if value_counts[log] >= min_count and (reason := log.find_violation(mask, stop)):
                 return reason
         loaded_logs = [item.log for item in self._logs if item.log.is_loaded and not ids.isdisjoint(item.ids)]
         if self.has_stepped_copy and loaded_logs and not any(log.has_declared_write for log in loaded_logs):

@@ -19,13 +19,13 @@ from numpy.typing import NDArray
 
 from bodega.client.training.checksums import scan_tensors
 
-_MIN_VALUE_COUNT = 32  # Fewer values may equal an earlier state by chance, as after clamping.
+MIN_VALUE_COUNT = 32  # Fewer values may equal an earlier state by chance, as after clamping.
 # Of all parameters together. Without a load a delta may have no base, and then only its sample is compared.
 _SAMPLED_VALUE_COUNT = 2**16
 _LOADED_SAMPLED_VALUE_COUNT = 2**13
 _MIN_SAMPLE_LENGTH = 16
 _MAX_KNOWN_STATE_COUNT = 2**14
-_MAX_UNREAD_LOG_COUNT = 8
+_MAX_UNREAD_LOG_COUNT = 16
 
 EDIT_ADVICE = (
     "If the write keeps the steps of exactly the records that are marked as trained, make it inside "
@@ -77,10 +77,10 @@ class WeightLog:
     def __init__(self, parameters: Sequence[Any], is_loaded: bool = False) -> None:
         self.layouts = [(tuple(parameter.shape), parameter.dtype) for parameter in parameters]
         self.is_loaded = is_loaded
-        self._value_counts = np.array([parameter.numel() for parameter in parameters], np.int64)
+        self.value_counts = np.array([parameter.numel() for parameter in parameters], np.int64)
         sampled_count = _LOADED_SAMPLED_VALUE_COUNT if is_loaded else _SAMPLED_VALUE_COUNT
         sample_length = max(sampled_count // max(1, len(parameters)), _MIN_SAMPLE_LENGTH)
-        self._sample_length = min(sample_length, int(self._value_counts.max(initial=1)))
+        self._sample_length = min(sample_length, int(self.value_counts.max(initial=1)))
         checksums, samples = scan_tensors(parameters, self._sample_length)
         self._observations = [_Observation(Cause.STEP, checksums, None)]
         self.initial_samples = self.samples = samples
@@ -106,7 +106,7 @@ class WeightLog:
             return rows if rows is None or indices == list(range(len(rows))) else rows[indices]
 
         log = copy.copy(self)
-        log.layouts, log._value_counts = [self.layouts[i] for i in indices], self._value_counts[indices]
+        log.layouts, log.value_counts = [self.layouts[i] for i in indices], self.value_counts[indices]
         log._observations = [
             _Observation(item[0], *map(select_rows, item[1:])) for item in self._observations
         ]
@@ -165,7 +165,7 @@ class WeightLog:
         """
         all_checksums, observations = self.read_history(), self._observations[:stop]
         columns = slice(None) if is_checked is None else is_checked
-        checksums, value_counts = all_checksums[: len(observations), columns], self._value_counts[columns]
+        checksums, value_counts = all_checksums[: len(observations), columns], self.value_counts[columns]
         known_states = self._list_known_states()
         discarded = checksums[0]
         if self.discarded_checksums is not None:
@@ -180,13 +180,13 @@ class WeightLog:
                 checksums[index] != checksums[index - 1],
                 checksums[:index] == checksums[index],
             )
-            is_restored = is_written & is_equal.any(0) & (value_counts >= _MIN_VALUE_COUNT)
+            is_restored = is_written & is_equal.any(0) & (value_counts >= MIN_VALUE_COUNT)
             if is_restored.any() or is_equal.all(1).any():
                 return _RESTORED_REASON
             if _hash_state(all_checksums[index]) in known_states:
                 return _FOREIGN_REASON
             fractions = _read_rows([observations[index].changed_counts])[0, columns] / self._sample_length
-            if (fractions * is_written) @ value_counts > max(value_counts.sum() / 2, _MIN_VALUE_COUNT):
+            if (fractions * is_written) @ value_counts > max(value_counts.sum() / 2, MIN_VALUE_COUNT):
                 return _REWRITTEN_REASON
         return None
 
@@ -195,7 +195,7 @@ class WeightLog:
 
     @property
     def _is_recognizable(self) -> bool:
-        return self.is_loaded and self._value_counts.sum() >= _MIN_VALUE_COUNT
+        return self.is_loaded and self.value_counts.sum() >= MIN_VALUE_COUNT
 
     def _register(self) -> None:
         if self._is_recognizable:
