@@ -140,7 +140,7 @@ def test_dashboard_tells_the_truth_about_4000_members_and_about_its_own_data(sta
             with run_dashboard(cluster):  # It gets the same port.
                 await page.wait_for_text("#health", "not serving")
                 assert "The progress is unknown" in await page.read_text("#progress-text")
-                assert (await page.read_text("#figures")).count("unknown") == 7
+                assert (await page.read_text("#figures")).count("unknown") == 9
 
     with run_dashboard(cluster) as (dashboard, url):
         assert fetch_url(url, Host="example.org")[0] == 403
