@@ -169,6 +169,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Local processes and the audit](operator-tools.md)
 - [Enrolment, and credentials that outlive a run](enrolment.md)
 - [Detecting a restored copy](restore-detection.md)
+- [One seal replaces the lineage of runs](seal.md)
 - [Command latency and first-use failures](command-latency.md)
 - [Defaults that could give a wrong result](unsafe-defaults.md)
 - [Soak test](soak.md)

@@ -15,6 +15,8 @@ from bodega.client.fake_trainer import FAKE_TENSOR_NAME, compute_fake_delta
 from bodega.client.fake_training import run_fake_training
 from bodega.cluster.health.status import fetch_status
 from bodega.cluster.model import fetch_model
+from bodega.cluster.temporary_ledger import run_ledger_if_stopped
+from bodega.protocol.run_settings import ChangeRunSettings
 
 BODEGA_COMMAND = [sys.executable, "-m", "bodega"]
 
@@ -32,6 +34,17 @@ def start_command(*arguments):
 
 def get_status(cluster):
     return asyncio.run(fetch_status(cluster))
+
+
+def save_ledger_limits(cluster, **limits):
+    """Change them in the ledger of the stopped `cluster`."""
+
+    async def change_limits():
+        async with cluster.connect_as_operator() as router:
+            await router.call_leader(ChangeRunSettings(limits), 60.0)
+
+    with run_ledger_if_stopped(cluster):
+        asyncio.run(change_limits())
 
 
 def get_pids(cluster):

@@ -269,7 +269,7 @@ def test_a_second_restore_keeps_the_revocations_of_a_stopped_run_without_a_backu
     back_up_cluster(cluster, tmp_path / "backup")
     run_command("member", "revoke", restore_backup("first", *keys, "--nodes", 1).path, "member")
     result = run_command("restore", tmp_path / "backup", tmp_path / "refused", *keys, expected_exit_code=2)
-    assert "never backed up" in result.stderr
+    assert "may be in use" in result.stderr
     second = restore_backup("second", *keys, "--nodes", 1, "--previous-run", tmp_path / "first")
     assert second.get_member("member").revoked
 

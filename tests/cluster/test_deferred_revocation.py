@@ -5,7 +5,7 @@ from unittest import mock
 
 import pytest
 
-from bodega.cluster.access.revocation import revoke_member
+from bodega.cluster.access.revocation import commit_revocation
 from bodega.cluster.access.roster import Roster
 from bodega.cluster.directory import ClusterDirectory
 from bodega.protocol.errors import AccessDeniedError, OutcomeUnknownError, RequestRefusedError
@@ -20,7 +20,7 @@ def test_error_names_the_command_that_revokes_no_later_credentials(create_cluste
         mock.patch.object(ClusterDirectory, "check_started", side_effect=error),
         pytest.raises(OutcomeUnknownError, match=r"run `bodega member revoke \S+ --resend`"),
     ):
-        asyncio.run(revoke_member(cluster, "alice"))
+        asyncio.run(commit_revocation(cluster, "alice"))
 
 
 def test_a_backup_of_a_pending_revocation_does_not_revoke_a_later_member():

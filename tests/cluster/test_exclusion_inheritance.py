@@ -6,9 +6,8 @@ from unittest import mock
 
 import pytest
 
-from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.exclusions import inheritance
+from bodega.cluster.handover import old_runs
 from bodega.protocol.errors import OutcomeUnknownError
 from tests.cluster.backups import back_up_cluster, export_keys
 from tests.cluster.commands import get_status, run_command
@@ -33,7 +32,7 @@ def add_excluder(directory, name):
 def test_unknown_policies_need_the_operators_confirmation(cluster, tmp_path):
     restore_command = ["restore", tmp_path / "backup", tmp_path / "restored", *export_keys(cluster, tmp_path)]
     init_command = ["init", tmp_path / "next", "--previous-run", copy_operator_files(cluster, "copy").path]
-    with mock.patch.object(inheritance, "fetch_policies", side_effect=OutcomeUnknownError("an outage")):
+    with mock.patch.object(old_runs, "fetch_ledger_state", side_effect=OutcomeUnknownError("an outage")):
         for command, option in (
             (init_command, "--trust-members-file"),
             ([*restore_command, "--await-exclusions"], "--trust-backup-members"),
@@ -44,6 +43,7 @@ def test_unknown_policies_need_the_operators_confirmation(cluster, tmp_path):
         run_command(*restore_command, "--trust-backup-members")
 
 
+@pytest.mark.usefixtures("shorten_outage_timeouts")
 def test_stopped_ledger_names_the_excluders_of_a_lost_shard(cluster, tmp_path):
     run_command("down", cluster.path)
     for path in cluster.path.glob("nodes/*/data/*/groups/shard-0"):
@@ -67,12 +67,10 @@ def test_quota_change_does_not_resume_a_replaced_run(cluster, tmp_path):
     run_command("restore", tmp_path / "backup", tmp_path / "restored", *export_keys(cluster, tmp_path))
     for path in (cluster.path, tmp_path / "admin.toml"):
         for arguments in (["press", "--quota", 0], ["museum"]):
-            options = [*arguments, "--backup", tmp_path / "backup"]
-            result = run_command("exclusions", "allow", path, *options, expected_exit_code=2)
+            result = run_command("exclusions", "allow", path, *arguments, expected_exit_code=2)
             assert "without NAME" in result.stderr
     assert get_status(cluster).are_exclusions_suspended
-    assert not BackupRepository(tmp_path / "backup").read_resumptions()
-    run_command("exclusions", "allow", cluster.path, "--backup", tmp_path / "backup")
+    run_command("exclusions", "allow", cluster.path, "--successor", tmp_path / "restored")
     run_command("exclusions", "allow", cluster.path, "press", "--quota", 7)
     assert fetch_quotas(cluster) == {"press": 7}
 

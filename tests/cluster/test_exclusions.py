@@ -73,7 +73,7 @@ def test_exclusions_survive_a_restore_and_gate_the_next_run(tmp_path, start_clus
     exclude_texts(publisher_path, create_texts(48, 49))
     run_command("restore", shutil.copytree(backup_path, tmp_path / "copy"), tmp_path / "unused", *keys)
     assert "restored or next run" in exclude_texts(publisher_path, ["a"], expected_exit_code=1)["error"]
-    run_command("exclusions", "allow", first_path, "publisher", "--backup", tmp_path / "copy")
+    run_command("exclusions", "allow", first_path, "publisher", "--successor", tmp_path / "unused")
     source = bodega.Texts(create_texts(40, 58))
     report = bodega.exclude_records(publisher_path, source, state_directory=tmp_path / "state")
     assert (report.excluded_record_count, report.total_record_count) == (18, 40)

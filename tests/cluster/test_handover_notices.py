@@ -1,23 +1,18 @@
 """What a restore, a lift and a resumption do for revoked members, unknown names and replaced runs."""
 
-import asyncio
 import json
 
-import pytest
-
-from bodega.cluster.exclusions.stopped_cluster import read_stored_exclusions
-from bodega.cluster.launcher import launch_cluster
 from tests.cluster import test_replaced_runs
 from tests.cluster.backups import back_up_cluster
-from tests.cluster.commands import get_status, run_command
+from tests.cluster.commands import run_command
 from tests.cluster.test_exclusions import exclude_texts
-from tests.cluster.test_replaced_runs import count_stored_exclusions
+from tests.cluster.test_replaced_runs import count_stored_exclusions, read_restored_exclusions
 
 cluster, restore_backup = test_replaced_runs.cluster, test_replaced_runs.restore_backup
 
 
 def list_awaited_names(cluster):
-    policies = [member.policy for member in read_stored_exclusions(cluster)[0]]
+    policies = [member.policy for member in read_restored_exclusions(cluster)]
     numbers = {policy.member_number for policy in policies if policy.awaited_record_count}
     return sorted(member.name for member in cluster.read_roster().members if member.number in numbers)
 
@@ -38,7 +33,6 @@ def test_restore_does_not_await_a_member_that_the_backup_lists_as_revoked(
     assert "'active'" not in caplog.text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K730: only a lift ends the wait")
 def test_wait_for_a_member_that_is_revoked_after_the_restore_can_end_without_a_lift(
     cluster, restore_backup, tmp_path
 ):
@@ -46,7 +40,7 @@ def test_wait_for_a_member_that_is_revoked_after_the_restore_can_end_without_a_l
     restored = restore_backup("restored", "--await-exclusions")
     run_command("up", restored.path, "--detach")
     run_command("member", "revoke", restored.path, "press")
-    run_command("exclusions", "lift", restored.path, "press")  # Replace it with the command of a fix.
+    run_command("exclusions", "end-wait", restored.path, "press")
     (row,) = json.loads(run_command("exclusions", "list", restored.path, "--json").stdout)
     assert (row["record_count"], row["awaited_record_count"]) == (1, 0)
 
@@ -60,26 +54,9 @@ def test_restore_reports_unknown_names_to_revoke(cluster, restore_backup, tmp_pa
     assert "no operator 'admn', only ['admin']" in caplog.text
 
 
-def test_lift_in_a_replaced_run_reports_that_it_misses_the_new_run(cluster, restore_backup, tmp_path):
-    exclude_texts(tmp_path / "press.toml", ["a"])
+def test_sealed_run_refuses_a_lift(cluster, restore_backup):
     restored = restore_backup("restored")
-    assert "does not reach" in run_command("exclusions", "lift", cluster.path, "press").stderr
-    assert count_stored_exclusions(restored) == 1
-    run_command("exclusions", "allow", cluster.path)
-    assert "does not reach" not in run_command("exclusions", "lift", cluster.path, "press").stderr
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K732: the ledger lacks the marker's id")
-def test_run_that_was_resumed_while_it_ignored_the_markers_stays_resumed(cluster, restore_backup):
-    run_command("down", cluster.path)
-    restore_backup("abandoned", "--previous-run", cluster.path)
-    marker_paths = list(cluster.nodes_path.glob("*/run-*-replaced-by-*"))
-    for path in marker_paths:  # An unmounted node gets none.
-        path.unlink()
-    asyncio.run(launch_cluster(cluster))  # Unlike `bodega up`, it writes no missing marker.
-    for path in marker_paths:
-        path.touch()
-    run_command("exclusions", "allow", cluster.path)
-    run_command("down", cluster.path)
-    run_command("up", cluster.path, "--detach")
-    assert not get_status(cluster).are_exclusions_suspended
+    refusal = run_command("exclusions", "lift", cluster.path, "press", expected_exit_code=2).stderr
+    assert "make the change in the new run" in refusal
+    run_command("exclusions", "allow", cluster.path, "--successor", restored.path)
+    run_command("exclusions", "lift", cluster.path, "press")

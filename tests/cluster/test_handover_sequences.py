@@ -17,13 +17,12 @@ from click.testing import CliRunner
 from bodega.cli.main import main
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.exclusions.stopped_cluster import read_stored_exclusions
 from bodega.cluster.launcher import launch_cluster, stop_cluster
 from bodega.protocol.identity import Role
 from bodega.protocol.revocations import is_key_revoked
-from bodega.protocol.tags import TAG_BYTES
 from tests.cluster.backups import export_keys
 from tests.cluster.commands import get_pids, run_command, wait_until
+from tests.cluster.test_replaced_runs import count_stored_exclusions, get_run_id
 
 # Raise both for a long run.
 SEED_COUNT = int(os.environ.get("BODEGA_HANDOVER_SEED_COUNT", 1))
@@ -52,7 +51,6 @@ class OperatorModel:
         self._random = generator
         self._paths = (directory / f"file-{number}" for number in itertools.count())
         self._confirmed = ConfirmedChanges()
-        self._has_abandoned_restore = False
         self._credentials_path = next(self._paths)
         run_command(
             "member", "add", cluster.path, "press", "--output", self._credentials_path, "--may-exclude"
@@ -77,13 +75,10 @@ class OperatorModel:
         run_command("member", "add", self._current.path, name, "--output", path)
         roster, cluster = self._current.read_roster(), self._choose_run()
         key = roster.find_current_key(roster.find_member(name), Role.MEMBER)
-        options = ["--this-run-only"] if cluster is self._current and self._has_abandoned_restore else []
         if cluster is self._current and self._random.random() < 0.5:
-            is_confirmed = try_command(
-                "member", "reissue", cluster.path, name, "--output", f"{path}-2", *options
-            )
+            is_confirmed = try_command("member", "reissue", cluster.path, name, "--output", f"{path}-2")
         else:
-            is_confirmed = try_command("member", "revoke", cluster.path, name, "--unlisted", *options)
+            is_confirmed = try_command("member", "revoke", cluster.path, name, "--unlisted")
         assert is_confirmed == (cluster is self._current)
         self._confirmed.revoked_keys += (key,) * is_confirmed
 
@@ -114,25 +109,22 @@ class OperatorModel:
         command += ["--restore-point", number, *(["--previous-run", previous.path] if previous else [])]
         expected = self._confirmed
         if not (is_complete := try_command(*command)):
-            assert previous is not self._current or self._has_abandoned_restore
+            assert previous is not self._current
             assert try_command(*command, "--trust-backup-members")
             expected = self._confirmed if previous is self._current else self._backed_up
-        (member,), is_readable = read_stored_exclusions(restored)
-        count = len(member.tags) // TAG_BYTES
-        assert is_readable
+        count = count_stored_exclusions(restored)
         assert count == expected.exclusion_count if is_complete else count >= expected.exclusion_count
         self._check_revocations(restored, expected)
         if self._random.random() < 0.25:
             self._start_run(self._current)
-            assert try_command("exclusions", "allow", self._current.path)
-            self._has_abandoned_restore = True
+            assert try_command("exclusions", "allow", self._current.path, "--abandon", get_run_id(restored))
             return
         # An unread run is not suspended, so the operator must not use it again.
         self._replaced = [self._current] if is_complete or previous is self._current else []
         for cluster in self.clusters:
             if cluster not in self._replaced:
                 stop_cluster(cluster)
-        self._current, self._has_abandoned_restore = restored, False
+        self._current = restored
         self._confirmed = ConfirmedChanges(count, expected.revoked_keys)
 
     def start_next_run(self):
@@ -140,15 +132,14 @@ class OperatorModel:
         for cluster in self._replaced:
             assert not try_command("init", next_run.path, "--previous-run", cluster.path)
             stop_cluster(cluster)
-        options = ["--this-run-only"] if self._has_abandoned_restore else []
-        assert try_command("init", next_run.path, "--previous-run", self._current.path, *options)
+        assert try_command("init", next_run.path, "--previous-run", self._current.path)
         (policy,) = next_run.read_config().plan.exclusion_policies
         assert policy.awaited_record_count == self._confirmed.exclusion_count
         self._check_revocations(next_run, self._confirmed)
         previous, self._current, self._replaced = self._current, next_run, []
         self.exclude_record(previous)
         stop_cluster(previous)
-        self._confirmed.exclusion_count, self._has_abandoned_restore = 0, False
+        self._confirmed.exclusion_count = 0
         assert self._exclude_records(next_run, "--complete")
         self._start_backups()
 

@@ -20,7 +20,6 @@ from bodega.node.server import ServerProcess
 from bodega.protocol.errors import InputError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.key_messages import GetRemainingQuota
-from bodega.protocol.run_settings import apply_changes, get_initial_settings
 from bodega.runtime.config_file import write_config_file
 from bodega.runtime.disk import Disk
 from bodega.runtime.environment import Runtime
@@ -33,7 +32,7 @@ from bodega.tagging.quota import (
     write_usage,
 )
 from bodega.transport.service import ServiceContext
-from tests.cluster.commands import run_command
+from tests.cluster.commands import run_command, save_ledger_limits
 from tests.cluster.test_init import MACHINES
 
 
@@ -195,8 +194,7 @@ def test_new_key_node_applies_the_ledger_limit_before_it_reaches_the_ledger(
         return await handler(Peer(Role.MEMBER, "archive", 7), GetRemainingQuota())
 
     cluster = create_cluster(node_count=1, settings={"key_service": {"max_evaluations_per_member": 70}})
-    settings = get_initial_settings(cluster.read_config().plan.manifest)
-    cluster.save_run_settings(apply_changes(settings, {"max_evaluations_per_member": ledger_limit}))
+    save_ledger_limits(cluster, max_evaluations_per_member=ledger_limit)
     if is_replacement:
         asyncio.run(replace_node(cluster, "key-1"))
     else:

@@ -9,6 +9,7 @@ from click.testing import CliRunner
 
 from bodega.cli.main import main
 from bodega.cluster import launcher
+from bodega.cluster.access import revocation
 from bodega.runtime.volatile_memory import delete_orphaned_pages
 from tests.cluster import test_replaced_runs
 from tests.cluster.commands import run_command
@@ -39,17 +40,18 @@ def is_key_refused(path):
     return "revoked" in CliRunner().invoke(main, ["refresh", "--credentials", str(path)]).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K334: the directory has never listed the name")
-def test_new_name_that_is_added_offline_after_a_named_operators_revocation_is_admitted(
-    cluster, add_holder, tmp_path
+def test_name_that_the_directory_has_never_listed_is_added_only_with_the_ledger(
+    cluster, add_holder, tmp_path, monkeypatch
 ):
     operator_path = add_holder("operator", cluster.path, "admin")
     run_command("member", "revoke", operator_path, "library", "--unlisted")
     launcher.stop_cluster(cluster)
     directory = shutil.copytree(cluster.path, tmp_path / "copy", ignore=shutil.ignore_patterns("nodes"))
-    path = add_holder("member", directory, "library")
+    with monkeypatch.context() as patch:
+        patch.setattr(revocation, "OUTAGE_TIMEOUT_SECONDS", 0.1)
+        run_command("member", "add", directory, "library", "--output", tmp_path / "a", expected_exit_code=2)
     serve_nodes(cluster)
-    assert not is_key_refused(path)
+    assert not is_key_refused(add_holder("member", directory, "library"))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K461: only the directory has the revocation")

@@ -95,7 +95,8 @@ def test_a_copied_directory_does_not_report_the_originals_health(start_new_clust
         "another copy" in run_command("member", "revoke", copy_path, "library", expected_exit_code=1).stderr
     )
     run_command("down", cluster.path)
-    run_command("member", "revoke", copy_path, "library")
+    run_command("member", "revoke", copy_path, "library", expected_exit_code=1)  # It has no ledger.
+    assert ClusterDirectory(copy_path).get_member("library").revoked
     assert (
         f"`bodega up '{copy_path}' --detach`" in run_command("status", copy_path, expected_exit_code=1).stdout
     )

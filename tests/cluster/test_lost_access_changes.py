@@ -129,6 +129,7 @@ def test_an_offline_revocation_covers_a_lost_key_although_the_clock_is_behind(
 
 
 @pytest.mark.parametrize("is_local", [True, False])
+@pytest.mark.usefixtures("shorten_outage_timeouts")
 def test_a_member_that_is_added_offline_after_a_named_operators_reissue_is_admitted(
     start_new_cluster, add_holder, tmp_path, is_local
 ):
@@ -197,6 +198,7 @@ def test_status_reports_a_revoked_operator_that_the_ledger_lacks(start_new_clust
     assert "revoked" in read_refusal("settings", path)
 
 
+@pytest.mark.usefixtures("shorten_outage_timeouts")
 def test_a_previous_run_without_its_ledger_data_is_not_trusted(start_new_cluster, add_holder, successor):
     cluster = start_new_cluster(**OPTIONS)
     path = add_holder("member", add_holder("operator", cluster.path, "admin"), "library")

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from bodega.cluster.access.key_usage import read_node_usage
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.exclusions.inheritance import collect_directory_exclusions
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.tagging.quota import IMPORT_MARKER_FILE_NAME
 from bodega.transport.tls import split_address
@@ -30,7 +29,6 @@ def test_restore_reads_a_stopped_cluster_without_one_node(start_new_cluster, tmp
     restored = ClusterDirectory(tmp_path / "restored")
     run_command("restore", tmp_path / "backup", restored.path, *options)
     assert count_stored_exclusions(restored) == 2
-    assert f"cannot suspend the nodes {lost_node} " in caplog.text
     key_directory = restored.get_node_directory("key-1")
     assert (key_directory / IMPORT_MARKER_FILE_NAME).exists() == (lost_node == "key-2")
     if lost_node == "key-2":
@@ -48,13 +46,6 @@ def cluster(tmp_path):
     return cluster
 
 
-def test_exclusions_are_incomplete_without_a_majority_of_the_servers(cluster):
-    for node, is_complete in [("server-1", True), ("server-2", False)]:
-        shutil.rmtree(cluster.get_node_directory(node))
-        exclusions = collect_directory_exclusions(cluster)
-        assert exclusions.is_complete == exclusions.has_all_members == is_complete
-
-
 def test_node_that_runs_from_another_path_is_not_lost(cluster):
     with socket.create_server(split_address(cluster.read_topology().processes["aggregator"].address)):
         assert not cluster.is_stopped_or_lost()
@@ -65,9 +56,4 @@ def test_node_on_another_machine_is_not_lost(cluster):
     remote = {"aggregator": replace(topology.processes["aggregator"], address="192.0.2.1:7400")}
     topology = replace(topology, version=topology.version + 1, processes=topology.processes | remote)
     cluster.save_topology(topology)
-    assert not cluster.is_stopped_or_lost()
-
-
-def test_directory_without_any_node_is_not_stopped(cluster):
-    shutil.rmtree(cluster.nodes_path)
     assert not cluster.is_stopped_or_lost()

@@ -28,21 +28,17 @@ from bodega.protocol.access_messages import (
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.encodings import get_download_option
 from bodega.protocol.enrollment_messages import CertifyMember, EnrollMember
-from bodega.protocol.errors import AccessDeniedError, InputError
+from bodega.protocol.errors import AccessDeniedError, InputError, RequestRefusedError
 from bodega.protocol.features import DIFFERENCE_DOWNLOADS
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.member_messages import ListMemberNames
-from bodega.protocol.run_settings import ChangeRunSettings, check_member_quota, get_initial_settings
+from bodega.protocol.run_settings import ChangeRunSettings, check_member_quota
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.transport.certificates import encode_public_key, generate_key
-from tests.cluster.commands import run_command
+from tests.cluster.commands import run_command, save_ledger_limits
 from tests.ledger.test_cluster_version import FINALIZATION
 from tests.ledger.test_ledger import NODE, run_ledger
-
-
-def save_ledger_limits(cluster, **limits):
-    cluster.save_run_settings(replace(get_initial_settings(cluster.read_config().plan.manifest), **limits))
 
 
 def read_node_configs(cluster):
@@ -165,7 +161,13 @@ def test_next_run_keeps_the_settings_and_features_of_a_named_operator(
     run_command("settings", operator_path, "--lease-seconds", 47, "--max-sessions-per-member", 7)
     run_command("feature", "enable", operator_path, DIFFERENCE_DOWNLOADS)
     for _ in ("serving", "stopped"):
-        plan = create_cluster(previous_run_path=previous_run.path, model_path=model_path).read_config().plan
+        plan = (
+            create_cluster(
+                previous_run_path=previous_run.path, model_path=model_path, ignores_successors=True
+            )
+            .read_config()
+            .plan
+        )
         assert plan.manifest.lease_seconds == 47
         assert plan.run_settings.get_limits() == {"max_sessions_per_member": 7}
         assert get_download_option(plan.manifest) == "differences"
@@ -210,7 +212,12 @@ def test_next_run_drops_an_insufficient_member_quota_of_cluster_toml(create_clus
     assert next_run.read_config().plan.settings == {"store": {"max_pending_update_count": 90}}
     assert "cluster.toml: member_quota_bytes=300000 must hold two updates" in caplog.text
     with pytest.raises(InputError, match="must hold two updates"):
-        create_cluster(previous_run_path=previous_run.path, model_path=model_path, settings=settings)
+        create_cluster(
+            previous_run_path=previous_run.path,
+            model_path=model_path,
+            settings=settings,
+            ignores_successors=True,
+        )
 
 
 @pytest.mark.parametrize(
@@ -222,10 +229,7 @@ def test_next_run_drops_an_insufficient_member_quota_of_cluster_toml(create_clus
         "replace a lost directory while stopped",
         "replace without a leader",
         "replace beside a running follower",
-        pytest.param(
-            "replace on another host without a leader",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K578: no replica is local"),
-        ),
+        "replace on another host without a leader",
     ],
 )
 def test_new_key_node_has_the_quota_and_revocations_of_a_named_operator(
@@ -250,6 +254,11 @@ def test_new_key_node_has_the_quota_and_revocations_of_a_named_operator(
             stop_nodes([cluster.get_node_directory("server-1")])  # key-2 keeps running.
         if "another host" in operation:
             monkeypatch.setattr(ClusterDirectory, "is_local", lambda *_: False)
+        if "leader" in operation or "follower" in operation:
+            monkeypatch.setattr("bodega.cluster.operations.nodes._LEDGER_TIMEOUT_SECONDS", 0.5)
+            with pytest.raises(RequestRefusedError, match="needs the ledger"):
+                asyncio.run(replace_node(cluster, "key-1"))
+            return
         asyncio.run(replace_node(cluster, "key-1"))
     config = read_config_file(layout.get_config_path(directory), NodeConfig)
     assert config.initial_limits == {"max_evaluations_per_member": 300}

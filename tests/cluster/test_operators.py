@@ -390,7 +390,7 @@ def test_operators_revocations_and_the_log_survive_the_restore_of_an_earlier_poi
     run_command("replace-key", "--credentials", member_path)
     stop_cluster(cluster)
     # The stopped ledger cannot answer, so the length of this timeout does not affect the result.
-    monkeypatch.setattr("bodega.cluster.backup.successors.LEDGER_TIMEOUT_SECONDS", 0.1)
+    monkeypatch.setattr("bodega.cluster.handover.seal.LEDGER_TIMEOUT_SECONDS", 0.1)
 
     restored = ClusterDirectory(tmp_path / "restored")
     keys = ["--tag-key", tmp_path / "key", "--authority", tmp_path / "authority"]

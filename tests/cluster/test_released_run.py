@@ -115,6 +115,7 @@ def test_a_killed_run_at_cluster_version_5_continues_exactly(tmp_path, release, 
 
 def test_next_run_says_that_members_must_upgrade_only_if_it_tags_by_later_rules(tmp_path, capsys):
     with extract_run("0.4.0-sum", tmp_path):
+        run_command("migrate", tmp_path / "cluster")
         run_command("init", tmp_path / "second", "--previous-run", tmp_path / "cluster")
         assert "must first install" in capsys.readouterr().err
         run_command("init", tmp_path / "third", "--previous-run", tmp_path / "second")

@@ -1,23 +1,30 @@
 """The handover from a run to the one that replaces it."""
 
 import asyncio
-import errno
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import pytest
+from click.testing import CliRunner
 from msgspec.structs import replace
 
-from bodega.cluster import initialize, launcher
+from bodega.cli.main import main
+from bodega.cluster import launcher
 from bodega.cluster.backup import restore
-from bodega.cluster.backup.handover import Handover
+from bodega.cluster.backup.node_data import NodeDataWriter
 from bodega.cluster.backup.repository import BackupRepository
-from bodega.cluster.backup.storage import BackupStorage
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.exclusions.stopped_cluster import read_stored_exclusions
-from bodega.protocol.errors import InputError
+from bodega.cluster.exclusions.snapshot import count_tags, merge_exclusions
+from bodega.cluster.handover import old_runs
+from bodega.node.layout import get_group_directory
+from bodega.protocol.errors import InputError, OutcomeUnknownError
+from bodega.protocol.exclusions import MemberExclusions
 from bodega.protocol.ledger_messages import AcceptedUpdate
-from bodega.protocol.tags import TAG_BYTES
+from bodega.protocol.topology import LEDGER_GROUP
+from bodega.raft.storage import ReplicaDirectory
+from bodega.runtime.disk import Disk
+from bodega.shard.storage import _load_checkpoint
 from tests.cluster.backups import Member, back_up_cluster, export_keys
 from tests.cluster.commands import get_status, run_command
 from tests.cluster.test_exclusions import exclude_texts
@@ -51,13 +58,23 @@ def restore_backup(cluster, tmp_path):
             launcher.stop_cluster(restored)
 
 
+def read_restored_exclusions(cluster):
+    """Read the shards' checkpoints of a restored cluster that has not changed its exclusions since."""
+    topology, members = cluster.read_topology(), []
+    for group in topology.replicas.keys() - {LEDGER_GROUP}:
+        name = topology.replicas[group][0]
+        path = get_group_directory(cluster.get_node_directory(topology.processes[name].node), name, group)
+        checkpoint = _load_checkpoint(ReplicaDirectory(Disk(), path).state_path, Disk())
+        members += [MemberExclusions(member.policy, member.tags) for member in checkpoint.exclusions]
+    return merge_exclusions(members)
+
+
 def count_stored_exclusions(cluster):
-    return sum(len(member.tags) for member in read_stored_exclusions(cluster)[0]) // TAG_BYTES
+    return count_tags(read_restored_exclusions(cluster))
 
 
-def read_files(cluster):
-    paths = [path for path in cluster.path.rglob("*") if path.is_file() and path.suffix != ".pid"]
-    return {path: path.read_bytes() for path in paths}
+def get_run_id(cluster):
+    return cluster.read_config().plan.manifest.run_id
 
 
 def test_run_that_was_replaced_before_its_first_backup_is_superseded(restore_backup, tmp_path):
@@ -74,33 +91,61 @@ def test_trial_neither_suspends_a_stopped_run_nor_takes_over_its_backup(cluster,
     run_command("operator", "add", cluster.path, "admin", "--output", tmp_path / "admin.toml")
     run_command("member", "revoke", tmp_path / "admin.toml", "press")  # Only the ledger has it.
     run_command("down", cluster.path)
-    contents = read_files(cluster)
     trial = restore_backup("trial", "--trial", "--previous-run", cluster.path)
     assert trial.get_member("press").revoked
-    assert read_files(cluster) == contents
+    assert cluster.is_stopped()
+    run_command("up", cluster.path, "--detach")
+    assert not get_status(cluster).are_exclusions_suspended
     run_command("up", trial.path, "--detach")
     result = run_command("backup", trial.path, "--output", tmp_path / "backup", expected_exit_code=2)
     assert "use another backup directory" in result.stderr
 
 
-def test_revocation_during_a_restore_is_reported_and_a_failed_restore_keeps_the_suspension(
-    cluster, restore_backup, caplog
+def test_change_during_a_restore_is_either_inherited_or_refused(
+    cluster, restore_backup, add_holder, tmp_path
 ):
-    def revoke_and_fail(*_):
-        assert get_status(cluster).are_exclusions_suspended
-        result = run_command("member", "revoke", cluster.path, "press", expected_exit_code=2)
-        assert "does not reach" in result.stderr
-        raise InputError("a full disk")
+    def change_access(writer, write_blobs=NodeDataWriter._write_blobs):
+        def run_commands():
+            exclude_texts(tmp_path / "press.toml", ["a"])
+            run_command("member", "revoke", cluster.path, "early")
 
-    assert "cannot be revoked" in restore_backup("a", "--revoke-operator", "operator", expected_exit_code=2)
+        with ThreadPoolExecutor() as pool:  # This thread runs an event loop.
+            pool.submit(run_commands).result()
+        write_blobs(writer)
+
+    def attempt_changes(*_):
+        assert "does not reach" in read_refusal("member", "revoke", cluster.path, "late")
+        exclude_texts(tmp_path / "press.toml", ["b"], expected_exit_code=1)
+        assert "may be in use" in restore_backup("concurrent", expected_exit_code=2)
+
+    for name in ("early", "late"):
+        add_holder("member", cluster.path, name)
+    with (
+        mock.patch.object(NodeDataWriter, "_write_blobs", change_access),
+        mock.patch.object(restore, "write_initial_policies", attempt_changes),
+    ):
+        restored = restore_backup("restored")
+    assert (count_stored_exclusions(restored), restored.get_member("early").revoked) == (1, True)
+
+
+def test_failed_restore_releases_its_seal(cluster, restore_backup, tmp_path):
+    with mock.patch.object(restore, "write_initial_policies", side_effect=InputError("a full disk")):
+        assert "a full disk" in restore_backup("failed", expected_exit_code=2)
+    exclude_texts(tmp_path / "press.toml", ["a"])
+    assert count_stored_exclusions(restore_backup("restored")) == 1
+
+
+def test_restore_that_cannot_seal_a_readable_run_needs_a_confirmation(cluster, restore_backup):
+    with mock.patch.object(old_runs, "set_seal", side_effect=OutcomeUnknownError("a full disk")):
+        assert "--trust-backup-members" in restore_backup("refused", expected_exit_code=2)
     assert not get_status(cluster).are_exclusions_suspended
-    with mock.patch.object(initialize, "write_cluster", revoke_and_fail):
-        assert "a full disk" in restore_backup("restored", expected_exit_code=2)
-    assert cluster.get_member("press").revoked
-    assert get_status(cluster).are_exclusions_suspended
-    assert "leaves the old run suspended" in caplog.text
-    run_command("exclusions", "allow", cluster.path)
-    run_command("member", "revoke", cluster.path, "press")
+
+
+def test_restore_from_a_moved_backup_needs_no_confirmation(cluster, restore_backup, tmp_path):
+    first = restore_backup("first")
+    run_command("down", cluster.path)
+    (tmp_path / "backup").rename(tmp_path / "moved")
+    restore_backup("second", "--previous-run", first.path, backup_name="moved")
 
 
 def test_stopped_run_is_suspended_before_it_serves_until_the_operator_resumes_it(create_cluster, tmp_path):
@@ -114,7 +159,7 @@ def test_stopped_run_is_suspended_before_it_serves_until_the_operator_resumes_it
     report = exclude_texts(tmp_path / "press.toml", ["a"], expected_exit_code=1)
     assert "restored or next run" in report["error"]
     assert "bodega exclusions allow" in run_command("status", cluster.path).stdout
-    run_command("exclusions", "allow", cluster.path)
+    run_command("exclusions", "allow", cluster.path, "--successor", tmp_path / "next")
     run_command("down", cluster.path)
     run_command("up", cluster.path, "--detach")
     exclude_texts(tmp_path / "press.toml", ["a"])
@@ -200,127 +245,6 @@ def test_restore_keeps_the_settings_that_were_edited_in_node_toml(
     assert list_settings(restore_backup("third", "--trial", "--trust-backup-members")) == [saved]
 
 
-def test_resumed_run_must_be_read_and_outranks_its_abandoned_successor(cluster, restore_backup, tmp_path):
-    abandoned = restore_backup("abandoned")
-    run_command("up", abandoned.path, "--detach")
-    run_command("exclusions", "lift", abandoned.path, "press")
-    run_command("down", abandoned.path)
-    run_command("exclusions", "allow", cluster.path, "press")
-    exclude_texts(tmp_path / "press.toml", ["a", "b"])
-    options = ["--previous-run", abandoned.path]
-    Handover("killed").suspend_directory(cluster)  # Neither its cleanup nor its completion runs.
-    assert "lacks the other's lift" in restore_backup("refused", *options, expected_exit_code=2)
-    assert (
-        count_stored_exclusions(restore_backup("trial", *options, "--trial", "--trust-backup-members")) == 2
-    )
-    run_command("down", cluster.path)
-    refusal = restore_backup("refused", *options, expected_exit_code=2)
-    assert f"run {cluster.read_config().plan.manifest.run_id} cannot be read" in refusal
-    confirmed = restore_backup("confirmed", *options, "--trust-backup-members")
-    restore_backup("later", "--previous-run", confirmed.path)  # That run stands for the resumed one.
-
-
-def test_restore_fails_if_its_suspension_ends_and_keeps_that_of_a_concurrent_restore(cluster, restore_backup):
-    def resume_run(*_):
-        run_command("exclusions", "allow", cluster.path)
-
-    def restore_and_fail(*_):
-        with mock.patch.object(restore, "write_initial_policies"):
-            restore_backup("concurrent")
-        raise InputError("a full disk")
-
-    with mock.patch.object(restore, "write_initial_policies", resume_run):
-        assert "has ended the suspension" in restore_backup("overtaken", expected_exit_code=2)
-    with mock.patch.object(restore, "write_initial_policies", restore_and_fail):
-        assert "a full disk" in restore_backup("failed", expected_exit_code=2)
-    assert get_status(cluster).are_exclusions_suspended
-
-
-def test_resumed_run_must_be_read_although_its_successor_wrote_the_newest_point(
-    cluster, restore_backup, tmp_path
-):
-    abandoned = restore_backup("abandoned")
-    run_command("up", abandoned.path, "--detach")
-    back_up_cluster(abandoned, tmp_path / "backup")
-    run_command("down", abandoned.path)
-    run_command("exclusions", "allow", cluster.path)
-    refusal = restore_backup("refused", "--previous-run", abandoned.path, expected_exit_code=2)
-    assert f"the resumed run {cluster.read_config().plan.manifest.run_id} cannot be read" in refusal
-
-
-@pytest.mark.parametrize("is_named_operator", [False, True])
-def test_resumption_needs_a_backup_that_records_it(
-    cluster, restore_backup, add_holder, tmp_path, is_named_operator
-):
-    path = add_holder("operator", cluster.path, "admin") if is_named_operator else cluster.path
-    (cluster.path / "backup-locations").unlink()  # As if a named operator had made the backup.
-    Handover("killed").suspend_directory(cluster)
-    run_command("exclusions", "allow", path)  # The run has no successor.
-    abandoned = restore_backup("abandoned")
-    (tmp_path / "empty").mkdir()
-    assert "--backup" in read_refusal("exclusions", "allow", path, "press")
-    assert "no restore point" in read_refusal("exclusions", "allow", path, "--backup", tmp_path / "empty")
-    assert "no member" in read_refusal("exclusions", "allow", path, "typo", "--backup", tmp_path / "backup")
-    assert get_status(cluster).are_exclusions_suspended
-    assert not BackupRepository(tmp_path / "backup").read_resumptions()
-    run_command("exclusions", "allow", path, "--backup", tmp_path / "backup")
-    run_command("exclusions", "allow", path, "press", "--quota", 5)  # It ends no suspension.
-    run_command("down", cluster.path)
-    refusal = restore_backup("refused", "--previous-run", abandoned.path, expected_exit_code=2)
-    assert f"run {cluster.read_config().plan.manifest.run_id} cannot be read" in refusal
-
-
-def test_resumption_needs_a_confirmation_if_a_backup_is_unavailable(cluster, restore_backup, tmp_path):
-    restore_backup("abandoned")
-    (tmp_path / "backup").rename(tmp_path / "unmounted")
-    assert "--ignore-unavailable-backups" in read_refusal("exclusions", "allow", cluster.path)
-    assert get_status(cluster).are_exclusions_suspended
-    run_command("exclusions", "allow", cluster.path, "--ignore-unavailable-backups")
-    assert not get_status(cluster).are_exclusions_suspended
-
-
-@pytest.mark.parametrize("is_stopped", [False, True])
-def test_abandoned_next_run_needs_no_option(cluster, add_holder, tmp_path, is_stopped):
-    operator_path = add_holder("operator", cluster.path, "admin")
-    if is_stopped:
-        run_command("down", cluster.path)
-    run_command("init", tmp_path / "next", "--previous-run", cluster.path)
-    run_command("up", cluster.path, "--detach")
-    assert get_status(cluster).are_exclusions_suspended
-    run_command("exclusions", "allow", cluster.path if is_stopped else operator_path)
-    assert not get_status(cluster).are_exclusions_suspended
-
-
-def test_resumption_needs_the_backup_from_which_the_successor_was_restored(cluster, restore_backup, tmp_path):
-    (cluster.path / "backup-locations").unlink()  # As if a named operator had made the first backup.
-    back_up_cluster(cluster, tmp_path / "other-backup")
-    abandoned = restore_backup("abandoned")
-    assert abandoned.read_config().plan.manifest.run_id in read_refusal("exclusions", "allow", cluster.path)
-    assert get_status(cluster).are_exclusions_suspended
-    run_command("exclusions", "allow", cluster.path, "--backup", tmp_path / "backup")
-    run_command("down", cluster.path)
-    refusal = restore_backup("refused", "--previous-run", abandoned.path, expected_exit_code=2)
-    assert f"run {cluster.read_config().plan.manifest.run_id} cannot be read" in refusal
-
-
-def test_restore_from_a_copy_looks_for_a_resumption_in_the_original_backup(cluster, restore_backup, tmp_path):
-    def restore_copy(*options, **keywords):
-        return restore_backup("trial", "--trial", *options, backup_name="copy", **keywords)
-
-    options = ["--previous-run", restore_backup("abandoned").path]
-    shutil.copytree(tmp_path / "backup", tmp_path / "copy")
-    run_command("down", cluster.path)
-    shutil.rmtree(restore_copy(*options).path)
-    run_command("up", cluster.path, "--detach")
-    run_command("exclusions", "allow", cluster.path)
-    run_command("down", cluster.path)
-    run_id = cluster.read_config().plan.manifest.run_id
-    assert f"the ledger of run {run_id} cannot be read" in restore_copy(*options, expected_exit_code=2)
-    (tmp_path / "backup").rename(tmp_path / "unmounted")
-    (tmp_path / "backup").mkdir()
-    assert f"the replaced run {run_id} cannot be read" in restore_copy(*options, expected_exit_code=2)
-
-
 @pytest.mark.parametrize("is_named_operator", [False, True])
 def test_new_command_starts_no_second_backup_where_one_has_disappeared(
     cluster, add_holder, tmp_path, is_named_operator
@@ -336,32 +260,10 @@ def test_new_command_starts_no_second_backup_where_one_has_disappeared(
     run_command(*command)
 
 
-def test_refused_restore_suspends_no_run(cluster, restore_backup):
-    restore_backup("abandoned")
-    run_command("exclusions", "allow", cluster.path)
-    assert "never backed up" in restore_backup("refused", expected_exit_code=2)
+def test_refused_restore_seals_no_run(cluster, restore_backup, tmp_path):
+    BackupRepository(tmp_path / "backup").record_restored_run("unseen", [get_run_id(cluster)])
+    assert "run unseen may be in use" in restore_backup("refused", expected_exit_code=2)
     assert not get_status(cluster).are_exclusions_suspended
-
-
-def test_restore_fails_if_its_suspension_ends_and_another_command_sets_it_again(
-    cluster, restore_backup, tmp_path
-):
-    def exclude_between_suspensions(*_):
-        run_command("exclusions", "allow", cluster.path, "press")
-        exclude_texts(tmp_path / "press.toml", ["a"])
-        Handover("concurrent").suspend_directory(cluster)
-
-    with mock.patch.object(restore, "write_initial_policies", exclude_between_suspensions):
-        assert "has ended the suspension" in restore_backup("overtaken", expected_exit_code=2)
-    assert count_stored_exclusions(restore_backup("restored")) == 1
-
-
-def test_killed_restore_of_a_stopped_run_suspends_it_and_leaves_no_successor(cluster, restore_backup):
-    run_command("down", cluster.path)
-    Handover("killed").suspend_directory(cluster)  # Neither its cleanup nor its completion runs.
-    run_command("up", cluster.path, "--detach")
-    assert get_status(cluster).are_exclusions_suspended
-    restore_backup("restored")
 
 
 def test_restore_ignores_only_the_invalid_settings_of_cluster_toml(cluster, restore_backup, tmp_path, caplog):
@@ -378,82 +280,11 @@ def test_restore_ignores_only_the_invalid_settings_of_cluster_toml(cluster, rest
     assert "ignoring the setting failure_timeout_second" in caplog.text
 
 
-def test_abandoned_runs_lift_keeps_the_exclusions_of_an_unread_resumed_run(cluster, restore_backup, tmp_path):
-    exclude_texts(tmp_path / "press.toml", ["a", "b"])
-    back_up_cluster(cluster, tmp_path / "backup")
-    abandoned = restore_backup("abandoned")
-    run_command("up", abandoned.path, "--detach")
-    run_command("exclusions", "lift", abandoned.path, "press")
-    back_up_cluster(abandoned, tmp_path / "backup")
-    run_command("exclusions", "allow", cluster.path)
-    run_command("down", cluster.path)
-    for number in (2, 3):  # The resumed run's restore point, and the abandoned run's.
-        restored = restore_backup(
-            f"r{number}", "--restore-point", number, "--trial", "--trust-backup-members"
-        )
-        assert count_stored_exclusions(restored) == 2
-    assert "lacks the other's lift" in restore_backup("refused", expected_exit_code=2)
-
-
-def test_stopped_run_is_suspended_without_the_markers(cluster, restore_backup):
-    run_command("down", cluster.path)
-    restore_backup("restored", "--previous-run", cluster.path)
-    for path in cluster.nodes_path.glob("*/run-*-replaced-by-*"):
-        path.unlink()
-    run_command("up", cluster.path, "--detach")
-    assert get_status(cluster).are_exclusions_suspended
-
-
-def test_resumption_cancels_a_suspension_that_was_not_delivered(cluster, restore_backup):
-    run_command("down", cluster.path)
-    restore_backup("abandoned", "--previous-run", cluster.path)
-    launcher.start_cluster(cluster)  # Unlike `bodega up`, it sends the ledger nothing.
-    asyncio.run(launcher.wait_until_serving(cluster))
-    run_command("exclusions", "allow", cluster.path)
-    run_command("up", cluster.path, "--detach")
-    assert not get_status(cluster).are_exclusions_suspended
-
-
-@pytest.mark.parametrize("is_stopped_again", [False, True])
-def test_restore_fails_if_the_stopped_run_is_started_and_resumed(cluster, restore_backup, is_stopped_again):
-    def resume_run(*_):
-        run_command("up", cluster.path, "--detach")
-        run_command("exclusions", "allow", cluster.path)
-        if is_stopped_again:
-            run_command("down", cluster.path)
-
-    run_command("down", cluster.path)
-    with mock.patch.object(restore, "write_initial_policies", resume_run):
-        refusal = restore_backup("overtaken", "--previous-run", cluster.path, expected_exit_code=2)
-    assert "has ended the suspension" in refusal
-
-
-def test_restore_fails_if_the_stopped_run_is_resumed_and_suspended_again(cluster, restore_backup, tmp_path):
-    def exclude_between_suspensions(*_):
-        run_command("up", cluster.path, "--detach")
-        run_command("exclusions", "allow", cluster.path)
-        exclude_texts(tmp_path / "press.toml", ["a"])
-        Handover("concurrent").suspend_directory(cluster)
-
-    run_command("down", cluster.path)
-    with mock.patch.object(restore, "write_initial_policies", exclude_between_suspensions):
-        refusal = restore_backup("overtaken", "--previous-run", cluster.path, expected_exit_code=2)
-    assert "has ended the suspension" in refusal
-    assert count_stored_exclusions(restore_backup("restored", "--previous-run", cluster.path)) == 1
-
-
 def test_restore_that_refuses_an_argument_suspends_no_run(cluster, restore_backup):
     assert "cannot create" in restore_backup("press.toml/restored", expected_exit_code=2)
+    assert "cannot be revoked" in restore_backup("a", "--revoke-operator", "operator", expected_exit_code=2)
     restore_backup("refused", "--revoke", "", expected_exit_code=2)
     assert not get_status(cluster).are_exclusions_suspended
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K614: the new suspension hides the resumption")
-def test_restore_after_a_killed_one_needs_no_abandoned_next_run(cluster, restore_backup, tmp_path):
-    run_command("init", tmp_path / "next", "--previous-run", cluster.path)
-    run_command("exclusions", "allow", cluster.path)
-    Handover("killed").suspend_directory(cluster)
-    restore_backup("restored", "--previous-run", cluster.path)
 
 
 def test_next_run_that_refuses_a_running_key_node_suspends_no_run(start_new_cluster, tmp_path):
@@ -462,14 +293,11 @@ def test_next_run_that_refuses_a_running_key_node_suspends_no_run(start_new_clus
     assert not get_status(cluster).are_exclusions_suspended
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K615: no record shows the confirmation")
-def test_unrecorded_restore_needs_only_one_confirmation(cluster, restore_backup):
-    with mock.patch.object(BackupRepository, "record_restored_run", side_effect=OSError("read-only")):
-        restore_backup("unrecorded")
-    assert "was read-only" in read_refusal("exclusions", "allow", cluster.path)
-    run_command("exclusions", "allow", cluster.path, "--ignore-unavailable-backups")
-    restore_backup("abandoned")
-    run_command("exclusions", "allow", cluster.path)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K545: the location has never been used")
+def test_first_backup_writes_nothing_below_the_mount_point_of_an_unmounted_volume(cluster, tmp_path):
+    (mount_path := tmp_path / "volume").mkdir()
+    CliRunner().invoke(main, ["backup", str(cluster.path), "--output", str(mount_path / "backups" / "run-1")])
+    assert not any(mount_path.iterdir())
 
 
 def test_backup_through_a_link_on_an_unmounted_volume_is_refused(cluster, tmp_path):
@@ -484,34 +312,6 @@ def test_backup_through_a_link_on_an_unmounted_volume_is_refused(cluster, tmp_pa
     volume_path.mkdir()
     assert "Mount its volume" in read_refusal(*command)
     assert not any(volume_path.iterdir())
-
-
-def refuse_resumption(cluster, read_only_path, *options):
-    """Run `exclusions allow`, which records the resumption in the backups before `read_only_path`."""
-    record_resumption = BackupRepository.record_resumption
-
-    def record_unless_read_only(repository, *arguments):
-        if repository.location == BackupRepository(read_only_path).location:
-            raise OSError("read-only")
-        record_resumption(repository, *arguments)
-
-    with mock.patch.object(BackupRepository, "record_resumption", record_unless_read_only):
-        assert "stays suspended" in read_refusal("exclusions", "allow", cluster.path, *options)
-
-
-def test_restore_needs_the_next_run_after_a_refused_resumption(cluster, restore_backup, tmp_path):
-    back_up_cluster(cluster, tmp_path / "offsite")
-    run_command("init", tmp_path / "next", "--previous-run", cluster.path)
-    refuse_resumption(cluster, tmp_path / "offsite")
-    next_run_id = ClusterDirectory(tmp_path / "next").read_config().plan.manifest.run_id
-    assert next_run_id in restore_backup("refused", "--previous-run", cluster.path, expected_exit_code=2)
-
-
-def test_resumption_needs_the_source_backup_after_a_refused_resumption(cluster, restore_backup, tmp_path):
-    offsite_path = shutil.copytree(tmp_path / "backup", tmp_path / "offsite")
-    restore_backup("abandoned", backup_name="offsite")
-    refuse_resumption(cluster, offsite_path, "--backup", offsite_path)
-    assert "does not know the backup" in read_refusal("exclusions", "allow", cluster.path)
 
 
 def test_restore_accepts_a_previous_run_with_empty_node_directories(cluster, restore_backup):
@@ -533,59 +333,47 @@ def test_restore_keeps_the_saved_settings_of_a_serving_node_with_invalid_ones(
     assert "ignoring the current settings" in caplog.text
 
 
-def test_run_with_unmounted_node_volumes_is_suspended_once_they_return(
-    cluster, restore_backup, tmp_path, caplog
+@pytest.mark.parametrize(
+    ("volume_name", "uses_up"),
+    [
+        ("nodes", True),
+        ("nodes/server-1", True),
+        pytest.param(
+            "nodes/server-1",
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="K760: only `bodega up` writes its marker"
+            ),
+        ),
+    ],
+)
+def test_run_with_an_unmounted_volume_needs_a_confirmation_and_is_sealed_once_that_returns(
+    cluster, restore_backup, tmp_path, caplog, volume_name, uses_up
 ):
     run_command("down", cluster.path)
-    for path in (paths := cluster.list_node_directories()):
-        path.rename(tmp_path / f"volume-{path.name}")
-        path.mkdir()
-    restore_backup("restored", "--previous-run", cluster.path, "--trust-backup-members")
-    for path in paths:
-        (tmp_path / f"volume-{path.name}").rename(path)
-    run_command("up", cluster.path, "--detach")
-    assert get_status(cluster).are_exclusions_suspended
-    assert "cannot suspend the nodes aggregator, server-1" in caplog.text
-
-
-def test_returned_nodes_are_suspended_from_their_start_until_a_resumption(cluster, restore_backup, tmp_path):
-    run_command("down", cluster.path)
-    (path := cluster.get_node_directory("server-1")).rename(tmp_path / "volume")
+    (path := cluster.path / volume_name).rename(tmp_path / "volume")
     path.mkdir()
+    assert cluster.is_stopped_or_lost()  # The new key nodes therefore wait for the quota counts.
+    assert "can be lost" in restore_backup("refused", "--previous-run", cluster.path, expected_exit_code=2)
     restore_backup("restored", "--previous-run", cluster.path, "--trust-backup-members")
+    assert "is not sealed" in caplog.text
     (tmp_path / "volume").rename(path)
-    with mock.patch.object(launcher, "deliver_initial_quotas"):  # As before the last step of `up`.
+    if uses_up:
         run_command("up", cluster.path, "--detach")
+    else:
+        asyncio.run(launcher.launch_cluster(cluster))
     assert get_status(cluster).are_exclusions_suspended
-    run_command("exclusions", "allow", cluster.path)
-    run_command("down", cluster.path)
-    run_command("up", cluster.path, "--detach")
-    assert not get_status(cluster).are_exclusions_suspended
 
 
 @pytest.mark.parametrize("has_previous_run", [False, True])
+@pytest.mark.usefixtures("shorten_outage_timeouts")
 def test_restore_ignores_an_invalid_node_setting_of_the_backup(
     cluster, restore_backup, tmp_path, caplog, has_previous_run
 ):
     edit_settings(cluster.get_node_directory("server-1"), {"ledger": {"tick_seconds": 0.3, "tick": 1}})
     back_up_cluster(cluster, tmp_path / "backup")
     run_command("down", cluster.path)
-    options = ["--previous-run", cluster.path] if has_previous_run else ["--trust-backup-members"]
-    configs = read_node_configs(restore_backup("restored", *options)).values()
+    options = ["--previous-run", cluster.path] * has_previous_run  # That setting keeps its ledger down.
+    configs = read_node_configs(restore_backup("restored", "--trust-backup-members", *options)).values()
     assert [c.settings for c in configs if c.name == "server-1"] == [{"ledger": {"tick_seconds": 0.3}}]
     assert "ignoring the setting tick of node.toml of server-1" in caplog.text
-
-
-def test_restore_after_a_resumption_needs_no_outdated_restore_point(cluster, restore_backup, tmp_path):
-    def read_unless_first(storage, name, read_file=BackupStorage.read_file):
-        if name == "restore-points/00000001":
-            raise OSError(errno.EIO, "Input/output error")
-        return read_file(storage, name)
-
-    back_up_cluster(cluster, tmp_path / "backup")
-    abandoned = restore_backup("abandoned")
-    run_command("up", abandoned.path, "--detach")
-    back_up_cluster(abandoned, tmp_path / "backup")
-    run_command("exclusions", "allow", cluster.path)
-    with mock.patch.object(BackupStorage, "read_file", read_unless_first):
-        restore_backup("restored", "--previous-run", cluster.path)

@@ -1,6 +1,5 @@
 """An old members.toml lacks later members and revocations."""
 
-import asyncio
 import json
 import shutil
 from unittest import mock
@@ -11,7 +10,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from msgspec.structs import replace
 
 from bodega.cluster.access.invitations import invite_members
-from bodega.cluster.access.revocation import revoke_credentials
+from bodega.cluster.access.revocation import record_credentials_revocation
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.launcher import stop_cluster
 from bodega.protocol.errors import AccessDeniedError, InputError, RequestRefusedError
@@ -142,8 +141,8 @@ def test_credentials_with_another_members_certificate_revoke_nobody(
     builder = certificates.start_certificate(other.subject, own.subject, key.public_key())
     chain = certificates.sign_certificate(builder, signing_key) + credentials.tls.certificate
     with pytest.raises(InputError, match="not those of a member"):
-        asyncio.run(
-            revoke_credentials(cluster, replace(credentials, tls=replace(credentials.tls, certificate=chain)))
+        record_credentials_revocation(
+            cluster, replace(credentials, tls=replace(credentials.tls, certificate=chain))
         )
     run_command("member", "revoke", cluster.path, "--credentials", path)
     assert cluster.read_roster().list_revocation_ids() == [cluster.get_member("library").number]
@@ -156,7 +155,9 @@ def test_a_revocation_during_an_outage_covers_the_members_of_another_copy(cluste
     run_command("member", "add", cluster.path, "library", "--output", tmp_path / "second.toml")
     with mock.patch.object(ClusterDirectory, "check_started", side_effect=RequestRefusedError("no leader")):
         run_command("member", "revoke", copy.path, "library", expected_exit_code=1)
-        run_command("member", "add", copy.path, "library", "--output", tmp_path / "third.toml")
+        run_command(
+            "member", "add", copy.path, "library", "--output", tmp_path / "third.toml", "--trust-members-file"
+        )
     assert any("--resend" in problem.action for problem in get_status(copy).problems)
     run_command("member", "revoke", copy.path, "--resend")
     with pytest.raises(AccessDeniedError, match="revoked"):

@@ -108,13 +108,15 @@ def test_revoking_a_name_covers_an_unlisted_member_that_took_it_again(
 def test_running_ledger_commits_a_deferred_revocation(cluster):
     assert not fetch_revoked_numbers(cluster)
     with mock.patch.object(revocation, "pull_roster", side_effect=OutcomeUnknownError("an outage")):
-        assert "configuration" in run_command("member", "revoke", cluster.path, "library").stderr
+        assert (
+            "not complete"
+            in run_command("member", "revoke", cluster.path, "library", expected_exit_code=1).stderr
+        )
     expected_ids = set(cluster.read_roster().list_revocation_ids())
     assert cluster.get_member("library").number in expected_ids
     wait_until(lambda: set(fetch_revoked_numbers(cluster)) == expected_ids, 60)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K692: the restore reads only the ledger")
 def test_restore_before_the_leaders_next_tick_has_a_deferred_revocation(create_cluster, tmp_path):
     cluster = create_cluster(node_count=1, shard_count=1, tag_scheme="shared-key")
     with get_config_path(cluster.get_node_directory("server-1")).open("a") as file:
@@ -122,7 +124,8 @@ def test_restore_before_the_leaders_next_tick_has_a_deferred_revocation(create_c
     asyncio.run(launch_cluster(cluster))
     cluster.add_member("library", tmp_path / "leaked.toml")
     back_up_cluster(cluster, tmp_path / "backup")
-    with mock.patch.object(revocation, "pull_roster", side_effect=OutcomeUnknownError("an outage")):
+    outcomes = [OutcomeUnknownError("an outage"), mock.DEFAULT]
+    with mock.patch.object(revocation, "pull_roster", side_effect=outcomes):
         run_command("member", "revoke", cluster.path, "library")
     run_command("restore", tmp_path / "backup", tmp_path / "restored", *export_keys(cluster, tmp_path))
     assert ClusterDirectory(tmp_path / "restored").get_member("library").revoked

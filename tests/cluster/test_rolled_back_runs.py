@@ -56,7 +56,7 @@ def test_marks_show_a_rollback_to_a_restore_a_next_run_and_an_audit(cluster, res
     with roll_back_directory(cluster, cluster.nodes_path, tmp_path / "image", keeps_marks=True):
         exclude_texts(tmp_path / "press.toml", ["a"])
     refusal = restore_backup("restored", "--previous-run", cluster.path, expected_exit_code=2)
-    assert "was wiped or rolled back" in refusal
+    assert "was rolled back" in refusal
     assert "--trust-members-file" in read_refusal("init", tmp_path / "next", "--previous-run", cluster.path)
     assert "ledger were rolled back" in run_command("audit", cluster.path, expected_exit_code=1).stdout
     test_replaced_runs.start_restored_cluster(cluster)
@@ -73,13 +73,14 @@ def test_rollback_is_reported_while_the_processes_run_without_serving(cluster, r
     # Each call to the ledger would otherwise wait for its timeout.
     with mock.patch.object(Router, "call_leader", side_effect=OutcomeUnknownError("no leader")):
         refusal = restore_backup("restored", "--previous-run", cluster.path, expected_exit_code=2)
-        assert "was wiped or rolled back" in refusal
+        assert "was rolled back" in refusal
         assert "--trust-members-file" in read_refusal(
             "init", tmp_path / "next", "--previous-run", cluster.path
         )
 
 
 @pytest.mark.parametrize("keeps_marks", [False, True])
+@pytest.mark.usefixtures("shorten_outage_timeouts")
 def test_restore_reports_the_rollback_of_one_shard(cluster, restore_backup, tmp_path, keeps_marks):
     with roll_back_directory(cluster, get_shard_path(cluster), tmp_path / "image", keeps_marks):
         exclude_texts(tmp_path / "press.toml", ["a"])

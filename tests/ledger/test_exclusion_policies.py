@@ -1,7 +1,6 @@
 """The ledger's part of exclusions."""
 
 import asyncio
-import contextlib
 
 import pytest
 
@@ -37,32 +36,32 @@ def test_repeated_and_outdated_requests_change_no_policy(tmp_path):
     asyncio.run(run_scenario())
 
 
-@pytest.mark.parametrize(
-    ("old_quota", "new_quota", "is_refused"), [(5, 5, False), (5, 7, True), (5, 0, True), (0, 0, True)]
-)
-def test_suspended_run_accepts_only_the_repetition_of_a_positive_quota(
-    tmp_path, old_quota, new_quota, is_refused
-):
+@pytest.mark.parametrize(("old_quota", "new_quota"), [(5, 5), (5, 7), (5, 0), (0, 0)])
+def test_sealed_run_refuses_quotas_and_lifts(tmp_path, old_quota, new_quota):
     async def run_scenario():
         async with run_ledger(tmp_path) as ledger:
             await ledger.propose_command(encode_command(ClusterVersionCommand(5)))
             await ledger.call(messages.SetExclusionQuota(OWNER.member_number, old_quota))
             await ledger.call(messages.SuspendExclusions())
             await ledger.call(messages.SetExclusionQuota(OWNER.member_number + 1, 3, is_initial=True))
-            with (
-                pytest.raises(errors.InputError, match="suspended")
-                if is_refused
-                else contextlib.nullcontext()
+            for request in (
+                messages.SetExclusionQuota(OWNER.member_number, new_quota),
+                messages.LiftExclusions(OWNER.member_number, 0),
             ):
-                await ledger.call(messages.SetExclusionQuota(OWNER.member_number, new_quota))
-            assert (await ledger.call(messages.GetExclusionPolicies())).is_suspended == is_refused
+                with pytest.raises(errors.InputError, match="sealed"):
+                    await ledger.call(request)
+            assert (await ledger.call(messages.GetExclusionPolicies())).is_suspended
 
     asyncio.run(run_scenario())
 
 
 @pytest.mark.parametrize(
     "last_request",
-    [messages.LiftExclusions(OWNER.member_number, 0), messages.FinishExclusion(0, 4, is_complete=True)],
+    [
+        messages.LiftExclusions(OWNER.member_number, 0),
+        messages.EndExclusionWait(OWNER.member_number, 0),
+        messages.FinishExclusion(0, 4, is_complete=True),
+    ],
 )
 def test_no_session_opens_until_the_awaited_exclusions_are_complete(tmp_path, last_request):
     async def run_scenario():

@@ -32,7 +32,8 @@ def node_directories(tmp_path):
         tmp_path / "previous",
         ClusterOptions(tag_scheme="shared-key", shard_count=1, registry_process_count=1),
     )
-    following = initialize_cluster(tmp_path / "next", ClusterOptions(previous_run_path=previous.path))
+    copy_path = shutil.copytree(previous.path, tmp_path / "copy")  # The next run starts its registries.
+    following = initialize_cluster(tmp_path / "next", ClusterOptions(previous_run_path=copy_path))
     return [cluster.get_node_directory("server-1") for cluster in (previous, following)]
 
 

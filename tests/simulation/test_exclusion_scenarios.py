@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from bodega.client.pipeline.backlog import Backlog
-from bodega.cluster.backup.repository import BackupRepository
+from bodega.cluster.handover import inheritance
 from bodega.protocol.exclusion_messages import LiftExclusions
 from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.shard.exclusions import ShardExclusions
@@ -136,5 +136,5 @@ def test_checker_finds_a_client_that_ignores_a_lift(monkeypatch):
 
 
 def test_checker_finds_a_restore_that_drops_exclusions(monkeypatch):
-    monkeypatch.setattr(BackupRepository, "read_exclusions", lambda *_: [])
+    monkeypatch.setattr(inheritance, "merge_exclusions", lambda _: [])
     assert run_restore_seed(1).report.promises["P8"].violation_count

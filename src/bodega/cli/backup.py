@@ -11,8 +11,8 @@ from bodega.cluster.backup.download import DEFAULT_SCAN_RATE
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import RestorePoint
 from bodega.cluster.backup.schedule import repeat_backup
-from bodega.cluster.backup.successors import add_backup_link, read_backup_links, read_backup_locations
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.run_records import RecordFile, add_record, read_records
 
 _ROW_FORMAT = "{:>6}  {:<20}  {:<16}  {:>13}  {:>12}  {:>15}"
 _KEEP_COUNT = click.IntRange(min=1)
@@ -74,7 +74,10 @@ def back_up_cluster(
     """
     repository = BackupRepository(output)
     # A link on the backup's volume disappears with it, and the path then resolves to itself.
-    known_locations = [*read_backup_locations(cluster), *read_backup_links(cluster)]
+    known_locations = [
+        *read_records(cluster, RecordFile.BACKUP_LOCATIONS),
+        *read_records(cluster, RecordFile.BACKUP_LINKS),
+    ]
     if not is_new_backup and repository.location in known_locations:
         repository.require_existing_backup()
     link_paths = repository.list_link_paths()
@@ -82,7 +85,7 @@ def back_up_cluster(
     async def run_backup() -> None:
         point = await create_backup(cluster, repository, keep_count, not trust_earlier_files, scan_rate)
         for path in link_paths:
-            add_backup_link(cluster, path)
+            add_record(cluster, RecordFile.BACKUP_LINKS, path)
         if as_json:
             print_json(_describe_point(point))
         else:

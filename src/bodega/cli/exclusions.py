@@ -1,19 +1,26 @@
 """`bodega exclusions`: the operator's view of members' exclusions."""
 
 import asyncio
-import functools
+from pathlib import Path
 
 import click
 
 from bodega.cli.operator_options import cluster_argument
-from bodega.cli.options import json_option, print_json, print_progress
+from bodega.cli.options import PATH, json_option, print_json, print_progress
 from bodega.cluster.access.members import escape_name
-from bodega.cluster.backup.successors import find_succession, record_resumption
+from bodega.cluster.access.operator_file import open_cluster
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions import policies
+from bodega.cluster.exclusions.initial_quotas import deliver_initial_quotas
+from bodega.cluster.handover.directories import fetch_known_seal
+from bodega.cluster.handover.resumption import resume_run
 from bodega.protocol.exclusions import DEFAULT_EXCLUSION_QUOTA, MAX_EXCLUSION_QUOTA
+from bodega.protocol.revocations import normalize_member_name
 
 _ROW_FORMAT = "{:>12}  {:>11}  {:>11}  {:>11}  {:>11}  {}"
+_number_option = click.option(
+    "--number", type=int, help="From `bodega exclusions list`, if several members have had NAME."
+)
 
 
 @click.group("exclusions")
@@ -30,41 +37,51 @@ def manage_exclusions() -> None:
     help=f"In distinct records. 0 permits no more.  [default: unchanged, or {DEFAULT_EXCLUSION_QUOTA:,}]",
 )
 @click.option(
-    "--backup",
-    "backup_locations",
-    multiple=True,
-    metavar="LOCATION",
-    help="A backup that must record the end of a suspension, besides those that the directory has used.",
+    "--successor",
+    "successor_path",
+    type=PATH,
+    metavar="DIR",
+    help="The restored or next run to go back from. It is sealed instead of this one.",
 )
 @click.option(
-    "--ignore-unavailable-backups",
-    "ignores_unavailable_backups",
-    is_flag=True,
-    help="End the suspension even if a backup cannot record that. A restore from it can lose exclusions.",
+    "--abandon",
+    "abandoned_ids",
+    multiple=True,
+    metavar="RUN_ID",
+    help="Accept the loss of the revocations and exclusions that were made in this successor. Repeatable.",
 )
 def allow_exclusions(
     cluster: ClusterDirectory,
     name: str | None,
     quota: int | None,
-    backup_locations: tuple[str, ...],
-    ignores_unavailable_backups: bool,
+    successor_path: Path | None,
+    abandoned_ids: tuple[str, ...],
 ) -> None:
     """Let the member NAME exclude records, or change its quota. Its existing exclusions stay.
 
-    Without NAME, this ends the suspension by a restored or next run that you have abandoned. So does the NAME
-    of a permitted member without --quota. A suspended run refuses any other form.
+    Without NAME, or with --successor or --abandon, release a run that a restored or next run has sealed.
     """
-    update_backups = functools.partial(
-        record_resumption, cluster, backup_locations, ignores_unavailable_backups
-    )
-    if name is None:
-        if quota is not None:
-            raise click.UsageError("--quota needs NAME")
-        asyncio.run(policies.resume_exclusions(cluster, update_backups))
+    if name is None and quota is not None:
+        raise click.UsageError("--quota needs NAME")
+    if name is not None:
+        cluster.check_started()
+    is_resumption = name is None or successor_path is not None or bool(abandoned_ids)
+    if is_resumption or (quota is None and _is_permitted_in_sealed_run(cluster, name or "")):
+        resume_run(cluster, open_cluster(successor_path) if successor_path else None, abandoned_ids)
         print_progress("The run accepts exclusions.")
-    else:
-        quota = asyncio.run(policies.set_member_quota(cluster, name, quota, record_resumption=update_backups))
+    if cluster.is_directory and not cluster.is_idle(cluster.read_topology()):
+        asyncio.run(deliver_initial_quotas(cluster))
+    if name is not None:
+        quota = asyncio.run(policies.set_member_quota(cluster, name, quota))
         print_progress(f"{name!r} may exclude {quota:,} records.")
+
+
+def _is_permitted_in_sealed_run(cluster: ClusterDirectory, name: str) -> bool:
+    """For such a member, the command can only mean a release."""
+    return asyncio.run(fetch_known_seal(cluster)).is_suspended and any(
+        report.quota and normalize_member_name(report.name) == normalize_member_name(name)
+        for report in asyncio.run(policies.fetch_exclusion_reports(cluster))
+    )
 
 
 @manage_exclusions.command("list")
@@ -92,7 +109,7 @@ def list_exclusions(cluster: ClusterDirectory, as_json: bool) -> None:
 @manage_exclusions.command("lift")
 @cluster_argument
 @click.argument("name")
-@click.option("--number", type=int, help="From `bodega exclusions list`, if several members have had NAME.")
+@_number_option
 def lift_exclusions(cluster: ClusterDirectory, name: str, number: int | None) -> None:
     """End all exclusions of the member NAME, and a run's wait for them.
 
@@ -103,9 +120,16 @@ def lift_exclusions(cluster: ClusterDirectory, name: str, number: int | None) ->
         f"Lifted {report.record_count:,} exclusions of {name!r}."
         + (" The run no longer waits for that member." if report.awaited_record_count else "")
     )
-    succession = asyncio.run(find_succession(cluster))
-    if succession.is_suspended or succession.successor_ids - succession.abandoned_ids:
-        print_progress(
-            "The lift does not reach the run that `bodega restore` or `init --previous-run` has created in "
-            "place of this one; repeat the command on the new directory."
-        )
+
+
+@manage_exclusions.command("end-wait")
+@cluster_argument
+@click.argument("name")
+@_number_option
+def end_wait(cluster: ClusterDirectory, name: str, number: int | None) -> None:
+    """Train without waiting for the member NAME to repeat its lists. Its existing exclusions stay.
+
+    Any record that it has excluded only in an earlier run can then be trained.
+    """
+    report = asyncio.run(policies.end_member_wait(cluster, name, number))
+    print_progress(f"The run does not wait for {name!r}, and keeps its {report.record_count:,} exclusions.")

@@ -1,6 +1,5 @@
 """`bodega init`."""
 
-import asyncio
 import contextlib
 from pathlib import Path
 from typing import Any
@@ -11,7 +10,6 @@ from bodega.cli.operator_options import this_run_only_option
 from bodega.cli.options import PATH, print_progress
 from bodega.cli.recipes import base_model_option, create_initial_model
 from bodega.client.recipe import Recipe, find_pinned_recipe
-from bodega.cluster.backup.successors import find_succession
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, check_empty, initialize_cluster
 from bodega.cluster.planning.granularity import Granularity
@@ -160,13 +158,6 @@ def init_cluster(
         arguments |= {"machines": machines_file.machines, "settings": machines_file.settings}
     if "previous_run_path" in arguments:
         previous_run = ClusterDirectory(arguments["previous_run_path"])
-        if not this_run_only and (run_ids := asyncio.run(find_succession(previous_run)).successor_ids):
-            raise InputError(
-                f"`bodega restore` or `init --previous-run` has replaced the run in {previous_run.path} with "
-                f"run {', '.join(sorted(run_ids))}, whose revocations and exclusions it lacks. Give the "
-                "restored directory or that of the next run as --previous-run, or pass --this-run-only if "
-                "you no longer use that run"
-            )
     elif trust_members_file or this_run_only:
         option = "--trust-members-file" if trust_members_file else "--this-run-only"
         raise InputError(f"{option} has no effect without --previous-run")
@@ -177,7 +168,10 @@ def init_cluster(
         elif base_model_path:
             raise InputError("--base-model has no effect without --recipe")
         cluster = initialize_cluster(
-            directory, ClusterOptions(**arguments, trusts_members_file=trust_members_file)
+            directory,
+            ClusterOptions(
+                **arguments, trusts_members_file=trust_members_file, ignores_successors=this_run_only
+            ),
         )
     plan = cluster.read_config().plan
     print_progress(

@@ -8,9 +8,9 @@ import click
 from bodega.cli.operator_options import directory_argument
 from bodega.cli.options import PATH, enable_progress_log, print_progress
 from bodega.cluster import launcher
-from bodega.cluster.backup.successors import write_missing_markers
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.status import observe_cluster
+from bodega.cluster.temporary_ledger import write_seal_markers
 from bodega.cluster.upgrades.finalization import finalize_upgrade
 from bodega.migrations.cluster.conversion import check_local_data
 from bodega.migrations.cluster.gateways import add_gateways
@@ -55,7 +55,7 @@ def start_cluster(cluster: ClusterDirectory, detach: bool, timeout_seconds: floa
         )
     check_local_data(cluster)
     check_initial_copies(cluster)
-    write_missing_markers(cluster)
+    write_seal_markers(cluster)
     enable_progress_log()
     if detach:
         print_progress("Starting the cluster...")

@@ -14,7 +14,6 @@ from bodega.cli.options import PATH, json_option, output_option, print_json, pri
 from bodega.client.sources.byte_order_marks import BYTE_ORDER_MARK, describe_inner_mark
 from bodega.cluster.access import invitations, operators, revocation
 from bodega.cluster.access.members import escape_name, fetch_member_reports
-from bodega.cluster.access.roster import Roster
 from bodega.cluster.access.roster_exchange import (
     LEDGER_TIMEOUT_SECONDS,
     LEDGER_UNAVAILABLE_ERRORS,
@@ -25,15 +24,16 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.initial_quotas import deliver_initial_quotas, save_initial_quota
 from bodega.cluster.exclusions.policies import set_member_quota
 from bodega.cluster.health.history_check import check_ledger_history
+from bodega.cluster.run_records import RecordFile, read_records
+from bodega.cluster.temporary_ledger import has_never_started, run_ledger_if_stopped
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import ConflictError, InputError
 from bodega.protocol.exclusions import DEFAULT_EXCLUSION_QUOTA, MAX_EXCLUSION_QUOTA
 from bodega.protocol.revocations import normalize_member_name
-from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.runtime.config_file import read_config_file
 from bodega.transport.member_issuer import TOKEN_VALIDITY, check_token_support
 
-_ADMISSION_TIMEOUT_SECONDS = 2.0  # Members may be added while the cluster is down, so the wait is short.
+_ADMISSION_TIMEOUT_SECONDS = 2.0  # Members may be added before the first start, so the wait is short.
 _ROW_FORMAT = "{:>12}  {:<15}  {:<8}  {:>13}  {:>9}  {:>7}  {:>11}  {:<16}  {}"
 
 
@@ -48,50 +48,56 @@ def _exchange_roster_if_serving(
 ) -> Iterator[None]:
     """Learn the ledger's members before the block writes `output_path`, and then give it the new ones.
 
-    Without the ledger, refuse those of `checked_names` whose keys a named operator may have revoked.
+    Without the ledger, refuse `checked_names` if their keys may have been revoked there.
     """
     operators.check_output_path(output_path)
-    timeout_seconds = _ADMISSION_TIMEOUT_SECONDS if cluster.is_directory else COMMAND_TIMEOUT_SECONDS
-    try:
-        asyncio.run(exchange_roster(cluster, timeout_seconds))
-        is_serving = True
-    except get_tolerated_errors(cluster):
-        asyncio.run(revocation.merge_stopped_ledger(cluster))
-        is_serving = False
-    needs_ledger = (
-        not is_serving and not cluster.is_stopped() and bool(cluster.read_roster().access.operators)
-    )
-    if needs_ledger:
-        _check_unlisted_names(cluster.read_roster(), checked_names)
-    yield
-    if needs_ledger:
-        with contextlib.suppress(InputError):  # The block has succeeded, and the files may be unused copies.
-            revocation.write_roster_to_nodes(cluster)
-    if is_serving:
-        try:
-            asyncio.run(exchange_roster(cluster, timeout_seconds))
-        except LEDGER_UNAVAILABLE_ERRORS as error:
-            print_progress(
-                f"{output_path} is valid, but `bodega member list` may lack it until it is used: {error}"
-            )
-
-
-def _check_unlisted_names(roster: Roster, names: Sequence[str]) -> None:
-    if all(record.is_read_only for record in roster.access.operators):
+    if has_never_started(cluster):
+        yield
         return
+    with run_ledger_if_stopped(cluster) as problem:
+        needs_ledger = bool(checked_names) and _may_lack_revocations(cluster, checked_names)
+        is_optional = cluster.is_directory and not needs_ledger
+        timeout_seconds = _ADMISSION_TIMEOUT_SECONDS if is_optional else revocation.OUTAGE_TIMEOUT_SECONDS
+        try:
+            if not problem:
+                asyncio.run(exchange_roster(cluster, timeout_seconds))
+        except get_tolerated_errors(cluster):
+            problem = "does not answer"
+        if problem and needs_ledger:
+            raise InputError(
+                f"the ledger {problem}, and a new key would be refused if a named operator or another copy "
+                "of this directory has reissued or revoked its name; nothing was written. Repeat this "
+                "command while the cluster serves, or pass --trust-members-file if none has"
+            )
+        yield
+        if not problem:
+            try:
+                asyncio.run(exchange_roster(cluster, timeout_seconds))
+            except LEDGER_UNAVAILABLE_ERRORS as error:
+                print_progress(
+                    f"{output_path} is valid, but `bodega member list` may lack it until it is used: {error}"
+                )
+        elif cluster.read_roster().access.operators:
+            with contextlib.suppress(
+                InputError
+            ):  # The block has succeeded, and the files may be unused copies.
+                revocation.write_roster_to_nodes(cluster)
+
+
+def _may_lack_revocations(cluster: ClusterDirectory, names: Sequence[str]) -> bool:
+    """A cluster that this directory has never read may not have started, and must take new members."""
+    roster = cluster.read_roster()
     listed_names = {normalize_member_name(member.name) for member in roster.members}
-    if name := next((name for name in names if normalize_member_name(name) in listed_names), None):
-        raise InputError(
-            f"the ledger does not answer, and a new key of {name!r} would be refused if a named operator has "
-            "reissued or revoked that name since this directory last read the ledger; nothing was written. "
-            "Repeat this command while the cluster serves, or pass --trust-members-file if none has"
-        )
+    return bool(read_records(cluster, RecordFile.SERVED_RUNS)) or (
+        not all(record.is_read_only for record in roster.access.operators)
+        and not listed_names.isdisjoint(map(normalize_member_name, names))
+    )
 
 
 _trust_members_file_option = click.option(
     "--trust-members-file",
     is_flag=True,
-    help="Confirm that no named operator has reissued or revoked the name, if the ledger does not answer.",
+    help="If the ledger does not answer, confirm that only this directory has reissued or revoked the name.",
 )
 _may_exclude_option = click.option(
     "--may-exclude", is_flag=True, help="Permit `bodega exclude`, which keeps records out of all training."
@@ -144,7 +150,7 @@ def add_member(
     exclusion_quota: int | None,
     trust_members_file: bool,
 ) -> None:
-    """Write the credentials file of a new member. The cluster need not be running."""
+    """Write the credentials file of a new member. The cluster need not have started."""
     with (
         _exchange_roster_if_serving(cluster, output_path, [] if trust_members_file else [name]),
         _permit_exclusions(cluster, [name], may_exclude, exclusion_quota),
@@ -226,7 +232,7 @@ def reissue_member(
     if as_token:
         check_token_support(cluster.read_config().authority)
     asyncio.run(operators.revoke_member_keys(cluster, name))
-    check_current_run(cluster, this_run_only)
+    check_current_run(cluster, this_run_only, requires_ledger=True)
     asyncio.run(check_ledger_history(cluster))
     with _exchange_roster_if_serving(cluster, output_path):
         if as_token:
@@ -267,27 +273,25 @@ def revoke_member(
         raise click.UsageError("give one of NAME, --credentials and --resend")
     if credentials_path is not None:
         credentials = read_config_file(credentials_path, Credentials)
-        name, result = (
-            credentials.name,
-            asyncio.run(revocation.revoke_credentials(cluster, credentials)),
-        )
-    elif name is not None:
-        result = asyncio.run(revocation.revoke_member(cluster, name, is_unlisted))
+        revocation.record_credentials_revocation(cluster, credentials)
+        subject = credentials.name
+    elif subject := name or "":
+        revocation.record_revocation(cluster, subject, is_unlisted)
+    if has_never_started(cluster) and not resend:  # Its ledger starts with the nodes' revocations.
+        if name is not None:
+            revocation.check_member_listed(cluster, name)
+        revocation.revoke_without_ledger(cluster, name)
+        check_current_run(cluster, this_run_only)
     else:
-        asyncio.run(exchange_roster(cluster))
-        result = revocation.RevocationResult.COMPLETE
-    check_current_run(cluster, this_run_only)
-    if resend:
-        _check_revocation_delivery(cluster)
-        print_progress("The ledger has every revocation.")
-    elif result != revocation.RevocationResult.DEFERRED:
-        _check_revocation_delivery(cluster)
-        print_progress(f"Revoked {name!r}.")
-    else:
-        print_progress(
-            f"Revoked {name!r} in every node's configuration; the ledger adds it once it serves. To complete "
-            "it, then run `bodega member revoke DIR --resend`, unless you start the cluster with `bodega up`."
-        )
+        with run_ledger_if_stopped(cluster) as problem:
+            if problem:
+                revocation.revoke_without_ledger(cluster, name)
+                check_current_run(cluster, this_run_only)
+                raise revocation.create_undelivered_error(cluster, problem)
+            asyncio.run(revocation.commit_revocation(cluster, name))
+            check_current_run(cluster, this_run_only, requires_ledger=True)
+            _check_revocation_delivery(cluster)
+    print_progress("The ledger has every revocation." if resend else f"Revoked {subject!r}.")
 
 
 def _check_revocation_delivery(cluster: ClusterDirectory) -> None:

@@ -72,7 +72,7 @@ def add_operator(
 def revoke_operator(cluster: ClusterDirectory, name: str, is_unlisted: bool, this_run_only: bool) -> None:
     """Refuse NAME's file, on open connections too. The members and operators that it has added stay."""
     asyncio.run(operators.revoke_operator(cluster, name, is_unlisted))
-    check_current_run(cluster, this_run_only)
+    check_current_run(cluster, this_run_only, requires_ledger=True)
     asyncio.run(check_ledger_history(cluster))
     print_progress(f"Revoked {name!r}. `bodega operator log DIR --name {name}` shows what it has changed.")
 

@@ -7,8 +7,8 @@ import click
 
 from bodega.cli.options import PATH
 from bodega.cluster.access.operator_file import open_cluster
-from bodega.cluster.backup.successors import find_succession
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.handover.directories import fetch_known_seal, read_cached_seal
 from bodega.protocol.errors import InputError
 from bodega.runtime.paths import is_regular_file
 
@@ -33,15 +33,13 @@ this_run_only_option = click.option(
 )
 
 
-def check_current_run(cluster: ClusterDirectory, this_run_only: bool) -> None:
-    """Call it after a revocation."""
+def check_current_run(cluster: ClusterDirectory, this_run_only: bool, requires_ledger: bool = False) -> None:
+    """Call it after a revocation. A new run has either read that, or had made its claim before this check."""
     if this_run_only:
         return
-    succession = asyncio.run(find_succession(cluster))
-    if succession.successor_ids or succession.is_suspended:
-        successor = (
-            f"run {', '.join(sorted(succession.successor_ids))}" if succession.successor_ids else "the run"
-        )
+    seal = asyncio.run(fetch_known_seal(cluster)) if requires_ledger else read_cached_seal(cluster)
+    if seal.is_sealed:
+        successor = f"run {', '.join(sorted(seal.successor_ids))}" if seal.successor_ids else "the run"
         raise InputError(
             f"the revocation does not reach {successor} that `bodega restore` or `init --previous-run` has "
             f"created, or is creating, in place of the run in {cluster.path}; repeat the command on the new "

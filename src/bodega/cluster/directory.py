@@ -3,10 +3,7 @@
 cluster.toml               The plan, the certificate authority and the operator's identity.
 run-parameters             The fixed fields of cluster.toml; see bodega.protocol.run_parameters.
 members.toml               Every member that was ever added.
-backup-locations           The backups that it has used; see backup/successors.py.
-backup-links               Their paths through symbolic links.
-replaced-runs              The ids of the runs that this restored one has replaced.
-successor-runs             The ids of those that replaced this one while its ledger did not answer.
+backup-locations, ...      Lists of backups and of related runs; see run_records.py.
 initial-model.safetensors  For aggregator nodes that are added later.
 nodes/<node>/              One machine's share; see bodega.node.layout.
 """
@@ -192,13 +189,16 @@ class ClusterDirectory:
         return all(self.is_local(p) and self.get_local_process(p).read_pid() is None for p in processes)
 
     def is_stopped_or_lost(self) -> bool:
-        """Like `is_stopped`, but some node directories may be missing.
+        """Like `is_stopped`, but node directories may be missing.
 
         Such a node may have been moved and run from another path, so its ports must refuse connections.
         """
         topology = self.read_topology()
-        return self.is_idle(topology) and all(
-            self.is_local(p) or _is_unused_loopback_address(p.address) for p in topology.processes.values()
+        return self.is_directory and all(
+            not self.get_local_process(p).read_pid()
+            if self.is_local(p)
+            else _is_unused_loopback_address(p.address)
+            for p in topology.processes.values()
         )
 
     def is_idle(self, topology: Topology) -> bool:

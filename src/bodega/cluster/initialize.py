@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import logging
 import os
 import secrets
 import shutil
@@ -16,14 +17,13 @@ from bodega.client.fake_trainer import FAKE_TENSOR_NAME
 from bodega.client.models.model_files import map_file, write_model_file
 from bodega.cluster.access.key_usage import import_usage, inherit_usage
 from bodega.cluster.access.renewal import issue_node_identity
-from bodega.cluster.access.revocation import collect_revocations, write_revocations_to_nodes
+from bodega.cluster.access.revocation import write_revocations_to_nodes
 from bodega.cluster.access.roster import Roster
 from bodega.cluster.access.tag_keys import TagKeyFile, find_tag_key, generate_key_file, read_tag_manifest
-from bodega.cluster.backup.handover import Handover
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
-from bodega.cluster.directory_view import DirectoryView
-from bodega.cluster.exclusions.inheritance import collect_directory_exclusions, plan_next_policies
-from bodega.cluster.ledger_settings import fetch_norm_limits, pull_ledger_settings
+from bodega.cluster.handover.directories import open_old_run, record_successor, release_on_failure
+from bodega.cluster.handover.inheritance import plan_next_policies
+from bodega.cluster.handover.old_runs import Handover, RunState
 from bodega.cluster.node_settings import collect_node_settings, inherit_node_settings
 from bodega.cluster.planning import machines as machine_model
 from bodega.cluster.planning.granularity import (
@@ -36,6 +36,7 @@ from bodega.cluster.planning.initial_commands import plan_initial_commands
 from bodega.cluster.planning.initial_model import load_initial_model
 from bodega.cluster.planning.machines import Machine
 from bodega.cluster.planning.next_run import (
+    apply_ledger_settings,
     drop_insufficient_quota,
     drop_insufficient_quotas,
     inherit_ledger_limits,
@@ -53,10 +54,11 @@ from bodega.cluster.planning.plan import (
 )
 from bodega.cluster.planning.ports import reserve_port_range
 from bodega.cluster.planning.settings import validate_settings
+from bodega.cluster.run_records import RecordFile, write_records
 from bodega.node import layout
 from bodega.node.parameter_record import select_parameters, write_record
 from bodega.protocol.buffers import BufferList
-from bodega.protocol.config import remove_retired_settings
+from bodega.protocol.config import NodeConfig, remove_retired_settings
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.encodings import (
     SAMPLED,
@@ -83,6 +85,7 @@ from bodega.protocol.manifest import (
     WorkUnit,
 )
 from bodega.protocol.model_metadata import mark_buffers
+from bodega.protocol.outliers import NormLimits
 from bodega.protocol.run_parameters import compute_run_parameters
 from bodega.protocol.run_settings import (
     check_member_quota,
@@ -105,6 +108,8 @@ from bodega.transport.certificates import (
 )
 from bodega.transport.ledger_keys import issue_server_identity
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME
+
+logger = logging.getLogger(__name__)
 
 MAX_LOCAL_NODE_COUNT = 256
 
@@ -136,6 +141,7 @@ class ClusterOptions:
     # Keep its members, authority and tag key. Its machines and settings replace the defaults above.
     previous_run_path: Path | None = None
     trusts_members_file: bool = False  # The previous run's ledger need not be readable.
+    ignores_successors: bool = False  # Another run may have replaced the previous one already.
     cluster_version: int = LATEST_CLUSTER_VERSION  # An earlier one is only for tests of upgrades.
 
 
@@ -144,11 +150,72 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
     cluster = ClusterDirectory(directory)
     check_empty(cluster.path)
     validate_options(options)
-    previous_run = DirectoryView(options.previous_run_path) if options.previous_run_path else None
-    if previous_run is not None:  # This also fetches the topology, which the plan needs.
-        _read_previous_roster(previous_run, options)
-        asyncio.run(pull_ledger_settings(previous_run))
-    previous = previous_run.read_config() if previous_run else None
+    run_id = secrets.token_hex(8)
+    if options.previous_run_path is None:
+        config, tag_key, model_data = _plan_cluster(run_id, options, None, None)
+        write_cluster(cluster, config, tag_key, model_data, Roster(members=[]), lambda: None)
+    else:
+        _create_next_run(cluster, run_id, options, ClusterDirectory(options.previous_run_path))
+    return cluster
+
+
+def _create_next_run(
+    cluster: ClusterDirectory, run_id: str, options: ClusterOptions, previous_run: ClusterDirectory
+) -> None:
+    def inherit_node_state() -> None:
+        node_settings = asyncio.run(collect_node_settings(previous_run))
+        drop_insufficient_quotas(_plan_store_config(config, tag_key), node_settings)
+        inherit_node_settings(cluster, config.machines.values(), node_settings, options.settings)
+        inherit_usage(previous_run, cluster, config.plan)
+        write_records(cluster, RecordFile.PREDECESSORS, sorted({state.run_id, *state.predecessor_ids}))
+
+    _check_local_usage(previous_run)
+    was_stopped = previous_run.is_stopped_or_lost()
+    with open_old_run(previous_run) as old_run:
+        handover = Handover(run_id, [old_run])
+        (state,) = asyncio.run(handover.read_runs())  # This also fetches the topology, which the plan needs.
+        _check_previous_run(state, options)
+        previous = previous_run.read_config()
+        previous = msgspec.structs.replace(previous, plan=apply_ledger_settings(previous.plan, state.ledger))
+        config, tag_key, model_data = _plan_cluster(run_id, options, previous_run, previous)
+        with release_on_failure(handover, cluster):
+            (state,) = asyncio.run(handover.seal_runs([state.run_id]))
+            _check_previous_run(state, options)
+            plan = msgspec.structs.replace(config.plan, exclusion_policies=plan_next_policies(state))
+            if plan.exclusion_policies and not state.has_all_exclusions:
+                logger.warning(
+                    "cannot read all exclusions of the previous run, so this run waits until every member "
+                    "that may exclude records has run `bodega exclude --complete`"
+                )
+            config = msgspec.structs.replace(config, plan=keep_chat_identities(plan, previous.plan))
+            write_cluster(cluster, config, tag_key, model_data, state.roster, inherit_node_state)
+    record_successor(previous_run, state, run_id, was_stopped)
+
+
+def _check_previous_run(state: RunState, options: ClusterOptions) -> None:
+    if (successor_ids := state.seal.successor_ids) and not options.ignores_successors:
+        raise InputError(
+            f"`bodega restore` or `init --previous-run` has replaced the run in {options.previous_run_path} "
+            f"with run {', '.join(sorted(successor_ids))}, whose revocations and exclusions it lacks. Give "
+            "the restored directory or that of the next run as --previous-run, or pass --this-run-only if "
+            "you no longer use that run"
+        )
+    if state.ledger is None and not options.trusts_members_file:
+        raise InputError(
+            f"the ledger of {options.previous_run_path} {state.problem}, so members.toml may lack "
+            "revocations. Repeat this command while that run serves. Or pass --trust-members-file, if the "
+            "file was never restored, and no key was revoked or replaced and no exclusion permitted by a "
+            "named operator, by `bodega replace-key`, in another copy of the directory or in a later run"
+        )
+
+
+def _plan_cluster(
+    run_id: str,
+    options: ClusterOptions,
+    previous_run: ClusterDirectory | None,
+    previous: ClusterConfig | None,
+) -> tuple[ClusterConfig, bytes, BufferList]:
+    """Also return the tag key and the initial model. `previous` has the settings of its ledger."""
     given_settings = options.settings
     if previous is not None:
         options = _inherit_options(options, previous.plan)
@@ -174,7 +241,7 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         model_schema, aggregation, options.upload_encoding, options.download_encoding
     )
     manifest = RunManifest(
-        secrets.token_hex(8),
+        run_id,
         len(topology.replicas) - 1,
         tags,
         aggregation,
@@ -209,61 +276,31 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         requires_run_id=True,
     )
     config = create_cluster_config(plan, machines, tag_key, previous.authority if previous else None)
-    store_machine = next(machine for machine in machines if ProcessRole.STORE in machine.roles)
-    store_config = plan_node_config(plan, store_machine, config.operator_tls, tag_key)
+    store_config = _plan_store_config(config, tag_key)
     check_member_quota(store_config, given_settings.get("store", {}).get("member_quota_bytes", 0))
-    if previous_run is not None and previous is not None:
+    if previous is not None:
         drop_insufficient_quota(store_config, plan.settings, layout.CLUSTER_CONFIG_FILE_NAME)
         run_settings = inherit_ledger_limits(store_config, previous.plan, given_settings)
         plan = msgspec.structs.replace(plan, run_settings=run_settings)
         if aggregation == previous.plan.manifest.aggregation == Aggregation.MEAN:
-            norm_limits = inherit_norm_limits(
-                asyncio.run(fetch_norm_limits(previous_run)), plan, previous.plan
-            )
+            norm_limits = inherit_norm_limits(previous.plan.norm_limits or NormLimits(), plan, previous.plan)
             plan = msgspec.structs.replace(plan, norm_limits=norm_limits)
         config = msgspec.structs.replace(config, plan=plan)
+    return config, tag_key, model_data
 
-    def inherit_node_state() -> None:
-        if previous_run is not None:
-            node_settings = asyncio.run(collect_node_settings(previous_run))
-            drop_insufficient_quotas(store_config, node_settings)
-            inherit_node_settings(cluster, machines, node_settings, given_settings)
-            inherit_usage(previous_run, cluster, plan)
-            handover.check_suspensions()
 
-    roster = Roster(members=[])
-    with Handover(manifest.run_id) as handover:
-        if previous_run is not None and previous is not None:
-            _check_local_usage(previous_run)
-            handover.suspend_directory(previous_run)
-            roster = _read_previous_roster(previous_run, options)
-            policies = plan_next_policies(
-                collect_directory_exclusions(previous_run), options.trusts_members_file
-            )
-            plan = msgspec.structs.replace(plan, exclusion_policies=policies)
-            config = msgspec.structs.replace(config, plan=keep_chat_identities(plan, previous.plan))
-        write_cluster(cluster, config, tag_key, model_data, roster, inherit_node_state)
-    return cluster
+def _plan_store_config(config: ClusterConfig, tag_key: bytes) -> NodeConfig:
+    machine = next(machine for machine in config.machines.values() if ProcessRole.STORE in machine.roles)
+    return plan_node_config(config.plan, machine, config.operator_tls, tag_key)
 
 
 def _check_local_usage(previous_run: ClusterDirectory) -> None:
-    """Raise the errors of `inherit_usage` before the suspension. An import without a target only checks."""
+    """Raise the errors of `inherit_usage` before the seal. An import without a target only checks."""
     processes = [
         p for p in previous_run.read_topology().processes.values() if p.role == ProcessRole.KEY_SERVICE
     ]
     if all(map(previous_run.is_local, processes)):
         import_usage(sorted({previous_run.get_node_directory(p.node) for p in processes}), [])
-
-
-def _read_previous_roster(previous_run: ClusterDirectory, options: ClusterOptions) -> Roster:
-    if not (asyncio.run(collect_revocations(previous_run)) or options.trusts_members_file):
-        raise InputError(
-            f"the ledger of {previous_run.path} does not answer, so members.toml may lack revocations. "
-            "Repeat this command while that run serves. Or pass --trust-members-file, if the file was never "
-            "restored, and no key was revoked or replaced and no exclusion permitted by a named operator, by "
-            "`bodega replace-key`, in another copy of the directory or in a later run"
-        )
-    return previous_run.read_roster()
 
 
 def plan_machines(
@@ -498,7 +535,7 @@ def write_cluster(
         if not did_exist:
             cluster.path.rmdir()
         raise
-    if roster.list_revocation_ids():
+    if cluster.read_roster().list_revocation_ids():
         write_revocations_to_nodes(cluster)
 
 

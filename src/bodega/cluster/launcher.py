@@ -2,13 +2,10 @@
 
 import asyncio
 import contextlib
-import fcntl
 import logging
-import os
-from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
 
 from bodega.cluster.access.roster_exchange import exchange_roster
-from bodega.cluster.audit.temporary_copy import delete_audit_copies
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.initial_quotas import deliver_initial_quotas
 from bodega.cluster.failed_disks import (
@@ -19,6 +16,7 @@ from bodega.cluster.failed_disks import (
 )
 from bodega.cluster.health.status import Observation, iter_observations
 from bodega.cluster.operations.recovery import reconcile_topology
+from bodega.cluster.start_lock import hold_start_lock
 from bodega.migrations.cluster.gateways import add_gateways, configure_gateways, needs_gateways
 from bodega.node import supervisor
 from bodega.node.status_poll import StatusPoll
@@ -238,26 +236,6 @@ async def _wait_for_lost_roles(cluster: ClusterDirectory, timeout_seconds: float
             (),
             lambda observation: roles <= {p.role for p in observation.status.processes if p.is_responding},
         )
-
-
-@contextlib.contextmanager
-def hold_start_lock(cluster: ClusterDirectory, is_exclusive: bool = False) -> Iterator[int]:
-    """Commands that start processes share this lock. An audit, which stops them again, holds it alone.
-
-    Yield the lock's descriptor.
-    """
-    cluster.read_config()  # It explains a directory that is no cluster's.
-    cluster.nodes_path.mkdir(mode=0o700, exist_ok=True)
-    with contextlib.ExitStack() as cleanup:
-        descriptor = os.open(cluster.nodes_path, os.O_RDONLY | os.O_DIRECTORY)
-        cleanup.callback(os.close, descriptor)
-        try:
-            fcntl.flock(descriptor, (fcntl.LOCK_EX if is_exclusive else fcntl.LOCK_SH) | fcntl.LOCK_NB)
-        except BlockingIOError:
-            holder = "another command is starting" if is_exclusive else "`bodega audit` is checking"
-            raise InputError(f"{holder} the stopped cluster in {cluster.path}; wait until it ends") from None
-        delete_audit_copies(cluster)  # A killed audit leaves them.
-        yield descriptor
 
 
 async def supervise_cluster(cluster: ClusterDirectory) -> None:

@@ -38,6 +38,7 @@ EXCLUSION_REQUEST_TYPES = (
     messages.GetExclusionPolicies,
     messages.SetExclusionQuota,
     messages.LiftExclusions,
+    messages.EndExclusionWait,
     messages.SuspendExclusions,
 )
 
@@ -124,24 +125,24 @@ class ExclusionServer:
                 await self._leadership.confirm_leadership()
                 return live.exclusions
             case messages.SetExclusionQuota():
-                self._check_quota_change(request)
+                if not request.is_initial:  # Its command would end a suspension.
+                    self._check_not_sealed()
                 policy = ExclusionPolicy(request.member_number, request.quota)
                 await self._commit_command(ExclusionPoliciesCommand((policy,), request.is_initial))
             case messages.LiftExclusions():
+                self._check_not_sealed()
                 await self._commit_command(LiftCommand(request.member_number, request.generation))
+            case messages.EndExclusionWait():
+                await self._commit_command(FinishExclusionCommand(request.member_number, request.generation))
             case messages.SuspendExclusions():
                 await self._commit_command(SuspendExclusionsCommand(request.is_suspended))
         return None
 
-    def _check_quota_change(self, request: messages.SetExclusionQuota) -> None:
-        """A quota that is not initial ends a suspension, so it may then only repeat a positive one."""
-        exclusions = self._live.exclusions
-        policy = exclusions.by_member.get(request.member_number)
-        is_repetition = policy is not None and policy.quota == request.quota > 0
-        if exclusions.is_suspended and not request.is_initial and not is_repetition:
+    def _check_not_sealed(self) -> None:
+        if self._live.exclusions.is_suspended:
             raise InputError(
-                "`bodega restore` or `init --previous-run` has suspended this run; set the quota in the new "
-                "run. If you have abandoned that one, first run `bodega exclusions allow` without NAME"
+                "`bodega restore` or `init --previous-run` has sealed this run; make the change in the new "
+                "run. To go back to this one, first run `bodega exclusions allow` without NAME"
             )
 
     async def _fetch_policy(self, peer: Peer) -> ExclusionPolicy:

@@ -1,7 +1,7 @@
-"""Suspends the exclusions of a run that was replaced while it was stopped, before its ledger serves again.
+"""Seals a run that was replaced while its ledger could not serve, before that ledger serves again.
 
-The successor leaves an empty file in each node directory. The ledger records the successor's id with the
-suspension, so a file has no further effect once `bodega exclusions allow` has ended that.
+The new run leaves an empty marker file with its claim in each node directory (cluster/handover/seal.py). The
+ledger records the claim with the suspension, so a marker has no further effect once the run is released.
 """
 
 from pathlib import Path

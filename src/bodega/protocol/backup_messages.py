@@ -33,7 +33,7 @@ class BackupRecord(msgspec.Struct, frozen=True):
     """What the ledger knows of the backups of its run."""
 
     point_unix_time: Count = 0  # Of the cut of the restore point that was completed last. 0 if there is none.
-    restored_run_ids: tuple[str, ...] = ()  # The runs that were restored in place of this one.
+    restored_run_ids: tuple[str, ...] = ()  # The entries of the seal; see cluster/handover/seal.py.
 
     def merge_change(self, change: "BackupRecord") -> "BackupRecord":
         run_ids = tuple(sorted({*self.restored_run_ids, *change.restored_run_ids}))

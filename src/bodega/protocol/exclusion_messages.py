@@ -88,7 +88,7 @@ class GetExclusionPolicies(LedgerRequest[ExclusionPolicies]):
 
 
 class SetExclusionQuota(OrderedChange[None]):
-    """Unless `is_initial`, this also ends a suspension."""
+    """A sealed run refuses it, unless `is_initial`."""
 
     subject = "exclusions"
     member_number: Count
@@ -104,8 +104,16 @@ class LiftExclusions(LedgerRequest[None]):
     generation: Count
 
 
+class EndExclusionWait(LedgerRequest[None]):
+    """End the run's wait for the member's lists of `generation`. Its exclusions stay."""
+
+    roles = OPERATORS
+    member_number: Count
+    generation: Count
+
+
 class SuspendExclusions(OrderedChange[None]):
-    """Refuse new exclusions, because a restored or next run is about to copy the existing ones."""
+    """Refuse exclusions and lifts, because a new run copies the existing ones; see cluster/handover/."""
 
     subject = "exclusions"
     is_suspended: bool = True

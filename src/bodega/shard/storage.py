@@ -252,14 +252,6 @@ def read_index_seed(directory: Path) -> int | None:
     return None if manifest is None else manifest.seed
 
 
-def read_saved_exclusions(directory: Path) -> tuple[int, list[SavedExclusions]]:
-    """Return the applied index and the exclusions of the checkpoint, without changing a file."""
-    if not path_exists(directory / CHECKPOINT_FILE_NAME):
-        return 0, []
-    checkpoint = read_checked_file(directory / CHECKPOINT_FILE_NAME, Checkpoint, FORMAT_VERSION)
-    return checkpoint.progress.applied_index, checkpoint.exclusions
-
-
 def _load_checkpoint(directory: Path, disk: Disk) -> Checkpoint:
     """A new shard saves an empty checkpoint first, so runs without one are never deleted as leftovers."""
     path = directory / CHECKPOINT_FILE_NAME

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from bodega.cluster.access.roster import Roster
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.run_records import RecordFile, add_record
 from bodega.protocol.access_messages import (
     MAX_REVOCATION_IDS_PER_MESSAGE,
     AccessRecords,
@@ -65,6 +66,8 @@ async def pull_roster(
     cluster.cache_cluster_version(ledger_roster.cluster_version)
     cluster.merge_roster(summary.get_member_names() | ledger_roster.names, ledger_roster.revocation_ids)
     cluster.update_roster(lambda roster: roster.merge_access(ledger_roster.access, summary.enrolled_members))
+    if cluster.is_directory:
+        add_record(cluster, RecordFile.SERVED_RUNS, cluster.read_config().plan.manifest.run_id)
     return ledger_roster
 
 

@@ -39,17 +39,21 @@ def list_rolled_back_groups(cluster: ClusterDirectory) -> list[str]:
     ]
 
 
+def read_stored_log(replica_path: Path) -> tuple[LogSummary, str] | None:
+    """Return the log's summary and its run_id, or None if the log is missing or damaged."""
+    log_path = ReplicaDirectory(Disk(), replica_path).log_path
+    with contextlib.suppress(OSError, BodegaError):
+        if path_exists(log_path / METADATA_NAME):
+            log, _ = (store := SegmentStore(Disk(), log_path, RaftSettings())).read_log()
+            return LogSummary(log.position, log.membership), store.metadata.run_id
+    return None
+
+
 def _has_lost_commit(replica_paths: dict[str, Path]) -> bool:
     """`replica_paths` has one group's directory for each process, even if that has no replica."""
     # The marks come first, because a running replica may commit more entries meanwhile.
     stored_marks = {name: MarkStore(Disk(), path).load_mark() for name, path in replica_paths.items()}
-    logs: list[tuple[LogSummary, str]] = []  # Each with its run_id.
-    for path in replica_paths.values():
-        log_path = ReplicaDirectory(Disk(), path).log_path
-        with contextlib.suppress(OSError, BodegaError):  # The callers report a missing majority.
-            if path_exists(log_path / METADATA_NAME):
-                log, _ = (store := SegmentStore(Disk(), log_path, RaftSettings())).read_log()
-                logs.append((LogSummary(log.position, log.membership), store.metadata.run_id))
+    logs = list(filter(None, map(read_stored_log, replica_paths.values())))  # Each with its run_id.
     if not logs:
         return False
     newest, run_id = max(logs, key=lambda item: item[0].position)

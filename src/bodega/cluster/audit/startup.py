@@ -7,25 +7,25 @@ it, since the run would never get the updates that it accepts.
 import asyncio
 import contextlib
 import os
-import socket
 from collections.abc import AsyncIterator
 
 from bodega.cluster.audit.rollback import list_rolled_back_groups
 from bodega.cluster.audit.temporary_copy import AuditCopy, delete_audit_copies
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.status import are_groups_serving
-from bodega.cluster.launcher import hold_start_lock, launch_processes, stop_cluster, wait_until_serving
+from bodega.cluster.launcher import launch_processes, stop_cluster, wait_until_serving
 from bodega.cluster.operations.recovery import ignore_stopped_witnesses
+from bodega.cluster.start_lock import hold_start_lock
+from bodega.cluster.temporary_ledger import reserve_address
 from bodega.migrations.cluster.conversion import check_local_data
 from bodega.migrations.cluster.initial_version import check_initial_copies
 from bodega.node import layout
 from bodega.node.topology_changes import DATA_ROLES
-from bodega.protocol.errors import InputError, OutcomeUnknownError
+from bodega.protocol.errors import OutcomeUnknownError
 from bodega.protocol.ledger_messages import GetModelVersion
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.paths import match_paths
 from bodega.runtime.tasks import cancel_tasks
-from bodega.transport.tls import split_address
 
 _START_TIMEOUT_SECONDS = 60.0
 
@@ -37,11 +37,11 @@ async def run_for_audit(cluster: AuditCopy) -> AsyncIterator[list[str]]:
     check_initial_copies(cluster)
     with hold_start_lock(cluster, is_exclusive=True) as lock_descriptor, contextlib.ExitStack() as cleanup:
         for process in cluster.list_local_processes():  # Another copy may have only some of the ports.
-            _reserve_address(process.address).close()
+            reserve_address(process.address).close()
         # A gateway that is started from another copy of the directory would forward to this one. The
         # processes inherit these sockets, so the ports stay taken even if the audit is killed.
         reservations = [
-            cleanup.enter_context(_reserve_address(process.address)).fileno()
+            cleanup.enter_context(reserve_address(process.address)).fileno()
             for process in cluster.list_local_processes()
             if process.role == ProcessRole.GATEWAY
         ]
@@ -59,16 +59,6 @@ async def run_for_audit(cluster: AuditCopy) -> AsyncIterator[list[str]]:
         yield findings + await _start_for_audit(cluster, [*reservations, lock_descriptor], read_descriptor)
 
 
-def _reserve_address(address: str) -> socket.socket:
-    host, port = split_address(address)
-    try:
-        return socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET)
-    except OSError as error:
-        raise InputError(
-            f"cannot listen on {address}: {error.strerror}; stop any other copy of this directory first"
-        ) from error
-
-
 async def _start_for_audit(cluster: AuditCopy, descriptors: list[int], pipe_descriptor: int) -> list[str]:
     async def wait_for_groups(process_names: list[str]) -> None:
         await wait_until_serving(
@@ -82,7 +72,7 @@ async def _start_for_audit(cluster: AuditCopy, descriptors: list[int], pipe_desc
     blob_counts = _count_blob_files(cluster)
     stored_replicas = _list_stored_replicas(cluster)
     processes = [process for process in cluster.list_local_processes() if process.role in DATA_ROLES]
-    override = asyncio.create_task(ignore_stopped_witnesses(cluster))
+    override = asyncio.create_task(ignore_stopped_witnesses(cluster, DATA_ROLES))
     try:
         await launch_processes(
             cluster,

@@ -6,17 +6,17 @@ from collections.abc import Awaitable, Callable
 from bodega.cluster.access.roster_exchange import pull_roster
 from bodega.cluster.backup.cut import STALL_TIMEOUT_SECONDS, Cut, fetch_cut
 from bodega.cluster.backup.download import DEFAULT_SCAN_RATE, HistoryDownload, download_model_blobs
-from bodega.cluster.backup.lineage import RunLineage
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import BackupObject, RestorePoint
 from bodega.cluster.backup.storage import is_volume_full
-from bodega.cluster.backup.successors import add_backup_location, read_predecessors
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
 from bodega.cluster.exclusions.snapshot import count_tags, fetch_exclusions, merge_exclusions
+from bodega.cluster.handover.seal import fetch_seal
 from bodega.cluster.health.history_check import check_ledger_history
 from bodega.cluster.health.status import poll_cluster
 from bodega.cluster.node_settings import NodeSettings, fetch_node_settings, merge_node_settings
 from bodega.cluster.planning.run_parameters import compare_cluster_file
+from bodega.cluster.run_records import RecordFile, add_record, read_records
 from bodega.protocol.backup_messages import BackupRecord, ChangeBackupRecord
 from bodega.protocol.errors import CorruptionError, InputError
 from bodega.protocol.exclusions import MemberExclusions
@@ -94,7 +94,15 @@ async def add_restore_point(
     """
     config = cluster.read_config()
     run_id = config.plan.manifest.run_id
-    previous, lineage = await run_blocking(_start_point, repository, config, read_predecessors(cluster))
+    seal = await fetch_seal(router)
+    previous = await run_blocking(repository.start_point)
+    restored_runs = await run_blocking(repository.read_restored_runs)
+    predecessor_ids = {*read_records(cluster, RecordFile.PREDECESSORS), *restored_runs.get(run_id, ())}
+    if previous is not None:
+        newest_id = previous.manifest.run_id
+        is_replaced = newest_id in seal.successor_ids or run_id in restored_runs.get(newest_id, ())
+        _check_writer(repository, previous, config, predecessor_ids, is_replaced)
+        predecessor_ids |= previous.superseded_run_ids
     cut, unix_time = await fetch_cut(router), int(router.runtime.get_unix_time())
     # The model comes first, because the stores soon delete a superseded version that nobody reads.
     stored_blobs = previous.model_blobs if previous else []
@@ -123,8 +131,8 @@ async def add_restore_point(
         authority_certificate=config.authority.certificate,
         node_name_suffix=config.authority.node_name_suffix,
         roster=roster.finish_revocations(),
-        superseded_run_ids=frozenset(lineage.list_predecessors(run_id)),
-        successor_run_ids=frozenset(lineage.list_successors(run_id)),
+        superseded_run_ids=frozenset(predecessor_ids),
+        successor_run_ids=frozenset(new_id for new_id, old_ids in restored_runs.items() if run_id in old_ids),
         mark=cut.mark,
         record_count=cut.state.record_count,
         model=cut.model,
@@ -134,39 +142,37 @@ async def add_restore_point(
         exclusions=exclusions_object,
     )
     await run_blocking(repository.write_point, point)
-    add_backup_location(cluster, repository.location)
+    add_record(cluster, RecordFile.BACKUP_LOCATIONS, repository.location)
     await router.call_leader(ChangeBackupRecord(BackupRecord(unix_time)), STALL_TIMEOUT_SECONDS)
     await run_blocking(repository.prune_points, keep_count)
     return point
 
 
-def _start_point(
-    repository: BackupRepository, config: ClusterConfig, predecessor_ids: list[str]
-) -> tuple[RestorePoint | None, RunLineage]:
-    """Raise InputError unless the newest restore point is of this run, or of one that it has replaced."""
-    point, run_id = repository.start_point(), config.plan.manifest.run_id
-    lineage = RunLineage(repository.read_restored_runs(), point)
-    lineage.add_run(run_id, predecessor_ids)
-    if point is None:
-        return None, lineage
-    newest_id = point.manifest.run_id
+def _check_writer(
+    repository: BackupRepository,
+    point: RestorePoint,
+    config: ClusterConfig,
+    predecessor_ids: set[str],
+    is_replaced: bool,
+) -> None:
+    """Raise InputError unless the newest restore `point` is of this run, or of one that it has replaced."""
+    run_id, newest_id = config.plan.manifest.run_id, point.manifest.run_id
     if not point.has_lineage(config.plan.manifest, config.authority.certificate):
         raise InputError(
             f"{repository.get_point_location(point.number)} is from the unrelated run {newest_id}; "
             "give each run its own backup directory"
         )
-    if run_id in lineage.list_predecessors(newest_id):
+    if is_replaced or run_id in point.superseded_run_ids:
         raise InputError(
-            f"the restored run {newest_id} has replaced run {run_id} in {repository.location}; "
+            f"run {newest_id} has replaced run {run_id} in {repository.location}; "
             "stop the replaced cluster, or give it another backup directory"
         )
-    if newest_id not in {run_id, *lineage.list_predecessors(run_id)}:
+    if newest_id not in {run_id, *predecessor_ids}:
         raise InputError(
             f"the newest restore point in {repository.location} is of run {newest_id}, and no record shows "
             f"that run {run_id} has replaced it. If it was restored from a copy of this backup, back it up "
             "once from its directory. Otherwise, as after `restore --trial`, use another backup directory"
         )
-    return point, lineage
 
 
 def _write_exclusions(

@@ -4,8 +4,9 @@ import asyncio
 import contextlib
 import itertools
 import shutil
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 import numpy as np
@@ -56,17 +57,17 @@ _MAX_CONCURRENT_SHARD_COUNT = 4
 _RUN_ROW_COUNT = 2**22  # Sorting a run takes about 100 bytes of memory per row.
 _CHUNK_ROW_COUNT = 2**16
 
+ResultT = TypeVar("ResultT")
+
 
 class NodeDataWriter:
-    """Each group's state is written for its first replica, and copied to the others as their snapshot."""
+    """Each group's state is written for its first replica, and copied to the others as their snapshot.
+
+    `write_history` reads the backup. `write_access_state` follows it, once the old run has been sealed.
+    """
 
     def __init__(
-        self,
-        repository: BackupRepository,
-        point: RestorePoint,
-        cluster: ClusterDirectory,
-        plan: ClusterPlan,
-        exclusions: list[MemberExclusions],
+        self, repository: BackupRepository, point: RestorePoint, cluster: ClusterDirectory, plan: ClusterPlan
     ) -> None:
         self._repository = repository
         self._point = point
@@ -75,28 +76,53 @@ class NodeDataWriter:
         ledger_node = self._get_node_directory(topology.replicas[LEDGER_GROUP][0])
         self._config = read_config_file(layout.get_config_path(ledger_node), NodeConfig)
         self._state = repository.read_value(point.ledger_state, LiveState)
-        self._exclusions = [
-            MemberExclusions(
-                msgspec.structs.replace(member.policy, ledger_position=self._state.position), member.tags
-            )
-            for member in exclusions
-        ]
         self._model = _assign_stores(point.model, topology)
         self._disk = Disk()
-        self._shard_slots = asyncio.Semaphore(_MAX_CONCURRENT_SHARD_COUNT)
 
-    async def write_data(
-        self, roster: Roster, changes: tuple[Change, ...] = (), steering: Steering | None = None
-    ) -> None:
-        self._state.steering = steering or self._state.steering
-        self._state.changes = changes or self._state.changes
+    async def write_history(self) -> None:
         self._write_blobs()
-        await self._write_ledger(roster)
-        tag_count = sum(
-            await gather_results(map(self._write_shard, range(self._config.manifest.shard_count)))
-        )
+        await self._write_ledger()
+        tag_count = sum(await self._map_shards(self._write_shard))
         if tag_count != (expected_count := self._point.history.done_tag_count):
             raise InvariantError(f"the restored shards have {tag_count} done tags, expected {expected_count}")
+
+    async def write_access_state(
+        self,
+        roster: Roster,
+        exclusions: list[MemberExclusions],
+        changes: tuple[Change, ...],
+        steering: Steering | None,
+    ) -> None:
+        position = self._state.position
+        exclusions = [
+            MemberExclusions(msgspec.structs.replace(member.policy, ledger_position=position), member.tags)
+            for member in exclusions
+        ]
+        with self._open_ledger_database() as database:
+            live = await database.load_live_state()
+            assert live is not None
+            live.access_records, live.changes, live.steering = (
+                roster.access,
+                changes,
+                steering or live.steering,
+            )
+            live.exclusions = ExclusionPolicies({m.policy.member_number: m.policy for m in exclusions})
+            live.member_names = {m.number: m.name for m in roster.members if not m.is_unnamed}
+            state = create_ledger_state(self._config, database, live)
+            for revocation_id in roster.list_revocation_ids():
+                state.apply_command(SNAPSHOT_INDEX, RevokeCommand(revocation_id))
+            await database.save_state(live)
+        await run_blocking(self._replicate_state, LEDGER_GROUP)
+        await self._map_shards(lambda shard: self._write_exclusions(shard, exclusions))
+
+    async def _map_shards(self, write_shard: Callable[[int], Awaitable[ResultT]]) -> list[ResultT]:
+        slots = asyncio.Semaphore(_MAX_CONCURRENT_SHARD_COUNT)
+
+        async def write_in_slot(shard: int) -> ResultT:
+            async with slots:
+                return await write_shard(shard)
+
+        return await gather_results(map(write_in_slot, range(self._config.manifest.shard_count)))
 
     def _write_blobs(self) -> None:
         directories = {store: self._create_blob_directory(store) for store in self._topology.active_stores}
@@ -120,7 +146,7 @@ class NodeDataWriter:
             upload.write_chunks()
         upload.finish_file()
 
-    async def _write_ledger(self, roster: Roster) -> None:
+    async def _write_ledger(self) -> None:
         """Positions continue from the cut, so that no new session has the id of one in the history."""
         old, repository = self._state, self._repository
         live = msgspec.structs.replace(
@@ -130,20 +156,12 @@ class NodeDataWriter:
             timeline_id=0,
             backup_record=BackupRecord(self._point.unix_time),
             timeline_ends={},
-            access_records=roster.access,
-            exclusions=ExclusionPolicies({m.policy.member_number: m.policy for m in self._exclusions}),
             model=self._model,
             retained_models=add_retained_model((), self._model),
             control=Membership(self._topology, old.control.revoked_members if old.control else []),
-            member_names={member.number: member.name for member in roster.members if not member.is_unnamed},
         )
-        settings = self._config.get_settings("ledger", LedgerSettings)
-        directory = self._list_replicas(LEDGER_GROUP)[0].state_path
-        with contextlib.closing(LedgerDatabase(directory, self._disk, settings)) as database:
+        with self._open_ledger_database() as database:
             await database.load_live_state()
-            state = create_ledger_state(self._config, database, live)
-            for revocation_id in roster.list_revocation_ids():
-                state.apply_command(SNAPSHOT_INDEX, RevokeCommand(revocation_id))
             for item in self._point.history.updates:
                 for update in repository.read_value(item, list[AcceptedUpdate]):
                     database.add_update(UpdateEntry(update, live.position))
@@ -157,43 +175,52 @@ class NodeDataWriter:
                     database.add_model(self._model if model.version == self._model.version else model)
                 await database.save_state(live)
                 await database.seal_rows()
-        await run_blocking(self._replicate_state, LEDGER_GROUP)
+
+    def _open_ledger_database(self) -> contextlib.closing[LedgerDatabase]:
+        settings = self._config.get_settings("ledger", LedgerSettings)
+        directory = self._list_replicas(LEDGER_GROUP)[0].state_path
+        return contextlib.closing(LedgerDatabase(directory, self._disk, settings))
 
     async def _write_shard(self, shard: int) -> int:
         """Return the number of its done tags."""
-        group = format_shard_group(shard)
-        async with self._shard_slots:
-            storage = await ShardStorage.open(
-                self._list_replicas(group)[0].state_path,
-                self._disk,
-                ShardSettings(),
-                IndexSettings(step_pause_ratio=0.0),
-                derive_index_seed(self._config.receipt_key, shard),
-            )
-            try:
-                progress, batches = storage.state.progress, self._iter_row_batches(shard)
-                exclusions = storage.state.exclusions
-                for member in self._exclusions:
-                    tags = decode_tags(member.tags)
-                    tags = tags[compute_shards(tags, self._config.manifest.shard_count) == shard]
-                    exclusions.load_member(
-                        SavedExclusions(
-                            member.policy, tags.tobytes(), bytes([ReportFlag.REPORTED]) * len(tags)
-                        )
-                    )
-                while row_arrays := await run_blocking(next, batches, None):
-                    for rows, tag_set in itertools.product(row_arrays, exclusions.members.values()):
-                        tag_set.set_flags(rows[:, :2], ReportFlag.UNREPORTED)
-                    await storage.done.import_rows(row_arrays)
-                progress.done_tag_count = storage.done.tag_count
-                progress.applied_index, progress.ledger_position = SNAPSHOT_INDEX, self._state.position
-                if shard == 0:  # The shards of the tags that a forced recovery has lost are unknown.
-                    progress.lost_tag_count = self._point.record_count - self._point.history.done_tag_count
-                await storage.save_checkpoint()
-            finally:
-                await storage.close()
-            await run_blocking(self._replicate_state, group)
+        async with self._open_shard(shard) as storage:
+            progress, batches = storage.state.progress, self._iter_row_batches(shard)
+            while row_arrays := await run_blocking(next, batches, None):
+                await storage.done.import_rows(row_arrays)
+            progress.done_tag_count = storage.done.tag_count
+            progress.applied_index, progress.ledger_position = SNAPSHOT_INDEX, self._state.position
+            if shard == 0:  # The shards of the tags that a forced recovery has lost are unknown.
+                progress.lost_tag_count = self._point.record_count - self._point.history.done_tag_count
+            await storage.save_checkpoint()
         return progress.done_tag_count
+
+    async def _write_exclusions(self, shard: int, exclusions: list[MemberExclusions]) -> None:
+        async with self._open_shard(shard) as storage:
+            if exclusions:
+                await storage.done.enable_lookups()
+            for member in exclusions:
+                tags = decode_tags(member.tags)
+                tags = tags[compute_shards(tags, self._config.manifest.shard_count) == shard]
+                is_done = await storage.done.lookup_values(tags, is_bulk=True) != 0
+                flags = np.where(is_done, ReportFlag.UNREPORTED, ReportFlag.REPORTED).astype(np.uint8)
+                saved = SavedExclusions(member.policy, tags.tobytes(), flags.tobytes())
+                storage.state.exclusions.load_member(saved)
+            await storage.save_checkpoint()
+        await run_blocking(self._replicate_state, format_shard_group(shard))
+
+    @contextlib.asynccontextmanager
+    async def _open_shard(self, shard: int) -> AsyncIterator[ShardStorage]:
+        storage = await ShardStorage.open(
+            self._list_replicas(format_shard_group(shard))[0].state_path,
+            self._disk,
+            ShardSettings(),
+            IndexSettings(step_pause_ratio=0.0),
+            derive_index_seed(self._config.receipt_key, shard),
+        )
+        try:
+            yield storage
+        finally:
+            await storage.close()
 
     def _iter_row_batches(self, shard: int) -> Iterator[list[WordArray]]:
         """Yield the rows of one run at a time. A shard is a range of tags, so few old shards overlap it."""

@@ -5,7 +5,8 @@ restore-points/NUMBER   A checked file with a RestorePoint. It is created exclus
                         A tombstone also cancels the unfinished backups of that number on a full volume.
 objects/NUMBER-DIGEST   An immutable file, written for that restore point. Later ones may name it too.
 restored-run-RUN_ID     That run was restored from here. The file lists the ids of the runs that it replaces.
-resumed-run-ID-after-ID An empty file: the operator has resumed the first run after the second replaced it.
+                        It is written once, and only ever causes a refusal.
+resumed-run-ID-after-ID An empty file of release 0.6.0: the first run was resumed in place of the second.
 
 Concurrent commands need no lock. Restore point N names only its own objects and those of the newest one
 before it. Pruning deletes neither kind until some command has created N, after which no other command can.
@@ -89,10 +90,6 @@ class BackupRepository:
         """Return the ids of the replaced runs, by the id of each restored run."""
         matches = filter(None, map(_match_restore_name, self._storage.list_sizes("")))
         return {m[1]: self._storage.read_file(m[0]).decode(errors="replace").split() for m in matches}
-
-    def record_resumption(self, run_id: str, successor_ids: Iterable[str]) -> None:
-        for successor_id in sorted(successor_ids):
-            self._storage.write_file(f"resumed-run-{run_id}-after-{successor_id}", io.BytesIO())
 
     def read_resumptions(self) -> set[tuple[str, str]]:
         """Return pairs of the id of a resumed run and that of an abandoned successor."""

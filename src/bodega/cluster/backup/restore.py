@@ -1,12 +1,15 @@
 """Creates a cluster directory with a new run identity from a restore point."""
 
 import asyncio
+import contextlib
 import dataclasses
+import functools
 import logging
 import os
 import pkgutil
 import secrets
 import time
+from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -14,38 +17,23 @@ import msgspec
 
 from bodega.cluster import initialize
 from bodega.cluster.access.key_usage import inherit_usage, require_usage_import
-from bodega.cluster.access.revocation import collect_revocations
 from bodega.cluster.access.roster import Roster
 from bodega.cluster.access.tag_keys import TagKeyFile, TagManifestFile
 from bodega.cluster.backup.authority import AuthorityFile, read_authority_file
-from bodega.cluster.backup.handover import Handover
-from bodega.cluster.backup.inheritance import BackupContent, Inheritance, merge_old_runs
-from bodega.cluster.backup.lineage import RunLineage
 from bodega.cluster.backup.missing_machines import find_missing_machines
 from bodega.cluster.backup.node_data import NodeDataWriter
-from bodega.cluster.backup.old_runs import (
-    OldRun,
-    are_addresses_taken,
-    fetch_serving_settings,
-    get_controls,
-    read_previous_run,
-    read_serving_run,
-)
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import RestorePoint
-from bodega.cluster.backup.successors import (
-    add_backup_location,
-    find_succession,
-    read_known_resumptions,
-    write_predecessors,
-)
 from bodega.cluster.directory import ClusterConfig, ClusterDirectory
-from bodega.cluster.directory_view import DirectoryView
 from bodega.cluster.exclusions.initial_quotas import write_initial_policies
+from bodega.cluster.handover.directories import open_old_run, record_successor, release_on_failure
+from bodega.cluster.handover.inheritance import BackupContent, Inheritance, plan_restore
+from bodega.cluster.handover.old_runs import Connector, Handover, OldRun, RunState
 from bodega.cluster.initialize import ClusterOptions
 from bodega.cluster.node_settings import (
     NodeSettings,
     Settings,
+    ask_node_settings,
     collect_node_settings,
     inherit_node_settings,
     merge_node_settings,
@@ -54,6 +42,7 @@ from bodega.cluster.planning.machines import Machine
 from bodega.cluster.planning.plan import OPERATOR, ClusterPlan, plan_node_config
 from bodega.cluster.planning.settings import SETTINGS_TYPES
 from bodega.cluster.run_options import get_state_options, list_reverted_options
+from bodega.cluster.run_records import RecordFile, add_record, write_records
 from bodega.ledger.change_log import append_change
 from bodega.ledger.live_state import LiveState
 from bodega.protocol.access_messages import Change
@@ -69,6 +58,9 @@ from bodega.protocol.topology import ProcessRole
 from bodega.runtime.config_file import read_config_file
 from bodega.tagging.keys import check_tag_key
 from bodega.tagging.quota import IMPORT_MARKER_FILE_NAME
+from bodega.transport.certificates import CertificateAuthority, issue_identity
+from bodega.transport.router import Router
+from bodega.transport.tls import create_runtime
 
 logger = logging.getLogger(__name__)
 
@@ -89,7 +81,7 @@ class RestoreOptions:
     revoked_operator_names: tuple[str, ...] = ()
     trusts_backup_members: bool = False  # The operator confirms that later changes may be lost.
     awaits_exclusions: bool = False  # The run waits until the members have repeated their exclusions.
-    is_trial: bool = False  # It replaces no run, so neither the backup nor the old ledger records it.
+    is_trial: bool = False  # It replaces no run, so it seals none, and the backup does not record it.
 
 
 class RestoreResult(NamedTuple):
@@ -121,8 +113,8 @@ def restore_cluster(
     if OPERATOR.name in options.revoked_operator_names:
         raise InputError(f"--revoke-operator {OPERATOR.name} names the directory, which cannot be revoked")
     for name in options.revoked_names:
-        newest.roster.add_unlisted_name(name)  # It refuses an invalid name, before any suspension.
-    previous_run = DirectoryView(options.previous_run_path) if options.previous_run_path else None
+        newest.roster.add_unlisted_name(name)  # It refuses an invalid name, before any seal.
+    previous_run = ClusterDirectory(options.previous_run_path) if options.previous_run_path else None
     if previous_run is not None:
         previous = previous_run.read_config()
         if not newest.has_lineage(previous.plan.manifest, previous.authority.certificate):
@@ -132,70 +124,63 @@ def restore_cluster(
         added_machines = find_missing_machines(newest.topology, newest.machines, previous_machines)
         newest = msgspec.structs.replace(newest, machines=newest.machines | added_machines)
     config = plan_restored_cluster(point, newest, state, options, authority_file, tag_key)
-    backup = _read_backup_content(repository, point, newest, state)
+    backup = read_backup_content(repository, point, newest, state)
     run_id = config.plan.manifest.run_id
+    was_stopped = previous_run is not None and previous_run.is_stopped_or_lost()
+    connect_to_writer = functools.partial(_connect_to_run, newest, authority_file.authority)
+
+    runs: list[RunState]
+    inheritance: Inheritance
+
+    def plan_inheritance(runs: list[RunState]) -> Inheritance:
+        inheritance = plan_restore(runs, backup, options.awaits_exclusions)
+        _check_losses(inheritance.possible_losses, options)
+        return inheritance
 
     def write_data() -> None:
-        details = f"point_number={point.number} {run_id=!s}"
-        change = Change(0, int(time.time()), OPERATOR.role, OPERATOR.name, "Restore", details)
-        writer = NodeDataWriter(repository, point, cluster, config.plan, exclusions)
-        asyncio.run(writer.write_data(roster, append_change(controls.changes, change), steering))
-        write_initial_policies(
-            cluster, [ExclusionPolicy(m.policy.member_number, m.policy.quota) for m in exclusions]
-        )
-        if not options.is_trial:
-            write_predecessors(cluster, lineage.list_run_ids())
+        """The old run is sealed last, so that an interrupted restore has usually changed nothing."""
+        nonlocal runs, inheritance
+        writer = NodeDataWriter(repository, point, cluster, config.plan)
+        asyncio.run(writer.write_history())
         saved_settings, current_settings = _select_valid_node_settings(newest), {}
         if previous_run:
             current_settings = asyncio.run(collect_node_settings(previous_run, saved_settings))
-        elif serving_run:
-            current_settings = asyncio.run(fetch_serving_settings(newest, authority_file.authority))
+        elif runs[-1].ledger is not None:
+            current_settings = asyncio.run(_fetch_node_settings(connect_to_writer))
         node_settings = merge_node_settings(saved_settings, _select_valid_files(current_settings))
         inherit_node_settings(cluster, config.machines.values(), node_settings, options.settings)
-        if previous_run and previous_run.is_stopped_or_lost():
+        if previous_run and was_stopped:
             _inherit_readable_usage(previous_run, cluster, config.plan)
-        handover.check_suspensions()
+        if not options.is_trial:
+            runs = asyncio.run(handover.seal_runs(inheritance.replaced_ids))
+            inheritance = plan_inheritance(runs)
+        for loss in inheritance.possible_losses:
+            logger.warning("%s", loss)
+        write_inheritance(
+            writer, cluster, inheritance, backup, options, f"point_number={point.number} {run_id=!s}"
+        )
+        if not options.is_trial:
+            _record_restore(repository, cluster, run_id, inheritance.predecessor_ids)
 
-    def read_old_runs(handover: Handover) -> tuple[OldRun | None, RunLineage, Inheritance]:
-        serving_run = read_serving_run(handover, newest, authority_file.authority)
-        runs = _add_previous_run(serving_run, handover, newest, previous_run)
-        resumptions, is_complete = read_known_resumptions(previous_run) if previous_run else (set(), True)
-        resumptions |= repository.read_resumptions()
-        lineage = RunLineage(repository.read_restored_runs(), newest, resumptions, is_complete)
-        resumed_ids = {resumed_id for resumed_id, _ in resumptions} - {newest.manifest.run_id}
-        content = backup._replace(resumed_exclusions=_read_last_exclusions(repository, resumed_ids))
-        inheritance = merge_old_runs(runs, content, lineage, options.awaits_exclusions)
-        _confirm_losses(inheritance.possible_losses, options)
-        return serving_run, lineage, inheritance
-
-    def check_old_runs() -> None:
-        if not options.trusts_backup_members:
-            read_old_runs(Handover(run_id, is_trial=True))
-
-    with Handover(
-        run_id, is_restore=True, is_trial=options.is_trial, check_old_runs=check_old_runs
-    ) as handover:
-        serving_run, lineage, (roster, exclusions, controls, _) = read_old_runs(handover)
-        roster = _add_revocations(roster, options)
-        if options.awaits_exclusions:
-            exclusions = [_mark_awaited(member, roster, backup) for member in exclusions]
-        # An earlier schedule may be what damaged the model.
-        steering = controls.steering
-        initialize.write_cluster(cluster, config, tag_key, None, roster, write_data)
+    with contextlib.ExitStack() as cleanup:
+        old_runs = [OldRun(RunState(newest.manifest.run_id, newest.superseded_run_ids), connect_to_writer)]
+        if previous_run is not None:
+            old_runs = _add_previous_run(cleanup.enter_context(open_old_run(previous_run)), *old_runs)
+        handover = Handover(run_id, old_runs)
+        inheritance = plan_inheritance(runs := asyncio.run(handover.read_runs()))
+        with release_on_failure(handover, cluster):
+            initialize.write_cluster(cluster, config, tag_key, None, inheritance.roster, write_data)
     if not options.is_trial:
         for known_cluster in filter(None, (cluster, previous_run)):
-            add_backup_location(known_cluster, repository.location)
-        try:
-            repository.record_restored_run(run_id, lineage.list_run_ids())
-        except OSError as error:  # The backup may be read-only.
-            logger.warning(
-                "to replace this run, pass it as --previous-run: the backup cannot record it (%s)", error
-            )
-    reverted_options = list_reverted_options(get_state_options(state), controls.options) if steering else []
-    return RestoreResult(cluster, point, serving_run is not None, steering, reverted_options)
+            add_record(known_cluster, RecordFile.BACKUP_LOCATIONS, repository.location)
+        if previous_run is not None and runs[0].run_id in inheritance.replaced_ids:
+            record_successor(previous_run, runs[0], run_id, was_stopped)
+    is_serving = any(run.ledger is not None for run in runs[was_stopped:])
+    reverted_options = list_reverted_options(get_state_options(state), get_state_options(inheritance.ledger))
+    return RestoreResult(cluster, point, is_serving, inheritance.ledger.steering, reverted_options)
 
 
-def _read_backup_content(
+def read_backup_content(
     repository: BackupRepository, point: RestorePoint, newest: RestorePoint, state: LiveState
 ) -> BackupContent:
     """Damage in `newest` is a reason to restore the earlier `point`, whose state is `state`."""
@@ -210,60 +195,86 @@ def _read_backup_content(
         exclusions = None
     chosen_exclusions = repository.read_exclusions(point) if point.number != newest.number else []
     return BackupContent(
-        newest, get_controls(state), state.exclusions.is_suspended, exclusions, chosen_exclusions
+        newest,
+        state,
+        exclusions,
+        chosen_exclusions,
+        repository.read_restored_runs(),
+        repository.read_resumptions(),
     )
 
 
-def _read_last_exclusions(
-    repository: BackupRepository, run_ids: set[str]
-) -> dict[str, list[MemberExclusions]]:
-    """Return, by run id, the exclusions of the last intact restore point that each run has written."""
-    exclusions: dict[str, list[MemberExclusions]] = {}
-    for point in repository.iter_points(is_newest_first=True) if run_ids else ():
-        if point.manifest.run_id in run_ids - exclusions.keys():
-            try:
-                exclusions[point.manifest.run_id] = repository.read_exclusions(point)
-            except CorruptionError as error:
-                logger.warning("cannot read the exclusions of restore point %d: %s", point.number, error)
-        if exclusions.keys() == run_ids:
-            break
-    return exclusions
+def write_inheritance(
+    writer: NodeDataWriter,
+    cluster: ClusterDirectory,
+    inheritance: Inheritance,
+    backup: BackupContent,
+    options: RestoreOptions,
+    change_details: str,
+) -> None:
+    roster, exclusions = _add_revocations(inheritance.roster, options), inheritance.exclusions
+    if options.awaits_exclusions:
+        exclusions = [_mark_awaited(member, roster, backup) for member in exclusions]
+    change = Change(0, int(time.time()), OPERATOR.role, OPERATOR.name, "Restore", change_details)
+    # The schedule is the newest too, because an earlier one may be what damaged the model.
+    changes, steering = (
+        append_change(inheritance.ledger.changes, change),
+        inheritance.ledger.steering or Steering(),
+    )
+    asyncio.run(writer.write_access_state(roster, exclusions, changes, steering))
+    cluster.write_roster(roster)
+    write_initial_policies(
+        cluster, [ExclusionPolicy(m.policy.member_number, m.policy.quota) for m in exclusions]
+    )
 
 
-def _add_previous_run(
-    serving_run: OldRun | None, handover: Handover, newest: RestorePoint, cluster: ClusterDirectory | None
-) -> list[OldRun]:
-    """Return the runs that could be read. `cluster` is the directory of --previous-run."""
-    if cluster is None:
-        return [serving_run] if serving_run else []
-    if serving_run and serving_run.run_id == cluster.read_config().plan.manifest.run_id:
-        asyncio.run(collect_revocations(cluster))  # The ledger may lack some of the directory's.
-        successor_ids = asyncio.run(find_succession(cluster)).successor_ids  # Also from its other backups.
-        succession = serving_run.succession
-        return [
-            serving_run._replace(
-                roster=cluster.read_roster().merge_roster(serving_run.roster),
-                succession=succession._replace(successor_ids=succession.successor_ids | successor_ids),
-            )
-        ]
-    run = read_previous_run(handover, newest, cluster)
-    if serving_run:
-        return [run, serving_run]
-    # A cluster at the same addresses is a successor that may be recorded nowhere.
-    return [run._replace(has_all_revocations=False) if are_addresses_taken(cluster) else run]
+def _record_restore(
+    repository: BackupRepository, cluster: ClusterDirectory, run_id: str, predecessor_ids: set[str]
+) -> None:
+    write_records(cluster, RecordFile.PREDECESSORS, sorted(predecessor_ids))
+    try:
+        repository.record_restored_run(run_id, predecessor_ids)
+    except OSError as error:  # The backup may be read-only.
+        logger.warning(
+            "to replace this run, pass it as --previous-run: the backup cannot record it (%s)", error
+        )
 
 
-def _confirm_losses(losses: list[str], options: RestoreOptions) -> None:
+def _add_previous_run(previous: OldRun, writer: OldRun) -> list[OldRun]:
+    """If both are one run, another copy of its directory may serve at the addresses of the backup."""
+    if previous.cached_state.run_id != writer.cached_state.run_id:
+        return [previous, writer]
+    predecessor_ids = previous.cached_state.predecessor_ids | writer.cached_state.predecessor_ids
+    state = previous.cached_state._replace(predecessor_ids=predecessor_ids)
+    return [OldRun(state, previous.connect or writer.connect)]
+
+
+@contextlib.asynccontextmanager
+async def _connect_to_run(point: RestorePoint, authority: CertificateAuthority) -> AsyncIterator[Router]:
+    authority = msgspec.structs.replace(authority, node_name_suffix=point.node_name_suffix)
+    identity = msgspec.structs.replace(issue_identity(authority, OPERATOR), run_id=point.manifest.run_id)
+    router = Router(create_runtime(identity, Role.OPERATOR), point.topology)
+    try:
+        yield router
+    finally:
+        await router.close()
+
+
+async def _fetch_node_settings(connect: Connector) -> dict[str, NodeSettings]:
+    async with connect() as router:
+        return await ask_node_settings(router, router.topology.processes.values())
+
+
+def _check_losses(losses: list[str], options: RestoreOptions) -> None:
     if losses and not options.trusts_backup_members:
         raise InputError(
             "".join(f"{loss}.\n" for loss in losses)
             + "Repeat this command while the run in use serves, or pass --previous-run with the directory of "
-            "the cluster that served last. If that is lost or does not suffice, accept the above with "
+            "the cluster that served last, or a writable copy of it. If you have gone back from a named run, "
+            "release the one in use with `bodega exclusions allow`. Otherwise accept the above with "
             "--trust-backup-members, and pass --revoke NAME for each member that was revoked since, or "
             "--revoke-operator NAME for a named operator"
         )
-    for loss in losses:
-        logger.warning("%s", loss)
 
 
 def _inherit_readable_usage(
@@ -315,9 +326,8 @@ def _mark_awaited(member: MemberExclusions, roster: Roster, backup: BackupConten
             )
             return member
         logger.warning(
-            "the run waits for %r, which is revoked and cannot repeat its exclusions. Only "
-            "`bodega exclusions lift` ends that wait, and it drops the saved ones, so let another member "
-            "exclude those records first",
+            "the run waits for %r, which is revoked and cannot repeat its exclusions. `bodega exclusions "
+            "end-wait` ends that wait, and keeps the saved ones",
             name,
         )
     policy = msgspec.structs.replace(member.policy, awaited_record_count=max(1, member.policy.quota))

@@ -1,28 +1,22 @@
 """Sets quotas, and lists and lifts exclusions."""
 
-import logging
-from collections.abc import Awaitable, Callable
-
 import msgspec
 
 from bodega.cluster.access.roster_exchange import fetch_merged_roster
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.exclusions.initial_quotas import (
-    deliver_initial_quotas,
-    has_undelivered_suspension,
-    save_initial_quota,
-    save_suspension,
-)
+from bodega.cluster.exclusions.initial_quotas import save_initial_quota
 from bodega.cluster.exclusions.snapshot import fetch_policies, fetch_shard_counts
 from bodega.protocol.errors import InputError
-from bodega.protocol.exclusion_messages import LiftExclusions, SetExclusionQuota, SuspendExclusions
+from bodega.protocol.exclusion_messages import (
+    EndExclusionWait,
+    LiftExclusions,
+    SetExclusionQuota,
+)
 from bodega.protocol.exclusions import DEFAULT_EXCLUSION_QUOTA
 from bodega.protocol.revocations import normalize_member_name
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.transport.ordered_changes import send_change
 from bodega.transport.router import Router
-
-logger = logging.getLogger(__name__)
 
 
 class MemberExclusionReport(msgspec.Struct):
@@ -36,64 +30,28 @@ class MemberExclusionReport(msgspec.Struct):
 
 
 async def set_member_quota(
-    cluster: ClusterDirectory,
-    name: str,
-    quota: int | None,
-    is_initial: bool = False,
-    record_resumption: Callable[[], Awaitable[None]] | None = None,
+    cluster: ClusterDirectory, name: str, quota: int | None, is_initial: bool = False
 ) -> int:
     """Return the new quota. None keeps a positive one, and otherwise selects the default.
 
-    `is_initial` is for a new member, whose quota must not end a suspension of exclusions.
-    `record_resumption` runs after the checks and before any change. With it, a suspended run refuses a
-    change of the quota, and is resumed by a call that changes none.
+    A sealed run refuses a change, unless it `is_initial`: the first quota of a new member.
     """
     cluster.check_started()
     async with cluster.connect_as_operator() as router:
         member = (await fetch_merged_roster(cluster, router, COMMAND_TIMEOUT_SECONDS)).find_member(name)
         if member is None or member.revoked:
             raise InputError(f"the cluster has no member {name!r}, or has revoked it")
-        is_suspended = False
-        if record_resumption is not None:
-            is_suspended = (await fetch_policies(router)).is_suspended or (
-                cluster.is_directory and has_undelivered_suspension(cluster)
-            )
-            if is_suspended and (quota is not None or not await _fetch_quota(router, member.number)):
-                raise InputError(
-                    "`bodega restore` or `init --previous-run` has suspended this run; set the quota of "
-                    f"{name!r} in the new run. If you have abandoned that one, first run "
-                    "`bodega exclusions allow` without NAME"
-                )
-            await _prepare_resumption(cluster, record_resumption)
+        current_quota = await _fetch_quota(router, member.number)
         if quota is None:
-            quota = await _fetch_quota(router, member.number) or DEFAULT_EXCLUSION_QUOTA
-        if cluster.is_directory:
-            cluster.merge_roster({member.number: member.name}, ())
-            save_initial_quota(cluster, [name], quota)
-        await send_change(
-            router, SetExclusionQuota(member.number, quota, is_initial), COMMAND_TIMEOUT_SECONDS
-        )
-    if is_suspended:
-        logger.warning("the suspension has ended; a restored or next run lacks this run's later exclusions")
-    return quota
-
-
-async def resume_exclusions(
-    cluster: ClusterDirectory, record_resumption: Callable[[], Awaitable[None]]
-) -> None:
-    cluster.check_started()
-    async with cluster.connect_as_operator() as router:
-        await _prepare_resumption(cluster, record_resumption)
-        await send_change(router, SuspendExclusions(is_suspended=False), COMMAND_TIMEOUT_SECONDS)
-
-
-async def _prepare_resumption(
-    cluster: ClusterDirectory, record_resumption: Callable[[], Awaitable[None]]
-) -> None:
-    await record_resumption()
+            quota = current_quota or DEFAULT_EXCLUSION_QUOTA
+        if not quota or quota != current_quota:  # A repeated quota would release a ledger of release 0.6.0.
+            await send_change(
+                router, SetExclusionQuota(member.number, quota, is_initial), COMMAND_TIMEOUT_SECONDS
+            )
     if cluster.is_directory:
-        save_suspension(cluster, is_suspended=False)  # Otherwise the delivery would suspend the run.
-        await deliver_initial_quotas(cluster, COMMAND_TIMEOUT_SECONDS)
+        cluster.merge_roster({member.number: member.name}, ())
+        save_initial_quota(cluster, [name], quota)
+    return quota
 
 
 async def _fetch_quota(router: Router, member_number: int) -> int:
@@ -127,6 +85,24 @@ async def lift_member_exclusions(
     cluster: ClusterDirectory, name: str, number: int | None = None
 ) -> MemberExclusionReport:
     """Return the member's report from before the lift, once every shard has applied the lift."""
+    report = await _find_report(cluster, name, number)
+    async with cluster.connect_as_operator() as router:
+        await router.call_leader(LiftExclusions(report.number, report.lift_count), COMMAND_TIMEOUT_SECONDS)
+        await fetch_shard_counts(router, await fetch_policies(router))
+    return report
+
+
+async def end_member_wait(
+    cluster: ClusterDirectory, name: str, number: int | None = None
+) -> MemberExclusionReport:
+    """Stop waiting for the member's lists, and keep its exclusions. Return its earlier report."""
+    report = await _find_report(cluster, name, number)
+    async with cluster.connect_as_operator() as router:
+        await router.call_leader(EndExclusionWait(report.number, report.lift_count), COMMAND_TIMEOUT_SECONDS)
+    return report
+
+
+async def _find_report(cluster: ClusterDirectory, name: str, number: int | None) -> MemberExclusionReport:
     reports = [
         report
         for report in await fetch_exclusion_reports(cluster)
@@ -141,9 +117,4 @@ async def lift_member_exclusions(
         raise InputError(
             f"the members {[report.number for report in reports]} have had the name {name!r}; pass --number"
         )
-    async with cluster.connect_as_operator() as router:
-        await router.call_leader(
-            LiftExclusions(reports[0].number, reports[0].lift_count), COMMAND_TIMEOUT_SECONDS
-        )
-        await fetch_shard_counts(router, await fetch_policies(router))
     return reports[0]

@@ -32,7 +32,7 @@ async def fetch_shard_counts(
         await router.call_leader(
             CountExclusions(shard, policies.ledger_position, verifies_tags), timeout_seconds
         )
-        for shard in range(len(router.topology.replicas) - 1 if policies.by_member else 0)
+        for shard in list_excluding_shards(router, policies)
     ]
 
 
@@ -40,17 +40,32 @@ async def fetch_exclusions(router: Router) -> list[MemberExclusions]:
     """Return at least every exclusion that was reported before this call, unless it has been lifted."""
     policies = await fetch_policies(router)
     parts = list(map(MemberExclusions, policies.by_member.values()))
-    for shard, counts in enumerate(await fetch_shard_counts(router, policies)):
-        for count in counts:
-            index = 0
-            while index < count.tag_count and (
-                page := await router.call_leader(
-                    ReadExcludedTags(shard, count.policy, index), COMMAND_TIMEOUT_SECONDS
-                )
-            ):
-                parts.append(MemberExclusions(count.policy, page))
-                index += len(page) // TAG_BYTES
+    for shard in list_excluding_shards(router, policies):
+        parts += await fetch_shard_exclusions(router, shard, policies)
     return merge_exclusions(sort_newest_first(parts))
+
+
+def list_excluding_shards(router: Router, policies: ExclusionPolicies) -> range:
+    return range(len(router.topology.replicas) - 1 if policies.by_member else 0)
+
+
+async def fetch_shard_exclusions(
+    router: Router, shard: int, policies: ExclusionPolicies
+) -> list[MemberExclusions]:
+    """Return one part for each page of tags, once the shard has applied `policies`."""
+    parts = []
+    for count in await router.call_leader(
+        CountExclusions(shard, policies.ledger_position), COMMAND_TIMEOUT_SECONDS
+    ):
+        index = 0
+        while index < count.tag_count and (
+            page := await router.call_leader(
+                ReadExcludedTags(shard, count.policy, index), COMMAND_TIMEOUT_SECONDS
+            )
+        ):
+            parts.append(MemberExclusions(count.policy, page))
+            index += len(page) // TAG_BYTES
+    return parts
 
 
 def count_tags(members: Iterable[MemberExclusions]) -> int:

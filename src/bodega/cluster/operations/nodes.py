@@ -11,19 +11,22 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from bodega.cluster.access.key_usage import inherit_peer_usage, inherit_replaced_usage
-from bodega.cluster.access.revocation import merge_local_ledger, write_revocations_to_nodes
-from bodega.cluster.access.roster_exchange import LEDGER_UNAVAILABLE_ERRORS, pull_roster
+from bodega.cluster.access.revocation import read_cached_roster, write_revocations_to_nodes
+from bodega.cluster.access.roster_exchange import (
+    LEDGER_UNAVAILABLE_ERRORS,
+    pull_roster,
+)
 from bodega.cluster.access.tag_keys import find_tag_key
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.status import poll_cluster
 from bodega.cluster.initialize import write_node_directory
-from bodega.cluster.ledger_settings import pull_ledger_settings, pull_stored_settings
 from bodega.cluster.node_settings import NodeSettings, collect_node_settings, inherit_node_settings
 from bodega.cluster.operations.lost_updates import find_lost_updates
 from bodega.cluster.operations.recovery import reconcile_topology
 from bodega.cluster.planning import machines as machine_model
 from bodega.cluster.planning.machines import Machine
 from bodega.cluster.planning.ports import reserve_port_range
+from bodega.cluster.temporary_ledger import has_never_started, run_ledger_if_stopped
 from bodega.node import layout, topology_changes
 from bodega.node.blob_copies import count_blob_copies, count_version_copies
 from bodega.node.placement import count_shard_processes
@@ -36,12 +39,15 @@ from bodega.protocol.errors import (
     InputError,
     NotFoundError,
     OutcomeUnknownError,
+    RequestRefusedError,
     RetryableError,
 )
 from bodega.protocol.ledger_messages import SetTopology, WatchControlState
 from bodega.protocol.manifest import TagScheme
+from bodega.protocol.run_settings import ChangeRunSettings
 from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole, Topology, is_loopback_host
 from bodega.runtime.paths import list_directory, path_exists
+from bodega.runtime.tasks import run_blocking
 from bodega.transport.router import Router
 
 _LEDGER_TIMEOUT_SECONDS = 15.0
@@ -241,13 +247,21 @@ async def replace_node(cluster: ClusterDirectory, node: str) -> list[ProcessInfo
         raise InputError(
             f"{cluster.config_path} is older than node {node}; add another node, then remove this one"
         )
-    if poll.find_leader(LEDGER_GROUP):
-        await _pull_ledger_state(cluster)
-    else:  # A refusal could block the repair that gives the ledger a leader.
-        await merge_local_ledger(cluster)
-        await pull_stored_settings(cluster)
+    is_key_node = ProcessRole.KEY_SERVICE in machine.roles
+    try:
+        if poll.find_leader(LEDGER_GROUP):
+            await _pull_ledger_state(cluster)
+        elif is_key_node and not has_never_started(cluster):
+            await run_blocking(_pull_stopped_ledger_state, cluster)
+    except LEDGER_UNAVAILABLE_ERRORS as error:
+        if is_key_node:  # For another node, a refusal could block the repair that gives the ledger a leader.
+            raise RequestRefusedError(
+                f"key node {node} needs the ledger's current quota and revocations ({error}). Start or "
+                "repair the registries first"
+            ) from error
+    cluster.merge_roster({}, read_cached_roster(cluster).list_revocation_ids())
     old_directory = _write_empty_node(cluster, machine, await collect_node_settings(cluster))
-    if ProcessRole.KEY_SERVICE in machine.roles:
+    if is_key_node:
         is_local = cluster.is_local(processes[0])  # Otherwise `old_directory` is an outdated copy.
         inherit_replaced_usage(old_directory if is_local else None, cluster.get_node_directory(node))
     return (
@@ -259,13 +273,20 @@ async def replace_node(cluster: ClusterDirectory, node: str) -> list[ProcessInfo
 
 async def _pull_ledger_state(cluster: ClusterDirectory) -> None:
     """A new node applies the directory's revocations and limits, which lack a named operator's changes."""
-    try:
-        cluster.check_started()
-        async with cluster.connect_as_operator() as router:
-            await pull_roster(cluster, router)
-    except LEDGER_UNAVAILABLE_ERRORS:  # Also if the leader has just lost its majority.
-        await merge_local_ledger(cluster)
-    await pull_ledger_settings(cluster)
+    cluster.check_started()
+    async with cluster.connect_as_operator() as router:
+        await pull_roster(cluster, router, _LEDGER_TIMEOUT_SECONDS)
+        control = await router.call_leader(WatchControlState(-1), _LEDGER_TIMEOUT_SECONDS)
+        cluster.save_run_settings(await router.call_leader(ChangeRunSettings({}), _LEDGER_TIMEOUT_SECONDS))
+    for name in control.enabled_features if control else ():
+        cluster.save_enabled_feature(name)
+
+
+def _pull_stopped_ledger_state(cluster: ClusterDirectory) -> None:
+    with run_ledger_if_stopped(cluster) as problem:
+        if problem:
+            raise RequestRefusedError(f"the ledger {problem}")
+        asyncio.run(_pull_ledger_state(cluster))
 
 
 def _write_empty_node(

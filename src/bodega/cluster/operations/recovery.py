@@ -20,7 +20,7 @@ from bodega.node.topology_restore import (
 )
 from bodega.protocol.errors import BodegaError, ConflictError, InputError, RetryableError
 from bodega.protocol.process_messages import ForceRecovery, OfferTopology
-from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo
+from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole
 from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
 
 _RETRY_SECONDS = 0.2
@@ -123,11 +123,11 @@ async def _ignore_removed_voters(router: Router, poll: StatusPoll) -> None:
                     await router.call_process(name, ForceRecovery(LEDGER_GROUP, peers))
 
 
-async def ignore_stopped_witnesses(cluster: ClusterDirectory) -> None:
-    """Until cancelled, let sole voters recover although only the registries and stores run."""
+async def ignore_stopped_witnesses(cluster: ClusterDirectory, started_roles: Collection[ProcessRole]) -> None:
+    """Until cancelled, let sole voters recover although the processes with other roles are stopped."""
     async with cluster.connect_as_operator() as router:
         topology = router.topology
-        names = [process.name for process in topology.processes.values() if process.role not in DATA_ROLES]
+        names = [process.name for process in topology.processes.values() if process.role not in started_roles]
         while True:
             for group, voters in topology.replicas.items():
                 if len(voters) == 1:

@@ -7,10 +7,11 @@ from msgspec.structs import replace
 
 from bodega.cluster.node_settings import NodeSettings, Settings
 from bodega.cluster.planning.plan import ClusterPlan, place_groups
+from bodega.ledger.live_state import LiveState
 from bodega.node.topology_changes import add_processes
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import TEMPLATE_VARIABLES_IDENTITY_VERSION
+from bodega.protocol.manifest import TEMPLATE_VARIABLES_IDENTITY_VERSION, Aggregation
 from bodega.protocol.model_metadata import RECIPE_KEY
 from bodega.protocol.outliers import LimitKind, NormLimits
 from bodega.protocol.run_settings import LIMIT_SECTIONS, RunSettings, check_member_quota, get_initial_settings
@@ -27,6 +28,20 @@ def plan_next_topology(previous: Topology, shard_count: int | None) -> Topology:
     active = [process for process in kept if process.name not in previous.inactive_processes]
     inactive = [process for process in kept if process.name in previous.inactive_processes]
     return add_processes(place_groups(active, shard_count), inactive)
+
+
+def apply_ledger_settings(plan: ClusterPlan, ledger: LiveState | None) -> ClusterPlan:
+    """cluster.toml lacks the changes of named operators, and those of `bodega model limit`."""
+    if ledger is None:
+        if plan.manifest.aggregation == Aggregation.MEAN:
+            logger.warning("cannot read the previous run's changes with `bodega model limit`; repeat them")
+        return plan
+    return replace(
+        plan,
+        run_settings=ledger.settings or plan.run_settings,
+        enabled_features=tuple(sorted({*plan.enabled_features, *ledger.enabled_features})),
+        norm_limits=ledger.outliers.limits,
+    )
 
 
 def inherit_ledger_limits(

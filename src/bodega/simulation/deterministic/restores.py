@@ -1,4 +1,4 @@
-"""Backs a random scenario up during its faults, and runs a second one on a restore of that backup."""
+"""Backs a random scenario up during its faults, seals it, and runs a second one on a restore of it."""
 
 import asyncio
 import collections
@@ -14,8 +14,15 @@ from bodega.cluster.backup.authority import create_authority_file
 from bodega.cluster.backup.creation import add_restore_point
 from bodega.cluster.backup.node_data import NodeDataWriter
 from bodega.cluster.backup.repository import BackupRepository
-from bodega.cluster.backup.restore import RestoreOptions, plan_restored_cluster
+from bodega.cluster.backup.restore import (
+    RestoreOptions,
+    plan_restored_cluster,
+    read_backup_content,
+    write_inheritance,
+)
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.handover.inheritance import plan_restore
+from bodega.cluster.handover.old_runs import Handover, OldRun, RunState
 from bodega.cluster.initialize import ClusterOptions, write_cluster
 from bodega.ledger.live_state import LiveState
 from bodega.protocol.errors import NotFoundError, RetryableError
@@ -29,6 +36,8 @@ from bodega.simulation.history.restores import RestoredPrefix
 
 _MAX_BACKUP_INTERVAL_SECONDS = 6.0
 _KEEP_COUNT = 5
+_RETRY_SECONDS = 1.0
+_SUCCESSOR_ID = "successor"  # Run ids are random, and a seed must send the same bytes each time.
 _SECOND_SEED_OFFSET = 2**32  # The two workloads then differ, but share many records.
 
 
@@ -72,9 +81,8 @@ class _RestoreScenario:
                             cluster.operator_directory, cluster.router, self._repository, _KEEP_COUNT
                         )
                     cluster.counters["restore point added"] += 1
-        if cluster.excluders:  # Any restore point gets the exclusions of the newest one.
-            await cluster.wait_until(lambda: all(excluder.has_settled for excluder in cluster.excluders))
-            await add_restore_point(cluster.operator_directory, cluster.router, self._repository, _KEEP_COUNT)
+        await cluster.wait_until(lambda: all(excluder.has_settled for excluder in cluster.excluders))
+        await self._seal_run(cluster)
         self._exclusion_calls = carry_exclusion_calls(cluster.recording.history)
         self._updates = await cluster.router.call_leader(ListUpdates(0, 2**20), SETTLE_TIMEOUT_SECONDS)
         self._trained_texts = cluster.recording.trained_texts
@@ -83,26 +91,44 @@ class _RestoreScenario:
         for messages in self._repository.verify_points().values():
             cluster.scheduler.failures.extend(messages)
 
-    def restore_cluster(self, path: Path, options: ClusterOptions) -> ClusterDirectory:
-        repository, cluster = self._repository, ClusterDirectory(path)
+    async def _seal_run(self, cluster: SimulatedCluster) -> None:
+        """The restore points may lack any exclusion, so only the handover carries it over."""
+        repository = self._repository
         point = self._point = repository.read_point(self._random.choice(repository.list_numbers()))
+        self._state = repository.read_value(point.ledger_state, LiveState)
+        self._backup = read_backup_content(repository, point, repository.read_newest_point(), self._state)
+        old_run = OldRun(RunState(point.manifest.run_id), lambda: contextlib.nullcontext(cluster.router))
+        handover = Handover(_SUCCESSOR_ID, [old_run])
+        async with asyncio.timeout(SETTLE_TIMEOUT_SECONDS):
+            while True:  # The groups may still be recovering from the last faults.
+                await handover.read_runs()
+                runs = await handover.seal_runs([point.manifest.run_id])
+                self._inheritance = plan_restore(runs, self._backup, awaits_exclusions=False)
+                if not self._inheritance.possible_losses:
+                    return
+                cluster.counters["restore refused"] += 1
+                await handover.release_runs()
+                await asyncio.sleep(_RETRY_SECONDS)
+
+    def restore_cluster(self, path: Path, options: ClusterOptions) -> ClusterDirectory:
+        cluster = ClusterDirectory(path)
+        restore_options = RestoreOptions(Path(), machines=options.machines, shard_count=options.shard_count)
         config = plan_restored_cluster(
-            point,
-            newest := repository.read_newest_point(),
-            repository.read_value(point.ledger_state, LiveState),
-            RestoreOptions(Path(), machines=options.machines, shard_count=options.shard_count),
+            self._point,
+            self._backup.newest,
+            self._state,
+            restore_options,
             self._authority_file,
             self._tag_key,
         )
         config = replace(config, plan=replace(config.plan, receipt_key=RECEIPT_KEY))
 
         def write_data() -> None:
-            writer = NodeDataWriter(
-                repository, point, cluster, config.plan, repository.read_exclusions(newest)
-            )
-            asyncio.run(writer.write_data(newest.roster))
+            writer = NodeDataWriter(self._repository, self._point, cluster, config.plan)
+            asyncio.run(writer.write_history())
+            write_inheritance(writer, cluster, self._inheritance, self._backup, restore_options, "")
 
-        write_cluster(cluster, config, self._tag_key, None, newest.roster, write_data)
+        write_cluster(cluster, config, self._tag_key, None, self._inheritance.roster, write_data)
         return cluster
 
     async def run_after_restore(self, cluster: SimulatedCluster) -> None:

@@ -1,0 +1,46 @@
+# One seal replaces the lineage of runs
+
+## The problem
+
+A restore or a next run must take the members, revocations and exclusions of the run in use. In 0.6.0, which run that is was inferred from eleven
+places: the ledger's suspension, its backup record and the text of its change log, four files of the directory, markers in the nodes, two kinds of
+file in the backup, and two sets in each restore point. `merge_old_runs` ranked the runs by a heuristic. Most facts had three readers: a serving
+ledger, its files, and the directory. Twenty open bugs were in this code, and each fix had moved the boundary between a miss and a false refusal.
+The simulator ran none of it: it wrote the restored cluster directly from the newest restore point.
+
+## The rule
+
+1. Only a serving ledger is read or changed. For a stopped cluster on this host, the command runs its registries (`cluster/temporary_ledger.py`).
+2. The old ledger records its successor with a compare-and-swap, and refuses exclusions from then on. The new run reads it afterwards.
+3. A command that cannot do that refuses, and names the run whose changes can be lost. One confirmation overrides it.
+4. One run supplies the policies. From anything else, only sets that grow are merged. Files in directories and backups only ever cause a refusal.
+5. The backup is copied first, and the seal comes last, so a command that is killed during the copy has changed nothing.
+6. Going back is the same handover in the other direction, and so needs no record in any backup.
+
+## Options
+
+| Question | Option | Outcome |
+|---|---|---|
+| The compare-and-swap | A new request and log command | Not built. The old run is often the one that still runs 0.6.0, as when the next run is the first of a new release. It would need a second path. |
+| | `SuspendExclusions` with `seen_index` | It is no compare-and-swap: two commands that have read the same index send equal bytes, and the ledger takes the second for a retransmission. |
+| | Add a claim to the backup record's set, which returns the set | Chosen. Of two claims, at least the later one sees the other, and its command releases it. After a lost reply both may yield, which is safe. 0.6.0 serves it unchanged, and ignores the releases, whose prefix is that of its unfinished commands. |
+| A release beside a new claim | End the suspension after the release | A claim between the two steps would lose its suspension. So each claim sends a suspension even if one is in force, and the release carries the index from before it read the set. |
+| A stopped cluster | Read its files | Deleted. It needed a second implementation of the ledger's and the shards' replay and of Raft's majority rule, and could not set the seal. |
+| | Run the audit's temporary copy | The seal must stay in the real ledger. |
+| | Run its registries | Chosen. It costs a start of the registries, needs a writable directory and free addresses, and forks a directory that is a copy. |
+| After a confirmation | Record nothing in the old directory | Weaker than 0.6.0, whose markers suspend a run that returns. The markers and `successor-runs` stay as a deferred claim. |
+| A repeated command | Keep its run id, and finish | Not built. A failed command releases its claim. A kill between the seal and the last file leaves a claim, which `--abandon` releases. |
+| Edited `node.toml` settings | Stop inheriting them | Not done. That would close K474 by reverting every edit, quotas included, where today only those of a node that is down revert. |
+
+## What it costs
+
+- A read-only old cluster, or a stopped one whose addresses another cluster has taken, needs a writable copy, a stop or the confirmation. 0.6.0 read its files.
+- The exclusions are read twice: before the copy, so that a refusal comes early and changes nothing, and after the seal.
+- Going back after the new run's directory was deleted needs `--abandon`. Nothing else can tell a deleted run from one that serves elsewhere.
+
+## Checks
+
+`tests/simulation/test_handover.py` runs three concurrent handovers, a release, exclusions and revocations per round, under crashes, partitions and
+lossy links. It requires at most one successor, and every confirmed change in it. It finds a seal without the suspension, and one without the comparison.
+`bodega simulate-seeds --restore` no longer takes a last backup after the exclusions, so only the handover carries them into the restored run.
+`tests/cluster/test_handover_sequences.py` checks the same property on real processes.

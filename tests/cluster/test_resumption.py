@@ -1,0 +1,123 @@
+"""Going back from a restored or next run to the run that it has sealed."""
+
+import asyncio
+import shutil
+from unittest import mock
+
+import pytest
+
+from bodega.cluster.backup.repository import BackupRepository
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.launcher import launch_cluster
+from bodega.protocol.backup_messages import BackupRecord, ChangeBackupRecord
+from bodega.protocol.exclusion_messages import SuspendExclusions
+from tests.cluster import test_replaced_runs
+from tests.cluster.backups import back_up_cluster
+from tests.cluster.commands import get_status, run_command
+from tests.cluster.test_exclusions import exclude_texts
+from tests.cluster.test_operators import read_refusal
+from tests.cluster.test_replaced_runs import count_stored_exclusions, get_run_id
+
+cluster, restore_backup = test_replaced_runs.cluster, test_replaced_runs.restore_backup
+
+
+def call_ledger(cluster, request):
+    async def send_request():
+        async with cluster.connect_as_operator() as router:
+            await router.call_leader(request, 60)
+
+    asyncio.run(send_request())
+
+
+def test_resumption_seals_the_successor_for_every_backup(cluster, restore_backup, tmp_path):
+    abandoned = restore_backup("abandoned")
+    run_command("up", abandoned.path, "--detach")
+    back_up_cluster(abandoned, tmp_path / "other")
+    assert f"--abandon {get_run_id(abandoned)}" in read_refusal("exclusions", "allow", cluster.path, "press")
+    run_command("exclusions", "allow", cluster.path, "--successor", abandoned.path)
+    assert get_status(abandoned).are_exclusions_suspended
+    exclude_texts(tmp_path / "press.toml", ["a"])
+    assert get_run_id(cluster) in restore_backup("refused", backup_name="other", expected_exit_code=2)
+    assert "has replaced" in read_refusal("backup", abandoned.path, "--output", tmp_path / "backup")
+    assert "further exclusions" in read_refusal(
+        "exclusions", "allow", abandoned.path, "--successor", cluster.path
+    )
+    assert not get_status(cluster).are_exclusions_suspended
+    assert count_stored_exclusions(restore_backup("restored", "--previous-run", abandoned.path)) == 1
+
+
+def test_changes_of_the_successor_need_a_confirmation(cluster, restore_backup, tmp_path):
+    exclude_texts(tmp_path / "press.toml", ["a", "b"])
+    abandoned = restore_backup("abandoned")
+    run_command("up", abandoned.path, "--detach")
+    run_command("exclusions", "lift", abandoned.path, "press")
+    run_command("member", "revoke", abandoned.path, "press")
+    back_up_cluster(abandoned, tmp_path / "backup", "--keep", 1)
+    run_command("down", abandoned.path)
+    refusal = read_refusal(*(command := ["exclusions", "allow", cluster.path, "--successor", abandoned.path]))
+    assert "revoked the members ['press']" in refusal
+    assert "lifted the exclusions of ['press']" in refusal
+    assert get_status(cluster).are_exclusions_suspended
+    run_command(*command, "--abandon", get_run_id(abandoned))
+    assert count_stored_exclusions(restore_backup("restored", "--previous-run", cluster.path)) == 2
+
+
+def test_unstarted_successor_at_the_same_addresses_is_sealed(cluster, restore_backup, tmp_path):
+    next_run = ClusterDirectory(tmp_path / "next")
+    run_command("init", next_run.path, "--previous-run", cluster.path)
+    assert "has not replaced" in read_refusal(
+        "exclusions", "allow", cluster.path, "--successor", cluster.path
+    )
+    run_command("exclusions", "allow", cluster.path, "press", "--successor", next_run.path)
+    assert "does not reach" in read_refusal("member", "revoke", next_run.path, "press")
+    call_ledger(cluster, SuspendExclusions())  # As a killed restore of release 0.6.0 has left it.
+    restore_backup("restored", "--previous-run", cluster.path)
+
+
+def test_resumption_needs_no_backup(cluster, restore_backup, add_holder, tmp_path):
+    operator_path = add_holder("operator", cluster.path, "admin")
+    with mock.patch.object(BackupRepository, "record_restored_run", side_effect=OSError("read-only")):
+        unrecorded = restore_backup("unrecorded")
+    run_command("exclusions", "allow", operator_path, "--abandon", get_run_id(unrecorded))
+    abandoned = restore_backup("abandoned")
+    (tmp_path / "backup").rename(tmp_path / "unmounted")
+    run_command("exclusions", "allow", cluster.path, "--successor", abandoned.path)
+    exclude_texts(tmp_path / "press.toml", ["a"])
+    run_command("member", "revoke", cluster.path, "press")
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_successor_that_release_0_5_recorded_without_a_suspension_counts(cluster, restore_backup, is_stopped):
+    call_ledger(cluster, ChangeBackupRecord(BackupRecord(restored_run_ids=("drill",))))
+    if is_stopped:
+        run_command("down", cluster.path)
+    refusal = restore_backup("refused", "--previous-run", cluster.path, expected_exit_code=2)
+    assert "run drill may be in use" in refusal
+    assert "exclusions allow" in refusal
+    run_command("exclusions", "allow", cluster.path, "--abandon", "drill")
+    restore_backup("restored", "--previous-run", cluster.path)
+
+
+def test_marker_of_release_0_6_seals_the_run_until_its_release(cluster):
+    def restart_with_marker(claim):
+        run_command("down", cluster.path)
+        (cluster.get_node_directory("server-1") / f"run-{get_run_id(cluster)}-replaced-by-{claim}").touch()
+        asyncio.run(launch_cluster(cluster))
+        return get_status(cluster).are_exclusions_suspended
+
+    (cluster.path / "successor-runs").write_text("next_first\nsecond\n")
+    assert restart_with_marker("next_first")
+    assert "--abandon first --abandon second" in read_refusal("exclusions", "allow", cluster.path)
+    run_command("exclusions", "allow", cluster.path, "--abandon", "first", "--abandon", "second")
+    assert not restart_with_marker("second")  # The ledger had not seen this marker.
+
+
+def test_restore_from_a_copy_of_the_backup_sees_a_resumption(cluster, restore_backup, tmp_path):
+    abandoned = restore_backup("abandoned")
+    shutil.copytree(tmp_path / "backup", tmp_path / "copy")
+    run_command("exclusions", "allow", cluster.path, "--successor", abandoned.path)
+    run_command("down", cluster.path)
+    options = ["--previous-run", abandoned.path]
+    assert get_run_id(cluster) in restore_backup(
+        "refused", *options, backup_name="copy", expected_exit_code=2
+    )
