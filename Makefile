@@ -27,7 +27,7 @@ NEWEST_TESTS ?= tests/runtime tests/raft/test_log.py tests/raft/test_reopening.p
 	tests/passages/test_splitting.py
 
 .PHONY: benchmark demo mutation test test-core test-extras test-independent test-independent-sum test-independent-mean \
-	test-latest test-lowest test-newest test-upgrade lint environment extra-environments
+	test-independent-passages test-latest test-lowest test-newest test-upgrade lint environment extra-environments
 
 demo: $(INSTALLED)
 	$(BIN)/bodega demo
@@ -53,6 +53,12 @@ test-independent-sum test-independent-mean: test-independent-%: $(INSTALLED)
 	benchmarks/independent_check/run_on_one_host.sh build/independent-check/$* $* $(SEED_AND_SECONDS)
 	$(BIN)/python benchmarks/independent_check/check_mutations.py build/independent-check/$*/run
 	rm -rf build/independent-check/$*
+
+test-independent-passages: export PATH := $(CURDIR)/$(BIN):$(PATH)
+test-independent-passages: $(INSTALLED)
+	rm -rf build/independent-check/passages
+	GRANULARITY=passage benchmarks/independent_check/run_on_one_host.sh build/independent-check/passages sum 1 100
+	rm -rf build/independent-check/passages
 
 # Rolling upgrades from the previous release, which is built from this repository's history.
 test-upgrade: $(INSTALLED) $(PREVIOUS_INSTALLED)
