@@ -11,6 +11,7 @@ from bodega.index.page_cache import ResidencySampler
 from bodega.protocol.shard_messages import ClaimTags, RegisterTags
 from bodega.protocol.tags import decode_tags
 from bodega.protocol.topology import format_shard_group
+from bodega.runtime.scheduler import Scheduler
 from tests.client.simulated import create_texts, simulate
 
 # One filter line per run, so most lookups of new tags are filter errors.
@@ -83,3 +84,19 @@ async def test_trainer_gets_records_while_its_registrations_wait_for_a_sweep(har
     async with harness.create_client(texts, max_registrations_in_flight=1) as client, asyncio.timeout(60):
         task = await anext(client.iter_tasks(10_000))
         assert len(await harness.train_task(task, batch_size=500, step_seconds=1.0)) == 10_000
+
+
+@simulate(shard_count=1, settings={"shard": {"checkpoint_log_bytes": 4096}})
+async def test_sweep_does_not_wait_for_members_with_small_registrations(harness, monkeypatch):
+    monkeypatch.setattr("bodega.index.sweep._DENSE_BYTES_PER_TAG", 0)  # As for a large index.
+    texts = create_texts(40_000)
+    async with harness.create_client(texts[::20]) as first:
+        await harness.train_all(first, max_records=2000, batch_size=2000)
+    async with harness.create_client(texts[1::20]) as second:
+        await harness.wait_until(lambda: second.get_statistics().registered_record_count == 2000)
+    await asyncio.sleep(5)
+    monkeypatch.setattr(Scheduler, "count_bulk_members", lambda _: 200)
+    async with harness.create_client(texts, register_tag_count=8192) as large:
+        start_time = harness.get_time()
+        await harness.wait_until(lambda: large.get_statistics().registered_record_count == len(texts))
+        assert harness.get_time() - start_time < 3

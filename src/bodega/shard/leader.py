@@ -57,7 +57,7 @@ from bodega.shard.done_cache import DoneCache
 from bodega.shard.feed import ShardFeed
 from bodega.shard.feed_subscription import FeedSubscription
 from bodega.shard.holder_notices import HolderNotices
-from bodega.shard.registration import RegistrationBatcher, classify_tags, finish_lookup
+from bodega.shard.registration import LargeJoiners, RegistrationBatcher, classify_tags, finish_lookup
 from bodega.shard.settings import ShardSettings
 from bodega.shard.sharing_hints import SharingHints
 from bodega.shard.state import AddHolder, AddRegistrant, EventEffects, GrantTags, encode_command
@@ -103,6 +103,7 @@ class ShardLeader:
         self.demand = SessionDemand(self._state)
         self.sharing_hints = SharingHints(shard)
         self._registrations = RegistrationBatcher(storage.done, storage.registrants)
+        self._large_joiners = LargeJoiners()
         self._batcher = ClaimBatcher(settings)
         self._last_commit: asyncio.Future[Any] | None = None  # Of the batch that is being evaluated.
         self.is_ready = False
@@ -216,6 +217,9 @@ class ShardLeader:
         check_call_expiry()
         done_lookup, registrants_lookup = batch.get_lookups(rows)
         may_sweep = has_slack and len(request.tags) > limits.MAX_UNCREDITED_BYTES
+        if may_sweep:
+            self._large_joiners.record_request(peer.member_number)
+            member_count = min(member_count, len(self._large_joiners))
         done_values = await finish_lookup(self._storage.done, tags, done_lookup, may_sweep, member_count)
         self._check_term()
         states = self.claim_table.lookup_states(tags, done_values)

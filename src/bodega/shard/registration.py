@@ -6,6 +6,7 @@ other. A large request with slack also waits for a sweep, if it needs many disk 
 """
 
 import asyncio
+import collections
 import functools
 from typing import Any, NamedTuple
 
@@ -24,6 +25,7 @@ _MAX_DELAY_SECONDS = 0.25
 _DELAY_SECONDS_PER_MEMBER = 0.002  # With few others registering, there is nothing to wait for.
 _MAX_BATCH_TAG_COUNT = 3 * 2**14  # With its last request, a batch then fits one Raft message of 1 MiB.
 _MIN_SWEPT_TAG_COUNT = 256  # Of one request. Fewer random reads are not worth the wait.
+_JOINER_RETENTION_SECONDS = 120.0  # Exceeds a request's waits for two sweeps.
 _DONE_STATE, _DONE_SHARING = TagState.DONE.value, Sharing.DONE.value
 
 
@@ -88,6 +90,26 @@ class RegistrationBatcher:
             self._timer.cancel()
         self._batch.is_due.set()
         self._timer, self._batch = None, RegistrationBatch(*self._indexes)
+
+
+class LargeJoiners:
+    """The members that have recently sent this shard a request that may wait for a sweep.
+
+    A sweep waits longer the more members may add to it. Those with small requests never do.
+    """
+
+    def __init__(self) -> None:
+        self._request_times: collections.OrderedDict[int, float] = collections.OrderedDict()  # Oldest first.
+
+    def __len__(self) -> int:
+        return len(self._request_times)
+
+    def record_request(self, member_number: int) -> None:
+        times, now = self._request_times, asyncio.get_running_loop().time()
+        times[member_number] = now
+        times.move_to_end(member_number)
+        while next(iter(times.values())) < now - _JOINER_RETENTION_SECONDS:
+            times.popitem(last=False)
 
 
 async def finish_lookup(
