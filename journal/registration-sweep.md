@@ -62,7 +62,10 @@ to 0.16 per tag, and the busier disk kept the scheduler throttling. The wait is 
 - The done index, 0.9% of the entries, was probably in the page cache. Sweeps of it, and sweeps through the page cache, ran only in tests.
 - The gain needs a crowd. With 400 members joining 80 billion tags, hits are 24 kB apart, and most reads stay separate.
 
-## A stall that did not recur
+## A sweep waited for members that never came
 
-One run of three large joins against an index on disk, with a server killed meanwhile, had stalled once for 14 s. It was repeated once with 90 million tags on disk instead of 150, on four cores.
-The 27 million tags joined in 45 s, without a pause between samples 5 s apart, also across the kill, and no trainer waited longer than 1.7 s. So the stall's cause is still unknown.
+One run of three large joins against an index on disk, beside 200 small members and with a server killed meanwhile, registered 0.14 to 0.19 million tags/s and stalled once for 14 s. A repetition with 90 million tags on disk instead of 150 took 45 s, without a stall.
+
+The wait of 30 ms per member counted every member with bulk work in the process. But requests of up to 4,096 tags never join a sweep. So beside 100 small members, each large request waited the full 3 s, once per index, and each further large one that arrived restarted those 3 s.
+With three joiners that allows up to 18 s without an answer. In the simulator, with 200 such members, a join of 40,000 tags took 25.5 s. Whether this was the stall of that run cannot be shown, since it left no trace.
+The wait now counts only the members that have sent that shard a large request in the last 2 minutes, and the same join takes under 3 s. In a crowd of large joiners nothing changes.

@@ -127,7 +127,8 @@ def test_next_run_inherits_the_granularity_unless_it_is_given():
         choose_normalization(None, Normalization.WHITESPACE, MANIFEST)
 
 
-def test_backup_counts_passages(cluster, tmp_path):
+def test_backup_and_exclusions_count_passages(cluster, tmp_path):
+    assert "PASSAGES" in run_command("exclusions", "list", cluster.path).stdout
     result = run_command("backup", cluster.path, "--output", tmp_path / "backups")
     assert " passages)" in result.stdout + result.stderr
 

@@ -73,7 +73,11 @@ def allow_exclusions(
         asyncio.run(deliver_initial_quotas(cluster))
     if name is not None:
         quota = asyncio.run(policies.set_member_quota(cluster, name, quota))
-        print_progress(f"{name!r} may exclude {quota:,} records.")
+        print_progress(f"{name!r} may exclude {quota:,} {_read_unit_name(cluster)}.")
+
+
+def _read_unit_name(cluster: ClusterDirectory) -> str:
+    return cluster.read_operator_credentials().manifest.tags.unit_name
 
 
 def _is_permitted_in_sealed_run(cluster: ClusterDirectory, name: str) -> bool:
@@ -93,7 +97,8 @@ def list_exclusions(cluster: ClusterDirectory, as_json: bool) -> None:
     if as_json:
         print_json(reports)
         return
-    click.echo(_ROW_FORMAT.format("NUMBER", "RECORDS", "UNTRAINED", "QUOTA", "AWAITED", "NAME"))
+    unit_heading = _read_unit_name(cluster).upper()
+    click.echo(_ROW_FORMAT.format("NUMBER", unit_heading, "UNTRAINED", "QUOTA", "AWAITED", "NAME"))
     for report in reports:
         counts = (
             report.record_count,
