@@ -22,10 +22,12 @@ class ModelOptions(msgspec.Struct, frozen=True):
     link_megabits: tuple[float, float] | None = None  # Each member's upload and download per second.
     overlaps_uploads: bool = False
     round_count: float = 1.0  # The measurement lasts for at least this many updates per session.
+    task_record_count: int | None = None  # Default: in proportion to `parameter_count`.
 
     @property
     def records_per_task(self) -> int:
-        return min(max(100, round(self.parameter_count * _RECORDS_PER_PARAMETER)), 15_000)
+        default_count = min(max(100, round(self.parameter_count * _RECORDS_PER_PARAMETER)), 15_000)
+        return self.task_record_count or default_count
 
     def get_tensor_count(self) -> int:
         return self.tensor_count or max(1, self.parameter_count // 10**6)

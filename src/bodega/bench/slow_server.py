@@ -20,13 +20,13 @@ from bodega.bench.isolated_hosts import IsolatedHosts, check_requirements
 from bodega.bench.model import check_model, plan_workers, scale_third_copy_delay, wait_for_aggregation
 from bodega.bench.model_claim_probe import measure_claim_p99_ms
 from bodega.bench.model_deltas import StandInModel
-from bodega.bench.model_members import ModelLog, ModelWorker
+from bodega.bench.model_members import MAX_SPEED_RATIO, ModelLog, ModelWorker
 from bodega.bench.options import BenchOptions
 from bodega.bench.testbed import Testbed, start_testbed
 from bodega.bench.workers import start_workers
 from bodega.cluster.health.status import iter_observations, poll_cluster
 from bodega.node.status_poll import StatusPoll
-from bodega.protocol.errors import InputError
+from bodega.protocol.errors import BodegaError, InputError
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.runtime.tasks import cancel_tasks
 
@@ -43,6 +43,7 @@ _SERVER_COUNT, _ZONE_COUNT, _SHARD_COUNT, _SESSION_COUNT = 9, 3, 9, 512
 # The rates of the slow disk and link apply to this model. They are scaled to that of the run.
 _TARGET_PARAMETER_COUNT = 168_000_000
 _UPDATES_PER_SECOND = 6.67
+_TASK_RECORD_COUNT = 100
 _DISK_BYTES_PER_SECOND = 30 * 2**20
 _DISK_OPERATIONS_PER_SECOND = 200
 _LINK_BITS_PER_SECOND = 200_000_000
@@ -91,14 +92,20 @@ async def run_slow_server(options: BenchOptions) -> dict[str, object]:
     check_requirements()
     task_seconds = options.model.active_member_count / _UPDATES_PER_SECOND
     store_settings = {"third_copy_delay_seconds": scale_third_copy_delay(task_seconds)}
+    task_record_count = options.model.task_record_count or _TASK_RECORD_COUNT
+    case_seconds = 2 * options.duration_seconds + _SETTLE_SECONDS + _RECOVERY_TIMEOUT_SECONDS
+    task_count = MAX_SPEED_RATIO * (len(cases) + 1) * case_seconds / task_seconds  # No member needs as many.
     options = msgspec.structs.replace(
         options,
+        record_count=options.record_count or round(task_count * task_record_count),
         server_count=options.server_count or _SERVER_COUNT,
         zone_count=options.zone_count or _ZONE_COUNT,
         shard_count=options.shard_count or _SHARD_COUNT,
         session_count=options.session_count or _SESSION_COUNT,
         registry_process_count=1,
-        model=msgspec.structs.replace(options.model, task_seconds=task_seconds),
+        model=msgspec.structs.replace(
+            options.model, task_seconds=task_seconds, task_record_count=task_record_count
+        ),
         settings={**options.settings, "store": store_settings | options.settings.get("store", {})},
     )
     if options.zone_count == 1:
@@ -271,6 +278,8 @@ def _describe_case(result: CaseResult, logs: list[ModelLog]) -> dict[str, float]
     """`status_delay_seconds` is the phase's length if `status` never named the node."""
     node, baseline, phase = result
     healthy, slow = _describe_phase(baseline, logs), _describe_phase(phase, logs)
+    if not healthy["updates_per_second"]:
+        raise BodegaError("no update was accepted without the slowdown; raise --duration or --records")
     named_time = min((when for when, nodes in phase.named_nodes if node in nodes), default=phase.end_time)
     is_named = [node in nodes for when, nodes in phase.named_nodes if when >= named_time]
     blamed_nodes = {name for _, nodes in phase.named_nodes for name in nodes - {node}}

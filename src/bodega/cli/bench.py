@@ -160,6 +160,9 @@ def _parse_settings(
     help="Model: the median member's training time per task.",
 )
 @click.option(
+    "--task-records", "task_record_count", type=click.IntRange(1), help="Model. Default: by the model's size."
+)
+@click.option(
     "--link",
     "link_megabits",
     type=click.FloatRange(0, min_open=True),
