@@ -136,7 +136,7 @@ def test_slow_server_is_avoided_and_named_for_as_long_as_it_is_slow(slow_down, r
         assert rate == pytest.approx(2 * MEBIBYTE, rel=0.2)
         assert reference_rate > 50 * MEBIBYTE
         cluster.clear_faults()
-        await cluster.wait_until(lambda: not list_named_nodes(cluster), 6)
+        await cluster.wait_until(lambda: not list_named_nodes(cluster), 8)
         await cluster.wait_until(lambda: not list_defective_nodes(cluster), 30)
 
     check_scenario(scenario, SHAPE)

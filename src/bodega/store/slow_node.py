@@ -28,6 +28,7 @@ logger = logging.getLogger(__name__)
 _FIRST_LIMITS, _LATER_LIMITS = (4.0, 0.4), (2.0, 2.0)
 _COMPARISON_TIMEOUT_SECONDS = 10.0
 _TRIAL_INTERVAL_SECONDS = 1.5  # While the node is avoided.
+_CONFIRMED_INTERVAL_SECONDS = 4.0  # A trial fills a slow link, and delays what is left on it.
 _BACKOFF_RANGE_SECONDS = (0.5, 8.0)  # After a trial that the node has passed.
 _HOLD_RANGE_SECONDS = (6.0, 300.0)
 _MIN_CONFIRMED_HOLD_SECONDS = 30.0  # A fault that comes and goes then moves the load only once.
@@ -89,7 +90,8 @@ class SlowNodeCheck:
             0  # Of consecutive trials. A single one may be a stall of a healthy node.
         )
         while loop.time() < self._end_time:
-            await asyncio.sleep(_TRIAL_INTERVAL_SECONDS)
+            is_confirmed = failed_count >= _CONFIRMATION_TRIAL_COUNT
+            await asyncio.sleep(_CONFIRMED_INTERVAL_SECONDS if is_confirmed else _TRIAL_INTERVAL_SECONDS)
             slowdown = await self._run_trial(self._choose_stores(), _LATER_LIMITS)
             if slowdown is None:
                 failed_count, passed_count = 0, passed_count + 1
