@@ -16,6 +16,7 @@ from bodega.cluster.planning.machines import Machine
 from bodega.node.supervisor import LocalProcess
 from bodega.protocol.errors import BodegaError, InputError
 from bodega.protocol.topology import ProcessRole
+from bodega.runtime.paths import path_exists
 
 _PROGRAMS = ("ip", "tc", "nft", "mkfs.ext4", "mount")
 _SUBNET = "198.18.0"  # Reserved for benchmarks. It exists only inside the namespaces.
@@ -56,7 +57,7 @@ class IsolatedHosts:
         self._prefix = f"{name_prefix}-{os.getpid()}"
         self._cleanup = cleanup
         self._devices: dict[str, str] = {}  # The major and minor number of each node's disk.
-        self._is_cgroup_v2 = (_CGROUP_ROOT / "cgroup.controllers").exists()
+        self._is_cgroup_v2 = path_exists(_CGROUP_ROOT / "cgroup.controllers")
         self._create_namespace(_HUB)
         self._run_in(_HUB, "ip", "link", "add", "bridge0", "up", "type", "bridge")
         self._run_in(_HUB, "ip", "address", "add", f"{_HUB_ADDRESS}/24", "dev", "bridge0")
