@@ -109,6 +109,7 @@ class ClusterShape(msgspec.Struct, frozen=True):
     has_encoded_model: bool = False  # A `mean` run then has rotated uploads and difference downloads.
     has_exclusions: bool = False  # In a random scenario.
     has_run_pause: bool = False  # The operator pauses and resumes the run in a random scenario.
+    has_slow_servers: bool = False  # The random faults include throttled disks and links.
     has_passages: bool = False
     has_unequal_mirrors: bool = False  # In a random scenario, beside its other members.
 

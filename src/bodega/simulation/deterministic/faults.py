@@ -15,7 +15,7 @@ from bodega.protocol.steering_messages import SetPaused
 from bodega.protocol.versions import CLUSTER_VERSION_6
 from bodega.runtime.paths import is_regular_file, list_descendants
 from bodega.simulation.deterministic.cluster import ClusterShape, SimulatedCluster
-from bodega.simulation.deterministic.disk import damage_file
+from bodega.simulation.deterministic.disk import DiskThrottle, damage_file
 from bodega.simulation.deterministic.exclusions import run_random_exclusions
 from bodega.simulation.deterministic.loads import start_members
 from bodega.simulation.deterministic.network import NetworkConditions
@@ -43,6 +43,7 @@ def choose_shape(seed: int) -> ClusterShape:
         has_encoded_model=seed % 2 == 0,
         has_exclusions=seed % 5 in (1, 3),
         has_run_pause=seed % 7 == 6,
+        has_slow_servers=seed % 11 in (3, 7, 10),
     )
     if generator.random() < 0.5:
         return shape
@@ -126,6 +127,8 @@ class RandomFaults:
             self.pause_client,
             self.disconnect_client,
         ]
+        if cluster.shape.has_slow_servers:
+            self.kinds += 2 * [self.throttle_disk, self.limit_link]
 
     async def crash_process(self) -> None:
         await self._restart_servers([self._choose_server()], loses_power=False)
@@ -201,6 +204,19 @@ class RandomFaults:
         if endpoint := self._choose_server().endpoint:
             endpoint.loop.thread_stall_end = self._cluster.scheduler.now + 6.0
             await asyncio.sleep(6.0)
+
+    async def throttle_disk(self) -> None:
+        node = self._choose_server().peer.name
+        limits = (DiskThrottle(30 * 2**20), DiskThrottle(2**20), DiskThrottle(operations_per_second=200))
+        self._cluster.throttle_disk(node, self._random.choice(limits))
+        await self._wait_fault_duration()
+        self._cluster.throttle_disk(node, None)
+
+    async def limit_link(self) -> None:
+        node = self._choose_server().peer.name
+        self._cluster.network.bytes_per_second[node] = self._random.choice((25e6, 1e6, 1e5))
+        await self._wait_fault_duration()
+        self._cluster.network.bytes_per_second.pop(node, None)
 
     async def fill_disk(self) -> None:
         server = self._choose_server()
