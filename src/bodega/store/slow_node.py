@@ -66,9 +66,9 @@ class SlowNodeCheck:
                 backoff_seconds = min_seconds
             # With two observers, neither one bad link nor one burst of load is enough.
             stores = self._choose_stores()
-            if await self._run_trial(stores, _FIRST_LIMITS) and (
-                slowdown := await self._run_trial(stores[::-1], _FIRST_LIMITS)
-            ):
+            first = await self._run_trial(stores, _FIRST_LIMITS)
+            slowdown = first and await self._run_trial(stores[::-1], _FIRST_LIMITS)
+            if first and slowdown and first.resource == slowdown.resource:
                 logger.warning("asking all peers to avoid this node: %s", slowdown)
                 await self._avoid_node_while_slow()
                 logger.info("this node is no longer avoided")

@@ -17,6 +17,7 @@ from bodega.transport.service import ServiceContext
 
 _STEP_BYTES = 2**20  # Half each way on the link, or written in _WRITE_COUNT parts and synced.
 _STEP_COUNT = 8
+_MIN_TRIMMED_STEP_COUNT = 3
 _WRITE_COUNT = 8
 # A store that is at least this fast is never slow, however fast its peers are. It costs no reference either.
 _SUFFICIENT_BYTES_PER_SECOND = 50 * 2**20
@@ -59,8 +60,8 @@ class TrialServer:
     ) -> float:
         """Return bytes per second, without the round trips to another zone. A timeout gives an upper bound.
 
-        A reference gets no allowance for TCP's slow start, which is a generous guess. But its slowest step is
-        ignored, so that one stall there does not acquit a slow store.
+        A reference gets no allowance for TCP's slow start, which is a generous guess. One stall must decide
+        nothing, so the slowest step does not count for a reference, and at most halves the other's rate.
         """
         processes, own_name = self._router.topology.processes, self._context.process_name
         if store not in processes or own_name not in processes:
@@ -79,10 +80,11 @@ class TrialServer:
         while len(steps) < _STEP_COUNT and seconds < _MEASUREMENT_SECONDS:
             steps.append(await _time_call(channel, request, timeout_seconds - seconds, round_trip_seconds))
             seconds += steps[-1]
-        if is_reference and len(steps) > 2:
-            steps.remove(max(steps))
-            seconds = sum(steps)
-        return len(steps) * _STEP_BYTES / max(seconds, _MIN_SECONDS)
+        rate = len(steps) * _STEP_BYTES / max(seconds, _MIN_SECONDS)
+        if len(steps) < _MIN_TRIMMED_STEP_COUNT:
+            return rate
+        trimmed_rate = (len(steps) - 1) * _STEP_BYTES / max(seconds - max(steps), _MIN_SECONDS)
+        return trimmed_rate if is_reference else max(rate, trimmed_rate / 2)
 
     async def _measure_round_trip(self, store: str) -> float:
         """Return the shortest so far, since a saturated link queues the ping too."""
