@@ -142,8 +142,9 @@ async def run_tasks(versions, directory, arguments):
             and hash_blob(last[-SLICE_VALUE_COUNT:].view("u1").data) != expected_digest
         ):
             raise RuntimeError(f"version {model.version} was decoded incorrectly")
-        for name in weights:
-            weights[name] *= np.float32(1.001)
+        with measure_phase("change_weights"):
+            for name in weights:
+                weights[name] *= np.float32(1.001)
         with measure_phase("download"):
             next_model = await fetch_version(None, directory, next_version, anchors=anchors)
         for name, change in (
