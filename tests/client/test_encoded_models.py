@@ -39,7 +39,7 @@ def small_limits(monkeypatch):
     monkeypatch.setattr(spool, "MAX_SPOOL_MEMORY_BYTES", 0)
     monkeypatch.setattr(anchor_slices, "_CHECKSUM_BYTES", 1000)
     monkeypatch.setattr(model, "_WINDOW_BYTES", 5000)
-    monkeypatch.setattr(model, "_MAX_WINDOWED_BYTES", 12_000)
+    monkeypatch.setattr(model, "_MAX_WINDOWED_BYTES", 1000)
 
 
 async def fetch_model(harness, client, anchors, directory):
@@ -54,6 +54,15 @@ def assert_values(actual, expected_data):
         np.testing.assert_array_equal(
             actual.read_values(name, expected.size // 3, 4001), expected[:4001][expected.size // 3 :]
         )
+
+
+def assert_samples(actual, expected_data):
+    for name, expected in view_tensors(expected_data).items():
+        for selection in (np.arange(first, expected.size, 1024) for first in range(0, 1024, 256)):
+            is_selected = np.isin(np.arange(expected.size) // 256 * 256, selection)
+            np.testing.assert_array_equal(
+                actual.read_piece(name, 0, selection)[is_selected], expected[is_selected]
+            )
 
 
 def damage_anchor(directory):
@@ -81,6 +90,7 @@ async def test_versions_in_use_keep_their_values_while_the_anchor_advances(
             )
             for index in range(len(kept)):
                 assert_values(*kept[index])
+                assert_samples(*kept[index])
             del kept[:-kept_count]
 
 

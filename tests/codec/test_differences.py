@@ -176,3 +176,38 @@ def test_only_full_models_of_large_collectives_get_one_bit(name, features, share
     schema, manifest = {name: TensorSpec("F32", [4096])}, SimpleNamespace(required_features=features)
     updates = [SimpleNamespace(weight=SimpleNamespace(nominal_share=share)) for share in shares]
     assert differences.choose_version_bit_count(schema, manifest, updates) == expected_count
+
+
+@pytest.mark.parametrize("dtype_name", DTYPE_NAMES)
+def test_selected_values_of_any_range_equal_those_of_the_whole_slice(dtype_name):
+    """The masked ranges are exact segments, and the first tensor misaligns the second one's anchor."""
+    random, dtype = np.random.default_rng(0), get_dtype(dtype_name)
+
+    def create_tensors():
+        values = random.standard_normal(20_000)
+        values[:600:2] = values[9000:9900:2] = 1e4 * random.uniform(1, 2)
+        return {"first": np.ones(300, dtype), "second": values.astype(dtype)}
+
+    names = {"first", "second"}
+    old_anchor = differences.create_anchor(0, create_tensors(), names)
+    step = differences.Difference(
+        advance_anchor(anchor := np.array(old_anchor).data, create_tensors(), names, 1)
+    )
+    data = differences.encode_version(anchor, create_tensors(), names)
+    expected = np.frombuffer(differences.decode_version(anchor, data), dtype)
+    assert len(step._segments) > 3 < len(differences.Difference(data)._segments)
+
+    def read_anchor(start, stop, selection):
+        step.advance_range(part := np.array(old_anchor[start:stop]).data, start, selection)
+        return part
+
+    for _ in range(50):
+        start, stop = sorted(random.integers(300, expected.size, 2).tolist())
+        output, selection = np.zeros(stop - start, dtype), np.sort(random.integers(-200, stop - start, 8))
+        differences.Difference(data).decode_range(
+            output.view("u1").data, start * dtype.itemsize, read_anchor, selection
+        )
+        indexes = np.add.outer(selection, np.arange(256)).ravel()
+        indexes = indexes[(indexes >= 0) & (indexes < output.size)]
+        np.testing.assert_array_equal(output[indexes], expected[start + indexes])
+        assert output.size < 15_000 or np.count_nonzero(output) < output.size / 2

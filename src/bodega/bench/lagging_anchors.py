@@ -14,6 +14,7 @@ from bodega.client.model_cache import ModelCache
 from bodega.client.models.anchor_cache import AnchorCache, SlicePlan
 from bodega.client.models.anchor_slices import EncodedVersion
 from bodega.codec.differences import Difference, create_anchor, encode_step
+from bodega.codec.rotation import Selection
 from bodega.protocol.anchors import Anchor
 from bodega.protocol.blobs import BlobKind, BlobLocation
 from bodega.protocol.digests import hash_blob
@@ -23,9 +24,9 @@ from bodega.transport.blobs import ByteRange
 
 
 class ZeroStep(Difference):
-    def advance_range(self, anchor_part: memoryview, offset: int) -> None:
+    def advance_range(self, anchor_part: memoryview, offset: int, selection: Selection = None) -> None:
         """A copy takes the step, because it would turn each -0 of the anchor into +0."""
-        super().advance_range(np.array(anchor_part).data, offset)
+        super().advance_range(np.array(anchor_part).data, offset, selection)
 
 
 class LaggingAnchorCache(AnchorCache):

@@ -25,7 +25,14 @@ from typing import Any, NamedTuple, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from bodega.codec.rotation import decode_blocks, encode_blocks, find_wide_blocks, round_values
+from bodega.codec.rotation import (
+    Selection,
+    decode_blocks,
+    encode_blocks,
+    find_wide_blocks,
+    round_values,
+    shift_selection,
+)
 from bodega.protocol.encodings import describe_upload
 from bodega.protocol.features import SAMPLED_UPLOADS
 from bodega.protocol.ledger_messages import AcceptedUpdate
@@ -36,6 +43,7 @@ from bodega.protocol.tensors import Tensors, get_dtype, view_bytes
 
 Array: TypeAlias = NDArray[Any]
 RangeReader: TypeAlias = Callable[[int, int], memoryview]  # Gets a start offset and a stop offset.
+AnchorReader: TypeAlias = Callable[[int, int, Selection], memoryview]
 
 STEP_BIT_COUNT = 2  # Of the difference between two anchors.
 VERSION_BIT_COUNT = 3  # Of the difference between an anchor and a version.
@@ -149,12 +157,12 @@ def decode_version(anchor: memoryview, difference: bytes | memoryview) -> memory
     """Return the bytes of the version's slice."""
     decoder = Difference(difference)
     output = np.empty(decoder.output_byte_count, np.uint8).data
-    decoder.decode_range(output, 0, lambda start, stop: anchor[start:stop])
+    decoder.decode_range(output, 0, lambda start, stop, _: anchor[start:stop])
     return output
 
 
 class Difference:
-    """Decodes any range of a slice. A range must consist of whole values."""
+    """Decodes any range of whole values of a slice. A range with a selection must be in one tensor."""
 
     def __init__(self, data: bytes | memoryview, read_range: RangeReader | None = None) -> None:
         """With `read_range`, which returns parts of `data` from a copy of it, `data` is not retained."""
@@ -163,7 +171,7 @@ class Difference:
         self._read_range = read_range or (lambda start, stop: memoryview(data)[start:stop])
         self.output_byte_count = sum(part.element_count * part.dtype.itemsize for part in self._segments)
 
-    def advance_range(self, anchor_part: memoryview, offset: int) -> None:
+    def advance_range(self, anchor_part: memoryview, offset: int, selection: Selection = None) -> None:
         """Apply this step to the writable `anchor_part`, which starts at `offset` of the anchor slice."""
         stop = offset + len(anchor_part)
         first_index = bisect.bisect_right(self._segments, offset, key=lambda part: part.anchor_stop)
@@ -173,11 +181,15 @@ class Difference:
             first = max(offset, segment.anchor_offset)
             data = anchor_part[first - offset : min(stop, segment.anchor_stop) - offset]
             values = np.frombuffer(data, segment.dtype)
-            self._decode_values(segment, (first - segment.anchor_offset) // 2, values, values)
+            part_selection = shift_selection(selection, (first - offset) // 2)
+            self._decode_values(segment, (first - segment.anchor_offset) // 2, values, values, part_selection)
 
-    def decode_range(self, output: memoryview, offset: int, read_anchor: RangeReader) -> None:
+    def decode_range(
+        self, output: memoryview, offset: int, read_anchor: AnchorReader, selection: Selection = None
+    ) -> None:
         """Fill `output` from `offset` of the version's slice. `read_anchor` is called at most once."""
-        stop, parts = offset + len(output), []
+        stop = offset + len(output)
+        parts: list[tuple[Segment, int, Array, int]] = []  # With a first index and an anchor offset.
         first_index = bisect.bisect_right(self._segments, offset, key=lambda part: part.output_offset) - 1
         for index in range(max(0, first_index), len(self._segments)):
             if (segment := self._segments[index]).output_offset >= stop:
@@ -187,26 +199,33 @@ class Difference:
             values = np.frombuffer(data, segment.dtype)
             value_index = (first - segment.output_offset) // item_size
             if segment.payload_dtype.names:
+                if not parts:  # The anchor's range starts here.
+                    selection = shift_selection(selection, (first - offset) // item_size)
                 parts.append((segment, value_index, values, segment.anchor_offset + 2 * value_index))
             else:
-                self._decode_values(segment, value_index, values, None)
+                self._decode_values(segment, value_index, values, None, None)
         if not parts:
             return
         anchor_start, (*_, last_values, last_offset) = parts[0][-1], parts[-1]
-        anchor = read_anchor(anchor_start, last_offset + 2 * last_values.size)
+        anchor = read_anchor(anchor_start, last_offset + 2 * last_values.size, selection)
         for segment, value_index, values, anchor_offset in parts:
             dtype = _get_anchor_dtype(segment.dtype)
             base = np.frombuffer(anchor, dtype, values.size, anchor_offset - anchor_start)
-            self._decode_values(segment, value_index, values, base)
+            part_selection = shift_selection(selection, (anchor_offset - anchor_start) // 2)
+            self._decode_values(segment, value_index, values, base, part_selection)
 
-    def _decode_values(self, segment: Segment, value_index: int, output: Array, base: Array | None) -> None:
+    def _decode_values(
+        self, segment: Segment, value_index: int, output: Array, base: Array | None, selection: Selection
+    ) -> None:
         first, stop, dtype = value_index, value_index + output.size, segment.payload_dtype
         if dtype.names:
             first, stop = first // ROTATED_BLOCK_ELEMENTS, count_rotated_blocks(stop)
         offsets = (segment.payload_offset + index * dtype.itemsize for index in (first, stop))
         payload = np.frombuffer(self._read_range(*offsets), dtype)
         if dtype.names:
-            decode_blocks(payload, self._seed, output, base=base, start=segment.start + value_index)
+            decode_blocks(
+                payload, self._seed, output, base=base, start=segment.start + value_index, selection=selection
+            )
         else:
             output[:] = payload
 

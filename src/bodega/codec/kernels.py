@@ -101,11 +101,26 @@ def decode_range(
     sign_bits: Bytes,
     start: int,
     factor: float,
+    selection: NDArray[np.int64],
+    is_selective: bool,
 ) -> None:
     zeros, partial_block = allocate_block(), allocate_block()
     wide_base, wide_output = allocate_block(), allocate_block()
-    byte_offset = 0
+    block_size, selection_index = SCALE_BYTES + bit_count * PLANE_BYTES, 0
+    byte_offset = -block_size
     for offset in range(-(start % ROTATED_BLOCK_ELEMENTS), element_count, ROTATED_BLOCK_ELEMENTS):
+        byte_offset += block_size
+        if is_selective:
+            while (
+                selection_index < len(selection)
+                and selection[selection_index] + ROTATED_BLOCK_ELEMENTS <= offset
+            ):
+                selection_index += 1
+            if (
+                selection_index == len(selection)
+                or selection[selection_index] >= offset + ROTATED_BLOCK_ELEMENTS
+            ):
+                continue
         first = max(offset, 0)
         count = min(offset + ROTATED_BLOCK_ELEMENTS, element_count) - first
         addend = load_values(base, base_type, first, count, wide_base) if len(base) else zeros
@@ -120,7 +135,6 @@ def decode_range(
             get_pointer(sign_bits, _get_outer_sign_offset(start + offset)),
             factor,
         )
-        byte_offset += SCALE_BYTES + bit_count * PLANE_BYTES
         if is_partial:
             for index in range(count):
                 target[index] = addend[index] + partial_block[first - offset + index]

@@ -9,7 +9,7 @@ import importlib
 import itertools
 from collections.abc import Sequence
 from types import ModuleType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -27,9 +27,14 @@ from bodega.protocol.rotated_blocks import (
 )
 from bodega.protocol.sampled_blocks import SHIFTS, count_groups
 
+# The ascending first indexes of the ranges that a caller needs, each of ROTATED_BLOCK_ELEMENTS values.
+# They are relative to the first value of an output, and may be outside of it. None selects all values.
+Selection: TypeAlias = NDArray[np.int64] | None
+
 VALUE_DTYPE_NAMES = ("float32", "bfloat16", "float16")  # The kernels get an index in this as a type code.
 
 _MIN_SUMMED_KERNEL_VALUES = 2**14  # A member with a small, exact model never loads Numba.
+_NO_SELECTION = np.empty(0, np.int64)
 _NO_BASE = np.frombuffer(b"", np.float32)
 _STEPS_BY_BIT_COUNT = np.array([0, *QUANTIZER_STEPS.values()], np.float32)
 
@@ -143,6 +148,11 @@ def sum_squares(values: NDArray[Any]) -> float:
     return float(_load_kernels().sum_squares(*_view_values(values), values.size))
 
 
+def shift_selection(selection: Selection, value_count: int) -> Selection:
+    """Return `selection` for an output that starts `value_count` values later."""
+    return None if selection is None else selection - value_count
+
+
 def find_wide_blocks(
     values: NDArray[Any], base: NDArray[Any] | None = None, min_magnitude: float = 0.0
 ) -> NDArray[np.bool_]:
@@ -171,11 +181,13 @@ def decode_blocks(
     base: NDArray[Any] | None = None,
     start: int = 0,
     factor: float = 1.0,
+    selection: Selection = None,
 ) -> NDArray[Any]:
     """Write `base` plus the decoded values to the contiguous `output`, which may be `base`, and return it.
 
     `blocks[0]` is the block that contains value `start`, which need not be aligned. Each scale is first
     multiplied by `factor`. The sum is computed in F32, and a 16-bit `output` gets the nearest finite value.
+    Values outside of `selection` may be left as they are.
     """
     bit_count = get_bit_count(blocks)
     block_count = count_rotated_blocks(start % ROTATED_BLOCK_ELEMENTS + output.size)
@@ -201,6 +213,8 @@ def decode_blocks(
         derive_sign_bits(seed),
         start,
         float(factor),
+        _NO_SELECTION if selection is None else selection,
+        selection is not None,
     )
     return output
 

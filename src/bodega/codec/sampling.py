@@ -1,6 +1,7 @@
 """Takes a sample of an encoded update, and adds it to a total. See protocol/sampled_blocks.py."""
 
 import math
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -8,6 +9,7 @@ from numpy.typing import NDArray
 
 from bodega.codec.rotation import (
     BlockRange,
+    Selection,
     add_rotated_updates,
     encode_blocks,
     encode_selected_blocks,
@@ -54,27 +56,29 @@ def sample_blocks(name: str, blocks: NDArray[Any], sampling: Sampling) -> NDArra
 def encode_sample(
     name: str,
     values: NDArray[Any],
-    base: NDArray[Any] | None,
+    read_base: Callable[[Selection], NDArray[Any]] | None,
     offset: int,
     bit_count: int,
     seed: bytes,
     sampling: Sampling,
 ) -> NDArray[Any]:
-    """Return the part of `sample_blocks` for `values - base`, which start at `offset` of the tensor `name`.
+    """Return the part of `sample_blocks` for `values` minus a base, from `offset` of the tensor `name`.
 
     `offset` must be the start of a group. Outside of the sample, `values` are only checked to be finite.
     """
     start, first_block = compute_tensor_start(name) + offset, offset // ROTATED_BLOCK_ELEMENTS
     if sampling == UNSAMPLED:
+        base = read_base(None) if read_base else None
         return encode_blocks(values, bit_count, seed, is_unbiased=True, base=base, start=start)
     block_count = count_rotated_blocks(values.size)
     is_finite = math.isfinite(sum_squares(values))
     indexes = list_sampled_indexes(name, first_block + block_count, sampling, first_block) - first_block
     sample = np.zeros(count_groups(block_count, sampling.divisor), ROTATED_DTYPES[bit_count])
+    base = read_base(indexes * ROTATED_BLOCK_ELEMENTS) if read_base else None
     blocks = encode_selected_blocks(values, base, indexes, bit_count, seed, start)
     _view_rows(sample)[: len(indexes)] = _view_rows(blocks)
     _multiply_scales(sample, sampling.divisor)
-    if not (is_finite or _has_valid_scales(encode_blocks(values, 1, seed, is_unbiased=True, base=base))):
+    if not (is_finite or _has_valid_scales(encode_blocks(values, 1, seed, is_unbiased=True))):
         sample["scale"] = np.nan
     return sample
 

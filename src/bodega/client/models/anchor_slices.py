@@ -8,16 +8,19 @@ the slice, and applied at each read, until no version needs the slice without th
 import bisect
 import contextlib
 import errno
+import functools
 import itertools
 import threading
 import weakref
 from collections.abc import Callable, Sequence
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 import numpy as np
 import xxhash
+from numpy.typing import NDArray
 
 from bodega.codec.differences import Difference, RangeReader
+from bodega.codec.rotation import Selection, shift_selection
 
 SliceWriter: TypeAlias = Callable[[memoryview], RangeReader]  # Stores a copy, and returns its reader.
 
@@ -57,8 +60,8 @@ class AnchorSlice:
             self._steps += steps
             self.digest = digest
 
-    def read_range(self, position: int, start: int, stop: int) -> memoryview:
-        """Return a writable copy, or raise DamagedSliceError."""
+    def read_range(self, position: int, start: int, stop: int, selection: Selection = None) -> memoryview:
+        """Return a writable copy in which the selected values are valid, or raise DamagedSliceError."""
         first_index, stop_index = start // _CHECKSUM_BYTES, -(-stop // _CHECKSUM_BYTES)
         offset = first_index * _CHECKSUM_BYTES
         try:
@@ -70,7 +73,7 @@ class AnchorSlice:
                 raise OSError(errno.EIO, "the anchor has changed since it was verified")
             data = data[start - offset : stop - offset]
             for step in steps:
-                step.advance_range(data, start)
+                step.advance_range(data, start, selection)
         except OSError as error:
             raise DamagedSliceError(*error.args) from error
         return data
@@ -127,10 +130,9 @@ class VersionSlice:
     def close(self) -> None:
         self._anchor.readers.discard(self)
 
-    def decode_range(self, output: memoryview, offset: int) -> None:
-        self._difference.decode_range(
-            output, offset, lambda start, stop: self._anchor.read_range(self.position, start, stop)
-        )
+    def decode_range(self, output: memoryview, offset: int, selection: Selection) -> None:
+        read_anchor = functools.partial(self._anchor.read_range, self.position)
+        self._difference.decode_range(output, offset, read_anchor, selection)
 
 
 class EncodedVersion:
@@ -147,13 +149,14 @@ class EncodedVersion:
         for part in self._slices:
             part.close()
 
-    def decode_range(self, output: memoryview, offset: int) -> None:
-        """Raise OSError if a local file has been damaged."""
-        index = bisect.bisect_right(self._offsets, offset) - 1
+    def decode_range(self, values: NDArray[Any], offset: int, selection: Selection = None) -> None:
+        """Fill the flat `values` from byte `offset`. Raise OSError if a local file has been damaged."""
+        index, output = bisect.bisect_right(self._offsets, offset) - 1, values.view(np.uint8).data
         while output:
             byte_count = min(len(output), self._offsets[index + 1] - offset)
-            self._slices[index].decode_range(output[:byte_count], offset - self._offsets[index])
+            self._slices[index].decode_range(output[:byte_count], offset - self._offsets[index], selection)
             output, offset, index = output[byte_count:], offset + byte_count, index + 1
+            selection = shift_selection(selection, byte_count // values.itemsize)
 
 
 def _compute_checksums(data: memoryview) -> list[int]:

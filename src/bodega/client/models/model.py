@@ -17,7 +17,7 @@ from bodega.client.models.file_pool import ModelFile
 from bodega.client.models.spool import map_allocated_file
 from bodega.client.state_directory import open_unlinked_file
 from bodega.codec.deltas import has_large_outliers
-from bodega.codec.rotation import sum_squares
+from bodega.codec.rotation import Selection, sum_squares
 from bodega.protocol.encodings import is_encoded
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import ModelVersion
@@ -93,7 +93,8 @@ class Model:
             (name, start) for name in names for start in range(0, self.count_values(name), PIECE_ELEMENTS)
         )
 
-    def read_piece(self, name: str, start: int) -> Array:
+    def read_piece(self, name: str, start: int, selection: Selection = None) -> Array:
+        """Only the selected values need to be valid."""
         return self.read_values(name, start, start + PIECE_ELEMENTS)
 
     @functools.cached_property
@@ -148,13 +149,13 @@ class EncodedModel(Model):
         self._encoded = encoded
         self._directory = directory
         self._window = -1, np.empty(0, np.uint8)  # The index and the bytes of the last one.
-        encoded.decode_range(length := memoryview(bytearray(_LENGTH_BYTES)), 0)
-        encoded.decode_range(prefix := memoryview(bytearray(read_header_length(length, len(encoded)))), 0)
-        self._initialize(published, parse_header(prefix, len(encoded)), len(encoded))
+        encoded.decode_range(length := np.empty(_LENGTH_BYTES, np.uint8), 0)
+        encoded.decode_range(prefix := np.empty(read_header_length(length.data, len(encoded)), np.uint8), 0)
+        self._initialize(published, parse_header(prefix.data, len(encoded)), len(encoded))
 
     @property
     def data(self) -> memoryview:  # type: ignore[override]
-        self._decode_bytes(data := np.empty(self.byte_count, np.uint8), 0)
+        self._decode_range(data := np.empty(self.byte_count, np.uint8), 0)
         return data.data
 
     @property
@@ -168,6 +169,13 @@ class EncodedModel(Model):
             range(0, values.size, PIECE_ELEMENTS),
             values.nbytes,
         )
+        return values
+
+    def read_piece(self, name: str, start: int, selection: Selection = None) -> Array:
+        values = np.empty(
+            min(PIECE_ELEMENTS, self.count_values(name) - start), get_dtype(self.schema[name].dtype)
+        )
+        self._decode_piece(name, start, values, selection)
         return values
 
     def _copy_tensors(self) -> Tensors:
@@ -196,17 +204,16 @@ class EncodedModel(Model):
         call_in_threads(decode_piece, self.iter_pieces(self.schema), self.byte_count)
         return arrays
 
-    def _decode_piece(self, name: str, start: int, values: Array) -> None:
+    def _decode_piece(self, name: str, start: int, values: Array, selection: Selection = None) -> None:
         """Also record what a submission needs to know of them, while the values are in the CPU's cache."""
-        output = values.view(np.uint8)
         offset = (
             self._header.data_start + self._header.entries[name].data_offsets[0] + start * values.itemsize
         )
         if self.count_values(name) * values.itemsize > _MAX_WINDOWED_BYTES:
-            self._decode_bytes(output, offset)
+            self._decode_range(values, offset, selection)
         else:
-            self._copy_from_windows(output, offset)
-        is_whole = values.size == min(PIECE_ELEMENTS, self.count_values(name) - start)
+            self._copy_from_windows(values.view(np.uint8), offset)
+        is_whole = selection is None and values.size == min(PIECE_ELEMENTS, self.count_values(name) - start)
         is_new = is_whole and not start % PIECE_ELEMENTS and (name, start) not in self._square_sums
         if is_new and is_encoded(self.schema[name], Encoding.ROTATED2):
             self._outlier_flags[name, start] = has_large_outliers(values)
@@ -217,15 +224,15 @@ class EncodedModel(Model):
             (index, start), (window_index, window) = divmod(offset, _WINDOW_BYTES), self._window
             if index != window_index:
                 window = np.empty(min(_WINDOW_BYTES, self.byte_count - index * _WINDOW_BYTES), np.uint8)
-                self._decode_bytes(window, index * _WINDOW_BYTES)
+                self._decode_range(window, index * _WINDOW_BYTES)
                 self._window = index, window
             part = window[start : start + len(output)]
             output[: len(part)] = part
             output, offset = output[len(part) :], offset + len(part)
 
-    def _decode_bytes(self, output: Array, offset: int) -> None:
+    def _decode_range(self, output: Array, offset: int, selection: Selection = None) -> None:
         try:
-            self._encoded.decode_range(output.data, offset)
+            self._encoded.decode_range(output, offset, selection)
         except OSError as error:
             self.is_damaged = True
             location = self._directory or tempfile.gettempdir()

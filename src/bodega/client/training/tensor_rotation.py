@@ -1,5 +1,6 @@
 """Encodes the tensors of an update as rotated blocks, piece by piece (journal/member-model-storage.md)."""
 
+import functools
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
@@ -40,8 +41,8 @@ def rotate_tensors(
 
     def encode_piece(piece: tuple[str, int, npt.NDArray[Any]]) -> None:
         name, start, values = piece
-        base_values = base.read_piece(name, start) if base else None
-        sample = encode_sample(name, values, base_values, start, bit_counts[name], seed, sampling)
+        read_base = functools.partial(base.read_piece, name, start) if base else None
+        sample = encode_sample(name, values, read_base, start, bit_counts[name], seed, sampling)
         blocks[name][start // group_size :][: len(sample)].view(np.uint8)[:] = sample.view(np.uint8)
 
     pieces = ((name, *piece) for name in layout for piece in iter_array_pieces(tensors[name]))
