@@ -15,7 +15,6 @@ from bodega.client.task import Task
 from bodega.client.training.task_state import SubmitResult
 from bodega.client.training.update_encoding import check_declared_buffers, create_seed
 from bodega.client.training.weight_change import get_rotated_bit_counts
-from bodega.integrations.device_deltas import DeltaEncoder, replace_with_difference
 from bodega.integrations.distributed import AnyTask, Ranks, as_distributed_task
 from bodega.integrations.fingerprint import check_fingerprint, check_frozen_tensors
 from bodega.integrations.model_check import check_tensor_names
@@ -39,6 +38,7 @@ from bodega.integrations.sharding import (
 )
 from bodega.integrations.step_losses import StepLosses
 from bodega.integrations.task_account import get_account, get_records
+from bodega.integrations.tensor_deltas import encode_tensor, replace_with_difference
 from bodega.integrations.wrappers import check_rank_count
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import TensorSpec
@@ -181,7 +181,7 @@ def submit_weights(
         base, records = fetch_base(task), get_records(task)
         tensors = _match_tensors(model, _describe_layout(base.schema))
         values = {name: convert_to_array(tensor) for name, tensor in tensors.items() if is_buffer(tensor)}
-        bit_counts, encoder = get_rotated_bit_counts(task._state, values), DeltaEncoder(create_seed())
+        bit_counts, seed = get_rotated_bit_counts(task._state, values), create_seed()
         layout = {
             name: (count_rotated_blocks(base.count_values(name)), ROTATED_DTYPES[bit_count])
             for name, bit_count in bit_counts.items()
@@ -190,9 +190,8 @@ def submit_weights(
         delta: dict[str, Any] = {}
         for name, tensor in tensors.items():
             if name in blocks:
-                base_tensor = ModelTensor(base, name)
-                delta[name] = encoder.encode_tensor(
-                    name, read_tensor(tensor), base_tensor, bit_counts[name], blocks[name]
+                delta[name] = encode_tensor(
+                    name, read_tensor(tensor), ModelTensor(base, name), seed, blocks[name]
                 )
             else:
                 delta[name] = np.array(base.tensors[name])

@@ -1,11 +1,15 @@
-"""Computes an update's deltas on the device of the trained tensors, in pieces of bounded size.
+"""An encoder of rotated blocks in PyTorch, for the device of the trained tensors, beside the host's kernel.
 
-protocol/rotated_blocks.py specifies the encoded format. See journal/device-overhead.md.
+    python experiments/device_encoder.py cuda  # Or cpu.
+
+It prints the seconds and the relative error of both. See journal/connector-overhead.md.
 """
 
 import functools
 import logging
 import random
+import sys
+import time
 from typing import Any
 
 import numpy as np
@@ -14,6 +18,7 @@ from numpy.typing import NDArray
 
 from bodega.client.models.model import ModelTensor
 from bodega.client.training.rotated_delta import RotatedDelta
+from bodega.codec.deltas import decode_delta
 from bodega.codec.rotation import decode_blocks, encode_blocks
 from bodega.integrations.model_tensors import convert_to_array, view_as_tensor
 from bodega.protocol.rotated_blocks import (
@@ -37,19 +42,6 @@ _MAX_SAMPLE_BIAS = 0.02  # Allows for matrix products in TF32 or BF16.
 _MAX_SAMPLE_ERROR_RATIO = 1.25  # Relative to the error of the host's encoder.
 
 
-def replace_with_difference(base: NDArray[Any], trained: torch.Tensor) -> None:
-    """Overwrite the contiguous `base` with `trained - base`, or with `trained > base` for booleans."""
-    compute_difference = torch.gt if trained.dtype == torch.bool else torch.sub
-    base_pieces = view_as_tensor(base).view(-1).split(PIECE_ELEMENTS)
-    for base_piece, piece in zip(base_pieces, trained.reshape(-1).split(PIECE_ELEMENTS), strict=True):
-        difference = base_piece.to(piece.device)
-        base_piece.copy_(compute_difference(piece, difference, out=difference))
-
-
-def is_accelerator(device: torch.device) -> bool:
-    return device.type != "cpu"
-
-
 class DeltaEncoder:
     """Encodes the deltas of one update as rotated blocks.
 
@@ -57,11 +49,11 @@ class DeltaEncoder:
     running out of device memory, the host encodes that piece and all later ones.
     """
 
-    def __init__(self, seed: bytes) -> None:
+    def __init__(self, seed: bytes, uses_device: bool) -> None:
         self._seed = seed
         self._random = random.Random(seed)
         self._rotations: dict[torch.device, _DeviceRotation] = {}
-        self._has_device_failed = False
+        self._has_device_failed = not uses_device
 
     def encode_tensor(
         self,
@@ -95,8 +87,9 @@ class DeltaEncoder:
 
     def _try_device(self, values: torch.Tensor, base: NDArray[Any], start: int, output: NDArray[Any]) -> bool:
         """Return whether the device has written the verified blocks of `values - base` to `output`."""
-        if self._has_device_failed or not is_accelerator(device := values.device):
+        if self._has_device_failed:
             return False
+        device = values.device
         try:
             with torch.autocast(device.type, enabled=False):
                 if device not in self._rotations:
@@ -177,3 +170,24 @@ class _DeviceRotation:
 def _create_hadamard_matrix() -> NDArray[np.float32]:
     indexes = np.arange(ROTATED_BLOCK_ELEMENTS)
     return np.where(np.bitwise_count(indexes[:, None] & indexes) % 2, -1, 1).astype(np.float32)
+
+
+def compare_encoders(device: str, tensor_count: int, value_count: int) -> None:
+    base = torch.randn(value_count)
+    trained = (base + 1e-3 * torch.randn_like(base)).to(device)
+    expected = (trained.cpu() - base).numpy()
+    for uses_device in [True, False] * 4:  # The first pair includes the warm-up.
+        encoder, start_time = DeltaEncoder(b"seed", uses_device), time.perf_counter()
+        for _ in range(tensor_count):
+            blocks = encoder.encode_tensor("name", trained, base.numpy(), 2).blocks
+        seconds = time.perf_counter() - start_time
+        error = np.linalg.norm(
+            decode_delta("name", blocks, value_count, b"seed") - expected
+        ) / np.linalg.norm(expected)
+        print(f"{tensor_count=} {value_count=} {uses_device=} {seconds=:.3f} {error=:.4f}")
+
+
+if __name__ == "__main__":
+    compare_encoders(sys.argv[1], 448, 256)  # Almost only the cost of the calls.
+    compare_encoders(sys.argv[1], 448, 93_696)  # A rank 16 adapter of an 8B model.
+    compare_encoders(sys.argv[1], 48, 2_583_333)
