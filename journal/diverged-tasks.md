@@ -9,7 +9,7 @@ The losses cost nothing to keep, but each is of another batch, and only the firs
 
 ## Decision
 
-The losses stay on the device, and are read once before the submission. `integrations/divergence.py` compares the last quarter of the steps, at least 3, with the largest of the first 1, 2, 4, ... losses.
+The losses stay on the device, and are read once before the submission. `integrations/steps/divergence.py` compares the last quarter of the steps, at least 3, with the largest of the first 1, 2, 4, ... losses.
 
 `benchmarks/aggregation_quality/diverged_tasks.py` trains distilgpt2 at batch size 1, and a two-layer network at batch sizes 1 to 32: squared errors, the same with noise of infinite variance,
 a negative log likelihood below 0, a classifier, and FP16 with a `GradScaler`, with and without warmup. A task is *honest* if its held-out loss rose by at most half of its magnitude, and *diverged* if by over twice that.

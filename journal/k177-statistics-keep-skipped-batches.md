@@ -6,7 +6,7 @@ A model comparing the guide with the promises found it. A skipped step's records
 
 **Cause.** The forward pass updates the statistics, before anyone knows whether a step follows.
 
-**Fix.** `iter_steps` and `train_task` copy BatchNorm's buffers before each step's batches, and restore them if the step trains nothing (`integrations/running_statistics.py`).
+**Fix.** `iter_steps` and `train_task` copy BatchNorm's buffers before each step's batches, and restore them if the step trains nothing (`integrations/steps/running_statistics.py`).
 A TorchScript layer keeps only the name of its class, so it is recognized if that contains `BatchNorm`.
 
 **Attempt that failed.** Restoring them when the loop's generator is closed. After `break`, a variable may hold it until the trainer has recalibrated the statistics, which was then undone. Restoring at the submission would do the same.

@@ -6,7 +6,7 @@ A model testing the connectors found it: after an out-of-memory error and a retr
 
 **Cause.** `load_weights` reset the weights while the task kept its marks, and the second `TaskDataset` was empty. Restoring a checkpoint, or submitting another model than the optimizer's, lost records in the same way.
 
-**Fix.** Loading the model that is being trained makes the task's records untrained, and the next dataset gets them again (`integrations/task_account.py`).
+**Fix.** Loading the model that is being trained makes the task's records untrained, and the next dataset gets them again (`integrations/model/task_account.py`).
 If the trained weights are back at the next mark or at `submit`, as after evaluating the baseline, the marks return and training continues.
 
 `client/step_log.py` hashes the optimizer's parameters around each step. A return to an earlier hash undoes the steps since then, and an update that lacks a credited step is refused.

@@ -6,7 +6,7 @@ A model testing the connectors found it with three usual collators: one that dro
 
 **Cause.** A batch's indexes were taken before the member's collator ran.
 
-**Fix.** `integrations/collation.py` counts an item whose tokens are in the batch, or if the batch has exactly the rows that its items give alone. Any other item is left out only if the batch does not depend on it.
+**Fix.** `integrations/batches/collation.py` counts an item whose tokens are in the batch, or if the batch has exactly the rows that its items give alone. Any other item is left out only if the batch does not depend on it.
 That is tested by collating again with the same random numbers, from the global generators and from those that the collator refers to (`integrations/random_state.py`).
 
 | Probe | Shows |

@@ -7,7 +7,7 @@ A model testing the connectors showed it with a caught out-of-memory error, `zer
 **Cause.** Each guard tested one symptom: that a step had run, that a gradient was `None`, or that the whole delta was 0.
 
 **Fix.** `client/gradient_monitor.py` serves `iter_steps`, `train_task` and plain loops. It notes after each backward pass whether the gradients are absent, 0 or nonzero; only clearing lowers that level.
-`integrations/iteration.py` attributes backward passes to batches by autograd's node numbers. A plain loop's test for a zero delta leaves out buffers and integers.
+`integrations/own_loop/iteration.py` attributes backward passes to batches by autograd's node numbers. A plain loop's test for a zero delta leaves out buffers and integers.
 
 `integrations/model_calls.py` notes the inputs of the model's calls during an iteration. If the calls with a backward pass have too few rows, or the passes cannot be attributed, their rows are compared with the batches by value.
 The compared field is the one that has the rows of the model's first input, or of a later input if equal rows leave the result open.

@@ -4,7 +4,7 @@ A model following other testers' leads found it: `unmerge_adapter()` after `load
 
 **Cause.** A model was compared with the run's hashes only once.
 
-**Fix.** `load_weights` and `submit_weights` compare every frozen tensor with its state at that first check (`integrations/frozen_weights.py`).
+**Fix.** `load_weights` and `submit_weights` compare every frozen tensor with its state at that first check (`integrations/model/frozen_weights.py`).
 Hashing again was rejected, because a correct merge and unmerge leaves rounding errors. So was sampling, which misses a changed row. Each row is projected on a random direction and compared with a tolerance.
 
 **Test.** `test_change_of_frozen_weights_is_refused_beyond_rounding`.

@@ -17,7 +17,7 @@ import torch
 from torch import nn
 from torch.nn import functional
 
-from bodega.integrations.divergence import find_divergence
+from bodega.integrations.steps.divergence import find_divergence
 
 STEP_COUNTS = (1, 2, 3, 4, 6, 12, 24, 64)
 

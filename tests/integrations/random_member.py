@@ -11,8 +11,9 @@ from unittest import mock
 
 import torch
 
-from bodega.integrations import step_tracker, training
-from bodega.integrations.distributed import as_distributed_task
+from bodega.integrations.model.task_account import get_records
+from bodega.integrations.own_loop import step_tracker
+from bodega.integrations.parallel.distributed import as_distributed_task
 from bodega.integrations.pytorch import (
     DeclaredBatch,
     DistributedClient,
@@ -22,7 +23,7 @@ from bodega.integrations.pytorch import (
     load_weights,
     train_model,
 )
-from bodega.integrations.task_account import get_records
+from bodega.integrations.steps import training
 from tests.integrations.counting import RECORD_COUNT
 from tests.integrations.counting_model import CountingModel
 

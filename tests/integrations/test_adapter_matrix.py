@@ -14,8 +14,8 @@ import transformers
 import bodega
 from bodega.client.models.model_files import choose_output_file, write_exported_model
 from bodega.cluster.planning.initial_model import load_initial_model
-from bodega.integrations.fingerprint import check_fingerprint
-from bodega.integrations.model_tensors import convert_to_array, hash_tensors, list_tensors
+from bodega.integrations.model.fingerprint import check_fingerprint
+from bodega.integrations.model.model_tensors import convert_to_array, hash_tensors, list_tensors
 from bodega.integrations.pytorch import save_initial_model
 
 pytestmark = pytest.mark.filterwarnings("ignore", "error:Found missing adapter keys")

@@ -16,7 +16,7 @@ import transformers
 
 import bodega
 from bodega.cluster.planning.initial_model import load_initial_model
-from bodega.integrations.model_tensors import hash_tensors
+from bodega.integrations.model.model_tensors import hash_tensors
 from bodega.integrations.pytorch import (
     TaskDataset,
     iter_steps,

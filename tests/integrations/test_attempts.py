@@ -18,6 +18,7 @@ import torch
 
 import bodega
 from bodega.client.training.weight_log import Cause, WeightLog
+from bodega.integrations.model.weights import edit_weights, start_attempt
 from bodega.integrations.pytorch import (
     TaskDataset,
     iter_steps,
@@ -25,7 +26,6 @@ from bodega.integrations.pytorch import (
     save_initial_model,
     submit_weights,
 )
-from bodega.integrations.weights import edit_weights, start_attempt
 from tests.integrations.counting import RECORD_COUNT
 from tests.integrations.counting_model import CountingModel
 

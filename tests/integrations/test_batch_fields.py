@@ -8,7 +8,7 @@ from tests.integrations.extras import require_modules
 
 require_modules("torch")
 
-from bodega.integrations.batch_fields import copy_containers, move_to_device  # noqa: E402
+from bodega.integrations.batches.batch_fields import copy_containers, move_to_device  # noqa: E402
 
 
 @pytest.mark.parametrize("copy_row", [copy_containers, lambda row: move_to_device(row, "cpu")])

@@ -13,7 +13,7 @@ import safetensors.torch
 import torch
 
 import bodega
-from bodega.integrations.initial_model import describe_initial_model
+from bodega.integrations.model.initial_model import describe_initial_model
 from bodega.integrations.pytorch import load_weights, save_initial_model, submit_weights
 
 

@@ -16,7 +16,12 @@ from torch.nn.utils.rnn import pad_sequence
 from transformers import DataCollatorWithFlattening, LlamaConfig, LlamaForCausalLM
 
 import bodega
-from bodega.integrations.collation import DeclaredBatch, PackingCollator, PaddingCollator, collate_batch
+from bodega.integrations.batches.collation import (
+    DeclaredBatch,
+    PackingCollator,
+    PaddingCollator,
+    collate_batch,
+)
 
 LENGTHS = (9, 7, 12, 6)
 pad_items = PaddingCollator()

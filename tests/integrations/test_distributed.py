@@ -28,7 +28,7 @@ def get_credentials_path(counting_cluster):
 def test_message_with_views_has_about_the_size_of_their_tensor():
     import torch
 
-    from bodega.integrations.distributed import _decode_outcome, _encode_outcome
+    from bodega.integrations.parallel.distributed import _decode_outcome, _encode_outcome
 
     ids = torch.arange(4096)
     assert len(message := _encode_outcome(list(ids.split(128)), None)) < 2 * ids.nbytes

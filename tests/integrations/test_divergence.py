@@ -5,7 +5,7 @@ import math
 import numpy as np
 import pytest
 
-from bodega.integrations.divergence import find_divergence
+from bodega.integrations.steps.divergence import find_divergence
 
 
 def is_refused(losses, sizes, is_token_loss=True):

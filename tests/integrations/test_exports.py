@@ -19,8 +19,8 @@ from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoi
 import bodega
 from bodega.client.models.model_files import ADAPTER_FILE_NAME, choose_output_file, write_exported_model
 from bodega.cluster.planning.initial_model import load_initial_model
-from bodega.integrations import adapters, fingerprint, initial_model
-from bodega.integrations.model_tensors import convert_to_array, list_tensors, list_wrapped_tensors
+from bodega.integrations.model import adapters, fingerprint, initial_model
+from bodega.integrations.model.model_tensors import convert_to_array, list_tensors, list_wrapped_tensors
 from bodega.integrations.pytorch import load_weights, save_initial_model, submit_weights
 from bodega.protocol.model_metadata import AdapterLayout
 

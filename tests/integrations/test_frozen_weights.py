@@ -8,8 +8,8 @@ require_modules("torch")
 import torch
 
 import bodega
-from bodega.integrations import frozen_weights
-from bodega.integrations.frozen_weights import FrozenWeights
+from bodega.integrations.model import frozen_weights
+from bodega.integrations.model.frozen_weights import FrozenWeights
 
 
 @pytest.fixture

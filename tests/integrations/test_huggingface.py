@@ -22,12 +22,12 @@ from transformers import (
 )
 
 import bodega
-from bodega.integrations import trainer_options, trainer_plan
-from bodega.integrations.collation import CollatedBatch
+from bodega.integrations.batches.collation import CollatedBatch
 from bodega.integrations.huggingface import train_task
 from bodega.integrations.pytorch import DeclaredBatch, TaskDataset, iter_steps, load_weights, submit_weights
-from bodega.integrations.task_trainer import TaskTrainer
-from bodega.integrations.trainer_isolation import copy_arguments
+from bodega.integrations.transformers_trainer import trainer_options, trainer_plan
+from bodega.integrations.transformers_trainer.task_trainer import TaskTrainer
+from bodega.integrations.transformers_trainer.trainer_isolation import copy_arguments
 from tests.integrations.counting import RECORD_COUNT, open_counting_cluster
 from tests.integrations.counting_model import CountingModel, NormalizingModel
 

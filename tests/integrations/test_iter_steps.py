@@ -20,6 +20,7 @@ from accelerate import Accelerator
 from torch.utils.checkpoint import checkpoint
 
 import bodega
+from bodega.integrations.model.task_account import get_account
 from bodega.integrations.pytorch import (
     TaskDataset,
     copy_weights,
@@ -28,7 +29,6 @@ from bodega.integrations.pytorch import (
     load_weights,
     submit_weights,
 )
-from bodega.integrations.task_account import get_account
 from tests.integrations.counting import RECORD_COUNT
 from tests.integrations.counting_model import CountingModel, NormalizingModel
 from tests.integrations.test_pytorch import ONCE_EACH, compute_gradients, start_task, train_remaining_records
@@ -67,7 +67,7 @@ def loop(counting_run, request):
 
 @pytest.fixture
 def keep_flags_on_device(monkeypatch):
-    monkeypatch.setattr("bodega.integrations.step_tracker._read_host_flag", lambda flag: flag)
+    monkeypatch.setattr("bodega.integrations.own_loop.step_tracker._read_host_flag", lambda flag: flag)
 
 
 use_normalizing_model = pytest.mark.parametrize("loop", [NormalizingModel], indirect=True)

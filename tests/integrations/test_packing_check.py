@@ -17,10 +17,10 @@ import transformers
 import trl
 
 import bodega
-from bodega.integrations.collation import PackingCollator
+from bodega.integrations.batches.collation import PackingCollator
+from bodega.integrations.batches.packing_check import PROBE_PACK_LENGTH, check_packing, disable_cache
 from bodega.integrations.huggingface import train_task
 from bodega.integrations.lightning import fit_task
-from bodega.integrations.packing_check import PROBE_PACK_LENGTH, check_packing, disable_cache
 from bodega.integrations.pytorch import TaskDataset, iter_steps, load_weights, save_initial_model, train_model
 from tests.integrations.chat_model import create_chat_model, create_tokenizer
 from tests.integrations.counting import open_counting_cluster

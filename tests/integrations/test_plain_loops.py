@@ -21,6 +21,7 @@ import torch
 from torch.utils.data import DataLoader, IterableDataset
 
 import bodega
+from bodega.integrations.model.weights import edit_weights
 from bodega.integrations.pytorch import (
     TaskDataset,
     copy_weights,
@@ -29,7 +30,6 @@ from bodega.integrations.pytorch import (
     save_initial_model,
     submit_weights,
 )
-from bodega.integrations.weights import edit_weights
 from tests.integrations.counting import RECORD_COUNT
 from tests.integrations.counting_model import CountingModel
 

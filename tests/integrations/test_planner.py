@@ -8,8 +8,8 @@ import sys
 import pytest
 
 import bodega
-from bodega.integrations.item_states import ItemStates, State
-from bodega.integrations.planner import StepLayout, list_split_items, plan_steps
+from bodega.integrations.batches.item_states import ItemStates, State
+from bodega.integrations.batches.planner import StepLayout, list_split_items, plan_steps
 
 
 def create_random_task(generator):
@@ -99,5 +99,5 @@ def test_item_that_is_longer_than_a_pack_is_refused():
 
 
 def test_planner_does_not_import_pytorch():
-    code = "import sys, bodega.integrations.planner; sys.exit('torch' in sys.modules)"
+    code = "import sys, bodega.integrations.batches.planner; sys.exit('torch' in sys.modules)"
     subprocess.run([sys.executable, "-c", code], check=True)

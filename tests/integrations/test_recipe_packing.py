@@ -13,7 +13,7 @@ import peft
 import torch
 import transformers
 
-from bodega.integrations.collation import PaddingCollator, collate_batch
+from bodega.integrations.batches.collation import PaddingCollator, collate_batch
 from bodega.integrations.recipes import packing
 from bodega.integrations.recipes.packing import PACKED_MODEL_TYPES, create_collator
 from bodega.integrations.recipes.sample_losses import measure_losses

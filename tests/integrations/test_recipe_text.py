@@ -30,7 +30,7 @@ from bodega.integrations.recipes.loading import (  # noqa: E402
     describe_recipe_model,
 )
 from bodega.integrations.recipes.text_checks import check_messages_rendered  # noqa: E402
-from bodega.integrations.sft_examples import build_example  # noqa: E402
+from bodega.integrations.transformers_trainer.sft_examples import build_example  # noqa: E402
 from tests.integrations.chat_model import create_chat_model, create_tokenizer  # noqa: E402
 
 RECIPE = msgspec.convert(

@@ -15,9 +15,9 @@ import torch
 
 import bodega
 from bodega.integrations.huggingface import train_task
-from bodega.integrations.learning_rate import apply_learning_rate
 from bodega.integrations.lightning import fit_task
 from bodega.integrations.pytorch import TaskDataset, iter_steps, load_weights, submit_weights, train_model
+from bodega.integrations.steps.learning_rate import apply_learning_rate
 from tests.cluster.commands import run_command
 from tests.cluster.dashboard_process import run_dashboard, wait_for_snapshot
 from tests.integrations.counting import RECORD_COUNT

@@ -17,7 +17,7 @@ from torch import nn
 from bodega.client.training.step_counter import StepCounter
 from bodega.client.training.stepped_weights import Submission
 from bodega.client.training.submitted_weights import SubmittedTensor
-from bodega.integrations.model_tensors import convert_to_array
+from bodega.integrations.model.model_tensors import convert_to_array
 
 STEP_COUNT = 12
 

@@ -13,10 +13,10 @@ import torch
 
 import bodega
 from bodega.codec.deltas import rotate_delta
-from bodega.integrations import tensor_deltas
-from bodega.integrations.model_tensors import convert_to_array
+from bodega.integrations.model import tensor_deltas
+from bodega.integrations.model.model_tensors import convert_to_array
+from bodega.integrations.model.tensor_deltas import encode_tensor, replace_with_difference
 from bodega.integrations.pytorch import save_initial_model, train_model
-from bodega.integrations.tensor_deltas import encode_tensor, replace_with_difference
 
 SEED = b"seed"
 

@@ -20,8 +20,8 @@ from bodega import InputError
 from bodega.client.attestation_file import _has_model
 from bodega.client.models.model_files import choose_output_file, write_exported_model
 from bodega.cluster.planning.initial_model import load_initial_model
-from bodega.integrations.fingerprint import check_fingerprint
-from bodega.integrations.model_tensors import convert_to_array, list_tensors
+from bodega.integrations.model.fingerprint import check_fingerprint
+from bodega.integrations.model.model_tensors import convert_to_array, list_tensors
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.model_metadata import (
     TRANSFORMERS_CONFIGS_KEY,
@@ -235,7 +235,7 @@ def test_checkpoint_that_defines_no_trainable_model_is_refused(tmp_path, setting
 def test_checkpoint_is_refused_without_transformers(tmp_path, monkeypatch):
     create_gpt2().save_pretrained(tmp_path)
     monkeypatch.setitem(sys.modules, "transformers", None)
-    monkeypatch.delitem(sys.modules, "bodega.integrations.transformers_checkpoint", raising=False)
+    monkeypatch.delitem(sys.modules, "bodega.integrations.model.transformers_checkpoint", raising=False)
     with pytest.raises(InputError, match="needs the huggingface extra"):
         load_initial_model(tmp_path)
 

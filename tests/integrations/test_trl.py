@@ -19,8 +19,8 @@ from trl.trainer.sft_trainer import DataCollatorForVisionLanguageModeling
 import bodega
 from bodega.integrations.huggingface import train_task
 from bodega.integrations.pytorch import load_weights, save_initial_model
-from bodega.integrations.sft_examples import build_example
-from bodega.integrations.sft_trainer import SFTTaskTrainer, _split_example
+from bodega.integrations.transformers_trainer.sft_examples import build_example
+from bodega.integrations.transformers_trainer.sft_trainer import SFTTaskTrainer, _split_example
 from tests.integrations.chat_model import create_tokenizer, list_sequences
 from tests.integrations.counting import open_counting_cluster
 from tests.integrations.sft_member import create_config, create_lora_model, train_sequences

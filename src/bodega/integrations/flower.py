@@ -29,7 +29,7 @@ from bodega.client.opening import PathArgument, load_credentials
 from bodega.client.pipeline.record_queue import decode_entries
 from bodega.client.state_directory import get_default_state_directory
 from bodega.client.task import Task
-from bodega.integrations.model_check import check_tensor_names
+from bodega.integrations.model.model_check import check_tensor_names
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError, OutcomeUnknownError
 from bodega.protocol.limits import DEFAULT_MAX_RECORDS

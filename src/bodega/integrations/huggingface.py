@@ -8,23 +8,27 @@ import torch
 from transformers import PreTrainedTokenizerBase, Trainer, TrainingArguments
 
 from bodega.client.training.task_state import SubmitResult
-from bodega.integrations.collation import PackingCollator
-from bodega.integrations.distributed import AnyTask, as_distributed_task
-from bodega.integrations.model_tensors import list_trainable_parameters
-from bodega.integrations.packing_check import PROBE_PACK_LENGTH, check_packing, disable_cache
-from bodega.integrations.task_dataset import RowSplitter, TaskDataset, cut_item
-from bodega.integrations.task_trainer import TaskTrainer
-from bodega.integrations.token_counts import TokenCounter
-from bodega.integrations.tokenizer_check import check_tokenizer
-from bodega.integrations.trainer_isolation import copy_arguments, copy_optimizer_options, isolate_model
-from bodega.integrations.trainer_options import (
+from bodega.integrations.batches.collation import PackingCollator
+from bodega.integrations.batches.packing_check import PROBE_PACK_LENGTH, check_packing, disable_cache
+from bodega.integrations.batches.task_dataset import RowSplitter, TaskDataset, cut_item
+from bodega.integrations.batches.token_counts import TokenCounter
+from bodega.integrations.model.model_tensors import list_trainable_parameters
+from bodega.integrations.model.tokenizer_check import check_tokenizer
+from bodega.integrations.model.weights import Submission, abandon_on_error, start_attempt, submit_weights
+from bodega.integrations.parallel.distributed import AnyTask, as_distributed_task
+from bodega.integrations.transformers_trainer.task_trainer import TaskTrainer
+from bodega.integrations.transformers_trainer.trainer_isolation import (
+    copy_arguments,
+    copy_optimizer_options,
+    isolate_model,
+)
+from bodega.integrations.transformers_trainer.trainer_options import (
     choose_trainer_class,
     is_sft_config,
     validate_arguments,
     validate_options,
 )
-from bodega.integrations.trainer_sharding import configure_sharding, shard_as_configured
-from bodega.integrations.weights import Submission, abandon_on_error, start_attempt, submit_weights
+from bodega.integrations.transformers_trainer.trainer_sharding import configure_sharding, shard_as_configured
 from bodega.protocol.errors import InputError
 
 Transform: TypeAlias = Callable[[Any], Mapping[str, Any] | None]
@@ -114,7 +118,9 @@ def _combine_classes(trainer_class: Any, is_sft: bool) -> type[TaskTrainer]:
     """Return a subclass of `trainer_class` whose batches come from the planner."""
     connector_class = TaskTrainer
     if is_sft:
-        from bodega.integrations.sft_trainer import SFTTaskTrainer  # TRL is a separate extra.
+        from bodega.integrations.transformers_trainer.sft_trainer import (
+            SFTTaskTrainer,  # TRL is a separate extra.
+        )
 
         connector_class = SFTTaskTrainer
     return type(trainer_class.__name__, (connector_class, trainer_class), {})

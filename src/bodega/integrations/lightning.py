@@ -6,14 +6,14 @@ from typing import Any
 from lightning.pytorch import LightningModule, Trainer
 
 from bodega.client.task import Task
-from bodega.integrations.collation import Collator, PaddingCollator
-from bodega.integrations.distributed import AnyTask, as_distributed_task
-from bodega.integrations.lightning_loop import run_fit
-from bodega.integrations.lightning_options import find_run_model, validate_trainer
-from bodega.integrations.step_loader import StepLoader
-from bodega.integrations.task_dataset import RowSplitter, TaskDataset
-from bodega.integrations.token_counts import TokenCounter
-from bodega.integrations.weights import Submission, abandon_on_error, submit_weights
+from bodega.integrations.batches.collation import Collator, PaddingCollator
+from bodega.integrations.batches.step_loader import StepLoader
+from bodega.integrations.batches.task_dataset import RowSplitter, TaskDataset
+from bodega.integrations.batches.token_counts import TokenCounter
+from bodega.integrations.lightning_trainer.lightning_loop import run_fit
+from bodega.integrations.lightning_trainer.lightning_options import find_run_model, validate_trainer
+from bodega.integrations.model.weights import Submission, abandon_on_error, submit_weights
+from bodega.integrations.parallel.distributed import AnyTask, as_distributed_task
 
 __all__ = ["fit_task"]
 

@@ -5,18 +5,18 @@ from typing import Any
 
 import torch
 
-from bodega.integrations.collation import Collator, DeclaredBatch, PackingCollator, PaddingCollator
-from bodega.integrations.distributed import DistributedClient
-from bodega.integrations.initial_model import save_initial_model
-from bodega.integrations.iteration import StepBatches
-from bodega.integrations.optimizer_step import list_optimizer_parameters
-from bodega.integrations.sharding import is_sharded
-from bodega.integrations.step_loader import StepLoader
-from bodega.integrations.step_tracker import StepTracker
-from bodega.integrations.task_dataset import TaskDataset
-from bodega.integrations.token_counts import TokenCounter
-from bodega.integrations.training import StepResult, train_model
-from bodega.integrations.weights import copy_weights, edit_weights, load_weights, submit_weights
+from bodega.integrations.batches.collation import Collator, DeclaredBatch, PackingCollator, PaddingCollator
+from bodega.integrations.batches.step_loader import StepLoader
+from bodega.integrations.batches.task_dataset import TaskDataset
+from bodega.integrations.batches.token_counts import TokenCounter
+from bodega.integrations.model.initial_model import save_initial_model
+from bodega.integrations.model.weights import copy_weights, edit_weights, load_weights, submit_weights
+from bodega.integrations.own_loop.iteration import StepBatches
+from bodega.integrations.own_loop.step_tracker import StepTracker
+from bodega.integrations.parallel.distributed import DistributedClient
+from bodega.integrations.parallel.sharding import is_sharded
+from bodega.integrations.steps.optimizer_step import list_optimizer_parameters
+from bodega.integrations.steps.training import StepResult, train_model
 from bodega.protocol.errors import InputError
 
 __all__ = [

@@ -111,7 +111,7 @@ def _read_model(path: Path) -> tuple[Tensors, dict[str, str]]:
     if is_adapter:
         raise InputError(f"it is a PEFT adapter, which does not pin its base model. {_CHECKPOINT_REMEDY}")
     try:
-        from bodega.integrations.transformers_checkpoint import load_checkpoint
+        from bodega.integrations.model.transformers_checkpoint import load_checkpoint
 
         return load_checkpoint(directory)
     except ImportError as error:

@@ -4,7 +4,7 @@ from typing import Any
 
 import torch
 
-from bodega.integrations.batch_fields import IGNORED_LABEL
+from bodega.integrations.batches.batch_fields import IGNORED_LABEL
 from bodega.protocol.errors import InputError
 
 _PROBE_LENGTH = 8

@@ -16,14 +16,14 @@ from bodega.client.recipe import Recipe
 from bodega.client.sources.identity import InvalidRecordError, convert_to_tagged_value, select_values
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.recipe_rows import check_not_serialized, is_chat, read_template_variables
-from bodega.integrations.batch_fields import IGNORED_LABEL
+from bodega.integrations.batches.batch_fields import IGNORED_LABEL
+from bodega.integrations.batches.task_dataset import TAGGED_FIELD_PATHS
 from bodega.integrations.recipes.text_checks import (
     check_answer_labeled,
     check_messages_rendered,
     check_reasoning_labeled,
     check_text_encoded,
 )
-from bodega.integrations.task_dataset import TAGGED_FIELD_PATHS
 from bodega.protocol.errors import InputError
 
 logger = logging.getLogger(__name__)

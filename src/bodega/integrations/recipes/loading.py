@@ -14,15 +14,15 @@ from bodega.client.models.model_files import LOCAL_CONFIG_KEYS
 from bodega.client.models.saved_layout import parse_config
 from bodega.client.opening import PathArgument, load_credentials
 from bodega.client.recipe import PinnedRecipe, Recipe, apply_minimum, find_pinned_recipe
-from bodega.integrations.fingerprint import create_fingerprint, list_frozen_tensors
-from bodega.integrations.initial_model import describe_initial_model
-from bodega.integrations.model_tensors import convert_to_array, list_tensors
+from bodega.integrations.model.fingerprint import create_fingerprint, list_frozen_tensors
+from bodega.integrations.model.initial_model import describe_initial_model
+from bodega.integrations.model.model_tensors import convert_to_array, list_tensors
+from bodega.integrations.model.tokenizer_check import check_tokenizer, hash_tokenizer
+from bodega.integrations.model.transformers_checkpoint import describe_full_model
 from bodega.integrations.recipes import checkpoint_files
 from bodega.integrations.recipes.causality_check import check_next_token_prediction
 from bodega.integrations.recipes.encoding import RecordEncoder, check_record_format
 from bodega.integrations.recipes.text_checks import check_vocabulary
-from bodega.integrations.tokenizer_check import check_tokenizer, hash_tokenizer
-from bodega.integrations.transformers_checkpoint import describe_full_model
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError
 from bodega.protocol.limits import DEFAULT_MIN_RECORDS

@@ -6,8 +6,8 @@ See journal/batched-checksums.md.
 import dataclasses
 from typing import Any
 
-from bodega.integrations.collation import Collator, DeclaredBatch, PackingCollator, PaddingCollator
-from bodega.integrations.packing_check import PROBE_PACK_LENGTH, check_packing
+from bodega.integrations.batches.collation import Collator, DeclaredBatch, PackingCollator, PaddingCollator
+from bodega.integrations.batches.packing_check import PROBE_PACK_LENGTH, check_packing
 from bodega.protocol.errors import InputError
 
 # A test compares each type's packed and padded gradients. `check_packing` alone is not enough for a default,

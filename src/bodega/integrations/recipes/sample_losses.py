@@ -11,8 +11,8 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from bodega.integrations.batch_fields import IGNORED_LABEL, move_to_device
-from bodega.integrations.collation import PaddingCollator
+from bodega.integrations.batches.batch_fields import IGNORED_LABEL, move_to_device
+from bodega.integrations.batches.collation import PaddingCollator
 
 _Sample: TypeAlias = Sequence[Mapping[str, list[int]]]
 

@@ -6,12 +6,12 @@ from typing import Any
 
 import torch
 
-from bodega.integrations.batch_fields import IGNORED_LABEL, move_to_device
-from bodega.integrations.collation import PaddingCollator
+from bodega.integrations.batches.batch_fields import IGNORED_LABEL, move_to_device
+from bodega.integrations.batches.collation import PaddingCollator
+from bodega.integrations.model.weights import copy_weights
 from bodega.integrations.recipes.encoding import RecordEncoder
 from bodega.integrations.recipes.loading import LoadedRecipe
 from bodega.integrations.recipes.trainer import choose_device
-from bodega.integrations.weights import copy_weights
 from bodega.protocol.errors import InputError
 from bodega.protocol.tensors import Tensors
 

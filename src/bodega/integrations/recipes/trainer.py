@@ -13,14 +13,14 @@ from numpy.typing import NDArray
 from bodega.client.statistics import StepStatistics
 from bodega.client.task import Task
 from bodega.client.training.task_sizer import TaskTimes
+from bodega.integrations.batches.task_dataset import TaskDataset
+from bodega.integrations.model.task_account import get_records
+from bodega.integrations.model.weights import fetch_base
 from bodega.integrations.recipes.encoding import RecordEncoder
 from bodega.integrations.recipes.loading import LoadedRecipe
 from bodega.integrations.recipes.packing import create_collator
 from bodega.integrations.recipes.sample_losses import has_loss_risen, measure_losses, select_sample
-from bodega.integrations.task_account import get_records
-from bodega.integrations.task_dataset import TaskDataset
-from bodega.integrations.training import StepResult, train_model
-from bodega.integrations.weights import fetch_base
+from bodega.integrations.steps.training import StepResult, train_model
 from bodega.protocol.errors import InputError
 
 _DEFAULT_MAX_BATCH_SIZE = 4

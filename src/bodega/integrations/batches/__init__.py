@@ -1,0 +1,1 @@
+"""Turns a task's records into items, plans and collated batches."""

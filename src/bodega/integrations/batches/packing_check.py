@@ -1,0 +1,125 @@
+"""Checks that a Transformers model keeps packed items apart (journal/k438-packed-items.md)."""
+
+import contextlib
+import logging
+import sys
+import weakref
+from collections.abc import Iterator
+from typing import Any
+
+import torch
+
+from bodega.integrations.batches.batch_fields import move_to_device
+from bodega.integrations.batches.collation import Collator
+from bodega.integrations.model.model_tensors import list_trainable_parameters
+from bodega.integrations.parallel.sharding import get_compute_device, is_model_sharded, reshard_model
+from bodega.protocol.errors import InputError
+
+_logger = logging.getLogger(__name__)
+
+PROBE_PACK_LENGTH = 8
+# Of the effect of an item's own tokens. The rounding in a mixture of experts depends on the whole batch.
+_MAX_RELATIVE_EFFECT = 0.05
+_IDS, _OTHER_IDS, _LAST_ID = [3, 4, 5, 6], [7, 8, 9, 10], 11
+
+_checked_models: weakref.WeakSet[torch.nn.Module] = weakref.WeakSet()
+_cache_restorers = weakref.WeakKeyDictionary[torch.nn.Module, contextlib.ExitStack]()
+
+
+def check_packing(model: torch.nn.Module, collate_items: Collator, batch_size: int) -> None:
+    """Raise InputError if an item's output depends on the previous item of its row. Every rank calls it.
+
+    `collate_items` packs rows of PROBE_PACK_LENGTH tokens. Each model object is checked once.
+    """
+    if model in _checked_models:
+        return
+    for module in _iter_language_models(model):
+        if module is not model and is_model_sharded(model):  # FSDP2's first call must be of the root module.
+            continue
+        try:
+            relative_effect = _measure_relative_effect(module, collate_items, min(batch_size, 2))
+        except Exception as error:  # As with a GPU kernel, before Lightning has moved the model.
+            _logger.warning("cannot check that %s keeps packed items apart: %r", type(module).__name__, error)
+            continue
+        if relative_effect > _MAX_RELATIVE_EFFECT:
+            raise InputError(
+                f"{type(module).__name__} does not support packing: it does not separate the items of a row "
+                "by their position_ids, so a record's loss would depend on other records. Train without "
+                "pack_length, or without packing and padding_free in SFTConfig. If your code builds the "
+                "attention mask itself, pass a collate_fn of your own, which is not checked"
+            )
+    _checked_models.add(model)
+
+
+def disable_cache(model: torch.nn.Module) -> contextlib.ExitStack:
+    """With a cache, Transformers ignores the items' boundaries. Trainer sets only the outer configuration.
+
+    Closing the result restores `use_cache`, unless a later call for `model` has superseded it.
+    """
+    if model in _cache_restorers:  # An abandoned generator may be finalized during a later loop.
+        _cache_restorers[model].close()
+    restorer = _cache_restorers[model] = contextlib.ExitStack()
+    for module in model.modules():
+        if isinstance(module, _get_class("transformers.modeling_utils", "PreTrainedModel")):
+            if hasattr(module.config, "use_cache"):
+                restorer.callback(setattr, module.config, "use_cache", module.config.use_cache)
+            else:
+                restorer.callback(delattr, module.config, "use_cache")
+            module.config.use_cache = False
+    return restorer
+
+
+def _get_class(module_name: str, class_name: str) -> Any:
+    return getattr(sys.modules.get(module_name), class_name, ())
+
+
+def _iter_language_models(model: Any) -> Iterator[torch.nn.Module]:
+    """Yield the outermost trainable models of Transformers or PEFT that read token ids."""
+    classes = _get_class("transformers.modeling_utils", "PreTrainedModel"), _get_class("peft", "PeftModel")
+    if not isinstance(model, classes):
+        for child in model.children():
+            yield from _iter_language_models(child)
+    elif getattr(model, "main_input_name", None) == "input_ids" and list_trainable_parameters(model):
+        yield model
+
+
+def _measure_relative_effect(model: Any, collate_items: Collator, row_count: int) -> float:
+    """Return the effect of the previous item on an item's last output, over that of its own tokens."""
+
+    def compute_output(previous_ids: list[int], own_ids: list[int]) -> torch.Tensor:
+        sequences = [previous_ids, [*own_ids[:-1], _LAST_ID]] * row_count
+        batch = move_to_device(
+            dict(collate_items([{"input_ids": ids, "labels": ids} for ids in sequences])), device
+        )
+        last_index = int((batch["input_ids"][-1] == _LAST_ID).nonzero()[-1]) - batch["input_ids"].shape[1]
+        del batch["labels"]
+        outputs = model(**batch, use_cache=False)
+        # With `output_router_logits`, scalar losses precede the logits.
+        return next(output for output in outputs[:] if output.ndim)[-1, last_index].float()
+
+    device = get_compute_device(model)
+    needs_half_precision = "flash" in (model.config.get_text_config()._attn_implementation or "")
+    with (
+        _use_evaluation_mode(model),
+        torch.no_grad(),
+        # A compiled module would build a graph for the probe, and then a dynamic one for the training.
+        torch.compiler.set_stance("force_eager"),
+        torch.autocast(device.type, torch.bfloat16) if needs_half_precision else contextlib.nullcontext(),
+    ):
+        output = compute_output(_IDS, _IDS)
+        foreign_effect = (compute_output(_OTHER_IDS, _IDS) - output).norm()
+        own_effect = (compute_output(_IDS, _OTHER_IDS) - output).norm()
+    reshard_model(model)
+    return float(foreign_effect / own_effect)
+
+
+@contextlib.contextmanager
+def _use_evaluation_mode(model: torch.nn.Module) -> Iterator[None]:
+    modes = {module: module.training for module in model.modules()}
+    try:
+        model.eval()
+        yield
+    finally:
+        for module, is_training in modes.items():  # `train` is recursive, and parents come first.
+            if module.training != is_training:
+                module.train(is_training)

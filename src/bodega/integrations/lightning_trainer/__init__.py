@@ -1,0 +1,1 @@
+"""The loops and the options of `fit_task`."""

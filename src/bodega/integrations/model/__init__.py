@@ -1,0 +1,1 @@
+"""Loads, verifies, submits and saves a model's weights."""

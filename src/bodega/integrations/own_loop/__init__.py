@@ -1,0 +1,1 @@
+"""Observes a member's own loop over `iter_steps`."""

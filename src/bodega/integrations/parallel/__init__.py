@@ -1,0 +1,1 @@
+"""Several ranks: their shared client, DDP, FSDP2 and Accelerate."""

@@ -1,0 +1,1 @@
+"""The Trainer and the SFTTrainer of `train_task`."""
