@@ -80,7 +80,9 @@ def main():
     arguments, init_options = parser.parse_known_args()
     shape = arguments.parameters // arguments.tensors // 8, 8
     values = np.random.default_rng(0).standard_normal(shape, np.float32) * np.float32(1e-3)
-    delta = {f"model.layers.{index}.mlp.gate_up_projection.weight": values for index in range(arguments.tensors)}
+    delta = {
+        f"model.layers.{index}.mlp.gate_up_projection.weight": values for index in range(arguments.tensors)
+    }
     with tempfile.TemporaryDirectory() as directory:
         cluster_path, model_path, member_path = (
             Path(directory, name) for name in ("cluster", "model", "m.toml")

@@ -32,6 +32,13 @@ def test_the_largest_slices_displace_the_cache(dtype_name, slot_count):
     assert plan_memory(create_layout(dtype_name, 8 * 10**9), MIN_DEFAULT_BYTES) == (slot_count, 0)
 
 
+@pytest.mark.parametrize(("dtype_name", "parameter_bytes", "slot_count"), [("F32", 18, 2), ("BF16", 20, 1)])
+def test_fifty_servers_of_32_gibibytes_keep_8_billion_parameters(dtype_name, parameter_bytes, slot_count):
+    budget = plan_memory(create_layout(dtype_name, 8 * 10**9), 32 * 2**30 // 6, aggregator_count=50)
+    assert budget.slot_count == slot_count
+    assert 50 * budget.cache_bytes >= 1.05 * parameter_bytes * 8 * 10**9
+
+
 def test_a_budget_below_one_slice_is_refused_with_the_minimum():
     with pytest.raises(InputError, match=f"memory_bytes=1000 .* at least {MIN_DEFAULT_BYTES}"):
         plan_memory(create_layout("BF16", 8 * 10**9), 1000)

@@ -5,7 +5,7 @@ import contextlib
 
 import pytest
 
-from bodega.aggregation import slice_worker
+from bodega.aggregation import aggregator, slice_worker
 from bodega.aggregation.memory_budget import MemoryBudget
 from bodega.aggregation.slice_worker import SliceWorker
 from bodega.protocol.aggregator_messages import FoldSlice
@@ -31,6 +31,7 @@ simulate_three_aggregators = simulate(aggregation=Aggregation.MEAN, node_count=1
 @pytest.fixture(autouse=True)
 def publish_only_on_demand(monkeypatch):
     monkeypatch.setattr("bodega.ledger.version_schedule.count_updates_per_version", lambda _: 1000)
+    monkeypatch.setattr(aggregator, "_EARLY_FOLDS_PER_VERSION", 1000)  # One for each update.
 
 
 @contextlib.asynccontextmanager
@@ -96,6 +97,19 @@ async def test_a_due_version_neither_loads_a_slice_nor_adds_an_update(harness):
     assert sum_metric(harness, "early_additions_total") == 3 * MEMBER_COUNT * SLICE_COUNT
     assert sum_metric(harness, "late_additions_total") == sum_metric(harness, "loaded_slices_total") == 0
     assert sum_metric(harness, "cached_slice_count") == SLICE_COUNT
+
+
+@simulate_three_aggregators
+async def test_an_early_fold_waits_for_its_share_of_the_version_for_a_bounded_time(harness, monkeypatch):
+    monkeypatch.setattr(aggregator, "_EARLY_FOLDS_PER_VERSION", 250)
+    async with start_tasks(harness) as tasks:
+        await check_next_version(harness, await submit_tasks(tasks[:1]))
+        await asyncio.sleep(1)
+        initial_count = sum_metric(harness, "early_additions_total")
+        await submit_tasks(tasks[1:7])
+        assert sum_metric(harness, "early_additions_total") - initial_count == 4 * SLICE_COUNT
+        await asyncio.sleep(10)
+        assert sum_metric(harness, "early_additions_total") - initial_count == 6 * SLICE_COUNT
 
 
 @simulate_three_aggregators

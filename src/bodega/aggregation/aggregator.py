@@ -17,6 +17,8 @@ import itertools
 import logging
 from collections.abc import Iterable
 
+import msgspec
+
 from bodega.aggregation.replay import has_round_end
 from bodega.aggregation.settings import AggregatorSettings
 from bodega.aggregation.slice_scheduler import SliceScheduler
@@ -66,9 +68,10 @@ logger = logging.getLogger(__name__)
 
 _RETRY_SECONDS = 0.5
 _POLL_SECONDS = 2.0
-_EARLY_FOLD_INTERVAL_SECONDS = (
-    0.5  # The updates of an interval share their reads and one pass over the totals.
-)
+# The updates of an early fold share their requests and one pass over the totals. So it waits for an eighth
+# of a version's updates, but only for a bounded time.
+_EARLY_FOLDS_PER_VERSION = 8
+_MIN_EARLY_FOLD_SECONDS, _MAX_EARLY_FOLD_SECONDS = 0.5, 10.0
 _MIN_BYTES_PER_SECOND = 10e6  # A slice that takes longer than this implies counts as stuck.
 # Only a publication frees the stores' space, so a large backlog is divided among several versions. A version
 # holds at most this many bytes of updates, but may always hold the minimum count.
@@ -236,6 +239,7 @@ class Aggregator:
         """Publish versions until another aggregator publishes one, or the ledger is restored."""
         loop = asyncio.get_running_loop()
         prepared_state: AggregationState | None = None
+        preparation_time, has_backlog = 0.0, False
         while self._is_active:
             self._expect_progress(_POLL_SECONDS)
             await self._hand_over_if_reported()
@@ -244,7 +248,7 @@ class Aggregator:
             self._delete_initial_model()
             folds_early = self._is_sliced and self._context.cluster_version >= CLUSTER_VERSION_6
             if folds_early:
-                state = await self._wait_for_updates(prepared_state)
+                state = await self._wait_for_updates(has_backlog or not prepared_state)
             else:
                 state = await self._wait_for_due_version()
             if state.model != self._newest_version:
@@ -253,14 +257,13 @@ class Aggregator:
             if state.model is None:
                 await self._publish_version(state, [])
                 continue
+            has_backlog = state.accepted_count > state.aggregated_count
             if not _is_version_due(state):
                 self._is_blocked = False
-                if folds_early and (
-                    not prepared_state or prepared_state.accepted_count != state.accepted_count
-                ):
+                if folds_early and _is_early_fold_due(state, prepared_state, loop.time() - preparation_time):
                     updates = await self._list_version_updates(state)
-                    self._scheduler.prepare_slices(state.model, updates, self._list_peers())
-                    prepared_state = state
+                    self._scheduler.prepare_slices(self._trim_base(state.model), updates, self._list_peers())
+                    prepared_state, preparation_time = state, loop.time()
                 continue
             prepared_state = None
             updates = await self._list_version_updates(state)
@@ -278,11 +281,11 @@ class Aggregator:
     async def _wait_for_due_version(self) -> AggregationState:
         return await call_ledger(self._router, GetAggregationState(_POLL_SECONDS, waits_until_due=True))
 
-    async def _wait_for_updates(self, prepared_state: AggregationState | None) -> AggregationState:
+    async def _wait_for_updates(self, has_backlog: bool) -> AggregationState:
         """Return once a version is due, or the owners may have new updates to add."""
-        if prepared_state and prepared_state.accepted_count <= prepared_state.aggregated_count:
+        if not has_backlog:
             return await call_ledger(self._router, GetAggregationState(_POLL_SECONDS))
-        request = GetAggregationState(_EARLY_FOLD_INTERVAL_SECONDS, waits_until_due=True)
+        request = GetAggregationState(_MIN_EARLY_FOLD_SECONDS, waits_until_due=True)
         return await call_ledger(self._router, request)
 
     async def _list_version_updates(self, state: AggregationState) -> list[AcceptedUpdate]:
@@ -318,6 +321,7 @@ class Aggregator:
         self._expect_progress(slice_seconds)
 
         async def fold_slices(request: FoldSlice) -> list[FoldedSlice]:
+            request = msgspec.structs.replace(request, base=base and self._trim_base(base))
             return await self._scheduler.fold_slices(
                 request, self._list_peers(), lambda: self._expect_progress(slice_seconds)
             )
@@ -347,6 +351,14 @@ class Aggregator:
         self._logged_version_count += fold.is_logged
         self._folded_update_count += len(updates)
         self._version_seconds += asyncio.get_running_loop().time() - start_time
+
+    def _trim_base(self, base: ModelVersion) -> ModelVersion:
+        """Each slice's request repeats the base, so omit the two thirds of it that no owner reads."""
+        if self._context.cluster_version < CLUSTER_VERSION_6:  # Release 0.6.0 compares it with the ledger's.
+            return base
+        anchor = base.anchor and msgspec.structs.replace(base.anchor, steps=())
+        log = base.log[-1:] if base.is_logged else ()
+        return msgspec.structs.replace(base, anchor=anchor, differences=(), log=log)
 
     def _may_log_version(self, state: AggregationState, updates: list[AcceptedUpdate]) -> bool:
         """A segment ends before its updates have more bytes than a checkpoint."""
@@ -394,6 +406,18 @@ class Aggregator:
     def _become_standby(self) -> None:
         logger.info("another aggregator has published, or the ledger was restored; standing by")
         self._is_active = self._is_blocked = False
+
+
+def _is_early_fold_due(
+    state: AggregationState, prepared_state: AggregationState | None, elapsed_seconds: float
+) -> bool:
+    """`prepared_state` is that of the version's last early fold, which was `elapsed_seconds` ago."""
+    if prepared_state is None:
+        return True
+    min_count = (
+        1 if elapsed_seconds >= _MAX_EARLY_FOLD_SECONDS else state.due_update_count / _EARLY_FOLDS_PER_VERSION
+    )
+    return state.accepted_count - prepared_state.accepted_count >= min_count
 
 
 def _is_version_due(state: AggregationState) -> bool:

@@ -21,7 +21,12 @@ class BaseVersionReader(BlobReader):
     ) -> None:
         with contextlib.suppress(RetryableError):
             newest = await self._router.call_leader(GetModelVersion(), QUERY_TIMEOUT_SECONDS)
-            if newest != current_base.get():
+            if _identify_version(newest) != _identify_version(current_base.get()):
                 raise NotFoundError(
                     f"no store delivers blob {byte_range.location.name}, and its base version is superseded"
                 )
+
+
+def _identify_version(model: ModelVersion | None) -> tuple[int, int, bytes] | None:
+    """A request's base may lack the fields that only members need."""
+    return (model.version, model.last_update_number, model.digest) if model else None

@@ -39,6 +39,7 @@ from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from bodega.protocol.run_parameters import check_aggregation
 from bodega.protocol.slices import ModelLayout
 from bodega.protocol.tensors import Tensors, view_file
+from bodega.protocol.topology import ProcessRole
 from bodega.runtime.tasks import cancel_futures
 from bodega.transport.blobs import compute_digest
 from bodega.transport.service import ServiceContext
@@ -69,7 +70,8 @@ class SliceWorker:
         self._memory_bytes = settings.memory_bytes or choose_default_bytes(
             config.topology, context.process_name
         )
-        self.slot_count, cache_bytes = plan_memory(self.layout, self._memory_bytes)
+        aggregator_count = max(1, len(config.topology.get_process_names(ProcessRole.AGGREGATOR)))
+        self.slot_count, cache_bytes = plan_memory(self.layout, self._memory_bytes, aggregator_count)
         self._slots = asyncio.Semaphore(self.slot_count)
         self._cache = SliceCache(cache_bytes)
         self._metrics = FoldMetrics()

@@ -404,6 +404,7 @@ class LedgerLeader:
             self._schedule.is_due,
             self._schedule.is_checkpoint_due,
             live.update_count if self._submissions.is_space_low else self._schedule.min_log_start_number,
+            self._schedule.due_update_count,
         )
 
     async def report_aggregation_progress(
@@ -448,8 +449,9 @@ class LedgerLeader:
         )
         await self._leadership.confirm_leadership()
         retained_versions = [version for version, _ in self._live.retained_models]
+        model = self._live.model
         return messages.BlobRetention(
-            self._live.model,
+            model if model and model.version != request.model_version else None,
             self._live.update_count,
             self._state.filter_expired(request.session_ids),
             self._state.list_owners(request.after_session_id),

@@ -49,6 +49,12 @@ class VersionSchedule:
             bool(model.log) and model.log_start_number < self.min_log_start_number
         )
 
+    @property
+    def due_update_count(self) -> int:
+        """The members of a `sum` run report no tasks."""
+        is_mean = self._aggregation == Aggregation.MEAN
+        return count_updates_per_version(len(self._live.weighting.tasks if is_mean else self._live.sessions))
+
     def request_checkpoint(self, update_number: int) -> None:
         """Make a checkpoint due until one contains the accepted update with `update_number`."""
         self._checkpoint_update_number = max(self._checkpoint_update_number, update_number)
@@ -72,9 +78,7 @@ class VersionSchedule:
         if live.update_count > (samples[-1][0] if samples else aggregated_count):
             is_merged = samples and now - samples[-1][1] < _RESOLUTION_SECONDS
             samples.append((live.update_count, samples.pop()[1] if is_merged else now))
-        # The members of a `sum` run report no tasks.
-        tasks = live.weighting.tasks if self._aggregation == Aggregation.MEAN else live.sessions
-        is_full = live.update_count - aggregated_count >= count_updates_per_version(len(tasks))
+        is_full = live.update_count - aggregated_count >= self.due_update_count
         self._due_time = min(self._due_time, now) if is_full or self.is_requested else math.inf
 
     def compute_lag_seconds(self) -> float:

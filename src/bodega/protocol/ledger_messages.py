@@ -419,8 +419,12 @@ class ModelVersion(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
         return [location for location in self.blob_locations if f".{self.version}." in location.name]
 
     @functools.cached_property
+    def locations_by_key(self) -> dict[BlobKey, BlobLocation]:
+        return {location.key: location for location in self.blob_locations}
+
+    @functools.cached_property
     def blob_keys(self) -> frozenset[BlobKey]:
-        return frozenset(location.key for location in self.blob_locations)
+        return frozenset(self.locations_by_key)
 
     def _get_slices(self) -> tuple[ModelSlice, ...]:
         return self.slices or (ModelSlice(self.digest, 0, (), self.master_digest),)
@@ -472,6 +476,7 @@ class AggregationState(msgspec.Struct):
     is_version_due: bool = True  # See ledger/version_schedule.py.
     is_checkpoint_due: bool = False  # The next version must be a checkpoint, and needs no new update.
     min_log_start_number: int = 0  # For the `log_start_number` of the next version.
+    due_update_count: int = 1  # The next version is due with this many updates, at the latest.
 
     @property
     def aggregated_count(self) -> int:
@@ -527,7 +532,7 @@ class PublishModelVersion(LedgerRequest[ModelVersion]):
 class BlobRetention(msgspec.Struct):
     """One committed prefix of the ledger, as far as it decides which blobs are needed."""
 
-    model: ModelVersion | None
+    model: ModelVersion | None  # Also None if it is the request's `model_version`.
     last_update_number: int
     # The asked sessions that have expired. An update of theirs is needed only if it is accepted and
     # its number is above model.log_start_number; it is then at most `last_update_number`.
@@ -558,6 +563,7 @@ class GetBlobRetention(LedgerRequest[BlobRetention]):
     is_low_on_space: bool = False  # Then the number of retained versions does not grow.
     topology_version: Count = 0  # The store's. A ledger with a lower one may be from an old disk.
     has_refused_update: bool = False  # Since its last request. A version is then due, which frees updates.
+    model_version: int = -1  # The newest that the store knows.
     # If no reachable store has a blob of the log: a checkpoint with this update does without it.
     min_checkpoint_number: Count = 0
     # The same number for the log's start, once every store has confirmed the loss.

@@ -197,6 +197,7 @@ class Collector:
                 self._storage.free_byte_count < self._limits.retention_bytes,
                 topology_version=self._router.topology.version,
                 has_refused_update=has_refused_update,
+                model_version=self.model.version if self.model else -1,
                 min_checkpoint_number=self._min_checkpoint_number,
                 min_log_start_number=self._min_log_start_number,
             ),

@@ -11,6 +11,7 @@ import msgspec
 from bodega.protocol.blob_sizes import compute_batch_size
 from bodega.protocol.blobs import BlobLocation, parse_blob_name
 from bodega.protocol.errors import BodegaError, NotFoundError, RetryableError
+from bodega.protocol.ledger_messages import ModelVersion
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.store_messages import BlobChunk, BlobKey, BlobRange
 from bodega.protocol.topology import Topology
@@ -63,7 +64,8 @@ class Repairer:
             context.router, excluded_store=context.process_name, node=context.config.name, purpose=None
         )
         self._absence_times: dict[BlobKey, float] = {}  # When each needed blob was first found absent.
-        self._assignments: dict[BlobKey, bool] = {}  # Whether an absent blob belongs here.
+        self._foreign_keys: set[BlobKey] = set()  # Of needed blobs that belong on other stores.
+        self._assignment_model: ModelVersion | None = None
         self._assignment_topology: Topology | None = None
         # This store's slices, by version and digest. A restored ledger uses version numbers again.
         self._retained_assignments: dict[tuple[int, bytes], list[BlobLocation]] = {}
@@ -95,35 +97,35 @@ class Repairer:
     def _find_missing_blobs(self, is_first_pass: bool) -> list[BlobLocation]:
         """A copy with a receipt is due at once. The third waits, as most blobs are needed only briefly."""
         now, topology = asyncio.get_running_loop().time(), self._router.topology
-        model = self._collector.model
-        update_locations = (update.location for update in self._collector.needed_updates.values())
+        model, updates = self._collector.model, self._collector.needed_updates
+        model_locations = model.locations_by_key if model else {}
         if topology is not self._assignment_topology:
-            self._assignments, self._retained_assignments = {}, {}
-        known_assignments = self._assignments
-        known_times, self._absence_times, self._assignments = self._absence_times, {}, {}
-        self._assignment_topology = topology
+            self._foreign_keys, self._retained_assignments = set(), {}
+        elif model is not self._assignment_model:
+            self._foreign_keys &= model_locations.keys() | updates.keys()
+        known_times, self._absence_times = self._absence_times, {}
+        self._assignment_topology, self._assignment_model = topology, model
         delay_seconds = self._settings.third_copy_delay_seconds
         has_spare_space = (
             self._storage.free_byte_count - self._update_byte_count >= self._limits.third_copy_bytes
         )
-        locations = []
-        for location in (*(model.blob_locations if model else []), *update_locations):
-            if (key := location.key) in self._storage.index.blobs:
-                continue
+        blobs, foreign_keys, locations = self._storage.index.blobs, self._foreign_keys, []
+        for key in [
+            key for key in (*model_locations, *updates) if key not in foreign_keys and key not in blobs
+        ]:
+            location = model_locations.get(key) or updates[key].location
             # After a start, the blob may have been waiting for any length of time.
             time = self._absence_times[key] = known_times.get(
                 key, now - delay_seconds if is_first_pass else now
             )
-            receipt_stores = location.receipt_stores
-            if (has_spare_space and time <= now - delay_seconds) or not is_third_copy(
-                topology, self._name, location
-            ):
-                is_assigned = known_assignments.get(key)
-                if is_assigned is None:
-                    is_assigned = self._name in topology.get_blob_stores(location.name, receipt_stores)
-                self._assignments[key] = is_assigned
-                if is_assigned:
-                    locations.append(location)
+            is_old = time <= now - delay_seconds
+            is_due = (has_spare_space and is_old) or not is_third_copy(topology, self._name, location)
+            if not (is_due or is_old):
+                continue
+            if self._name not in topology.get_blob_stores(location.name, location.receipt_stores):
+                foreign_keys.add(key)
+            elif is_due:
+                locations.append(location)
         return locations
 
     async def _remove_postponed_copies(self, locations: list[BlobLocation]) -> list[BlobLocation]:
