@@ -10,47 +10,16 @@ from bodega.client.session import Session
 from bodega.protocol.tags import compute_shards
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.simulation.deterministic.cluster import ClusterShape
-from bodega.simulation.deterministic.disk import DiskThrottle
 from bodega.simulation.deterministic.processes import compute_simulated_tags
 from bodega.simulation.deterministic.runner import run_scenario
-from tests.simulation.scripting import ScriptedMember, count_lost_leases, get_host, start_servers
+from bodega.simulation.deterministic.slowdowns import SLOWDOWNS, sum_terms
+from tests.simulation.scripting import ScriptedMember, count_lost_leases, start_servers
 from tests.simulation.test_gateway_scenarios import use_gateway
 
 SHAPE = ClusterShape(node_count=9, shard_count=9, zone_count=3, lease_seconds=30.0, settings={})
 CALLBACK_SECONDS = 0.0005  # It keeps a registry about 15% busy.
 CLAIM_INTERVAL_SECONDS = 0.1  # Of each member.
 VICTIMS = ["ledger", "shard"]  # The leader of that group. Each also follows other groups.
-
-
-async def throttle_disk(cluster, node, throttle, queued_seconds):
-    """The node's store keeps `queued_seconds` of writes in the disk's queue."""
-    cluster.throttle_disk(node, throttle)
-    try:
-        while True:
-            throttle.busy_end = max(throttle.busy_end, cluster.scheduler.now + queued_seconds)
-            await asyncio.sleep(0.01)
-    finally:
-        cluster.throttle_disk(node, None)
-
-
-async def set_values(table, keys, value):
-    table.update(dict.fromkeys(keys, value))
-    try:
-        await asyncio.Event().wait()
-    finally:
-        for key in keys:
-            del table[key]
-
-
-async def slow_down_cpu(cluster, node):
-    loops = [server.endpoint.loop for server in cluster.get_node_servers(node)]
-    try:
-        for loop in loops:
-            loop.callback_seconds = 10 * CALLBACK_SECONDS
-        await asyncio.Event().wait()
-    finally:
-        for loop in loops:
-            loop.callback_seconds = CALLBACK_SECONDS
 
 
 async def kill_node(cluster, node):
@@ -63,31 +32,7 @@ async def kill_node(cluster, node):
             server.start()
 
 
-def lose_packets(cluster, links):
-    return set_values(cluster.network.link_packet_loss, links, 0.05)
-
-
-def lose_packets_on_one_link(cluster, node):
-    """It is the link to the first follower of the last group that `node` leads."""
-    groups = cluster.router.topology.replicas.values()
-    *_, voters = (voters for voters in groups if cluster.servers[voters[0]].peer.name == node)
-    return lose_packets(cluster, list(itertools.permutations((node, cluster.servers[voters[1]].peer.name))))
-
-
-# Each fault lasts until its coroutine is cancelled.
-FAULTS = {
-    "none": lambda cluster, node: asyncio.Event().wait(),
-    "dead": kill_node,
-    "disk_rate": lambda cluster, node: throttle_disk(cluster, node, DiskThrottle(30 * 2**20), 0.13),
-    "disk_iops": lambda cluster, node: throttle_disk(
-        cluster, node, DiskThrottle(operations_per_second=200), 0.08
-    ),
-    "full_link": lambda cluster, node: set_values(cluster.network.queueing_seconds, [node], 0.1),
-    "outgoing_loss": lambda cluster, node: lose_packets(cluster, [(node, n) for n in cluster.nodes]),
-    "incoming_loss": lambda cluster, node: lose_packets(cluster, [(n, node) for n in cluster.nodes]),
-    "link_loss": lose_packets_on_one_link,
-    "cpu": slow_down_cpu,
-}
+FAULTS = {"none": lambda cluster, node: asyncio.Event().wait(), "dead": kill_node, **SLOWDOWNS}
 
 
 @dataclasses.dataclass
@@ -99,13 +44,6 @@ class ClaimMeasurement:
 
     def list_latencies(self, start_seconds, end_seconds=np.inf):
         return np.array([seconds for time, seconds in self.samples if start_seconds <= time < end_seconds])
-
-
-def sum_terms(cluster):
-    groups = cluster.router.topology.replicas
-    hosts = [get_host(s) for s in cluster.servers.values() if s.server and s.server.registry]
-    statuses = [host.get_status() for host in hosts]
-    return sum(max(status[group].term for status in statuses if group in status) for group in groups)
 
 
 async def claim_repeatedly(cluster, node, samples, is_running):
