@@ -34,6 +34,8 @@ def main() -> None:
     parser.add_argument("--loses-site", action="store_true")
     parser.add_argument("--seed", type=int, default=0)
     arguments = parser.parse_args()
+    if arguments.loses_site and "dead" in arguments.faults:  # Some groups would have no majority.
+        arguments.faults.remove("dead")
     faults, victims = zip(*itertools.product(arguments.faults, arguments.victims), strict=True)
     with concurrent.futures.ProcessPoolExecutor(8) as pool:
         for line in pool.map(format_run, faults, victims, itertools.repeat(arguments)):

@@ -152,6 +152,10 @@ async def test_downloads_are_limited_only_while_the_model_is_behind(harness):
         await asyncio.sleep(7)
         assert get_metric("paced_bytes_per_second") == 0
         await harness.wait_until(lambda: get_metric("paced_request_count"), 20)
+        routers = [client._engine._router for client, _ in pairs]
+        await harness.wait_until(
+            lambda: all(router.gateways.current.report.is_pacing for router in routers), 5
+        )
         aggregator.set_paused(False)
         await cancel_tasks(downloads)
         await harness.wait_until(lambda: not get_metric("paced_bytes_per_second"), 20)

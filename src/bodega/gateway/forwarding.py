@@ -337,7 +337,8 @@ class Forwarder:
         if call.connection.transport is None or call.body is None:
             self.finish_call(call, None)
             return
-        if call.cache_key and (reply := self.chunks.find_reply(call.cache_key)):
+        may_use_cache = call.cache_key and destination.name not in self._router.health.pacing_peers
+        if may_use_cache and (reply := self.chunks.find_reply(call.cache_key)):
             self.finish_call(call, join_frame(FrameKind.RESPONSE, call.member_call_id, b"", reply))
             return
         name = self._leaders.get_leader(destination.name) if destination.is_group else destination.name

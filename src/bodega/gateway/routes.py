@@ -53,6 +53,7 @@ class RouteReporter:
     def _update_report(self) -> None:
         topology, health = self._router.topology, self._health
         health.report_suspects(self._list_suspect_stores())
+        health.report_pacing(bool(health.pacing_peers))
         reaches_no_store = bool(topology.active_stores) and all(
             map(health.has_failed, topology.active_stores)
         )

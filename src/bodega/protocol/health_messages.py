@@ -26,6 +26,9 @@ class HealthReport(msgspec.Struct, frozen=True, omit_defaults=True):
     suspects: tuple[str, ...] = ()  # From a gateway: the stores to avoid.
     # Of a gateway, within 256 or a quarter. With a defect, it is exact in the answer to a member's ping.
     connection_count: int = 0
+    # A store makes members' transfers wait for their turn, or any store of a gateway does. The cluster is
+    # then overloaded, so repeating a slow read elsewhere only adds load.
+    is_pacing: bool = False
 
 
 class Ping(Request[HealthReport]):

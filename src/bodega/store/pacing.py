@@ -113,6 +113,7 @@ class TransferPacing:
         self._node = context.config.name
         self._collector = collector
         self._credits = context.credits
+        self._health = context.router.health
         self._pacer = pacer = context.credits.pacer
         pacer.turn_bytes = _TURN_UPDATE_COUNT * max(update_byte_count, MAX_BLOB_RANGE_BYTES)
         context.credits.estimate_link_bytes = self._estimate_link_bytes
@@ -142,6 +143,7 @@ class TransferPacing:
                 logger.warning(
                     "the model is %d updates behind, so members' transfers wait for their turn", pending_count
                 )
+            self._health.report_pacing(rule.bytes_per_second < math.inf)
             pacer.set_rate(subtract_unsent_bytes(rule.bytes_per_second, unsent_byte_count))
 
     def _estimate_link_bytes(self, peer: Peer, request: Request[Any]) -> int:

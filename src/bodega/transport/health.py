@@ -42,6 +42,7 @@ class HealthTable:
         self._defects: dict[str, tuple[Defect, ...]] = {}  # Only of the peers that report any.
         self._defective_nodes: set[str] = set()
         self._own_defects: set[tuple[Defect, str]] = set()  # With their sources.
+        self.pacing_peers: set[str] = set()  # See HealthReport.is_pacing.
         self.adopts_gateway_suspects = True
         self._suspects_by_gateway: dict[str, tuple[str, ...]] = {}
         self._gateway_suspects: frozenset[str] = frozenset()
@@ -94,6 +95,14 @@ class HealthTable:
 
     def report_suspects(self, names: Iterable[str]) -> None:
         self._set_own_report(msgspec.structs.replace(self.own_report, suspects=tuple(names)))
+
+    def record_pacing(self, name: str, is_pacing: bool) -> None:
+        if is_pacing != (name in self.pacing_peers):
+            self.pacing_peers ^= {name}
+            self.changed.notify_waiters()
+
+    def report_pacing(self, is_pacing: bool) -> None:
+        self._set_own_report(msgspec.structs.replace(self.own_report, is_pacing=is_pacing))
 
     def has_failed(self, name: str) -> bool:
         return name in self._failures

@@ -317,6 +317,8 @@ class Router:
         sources = self._list_open_channels(name) if channel.is_closed else [channel]
         report = sources[0].report if sources else HealthReport()
         self.health.record_defects(name, report.defects)
+        if channel.process.role == ProcessRole.STORE:
+            self.health.record_pacing(name, report.is_pacing)
         if channel.process.role == ProcessRole.GATEWAY:
             self.health.record_gateway_suspects(name, report.suspects)
             for store in report.suspects:  # If it is dead, a call to it as a last resort then fails sooner.

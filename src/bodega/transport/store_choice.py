@@ -211,8 +211,8 @@ class ReadSources:
         """Return the store that answered first and its chunk, or raise the error of `store`.
 
         A member reads too rarely to compare stores, and a read whose queue advances does not time out. So a
-        slow one is repeated at another replica, unless the member's own link is the bottleneck. The delay
-        follows the winner's latency, so that few reads are duplicated if all stores are slow.
+        slow one is repeated at another replica, unless the member's own link is the bottleneck or the stores
+        are pacing. The delay follows the winner's latency, so that few reads are duplicated if all are slow.
         """
         router, loop = self._router, asyncio.get_running_loop()
         start_time = loop.time()
@@ -226,7 +226,8 @@ class ReadSources:
                     if loop.time() - start_time < CALL_TIMEOUT_SECONDS / 2:
                         self._hedge_delay_seconds = CALL_TIMEOUT_SECONDS
                     return store, chunk
-                if not self._is_member_link_busy(store, wait_start_time):
+                is_paced = isinstance(router, MemberRouter) and router.gateways.current.report.is_pacing
+                if not (is_paced or self._is_member_link_busy(store, wait_start_time)):
                     break
             request = msgspec.structs.replace(request, holders=None)
             for replica in self.list_replicas(location):
