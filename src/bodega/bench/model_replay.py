@@ -28,6 +28,7 @@ from bodega.simulation.history.mean_model import replay_mean
 _MAX_REPLAYED_VALUE_COUNT = 2**31  # Over all updates, unless that leaves a slice less than the next.
 _MIN_SLICE_VALUE_COUNT = 4 * max(SAMPLE_DIVISORS) * ROTATED_BLOCK_ELEMENTS  # Every update has blocks in them.
 _ROUNDING_ERROR = 2.0**-22  # Relative to the weights, per root of the number of versions.
+_MAX_MOMENTUM_GAIN = 10  # A momentum of 0.9 adds a round's rounding error again in each later round.
 
 
 class SentEncoding(NamedTuple):
@@ -76,8 +77,9 @@ def count_wrong_slices(
             else:
                 expected += coefficient * delta[window.name][window.start : window.stop].astype(np.float64)
     wrong_indexes = set()
+    gain = min(1 + sum(update.weight.ends_round for update in updates if update.weight), _MAX_MOMENTUM_GAIN)
     for (index, _, data), expected in zip(windows, expected_values, strict=True):
-        max_error = _ROUNDING_ERROR * math.sqrt(version_count) * np.abs(expected).max()
+        max_error = gain * _ROUNDING_ERROR * math.sqrt(version_count) * np.abs(expected).max()
         if not np.abs(np.frombuffer(data, np.float32) - expected).max() <= max_error:
             wrong_indexes.add(index)
     return len(wrong_indexes)
