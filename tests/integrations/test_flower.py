@@ -120,6 +120,29 @@ def test_later_mod_gets_only_the_strategys_config_record(counting_run):
     assert config_keys[:2] == [["config"]] * 2
 
 
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_reply_with_other_weights_than_the_last_steps_needs_a_declaration(counting_run, is_declared):
+    require_modules("torch")
+    from tests.integrations.test_plain_loops import Learner, train_each_batch
+
+    mod = BodegaMod(lambda _: counting_run.create_client(), allow_other_weights=is_declared)
+    app = ClientApp(mods=[mod])
+
+    @app.train()
+    def train(message, context):
+        train_each_batch(mod.get_task(context), learner := Learner())
+        counts = message.content["arrays"]["counts"].numpy() + 2 * learner.model.counts.detach().numpy()
+        metrics = MetricRecord({"num-examples": RECORD_COUNT})
+        return Message(RecordDict({"arrays": create_arrays(counts), "metrics": metrics}), reply_to=message)
+
+    strategy = BodegaStrategy(
+        FedAvg(fraction_evaluate=0.0, min_train_nodes=1, min_available_nodes=1), counting_run.credentials
+    )
+    strategy.start(grid := ThreadGrid(app, [1]), create_arrays([0] * RECORD_COUNT), num_rounds=1)
+    assert is_declared or "allow_other_weights=True" in grid.replies[0].error.reason
+    assert counting_run.fetch_counts() == [2 * is_declared] * RECORD_COUNT
+
+
 def test_overlapping_nodes_train_each_record_once(counting_run, counting_cluster):
     grid = ThreadGrid(create_app(counting_run))
     strategy, result = run_rounds(counting_run, grid, round_count=6)

@@ -7,6 +7,7 @@ import copy
 import functools
 import gc
 import itertools
+import json
 import subprocess
 import sys
 
@@ -30,6 +31,7 @@ from bodega.integrations.pytorch import (
     save_initial_model,
     submit_weights,
 )
+from tests.cluster.commands import run_command
 from tests.integrations.counting import RECORD_COUNT
 from tests.integrations.counting_model import CountingModel
 
@@ -756,3 +758,21 @@ def test_local_parameter_may_be_freed_before_the_submission(counting_run, stride
             gc.collect()
             submit_weights(task, model)
     assert counting_run.fetch_counts() == [1] * RECORD_COUNT
+
+
+def compute_doubled_delta(weights, batches):
+    learner = Learner()
+    for batch in batches:
+        learner.train_rows(batch.rows)
+    return {"counts": 2 * learner.model.counts.detach().numpy()}
+
+
+def test_command_submits_other_weights_only_with_its_option(counting_cluster, counting_run, tmp_path):
+    rows = ({"text": f"{tmp_path} {index}", "id": index} for index in range(RECORD_COUNT))
+    (path := tmp_path / "rows.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    credentials_path = counting_cluster.cluster.path.parent / "member.toml"
+    command = ["train", "--credentials", credentials_path, "--state-directory", tmp_path / "state", path]
+    command += ["--trainer", f"{__name__}:compute_doubled_delta"]
+    assert "--allow-other-weights" in run_command(*command, expected_exit_code=2).stderr
+    run_command(*command, "--allow-other-weights")
+    assert counting_run.fetch_counts() == [2] * RECORD_COUNT

@@ -462,6 +462,19 @@ def test_a_recipe_of_one_record_per_update_gets_the_members_minimum(tmp_path):
         assert train_rows("--records-per-update", 1)["accepted_update_count"] == 2
 
 
+@pytest.mark.parametrize("is_size_fixed", [False, True])
+def test_tasks_grow_unless_their_size_is_given(monkeypatch, is_size_fixed):
+    monkeypatch.setattr("bodega.client.recipe._DEFAULT_TASK_SIZE", 2)
+    monkeypatch.setattr("bodega.client.training.task_sizer._MAX_PAUSE_FRACTION", 1e-9)
+    monkeypatch.setattr("bodega.client.training.task_sizer._MIN_TASK_COUNT", 1)
+    write_chats(f"{Path.cwd().name} {index}" for index in range(10))
+    summary = train_rows("--min-update-records", 1, *["--records-per-update", 2] * is_size_fixed)
+    assert (summary["accepted_update_count"], summary["trained_record_count"]) == (
+        5 if is_size_fixed else 2,
+        10,
+    )
+
+
 def test_a_name_is_never_a_local_path(snapshot_path):
     shutil.copytree(snapshot_path, NAME)
     assert load_recipe("member.toml").model.config.name_or_path == str(snapshot_path)
