@@ -347,3 +347,16 @@ def test_lookup_of_regions_holds_only_their_entries(tmp_path, monkeypatch):
     removed = [queues.remove_batch_entries(batch, np.ones(len(batch.entries), np.bool_)) for batch in batches]
     indexes = np.sort(np.concatenate(removed)["record_index"])
     assert indexes.tolist() == np.flatnonzero(np.isin(np.arange(50_000) // REGION_LENGTH, regions)).tolist()
+
+
+@simulate(shard_count=8)
+async def test_few_freed_passages_of_many_documents_share_rounds(harness, open_corpus):
+    async with harness.create_client(open_corpus(create_documents(0, 600, 20, 20))) as client:
+        await harness.train_task(await anext(client.iter_tasks(4000)), 50)
+        await asyncio.sleep(5)
+        backlog, initial_count = client._engine._backlog, len(harness.list_requests(client, ClaimTags))
+        groups = [backlog.pop_entries(Stage.UNIQUE, shard, 5) for shard in range(8)]
+        backlog.distribute_entries(Stage.FREED, entries := np.concatenate(groups))
+        await asyncio.sleep(2)
+        assert (len(entries), backlog.total_counts[Stage.FREED]) == (40, 0)
+        assert len(harness.list_requests(client, ClaimTags)) - initial_count <= 2 * 8

@@ -226,7 +226,13 @@ class PassageClaimer(Claimer):
         """Move whole stretches from the backlog to `claim_round`."""
         backlog, stage, count = self._backlog, choice.stage, max(1, self._count_round_passages(choice))
         task_size, is_takeover = self.max_update_records, stage == Stage.FREED
-        if is_takeover:
+        takes_all = is_takeover and count >= backlog.total_counts[stage]
+        if takes_all:
+            # A few freed passages of many stretches would otherwise take a round each.
+            shards = np.flatnonzero((backlog.counts[stage] > 0) & (self.calls.stalled_call_counts == 0))
+            parts = [backlog.peek_freed_entries(shard, count) for shard in shards.tolist()]
+            seeds, count = np.concatenate([decode_entries(b""), *parts]), max(count, task_size // 2)
+        elif is_takeover:
             seeds = backlog.peek_freed_entries(int(self._shard_order[choice.order_index]), count)
         else:
             seeds = await backlog.draw_seeds(
@@ -237,7 +243,8 @@ class PassageClaimer(Claimer):
             stretches.find_stretches(seeds), return_index=True, return_counts=True
         )
         sizes = stretches.ends - stretches.starts
-        if is_takeover and backlog.counts[stage].max() <= count:  # The seeds are one shard's share.
+        if is_takeover and not takes_all and backlog.counts[stage].max() <= count:
+            # The seeds are one shard's share.
             sizes = np.minimum(sizes, seed_counts * backlog.shard_count)
         order = first_positions.argsort()
         stretches = stretches.select_stretches(
