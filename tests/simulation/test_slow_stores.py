@@ -9,7 +9,7 @@ import pytest
 
 from bodega.protocol.blobs import BlobLocation, format_model_blob_name
 from bodega.protocol.digests import hash_blob
-from bodega.protocol.health_messages import SLOWDOWN_METRICS, ReportLag, Resource
+from bodega.protocol.health_messages import SLOWDOWN_METRICS, AvoidNode, ReportLag, Resource
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.simulation.deterministic.disk import DiskThrottle
 from bodega.transport.blobs import BlobReader, download_blob
@@ -242,5 +242,18 @@ def test_healthy_server_passes_its_trials(fault):
             await asyncio.sleep(2)
             assert not get_router(cluster, "server-3").health.own_report.defects
         assert get_store_metrics(cluster, "server-3")["trials_total"] >= 3
+
+    check_scenario(scenario, msgspec.structs.replace(SHAPE, node_count=3))
+
+
+def test_short_hold_of_one_store_does_not_end_the_long_one_of_another():
+    async def scenario(cluster, _):
+        for request in (AvoidNode(10.0), AvoidNode(1.0)):
+            await run_at_store(
+                cluster, "server-1", lambda r, q=request: r.call_process("server-1-gateway", q)
+            )
+        await asyncio.sleep(9)
+        assert list_defective_nodes(cluster) == ["server-1"]
+        await cluster.wait_until(lambda: not list_defective_nodes(cluster), 2)
 
     check_scenario(scenario, msgspec.structs.replace(SHAPE, node_count=3))

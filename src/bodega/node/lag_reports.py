@@ -18,6 +18,7 @@ class LagReporter:
         self._context = context
         self._router = context.router
         self._report_times: dict[str, float] = {}  # By store.
+        self._defect_end_time = -math.inf
         self._defect_timer: asyncio.TimerHandle | None = None
 
     def report_lag(self, peer: str) -> None:
@@ -35,11 +36,15 @@ class LagReporter:
                 self._router.send_unawaited_call(store, ReportLag())
 
     async def avoid_node(self, _peer: Peer, request: AvoidNode) -> None:
-        """The defect expires by itself, so it does not outlast a store that crashes."""
-        report_defect = self._router.health.report_defect
+        """The defect expires by itself, so it does not outlast a store that crashes.
+
+        Each store of the node asks separately, and the latest expiry counts.
+        """
+        loop, report_defect = asyncio.get_running_loop(), self._router.health.report_defect
+        if (end_time := loop.time() + request.seconds) <= self._defect_end_time:
+            return
         if self._defect_timer is not None:
             self._defect_timer.cancel()
         report_defect(Defect.PACKET_LOSS, True, _DEFECT_SOURCE)
-        self._defect_timer = asyncio.get_running_loop().call_later(
-            request.seconds, report_defect, Defect.PACKET_LOSS, False, _DEFECT_SOURCE
-        )
+        self._defect_end_time = end_time
+        self._defect_timer = loop.call_at(end_time, report_defect, Defect.PACKET_LOSS, False, _DEFECT_SOURCE)

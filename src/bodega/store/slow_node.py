@@ -86,9 +86,8 @@ class SlowNodeCheck:
         is_relapse = loop.time() < self._end_time + 2 * self._hold_seconds
         self._hold_seconds = min(2 * self._hold_seconds, max_seconds) if is_relapse else min_seconds
         self._extend_hold()
-        failed_count = passed_count = (
-            0  # Of consecutive trials. A single one may be a stall of a healthy node.
-        )
+        # Of consecutive trials. A single one may be a stall of a healthy node.
+        failed_count = passed_count = 0
         while loop.time() < self._end_time:
             is_confirmed = failed_count >= _CONFIRMATION_TRIAL_COUNT
             await asyncio.sleep(_CONFIRMED_INTERVAL_SECONDS if is_confirmed else _TRIAL_INTERVAL_SECONDS)
