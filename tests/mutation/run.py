@@ -32,6 +32,7 @@ TEST_PATHS = [
             "consensus_scenarios",
             "deterministic",
             "restore",
+            "slow_stores",
             "store_scenarios",
         )
     ),
