@@ -353,21 +353,23 @@ def select_checkpoint_without_loading_it(task, learner):
 @pytest.mark.parametrize("restored_step", [0, 1])
 def test_rollback_is_refused_whatever_the_marks_and_the_options(counting_run, argument_name, restored_step):
     with counting_run.create_client() as client:
-        base = (task := next(client.iter_tasks())).load_model()["counts"] * (argument_name == "weights")
-        counts = reset_weights_after_explicit_marks(task, Learner(), restored_step).detach().numpy()
+        task, learner = next(client.iter_tasks()), Learner()
+        if argument_name == "weights":
+            copy_weights(task.load_model(), learner.model)
+        counts = reset_weights_after_explicit_marks(task, learner, restored_step).detach().numpy()
         for allow_other_weights in (False, True):
             with pytest.raises(bodega.InputError, match=r"earlier values.*edit_weights"):
-                task.submit(
-                    **{argument_name: {"counts": base + counts}}, allow_other_weights=allow_other_weights
-                )
+                task.submit(**{argument_name: {"counts": counts}}, allow_other_weights=allow_other_weights)
 
 
 @pytest.mark.parametrize("argument_name", ["delta", "weights"])
 def test_checkpoint_is_refused_until_it_is_declared(counting_run, argument_name):
     with counting_run.create_client() as client:
-        base = (task := next(client.iter_tasks())).load_model()["counts"] * (argument_name == "weights")
-        counts = select_checkpoint_without_loading_it(task, Learner()).numpy()
-        arguments = {argument_name: {"counts": base + counts}}
+        task, learner = next(client.iter_tasks()), Learner()
+        if argument_name == "weights":
+            copy_weights(task.load_model(), learner.model)
+        counts = select_checkpoint_without_loading_it(task, learner).numpy()
+        arguments = {argument_name: {"counts": counts}}
         for _ in range(2):
             with pytest.raises(bodega.InputError, match="allow_other_weights=True"):
                 task.submit(**arguments)
