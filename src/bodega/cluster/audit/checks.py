@@ -34,11 +34,13 @@ from bodega.protocol.shard_messages import CountDoneTags
 from bodega.protocol.store_messages import ReadChunk
 from bodega.protocol.timeouts import POSITION_WAIT_SECONDS
 from bodega.protocol.topology import format_shard_group
+from bodega.runtime.tasks import unwrap_exception_group
 from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
 
 _CALL_TIMEOUT_SECONDS = 15.0
 _SCAN_TIMEOUT_SECONDS = 4 * 3600.0  # A scan reads a replica's whole index.
 _MAX_CONCURRENT_SCANS = 8
+_MAX_CONCURRENT_COPIES = 24
 _DIGEST_ATTEMPT_COUNT = 6
 _RATE_SAMPLE_SECONDS = 0.2
 _POLL_SECONDS = 0.2
@@ -257,22 +259,39 @@ class _Audit:
                     for location in model.weight_locations:
                         yield location
 
+    async def _verify_copies(self, summary: LedgerSummary) -> None:
+        """Each copy is read one chunk at a time, so concurrent copies hide the round trips."""
+        silent_stores: set[str] = set()
+        slots, findings = asyncio.Semaphore(_MAX_CONCURRENT_COPIES), []
+
+        async def verify_copy(store: str, blob_name: str, digest: bytes) -> None:
+            try:
+                if await self._compute_blob_digest(store, blob_name, digest) != digest:
+                    findings.append(f"{blob_name} on {store} does not match its digest")
+            except NotFoundError:
+                pass  # The count of copies reports it. So do the repairs, if it was dropped as damaged.
+            except OutcomeUnknownError as error:
+                if store not in silent_stores:
+                    findings.append(f"{store} was not checked from {blob_name} on: {error}")
+                silent_stores.add(store)
+            except BodegaError as error:
+                findings.append(f"{blob_name} on {store} was not checked: {error}")
+            finally:
+                slots.release()
+
+        try:
+            with unwrap_exception_group():
+                async with asyncio.TaskGroup() as tasks:
+                    async for blob_name, digest, receipt_stores in self._iter_needed_blobs(summary):
+                        for store in self._router.topology.get_blob_stores(blob_name, receipt_stores):
+                            if store not in silent_stores:
+                                await slots.acquire()
+                                tasks.create_task(verify_copy(store, blob_name, digest))
+        finally:
+            self._report.findings += sorted(findings)
+
     async def _check_blobs(self, summary: LedgerSummary) -> None:
-        silent_stores = set()
-        async for blob_name, digest, receipt_stores in self._iter_needed_blobs(summary):
-            for store in self._router.topology.get_blob_stores(blob_name, receipt_stores):
-                if store in silent_stores:
-                    continue
-                try:
-                    if await self._compute_blob_digest(store, blob_name, digest) != digest:
-                        self._report.findings.append(f"{blob_name} on {store} does not match its digest")
-                except NotFoundError:
-                    pass  # Counted below; if the store has just dropped it as damaged, also as a repair.
-                except OutcomeUnknownError as error:
-                    silent_stores.add(store)
-                    self._report.findings.append(f"{store} was not checked from {blob_name} on: {error}")
-                except BodegaError as error:
-                    self._report.findings.append(f"{blob_name} on {store} was not checked: {error}")
+        await self._verify_copies(summary)
         for copies in await count_blob_copies(self._router, self._router.topology):
             if not copies.has_quorum:
                 self._report.findings.append(
