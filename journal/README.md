@@ -162,6 +162,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Routing by observed progress](routing-by-progress.md)
 - [A warm successor, and the return of leadership](leader-warm-up.md)
 - [The rehearsal of the second target](rehearsal.md)
+- [What servers spend on no record](idle-cost.md)
 
 ## Operation
 

@@ -46,6 +46,11 @@ def describe_servers(samples: WindowSamples) -> dict[str, Figures]:
             "downloads: n, p50, p99": describe_transfers(WaitKind.DOWNLOAD),
             "uploads: n, p50, p99": describe_transfers(WaitKind.UPLOAD),
             "fold: p50, max": _compute_percentiles(fold_seconds[:, index], (50, 100)),
+            "stores: defects, trials, repeated MB": [
+                *list_means("store/defect_count"),
+                samples.compute_rate(server, "store/trials_total") * samples.seconds,
+                samples.compute_rate(server, "store/repeated_bytes_total") * samples.seconds / 1e6,
+            ],
             "leads: ledger, folds, groups": list_means(
                 "registry/is_ledger_leader", "aggregator/is_active", "registry/led_group_count"
             ),
@@ -152,6 +157,7 @@ def _describe_machines(samples: WindowSamples) -> Figures:
         "Servers' cores, %: busy, I/O wait, stolen, idle": 100 * cores / (cores.sum() or np.nan),
         "A server's sent MB/s: mean, max": describe_rates("sent_mb"),
         "A server's disk, % busy: mean, max": describe_rates("disk_busy_seconds", factor=100),
+        "A server's disk, MB/s read: mean, max": describe_rates("disk_read_mb"),
         f"Most MB on a server: {_ROLE_NAMES}": [
             join_values(f"{role}/resident_mb").max() for role in _SERVER_ROLES
         ],

@@ -16,10 +16,11 @@ from bodega.cluster.health.status import fetch_status
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.ledger_messages import GetAggregationState
-from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo
+from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole
 
 _SAMPLE_SECONDS = 1.0
-_METRICS_SECONDS = 2.0
+# The servers' CPU time includes these polls. Only the folds need frequent ones.
+_METRICS_SECONDS, _AGGREGATOR_METRICS_SECONDS = 6.0, 2.0
 _STATUS_SECONDS = 10.0  # Each poll opens a connection to every process, which the servers' CPU time includes.
 
 
@@ -72,6 +73,8 @@ class UsageSampler:
             self._gauges[f"{process.role}/resident_mb"][process.name] = handle.memory_info().rss // 10**6
 
     async def _poll_metrics(self, process: ProcessInfo) -> None:
+        is_aggregator = process.role == ProcessRole.AGGREGATOR
+        interval_seconds = _AGGREGATOR_METRICS_SECONDS if is_aggregator else _METRICS_SECONDS
         while True:
             poll = StatusPoll()
             await poll.ask_processes(self._context.router, [process.name], CALL_TIMEOUT_SECONDS)
@@ -85,7 +88,7 @@ class UsageSampler:
                         self._counters[f"{process.role}/{name}"][status.pid] = value
                     elif abs(value) < 2**40:  # Series has 64-bit integers.
                         self._gauges[f"{process.role}/{name}"][process.name] = value
-            await asyncio.sleep(_METRICS_SECONDS - time.time() % _METRICS_SECONDS)
+            await asyncio.sleep(interval_seconds - time.time() % interval_seconds)
 
 
 async def sample_progress(context: Context) -> None:

@@ -36,6 +36,7 @@ _MIN_RESTART_DELAY_SECONDS = 0.25
 _MAX_RESTART_DELAY_SECONDS = 30.0
 _STABLE_SECONDS = 60.0  # A process that ran this long is restarted after the shortest delay.
 _MAX_LOG_BYTES = 32 * 2**20
+_ROTATION_INTERVAL_SECONDS = 2.0
 _LOG_TAIL_BYTES = 4096
 # -P keeps the working directory, and whatever modules it holds, off the import path.
 _PYTHON_COMMAND = (sys.executable, "-P")
@@ -200,6 +201,7 @@ class _Child:
     start_count: int = 0
     start_time: float = 0.0
     next_start_time: float = 0.0
+    next_rotation_time: float = 0.0
     restart_delay_seconds: float = _MIN_RESTART_DELAY_SECONDS
 
 
@@ -261,22 +263,27 @@ class Supervisor:
         for child in self._children:
             try:
                 self._check_child(child)
-                child.process.rotate_log()
+                if time.monotonic() >= child.next_rotation_time:
+                    child.next_rotation_time = time.monotonic() + _ROTATION_INTERVAL_SECONDS
+                    child.process.rotate_log()
             except OSError as error:  # A full disk must not stop the node's other processes.
                 logger.warning("cannot supervise %s: %s", child.process.name, error)
 
     def _check_child(self, child: _Child) -> None:
-        now = time.monotonic()
+        now, exit_code = time.monotonic(), None
+        if child.pid is not None:
+            if (exit_code := poll_exit_code(child.pid)) is None:
+                return
+            child.pid = None
         if not path_exists(layout.get_config_path(child.process.node_directory)):
             return  # The node has been removed.
-        if child.pid is None:
+        if exit_code is None:
             if now >= child.next_start_time and child.process.read_pid() is None:
                 child.next_start_time = now + child.restart_delay_seconds  # In case the spawn fails.
                 child.pid, child.start_time = child.process.spawn(), now
                 child.start_count += 1
                 logger.info("started %s with pid %d", child.process.name, child.pid)
-        elif (exit_code := poll_exit_code(child.pid)) is not None:
-            child.pid = None
+        else:
             if child.process.read_pid() is not None:
                 return  # Another command started it at the same moment.
             error = child.process.describe_exit(exit_code)

@@ -29,6 +29,7 @@ from bodega.store.blob_log import SEGMENT_SUFFIX, BlobLog
 from bodega.store.direct_io import DirectWriter
 from bodega.store.partial_upload import BLOB_SUFFIX, PARTIAL_SUFFIX, PartialUpload, check_digest
 from bodega.store.read_timeout import ReadTimeout
+from bodega.store.scrub_schedule import ScrubSchedule
 from bodega.store.settings import StoreSettings
 from bodega.store.upload_memory import UploadMemory
 from bodega.transport.call_times import current_progress_reporter
@@ -370,14 +371,17 @@ class BlobStorage:
 
     async def run_scrub(self) -> None:
         """A pass omits the files of the last interval, since most are deleted before it would reach them."""
+        schedule = ScrubSchedule()
         while True:
             files = list(self.index.file_blobs.items())
             await asyncio.sleep(self._settings.scrub_interval_seconds)
+            due_paths = schedule.select_due_files((path for path, _ in files), self.withdrawn_blob_count)
             for path, blobs in files:
                 try:
-                    if blobs:
+                    if blobs and (path in due_paths or path.suffix == SEGMENT_SUFFIX):
                         await self._scrub_file(path, list(blobs.values()))
                 except OSError as error:
+                    schedule.restart_file(path)
                     logger.warning("cannot scrub %s: %s", path, error)
 
     async def _scrub_file(self, path: Path, blobs: list[StoredBlob]) -> None:

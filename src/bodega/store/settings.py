@@ -23,5 +23,5 @@ class StoreSettings(msgspec.Struct, frozen=True):
     confirmed_third_copy_delay_seconds: float = 0.0
     # A superseded model version is kept this long, and for as long as members keep downloading it.
     model_retention_seconds: float = 5.0
-    scrub_interval_seconds: float = 30.0
+    scrub_interval_seconds: float = 30.0  # Between passes, which skip most old files; see scrub_schedule.py.
     scrub_bytes_per_second: int = 32 * 2**20
