@@ -161,7 +161,7 @@ def test_command_succeeds_if_a_newer_topology_cannot_be_saved(create_cluster, mo
             router.update_topology(replace(router.topology, version=router.topology.version + 1))
 
     cluster = create_cluster(node_count=1, tag_scheme="shared-key")
-    monkeypatch.setattr("bodega.cluster.directory.write_config_file", refuse_write)
+    monkeypatch.setattr("bodega.cluster.files.cluster_file.write_config_file", refuse_write)
     monkeypatch.setattr(type(cluster), "is_idle", lambda *_: False)
     asyncio.run(learn_topology())
 

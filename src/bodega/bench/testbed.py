@@ -18,7 +18,8 @@ from bodega.bench.isolated_hosts import IsolatedHosts
 from bodega.bench.options import BenchOptions
 from bodega.bench.preload import preload_cluster
 from bodega.cluster import launcher
-from bodega.cluster.directory import ClusterConfig, ClusterDirectory
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.files.cluster_file import ClusterConfig
 from bodega.cluster.health.status import poll_cluster
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.planning import machines as machine_model

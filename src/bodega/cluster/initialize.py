@@ -20,7 +20,8 @@ from bodega.cluster.access.renewal import issue_node_identity
 from bodega.cluster.access.revocation import write_revocations_to_nodes
 from bodega.cluster.access.roster import Roster
 from bodega.cluster.access.tag_keys import TagKeyFile, find_tag_key, generate_key_file, read_tag_manifest
-from bodega.cluster.directory import ClusterConfig, ClusterDirectory
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.files.cluster_file import ClusterConfig
 from bodega.cluster.handover.directories import open_old_run, record_successor, release_on_failure
 from bodega.cluster.handover.inheritance import plan_next_policies
 from bodega.cluster.handover.old_runs import Handover, RunState

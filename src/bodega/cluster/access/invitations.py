@@ -10,7 +10,8 @@ from pathlib import Path
 
 from bodega.cluster.access.operator_file import OperatorFile
 from bodega.cluster.access.roster import Member
-from bodega.cluster.directory import ClusterConfig, ClusterDirectory
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.files.cluster_file import ClusterConfig
 from bodega.cluster.planning.plan import ClusterPlan
 from bodega.protocol.access_messages import AccessRecords, TokenRecord
 from bodega.protocol.enrollment_token import EnrollmentToken, encode_token

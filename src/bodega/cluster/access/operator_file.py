@@ -15,7 +15,8 @@ from msgspec.structs import replace
 
 from bodega.cluster.access.roster import Roster
 from bodega.cluster.access.roster_exchange import pull_roster
-from bodega.cluster.directory import ClusterConfig, ClusterDirectory
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.files.cluster_file import ClusterConfig
 from bodega.cluster.planning.machines import Machine
 from bodega.cluster.planning.plan import ClusterPlan
 from bodega.protocol.access_messages import IssueCertificate

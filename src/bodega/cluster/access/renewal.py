@@ -4,7 +4,8 @@ from pathlib import Path
 
 import msgspec
 
-from bodega.cluster.directory import ClusterConfig, ClusterDirectory
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.files.cluster_file import ClusterConfig
 from bodega.cluster.planning.plan import OPERATOR, describe_node_peer, has_gateway
 from bodega.node.supervisor import update_node_config
 from bodega.protocol.config import CONFIG_FORMAT_VERSION, NodeConfig

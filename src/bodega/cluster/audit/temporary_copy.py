@@ -14,7 +14,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from bodega.cluster.directory import ClusterConfig, ClusterDirectory
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.files.cluster_file import ClusterConfig
 from bodega.node import layout
 from bodega.node.topology_changes import DATA_ROLES
 from bodega.protocol.errors import InputError

@@ -9,8 +9,9 @@ from bodega.cluster.backup.download import DEFAULT_SCAN_RATE, HistoryDownload, d
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import BackupObject, RestorePoint
 from bodega.cluster.backup.storage import is_volume_full
-from bodega.cluster.directory import ClusterConfig, ClusterDirectory
+from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.snapshot import count_tags, fetch_exclusions, merge_exclusions
+from bodega.cluster.files.cluster_file import ClusterConfig
 from bodega.cluster.handover.seal import fetch_seal
 from bodega.cluster.health.history_check import check_ledger_history
 from bodega.cluster.health.status import poll_cluster

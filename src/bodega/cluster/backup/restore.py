@@ -24,8 +24,9 @@ from bodega.cluster.backup.missing_machines import find_missing_machines
 from bodega.cluster.backup.node_data import NodeDataWriter
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import RestorePoint
-from bodega.cluster.directory import ClusterConfig, ClusterDirectory
+from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.initial_quotas import write_initial_policies
+from bodega.cluster.files.cluster_file import ClusterConfig
 from bodega.cluster.handover.directories import open_old_run, record_successor, release_on_failure
 from bodega.cluster.handover.inheritance import BackupContent, Inheritance, plan_restore
 from bodega.cluster.handover.old_runs import Connector, Handover, OldRun, RunState
