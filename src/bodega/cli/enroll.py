@@ -7,7 +7,7 @@ from pathlib import Path
 
 import click
 
-from bodega.cli.options import PATH, output_option, print_progress
+from bodega.cli.options import PATH, output_option, print_progress, tag_key_fingerprint_option
 from bodega.client import enrollment
 from bodega.client.opening import load_credentials
 from bodega.protocol.enrollment_token import TOKEN_PREFIX, EnrollmentToken, decode_token
@@ -71,8 +71,13 @@ _state_directory_option = click.option(
 @_state_directory_option
 @click.option("--address", metavar="HOST:PORT", help="A gateway to ask instead, if the servers have moved.")
 @click.option("--accept-recipe", is_flag=True, help="Accept a changed recipe without a prompt.")
+@tag_key_fingerprint_option
 def refresh_credentials(
-    path: Path, state_directory: Path | None, address: str | None, accept_recipe: bool
+    path: Path,
+    state_directory: Path | None,
+    address: str | None,
+    accept_recipe: bool,
+    tag_key_fingerprint: str | None,
 ) -> None:
     """Point a credentials file at the run that the cluster now serves, and at its current addresses."""
 
@@ -82,7 +87,9 @@ def refresh_credentials(
             return True
         return sys.stdin.isatty() and click.confirm(f"{changes}\nAccept it?", err=True)
 
-    credentials = asyncio.run(enrollment.refresh_credentials(path, state_directory, address, confirm_recipe))
+    credentials = asyncio.run(
+        enrollment.refresh_credentials(path, state_directory, address, confirm_recipe, tag_key_fingerprint)
+    )
     print_progress(f"{path} is now for run {credentials.manifest.run_id}.")
 
 

@@ -86,6 +86,12 @@ from bodega.runtime.config_file import read_config_file
     "defaults. A run on this host must be stopped first, and one on other machines must still serve.",
 )
 @click.option(
+    "--new-tag-key",
+    "has_new_tag_key",
+    is_flag=True,
+    help="With --previous-run, replace its tag key with that of --tag-key or --tag-manifest.",
+)
+@click.option(
     "--trust-members-file",
     is_flag=True,
     help="Confirm that the directory of --previous-run has every revocation and permission to exclude, if "
@@ -161,6 +167,8 @@ def init_cluster(
     elif trust_members_file or this_run_only:
         option = "--trust-members-file" if trust_members_file else "--this-run-only"
         raise InputError(f"{option} has no effect without --previous-run")
+    elif arguments["has_new_tag_key"]:
+        raise InputError("--new-tag-key has no effect without --previous-run")
     with contextlib.ExitStack() as cleanup:
         if recipe := _choose_recipe(recipe_path, arguments):
             check_empty(directory)  # Before the download of the base model.
@@ -186,6 +194,11 @@ def init_cluster(
         print_progress("The key's operator must run `bodega key install` on each key service node.")
     if "previous_run_path" in arguments:
         print_progress("Members keep their credentials files, and run `bodega refresh` once this run serves.")
+        if arguments["has_new_tag_key"]:
+            print_progress(
+                "They add --tag-key-fingerprint, with the output of the key operator's `bodega key "
+                "fingerprint`, and tag their records again."
+            )
         if (
             plan.manifest.tags.identity_version
             > previous_run.read_config().plan.manifest.tags.identity_version

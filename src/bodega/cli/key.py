@@ -21,7 +21,7 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.node.layout import get_config_path
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import NotFoundError
-from bodega.protocol.manifest import TagScheme
+from bodega.protocol.manifest import TagScheme, compute_tag_key_fingerprint
 from bodega.runtime.config_file import create_config_file, read_config_file
 from bodega.runtime.paths import path_exists
 from bodega.tagging.key_service import KeyServiceSettings
@@ -92,6 +92,14 @@ def create_manifest(key_path: Path, output_path: Path) -> None:
     key = read_config_file(key_path, tag_keys.TagKeyFile)
     create_config_file(output_path, tag_keys.create_manifest_file(key))
     print_progress(f"Wrote {output_path}. It holds no secret.")
+
+
+@manage_keys.command("fingerprint")
+@_key_argument
+def print_fingerprint(key_path: Path) -> None:
+    """Print a new tag key's fingerprint. Send it directly to the members, for `bodega refresh`."""
+    tags = tag_keys.create_manifest_file(read_config_file(key_path, tag_keys.TagKeyFile)).tags
+    click.echo(compute_tag_key_fingerprint(tags.scheme, tags.public_key))
 
 
 @manage_keys.command("install")
@@ -168,4 +176,7 @@ def import_usage(old_node_directory: Path, node_directory: Path) -> None:
     for name, value in key_usage.read_limits(node_directory).items():
         if previous_limits.get(name, value) != value:
             print_progress(f"Changed {name} from {previous_limits[name]} to the old node's {value}.")
+    if key_usage.has_other_tag_key(node_directory, [old_node_directory]):
+        print_progress("Imported the limits and approvals. The counts start at 0, since the tag key is new.")
+        return
     print_progress(f"Imported the counts; `bodega key usage {node_directory}` shows them.")

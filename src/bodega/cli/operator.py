@@ -9,7 +9,14 @@ import click
 import msgspec
 
 from bodega.cli.operator_options import check_current_run, cluster_argument, this_run_only_option
-from bodega.cli.options import PATH, json_option, output_option, print_json, print_progress
+from bodega.cli.options import (
+    PATH,
+    json_option,
+    output_option,
+    print_json,
+    print_progress,
+    tag_key_fingerprint_option,
+)
 from bodega.cluster.access import change_log, operators
 from bodega.cluster.access.members import escape_name
 from bodega.cluster.access.operator_file import OperatorFile
@@ -134,9 +141,11 @@ def print_changes(cluster: ClusterDirectory, after_number: int, name: str | None
 @manage_operators.command("refresh")
 @_file_argument
 @click.option("--address", metavar="HOST:PORT", help="A gateway to ask instead, if the servers have moved.")
-def refresh_operator(path: Path, address: str | None) -> None:
+@tag_key_fingerprint_option
+def refresh_operator(path: Path, address: str | None, tag_key_fingerprint: str | None) -> None:
     """Point an operator's file at the run that the cluster now serves, as after a restore."""
-    print_progress(f"{path} is now for run {asyncio.run(operators.refresh_operator(path, address))}.")
+    run_id = asyncio.run(operators.refresh_operator(path, address, tag_key_fingerprint))
+    print_progress(f"{path} is now for run {run_id}.")
 
 
 @manage_operators.command("recover")

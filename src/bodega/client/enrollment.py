@@ -27,6 +27,7 @@ from bodega.protocol.errors import (
     TagKeyMismatchError,
 )
 from bodega.protocol.identity import TlsIdentity
+from bodega.protocol.manifest import compute_tag_key_fingerprint
 from bodega.protocol.request import Request, ResponseT
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
@@ -93,11 +94,13 @@ async def refresh_credentials(
     state_directory: Path | None = None,
     address: str | None = None,
     confirm_recipe: Callable[[str], bool] = lambda changes: False,
+    tag_key_fingerprint: str | None = None,
 ) -> Credentials:
     """Replace the file's manifest and addresses. Its certificate authority and tag public key stay pinned.
 
     With `address`, only the gateway there is asked, since a replaced cluster may still serve. If the
     run's recipe differs from the file's, `confirm_recipe` gets the differences and must return True.
+    With `tag_key_fingerprint`, the run must have that tag key, which then replaces the pinned one.
     """
     credentials = load_credentials(path)
     state_root = state_directory or get_default_state_directory(credentials)
@@ -106,7 +109,9 @@ async def refresh_credentials(
     processes += [topology.processes[name] for name in topology.get_process_names(ProcessRole.KEY_SERVICE)]
     if address is not None:
         processes = [describe_gateway(address)]
-    run = await fetch_run(credentials.tls, processes, credentials.manifest.tags.public_key)
+    run = await fetch_run(
+        credentials.tls, processes, credentials.manifest.tags.public_key, tag_key_fingerprint
+    )
     lines = describe_recipe_changes(credentials.manifest.model_metadata, run.manifest.model_metadata)
     changes = "The run's recipe differs from the one that you have accepted:\n  " + "\n  ".join(lines)
     if lines and not confirm_recipe(changes):
@@ -176,12 +181,23 @@ async def _connect_as_member(credentials: Credentials) -> AsyncIterator[MemberRo
 
 
 async def fetch_run(
-    tls: TlsIdentity, processes: Iterable[ProcessInfo], tag_public_key: bytes
+    tls: TlsIdentity,
+    processes: Iterable[ProcessInfo],
+    tag_public_key: bytes,
+    tag_key_fingerprint: str | None = None,
 ) -> RunDescription:
     run = await _call_any_gateway(tls, processes, DescribeRun())
-    if run.manifest.tags.public_key != tag_public_key:
+    tags = run.manifest.tags
+    # No message states the run's fingerprint, since a member who copied it would trust the gateway's word.
+    if tag_key_fingerprint is not None:
+        if compute_tag_key_fingerprint(tags.scheme, tags.public_key) != tag_key_fingerprint.strip().lower():
+            cause = "still has the pinned tag key" if tags.public_key == tag_public_key else "has another key"
+            raise TagKeyMismatchError(f"run {run.manifest.run_id} {cause}, not {tag_key_fingerprint=}")
+    elif tags.public_key != tag_public_key:
         raise TagKeyMismatchError(
-            f"run {run.manifest.run_id} has another tag public key than the one that this member was given"
+            f"run {run.manifest.run_id} has another tag public key than the one that this member was given. "
+            "If the key service's operator has replaced the key, get its fingerprint directly from that "
+            "operator, and pass it to `refresh --tag-key-fingerprint`"
         )
     return run
 

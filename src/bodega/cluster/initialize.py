@@ -141,6 +141,7 @@ class ClusterOptions:
     tag_manifest_path: Path | None = None  # A separate operator holds the key.
     # Keep its members, authority and tag key. Its machines and settings replace the defaults above.
     previous_run_path: Path | None = None
+    has_new_tag_key: bool = False  # That of `tag_key_path` or `tag_manifest_path` replaces the previous one.
     trusts_members_file: bool = False  # The previous run's ledger need not be readable.
     ignores_successors: bool = False  # Another run may have replaced the previous one already.
     cluster_version: int = LATEST_CLUSTER_VERSION  # An earlier one is only for tests of upgrades.
@@ -479,10 +480,28 @@ def _choose_tag_key(
     if options.tag_scheme not in (None, tags.scheme):
         path = options.tag_manifest_path or options.tag_key_path or options.previous_run_path
         raise InputError(f"{path} is for tag scheme {tags.scheme}, not tag_scheme={options.tag_scheme}")
-    if previous_tags and tags.public_key != previous_tags.public_key:
-        raise InputError(f"the members of {options.previous_run_path} have pinned another tag key")
+    if previous_tags is not None:
+        _check_tag_key_change(options, previous_tags, tags)
     identity_version = EXACT_IDENTITY_VERSION if normalization == Normalization.EXACT else IDENTITY_VERSION
     return tags.replace_identity_version(identity_version), tag_key
+
+
+def _check_tag_key_change(options: ClusterOptions, previous_tags: TagManifest, tags: TagManifest) -> None:
+    if not options.has_new_tag_key:
+        if tags.public_key != previous_tags.public_key:
+            raise InputError(
+                f"the members of {options.previous_run_path} have pinned another tag key; to replace it, "
+                "pass --new-tag-key"
+            )
+    elif TagScheme.SHARED_KEY in (tags.scheme, previous_tags.scheme):
+        raise InputError(
+            f"--new-tag-key needs a key service in both runs: with tag scheme {TagScheme.SHARED_KEY}, the "
+            "members' credentials hold the key"
+        )
+    elif tags.public_key == previous_tags.public_key:
+        raise InputError(
+            "--new-tag-key needs --tag-key or --tag-manifest with a key from `bodega key generate`"
+        )
 
 
 def _plan_local_machines(

@@ -1,6 +1,7 @@
 """What is fixed for a whole training run."""
 
 import enum
+import hashlib
 
 import msgspec
 
@@ -60,6 +61,12 @@ class WorkUnit(enum.StrEnum):
 
     RECORDS = "records"
     TOKENS = "tokens"
+
+
+def compute_tag_key_fingerprint(scheme: TagScheme, public_key: bytes) -> str:
+    """The key operator gives it to the members, who cannot otherwise tell who holds a new tag key."""
+    digest = hashlib.sha256(f"bodega tag key {scheme} ".encode() + public_key).hexdigest()
+    return f"bodega-tag-key-{digest[:32]}"
 
 
 class TagManifest(msgspec.Struct, frozen=True):

@@ -72,13 +72,14 @@ def import_approvals(
     members = {number: approval for item in lists for number, approval in item.members.items()}
     for directory in target_directories:
         config = read_config_file(layout.get_config_path(directory), NodeConfig)
+        target_key = config.tag_key or tag_key  # They differ in a run with a new tag key.
         if lists:
             with lock_approvals(directory):
-                _write_for_service(directory, tag_key, Approvals(lists[0].contact, members))
+                _write_for_service(directory, target_key, Approvals(lists[0].contact, members))
             config = replace_key_settings(config, requires_approval=True)
             write_config_file(layout.get_config_path(directory), config)
         elif requires_approval(config) or not config.tag_key:  # `key install` may follow.
-            start_approvals(directory, tag_key, present_numbers)
+            start_approvals(directory, target_key, present_numbers)
 
 
 def inherit_owner(path: Path) -> None:

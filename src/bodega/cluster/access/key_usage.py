@@ -55,7 +55,8 @@ def import_usage(
     """Divide the counts of stopped key nodes among others, which also get their limits in `limit_names`.
 
     No count decreases, so the import can be repeated. A source of the targets' own run may be running, since
-    each node of a run has its own quota.
+    each node of a run has its own quota. A target with a new tag key gets no counts, because the quota limits
+    the evaluations of one key, and the members must tag their records again.
     """
     run_ids = {read_key_node_config(path).manifest.run_id for path in target_directories}
     ended_directories = [
@@ -66,8 +67,20 @@ def import_usage(
     for directory in source_directories:
         if path_exists(directory / IMPORT_MARKER_FILE_NAME):
             raise InputError(f"{directory} has not imported the counts of the run before it")
-    _import_counts(read_node_usage(source_directories), target_directories)
+    new_key_directories = [path for path in target_directories if has_other_tag_key(path, source_directories)]
+    for directory in new_key_directories:
+        if not read_key_node_config(directory).tag_key:  # The approvals are authenticated with it.
+            raise InputError(f"the run of {directory} has a new tag key; run `bodega key install` first")
+    _import_counts(
+        read_node_usage(source_directories),
+        [path for path in target_directories if path not in new_key_directories],
+    )
     _finish_import(source_directories, target_directories, limit_names)
+
+
+def has_other_tag_key(node_directory: Path, source_directories: list[Path]) -> bool:
+    source_keys = {read_key_node_config(path).manifest.tags.public_key for path in source_directories}
+    return read_key_node_config(node_directory).manifest.tags.public_key not in source_keys
 
 
 def check_node_stopped(node_directory: Path) -> None:
@@ -145,12 +158,15 @@ def inherit_peer_usage(cluster: ClusterDirectory, node_directory: Path, added_no
 
 
 def inherit_usage(previous_run: ClusterDirectory, cluster: ClusterDirectory, plan: ClusterPlan) -> None:
-    """Import the previous run's counts. If they are on other machines, the new key nodes wait for them."""
+    """Import the previous run's counts. The new key nodes wait if those are elsewhere, or lack a new key."""
     previous_topology = previous_run.read_topology()
     sources = _list_key_node_directories(previous_run, previous_topology)
     targets = _list_key_node_directories(cluster, plan.topology)
     names = previous_topology.get_process_names(ProcessRole.KEY_SERVICE)
-    if sources and all(previous_run.is_local(previous_topology.processes[name]) for name in names):
+    is_local = sources and all(previous_run.is_local(previous_topology.processes[name]) for name in names)
+    if is_local and all(
+        read_key_node_config(path).tag_key or not has_other_tag_key(path, sources) for path in targets
+    ):
         previous = previous_run.read_config().plan.settings.get("key_service", {})
         current = plan.settings.get("key_service", {})
         # A limit that was changed for this run stays.

@@ -125,12 +125,12 @@ async def revoke_member_keys(cluster: ClusterDirectory, name: str) -> None:
         await pull_roster(cluster, router, COMMAND_TIMEOUT_SECONDS)
 
 
-async def refresh_operator(path: Path, address: str | None) -> str:
+async def refresh_operator(path: Path, address: str | None, tag_key_fingerprint: str | None = None) -> str:
     """Point the file at the run that is now served, and return its id."""
     file = read_config_file(path, OperatorCredentials)
     tls, manifest = file.tls, file.plan.manifest
     gateways = [describe_gateway(address)] if address else file.plan.topology.list_member_gateways()
-    run = await fetch_run(tls, gateways, manifest.tags.public_key)
+    run = await fetch_run(tls, gateways, manifest.tags.public_key, tag_key_fingerprint)
     if run.manifest.run_id != manifest.run_id:
         tls = replace(
             tls, node_name_suffix=certificates.find_node_name_suffix(tls.ca_certificate, run.manifest.run_id)
