@@ -79,7 +79,6 @@ def test_removal_is_advised_only_for_a_minority_of_servers(create_cluster, slow_
     assert ["node remove" in problem.action for problem in problems] == expected_removals
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K804: only new machines are checked")
 def test_two_spellings_of_a_zone_are_reported(create_cluster):
     cluster = create_cluster(shard_count=1)
     topology, zones = cluster.read_topology(), {"server-1": "north", "server-2": "North"}

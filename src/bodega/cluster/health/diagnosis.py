@@ -10,6 +10,7 @@ import msgspec
 
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.forks import describe_forks, list_removed_peers
+from bodega.cluster.planning.machines import list_ambiguous_zones
 from bodega.node.start_refusals import read_refusal
 from bodega.node.status_poll import StatusPoll
 from bodega.node.topology_restore import is_topology_lost
@@ -136,6 +137,7 @@ class Diagnosis:
             *self._check_consistency(),
             *self._check_groups(),
             *self._check_roles(),
+            *self._check_zones(),
             *self._check_gateways(),
             *self._check_links(),
             *self._check_processes(),
@@ -517,6 +519,14 @@ class Diagnosis:
                 if 2 * len(servers.intersection(slow_nodes)) >= len(servers):
                     action = "Half of the servers or more are affected: check their shared disk or network."
                 yield Problem(f"{node} {description.format(values[node])}.", action)
+
+    def _check_zones(self) -> Iterator[Problem]:
+        if zones := list_ambiguous_zones({process.zone for process in self._topology.processes.values()}):
+            yield Problem(
+                f"The zones {zones} differ only in spelling, but count as separate sites, so the loss of one "
+                "site can take a majority of the replicas.",
+                "Replace the nodes of the misspelled zone with `bodega node add` and `bodega node remove`.",
+            )
 
     def _check_certificate(self) -> Iterator[Problem]:
         notice_time = datetime.datetime.now(datetime.UTC) + _RENEWAL_NOTICE

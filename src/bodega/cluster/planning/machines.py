@@ -189,6 +189,12 @@ def validate_zones(machines: list[Machine], existing_zones: Collection[str] = ()
             )
 
 
+def list_ambiguous_zones(zones: Collection[str]) -> list[str]:
+    """Return those of the distinct `zones` that are spellings of one name."""
+    counts = Counter(map(_normalize_zone, zones))
+    return sorted(zone for zone in zones if counts[_normalize_zone(zone)] > 1)
+
+
 def _normalize_zone(zone: str) -> tuple[str, ...]:
     """Separators count only between two numbers, so `row-1-12` differs from `row-11-2`."""
     return tuple(re.findall(r"\d+|[^\W\d_]", unicodedata.normalize("NFKC", zone).casefold()))
