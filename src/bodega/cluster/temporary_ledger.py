@@ -6,6 +6,7 @@ No gateway starts, so no member reaches them.
 import asyncio
 import contextlib
 import logging
+import os
 import socket
 import time
 from collections.abc import Iterator
@@ -110,12 +111,18 @@ def _start_registries(cluster: ClusterDirectory, cleanup: contextlib.ExitStack) 
     for process in cluster.list_local_processes():
         reserve_address(process.address).close()
     write_seal_markers(cluster)
+    # If this command is killed, the registries exit at the pipe's EOF.
+    read_descriptor, write_descriptor = os.pipe()
+    cleanup.callback(os.close, read_descriptor)
+    cleanup.callback(os.close, write_descriptor)
     pids: dict[str, int] = {}
     cleanup.callback(lambda: supervisor.terminate_pids(pids.values()))
     errors = []
     for process in registries:
         try:
-            pids[process.name] = cluster.get_local_process(process).spawn()
+            pids[process.name] = cluster.get_local_process(process).spawn(
+                inherited_descriptors=[read_descriptor], extra_arguments=["", str(read_descriptor)]
+            )
         except OSError as error:  # A majority may start without it.
             errors.append(str(error))
     if asyncio.run(_wait_for_leaders(cluster, pids, errors)):

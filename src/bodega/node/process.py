@@ -1,6 +1,7 @@
 """The operating system's side of a server process: `python -m bodega.node.process NODE_DIR PROCESS_NAME`.
 
 An audit adds `COPY_ID PIPE_DESCRIPTOR`: the process runs on that copy of its state until the pipe is closed.
+With an empty COPY_ID, it runs on its own state until then.
 """
 
 import asyncio
@@ -145,7 +146,7 @@ def main() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))
     audit_directory = None
     if sys.argv[3:]:
-        audit_directory = get_audit_directory(node_directory, sys.argv[3])
+        audit_directory = get_audit_directory(node_directory, sys.argv[3]) if sys.argv[3] else None
         threading.Thread(target=exit_on_pipe_close, args=[int(sys.argv[4])], daemon=True).start()
     try:
         lock_pid_file(get_pid_path(node_directory, process_name))
