@@ -37,10 +37,20 @@ The simulator ran none of it: it wrote the restored cluster directly from the ne
 - A read-only old cluster, or a stopped one whose addresses another cluster has taken, needs a writable copy, a stop or the confirmation. 0.6.0 read its files.
 - The exclusions are read twice: before the copy, so that a refusal comes early and changes nothing, and after the seal.
 - Going back after the new run's directory was deleted needs `--abandon`. Nothing else can tell a deleted run from one that serves elsewhere.
+- It removes less code than the estimate of 2,000 lines: 2,049 lines of source went, and 1,637 came. The estimate had 250 new lines, and counted
+  neither the temporary ledger, the backward handover, the deferred claim, nor the inheritance of `node.toml`, which stays.
+
+## Wrong guesses
+
+- The second decision, after the seal, first saw the command's own claim. It took the source for a replaced run, and refused a correct restore. It now
+  gets the seal from just before the claim.
+- One unreadable shard first discarded the tags of all the others. They are now read separately.
+- Counting a directory without any node as stopped made the new key nodes wait for an import that a lost cluster cannot supply. That was reverted.
 
 ## Checks
 
 `tests/simulation/test_handover.py` runs three concurrent handovers, a release, exclusions and revocations per round, under crashes, partitions and
 lossy links. It requires at most one successor, and every confirmed change in it. It finds a seal without the suspension, and one without the comparison.
+100 seeds of it passed, and so did 40 seeds with `--restore`, from 9100.
 `bodega simulate-seeds --restore` no longer takes a last backup after the exclusions, so only the handover carries them into the restored run.
 `tests/cluster/test_handover_sequences.py` checks the same property on real processes.

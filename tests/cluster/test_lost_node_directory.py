@@ -57,3 +57,8 @@ def test_node_on_another_machine_is_not_lost(cluster):
     topology = replace(topology, version=topology.version + 1, processes=topology.processes | remote)
     cluster.save_topology(topology)
     assert not cluster.is_stopped_or_lost()
+
+
+def test_directory_without_any_node_is_not_stopped(cluster):
+    shutil.rmtree(cluster.nodes_path)
+    assert not cluster.is_stopped_or_lost()

@@ -320,7 +320,7 @@ def test_every_due_certificate_is_renewed_without_a_restart_or_a_lost_lease(clus
     initial_expiry_time = min(fetch_server_expiry_times(cluster))
     with monkeypatch.context() as patch:  # With one day left, a certificate is due at once.
         issue_due_identity = functools.partial(issue_identity, validity=datetime.timedelta(days=1))
-        for module in ("bodega.transport.certificates", "bodega.cluster.files.cluster_file"):
+        for module in ("bodega.transport.certificates", "bodega.cluster.files.members_file"):
             patch.setattr(f"{module}.issue_identity", issue_due_identity)
         run_command("node", "renew", cluster.path)
         operator = OperatorFile(add_holder("operator", cluster.path, "renewing", "--read-only"))

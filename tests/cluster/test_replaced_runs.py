@@ -353,7 +353,6 @@ def test_run_with_an_unmounted_volume_needs_a_confirmation_and_is_sealed_once_th
     run_command("down", cluster.path)
     (path := cluster.path / volume_name).rename(tmp_path / "volume")
     path.mkdir()
-    assert cluster.is_stopped_or_lost()  # The new key nodes therefore wait for the quota counts.
     assert "can be lost" in restore_backup("refused", "--previous-run", cluster.path, expected_exit_code=2)
     restore_backup("restored", "--previous-run", cluster.path, "--trust-backup-members")
     assert "is not sealed" in caplog.text

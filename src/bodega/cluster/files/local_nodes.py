@@ -48,16 +48,13 @@ class LocalNodes(ClusterFile):
         return all(self.is_local(p) and self.get_local_process(p).read_pid() is None for p in processes)
 
     def is_stopped_or_lost(self) -> bool:
-        """Like `is_stopped`, but node directories may be missing.
+        """Like `is_stopped`, but some node directories may be missing.
 
         Such a node may have been moved and run from another path, so its ports must refuse connections.
         """
         topology = self.read_topology()
-        return self.is_directory and all(
-            not self.get_local_process(p).read_pid()
-            if self.is_local(p)
-            else _is_unused_loopback_address(p.address)
-            for p in topology.processes.values()
+        return self.is_idle(topology) and all(
+            self.is_local(p) or _is_unused_loopback_address(p.address) for p in topology.processes.values()
         )
 
     def is_idle(self, topology: Topology) -> bool:
