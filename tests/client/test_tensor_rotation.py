@@ -11,6 +11,7 @@ from bodega.codec.sampling import list_sampled_indexes, sample_blocks
 from bodega.protocol.ledger_messages import ModelVersion
 from bodega.protocol.sampled_blocks import UNSAMPLED, Sampling
 from bodega.protocol.tensors import encode_tensors, get_dtype
+from bodega.runtime import parallel
 
 SIZES = {"small": 9000, "medium": 50_001, "large": 4 * PIECE_ELEMENTS + 300}
 
@@ -26,6 +27,7 @@ def create_tensors(seed, dtype_name="F32"):
 @pytest.mark.parametrize("sampling", [UNSAMPLED, Sampling(2, 1), Sampling(32, 7)])
 @pytest.mark.parametrize("dtype_name", ["F32", "BF16"])
 def test_pieces_equal_the_whole_encoding(sampling, dtype_name, tmp_path, monkeypatch):
+    monkeypatch.setattr(parallel, "_MIN_BYTES_PER_THREAD", 2**20)
     monkeypatch.setattr(spool, "_MAX_UPDATE_MEMORY_BYTES", 2**19)
     weights, initial = create_tensors(0, dtype_name), create_tensors(1, dtype_name)
     base = Model(ModelVersion(0, b"", 0), memoryview(encode_tensors(initial)))

@@ -6,7 +6,8 @@ zeros, which takes the same arithmetic, verification and write as any other.
 """
 
 import functools
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator, Callable, Mapping
+from types import MappingProxyType
 
 import numpy as np
 
@@ -30,17 +31,20 @@ class ZeroStep(Difference):
 
 
 class LaggingAnchorCache(AnchorCache):
+    # By slice index. Empty for a download that was running when `discard_downloads` changed the class.
+    _substitute_ranges: Mapping[int, list[ByteRange]] = MappingProxyType({})
+
     async def download_version(
         self, version: ModelVersion, anchor: Anchor, is_in_memory: bool = False
     ) -> EncodedVersion:
-        self._substitute_ranges = [
-            _repeat_blob(
+        self._substitute_ranges = {
+            index: _repeat_blob(
                 difference.locate_blob(version.version, BlobKind.DIFFERENCE),
                 difference.byte_count,
                 len(_create_zero_step(part.byte_count)),
             )
-            for difference, part in zip(version.differences, anchor.slices, strict=True)
-        ]
+            for index, (difference, part) in enumerate(zip(version.differences, anchor.slices, strict=True))
+        }
         return await super().download_version(version, anchor, is_in_memory)
 
     async def follow_anchors(self) -> None:
@@ -50,14 +54,14 @@ class LaggingAnchorCache(AnchorCache):
         self, anchor: Anchor, buffer: memoryview, record_progress: Callable[[], None]
     ) -> list[SlicePlan]:
         return [
-            plan._replace(steps=substitute) if plan.steps == [] else plan
-            for plan, substitute in zip(
-                super()._plan_slices(anchor, buffer, record_progress), self._substitute_ranges, strict=True
-            )
+            plan._replace(steps=self._substitute_ranges.get(plan.slice_index, []))
+            if plan.steps == []
+            else plan
+            for plan in super()._plan_slices(anchor, buffer, record_progress)
         ]
 
     async def _take_steps(self, chunks: AsyncGenerator[BlobChunk, None], plan: SlicePlan) -> list[memoryview]:
-        if plan.steps != (substitute := self._substitute_ranges[plan.slice_index]):
+        if not (substitute := self._substitute_ranges.get(plan.slice_index)) or plan.steps != substitute:
             return await super()._take_steps(chunks, plan)
         byte_count = 0
         while byte_count < sum(part.stop for part in substitute):
@@ -66,7 +70,7 @@ class LaggingAnchorCache(AnchorCache):
         return [_create_zero_step(plan.whole.stop)]
 
     def _get_step_type(self, plan: SlicePlan) -> type[Difference]:
-        return ZeroStep if plan.steps == self._substitute_ranges[plan.slice_index] else Difference
+        return ZeroStep if plan.steps == self._substitute_ranges.get(plan.slice_index) else Difference
 
 
 def discard_downloads(models: ModelCache, task_model: object) -> None:

@@ -9,7 +9,7 @@ from typing import TypeVar
 ItemT = TypeVar("ItemT")
 
 _MAX_THREAD_COUNT = 4  # More would wait for the GIL or for memory.
-_MIN_BYTES_PER_THREAD = 8 * 2**20  # Over 1 ms of work.
+_MIN_BYTES_PER_THREAD = 32 * 2**20  # With less, threads add a third to the CPU time and save a few ms.
 
 
 def call_in_threads(function: Callable[[ItemT], object], items: Iterable[ItemT], byte_count: int) -> None:

@@ -48,7 +48,7 @@ from bodega.protocol.tensors import DTYPE_NAMES, Tensors, describe_tensors
 Submission: TypeAlias = SubmitResult | Future[SubmitResult] | None
 _Layout: TypeAlias = dict[str, tuple[tuple[int, ...], torch.dtype]]  # Shapes and dtypes by tensor name.
 
-_LOADED_ELEMENTS = 2**23  # Of one copy from the host to a tensor.
+_LOADED_ELEMENTS = 2**25  # Of one copy from the host to a tensor.
 
 
 def load_weights(task: AnyTask, model: torch.nn.Module) -> None:
