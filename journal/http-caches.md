@@ -21,7 +21,11 @@ A store keeps a superseded version only while it sees reads, and it sees no cach
 The origin is off by default, since it makes a gateway parse HTTP from peers without a certificate.
 
 **Checked** with nginx and real processes (`tests/gateway/test_http_cache.py`): the first member's download of four chunks caused four misses, the second none, and the relay carried no byte of a third.
-With two objects swapped, and with the cache stopped, the download was still correct. Throughput and the member's CPU time through a cache are not measured.
+With two objects swapped, and with the cache stopped, the download was still correct.
+
+**Under the model benchmark** (48 million parameters, 512 sessions and 8 clients; one run each on three busy cores), nginx carried nearly all of the members' downloaded bytes, and no check failed.
+The stores' CPU-ms per million parameters fell only from 1.83 to 1.57, the gateways stayed at 0.69, and the members had 10.3 and 9.8. So a cache saves the servers' links, and little of their CPU time.
+A member still asks a store for each blob's key.
 
 **Forged objects.** A blob's key is the same for all members, so a member who controls a cache can forge objects. The digest check then fails, and the member repeats the download without the cache.
 The whole download is repeated, because one pipeline of reads spans its blobs. A signature per chunk would avoid that, but costs every honest download a second hash.

@@ -44,7 +44,7 @@ The first two columns have three alternating runs on three nodes. The last is on
 
 The benchmark reports no percentiles of transfers, so this table has no tail.
 
-**The bottleneck has moved.** The members' CPU time is now three to four times the servers', and did not fall: a member still encodes every block, and then sends a thirty-second. Downloads are 98% of the members' bytes, and the stores that send them have two thirds of the model's CPU time.
+**The bottleneck has moved.** The members' CPU time is now three to four times the servers', and did not fall: a member still encodes every block, and then sends a thirty-second. Downloads are 98% of the members' bytes, and the stores that send them have two thirds of the model's CPU time, although [most of that is not the downloads'](member-model-storage.md#what-was-measured-and-not-built).
 Stored versions are over half of the bytes between servers.
 
 **168 million parameters cannot be measured on one machine.** With 24 clients and nine nodes on one disk, the cores waited for I/O 60 to 90% of the time, while that disk wrote at least 600 MB/s. Only 92 updates were accepted, a task waited 18 s, claims' p99 was 2.9 s,
