@@ -1,0 +1,38 @@
+# ruff: noqa: E402
+"""The PyTorch connector loads and submits a model that the member keeps encoded."""
+
+from tests.integrations.extras import require_modules
+
+require_modules("torch")
+
+import numpy as np
+import safetensors.torch
+import torch
+
+import bodega
+from bodega.client.models import model_copy
+from bodega.integrations.model import weights
+from bodega.integrations.pytorch import load_weights, save_initial_model, submit_weights
+
+
+def test_each_update_is_relative_to_the_loaded_weights(start_new_cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr(model_copy, "MAX_COPIED_BYTES", 0)
+    monkeypatch.setattr(weights, "_LOADED_ELEMENTS", 100_000)
+    torch.manual_seed(0)
+    model = torch.nn.Linear(601, 500)
+    save_initial_model(model, path := tmp_path / "model.safetensors")
+    cluster = start_new_cluster(node_count=1, shard_count=1, tag_scheme="shared-key", model_path=path)
+    credentials, previous = cluster.add_member("member", tmp_path / "m.toml"), model.weight.detach().clone()
+    with bodega.Client(credentials, bodega.Texts(["a", "b", "c"]), tmp_path / "state") as client:
+        for task in client.iter_tasks(1):
+            load_weights(task, model)
+            np.testing.assert_array_equal(model.weight.detach(), task.load_model(as_reference=True)["weight"])
+            optimizer, gradient = torch.optim.SGD(model.parameters(), lr=1e-4), torch.randn_like(previous)
+            for _ in task.iter_batches():
+                optimizer.zero_grad()
+                (model.weight * gradient).sum().backward()
+                optimizer.step()
+            assert submit_weights(task, model).accepted
+            exported = safetensors.torch.load_file(client.download_model(path).path)["weight"].clone()
+            assert torch.cosine_similarity((previous - exported).flatten(), gradient.flatten(), 0) > 0.9
+            previous = exported
