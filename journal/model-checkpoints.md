@@ -91,14 +91,26 @@ The cache identified a slice by the digests of its weights and state. A logged v
 
 ### Results
 
-The prototype, with 31 logged versions per checkpoint:
+The change alone (9b9923e6 against its parent), in three alternating runs on an otherwise idle 32-core machine with one disk:
 
-| | Stored versions | Prototype |
-|---|---|---|
-| A member alone, 168 million parameters, 32 idle cores, 18 tasks in three alternating runs: wait between tasks, median (range) | 2.8 s (2.2-5.8) | 1.9 s (1.7-3.2) |
-| There: seconds for the aggregators' versions, per run | 12.4-15.9 | 6.2-9.4 |
-| 16 members, 20 million parameters, three busy cores, one run each: bytes of versions per uploaded byte | 9.8 | 5.0 |
-| There: updates per version; server CPU-ms per million parameters | 5.5; 12.1 | 2.6; 12.1 |
+| | Stored versions | Checkpoints | Goal |
+|---|---|---|---|
+| A member alone, 168 million parameters: wait between tasks, median and range of 18 | 3.1 s (2.4-5.6) | 2.0 s (1.7-2.8) | 1.5 s |
+| There: seconds for six versions; of the stores' CPU, with the start and an export | 12.0-15.8; 69-81 | 6.6-7.5; 50-56 | |
+| There: the export, which now waits for a checkpoint | 2.4-3.0 s | 3.7-4.4 s | |
+| 16 members, 20 million parameters: server CPU-ms per million parameters | 14.8-18.4 | 14.5-15.8 | 8 |
+| There: copies of versions; of updates, in bytes per uploaded byte | 6.8-8.0; 0.9-1.2 | 3.6-4.1; 2.1-2.2 | |
+| There: idle seconds per task; updates per version | 0.52-0.76; 8.6-9.2 | 0.42-0.49; 7.1-8.4 | |
 
-We expected 8 CPU-ms. Versions came twice as often instead, updates lived long enough to get their third copy, and every round still stores an anchor of 2 bytes per parameter. A member alone ends a round with each update, so anchors are three quarters of what it still writes.
-An anchor follows from an earlier one and its steps, so most could be logged too, but members that join would have to ask for the stored one.
+None of the lone member's six tasks met a checkpoint; every sixteenth does, and takes as long as before.
+We expected 8 CPU-ms with 16 members, and gained nothing measurable, as with the prototype (12.1 before and after, on three busy cores). Updates now live long enough to get their third copy, which takes back a third of the saved bytes.
+Versions come more often, and every round still stores an anchor of 2 bytes per parameter. A member alone ends a round with each update, so anchors are three quarters of what it still writes.
+An anchor follows from an earlier one and its steps, so three of four could be logged too, if members that join applied steps to an older anchor. That is not built.
+
+**Bits.** Six members trained a model of F32, BF16, F16 and integer tensors on real processes, while four aggregators were killed and four stores were wiped, one at a time. Of 257 versions, 237 were logged.
+All 44 retained ones were exported with their published digests. A replay of 15 versions gave the same bits with the kernels compiled for AVX-512, AVX2 and generic x86; ARM was not tried. `tests/aggregation/test_frozen_arithmetic.py` pins them.
+In 80 seeds of random faults and 24 with restores, the invariant held at every step, and 228 segments were replayed.
+
+**A wrong guess.** At first any refused upload dropped the log, since a refusal had always meant that a version would free something. But logged updates count against no quota, and one member could so have deleted the versions before its own bad update. Now only a lack of disk space does.
+
+**The stores' own work grows with the log,** from about 250 updates to several thousand at 4,000 members. Repair had built the location of every needed update in every pass, which took 3% of a store's time before the log. It now remembers those that belong elsewhere.

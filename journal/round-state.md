@@ -1,7 +1,7 @@
 # Writing a round's state once
 
 **Problem.** With 16 members, a version holds as few as two updates of 0.27 bytes per parameter, and wrote 12 bytes: the weights, the round's sum D and the momentum M.
-[Checkpoints](model-checkpoints.md) had shown that a published version must be stored. So only what is constant or can be derived may be left out.
+[Checkpoints](model-checkpoints.md) had shown that a published version must be stored, before their second design. So only what is constant or can be derived may be left out.
 
 | Option | Bytes per parameter and round of v versions, computed | With v = 8 |
 |---|---|---|

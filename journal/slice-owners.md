@@ -6,7 +6,7 @@ An aggregator cached at most 0.9 GiB, and the scheduler gave any idle aggregator
 ## Design
 
 - **Owners.** `assign_owners` is rendezvous hashing with loads that differ by at most one slice, because a version waits for the fullest aggregator. With 477 slices on nine aggregators, removing one moves 60 to 67 slices, of which 53 must move.
-- **Early folds.** Twice a second the active aggregator sends each owner `PrepareSlices`: the base version, the updates accepted since, and its slices. The owner loads what it lacks and adds the new updates.
+- **Early folds.** Eight times per version, or after 10 s, the active aggregator sends each owner `PrepareSlices`: the base version, the updates accepted since, and its slices. The owner loads what it lacks and adds the new updates.
 - **`FoldSlice` is unchanged, and alone decides the result.** An early fold is used only if its updates and weights are a prefix of the request's. After a skip, a restore or a change of the active aggregator, the owner otherwise starts again from the base version, whose arrays it never modifies. So nothing needs a lease or a fence, and cluster version 5 lacks only the early folds.
 - **A slow owner** keeps its slices until twice the time of the first idle aggregator has passed, and at least 2 s. Taking them earlier would cost a load and all additions.
 
@@ -57,6 +57,25 @@ With 16 sessions and 20 million, whose slices the old cache held too, the aggreg
 The question needs separate machines, where the waiting was 62%.
 
 A member alone with 168 million parameters waits 2.2 to 5.8 s between tasks on that machine, with a median of 2.8 s over 18 tasks in three runs. Its slices spend 54 to 81% of their time storing. [Checkpoints](model-checkpoints.md#the-second-design) address that.
+
+## How often to fold early
+
+At first the hints went out twice a second. On nine servers with 168 million parameters and 6.67 updates/s, that made 75 passes per version over each slice's total and list of updates, and only a fifth of the aggregators' time was arithmetic.
+A fold now waits for an eighth of the version's updates. With 1,000 sessions, 16 million parameters and 4 updates/s on three cores, one run each, the aggregators went from 0.89 to 0.60 CPU-ms per million parameters, and 85% of the additions were early instead of 94%.
+The stores stayed at 1.6: they still read one range per update and slice. Owners of consecutive slices could read one per update, but rendezvous hashing scatters them. At 8 billion parameters a range is eight times as large.
+
+Each slice's request repeats the base version, whose list of blobs has about 0.45 MB at 8 billion parameters (calculated). It now omits the steps, the differences and the older segments. A store gets that list once per version, instead of every second.
+
+## Eight billion parameters on small servers
+
+| Obstacle | Change |
+|---|---|
+| `init` wrote the whole model into each aggregator's directory: 1.6 TB for 50, and more than a 32 GiB disk on each. | A node gets a share, and each slice is on two nodes: 1.3 GB each. The scheduler assumes that anyone can compute any slice, so version 0 has a small loop of its own. An upload by the operator would have needed a new right and a new step. |
+| A sixth of 32 GiB held four slices in progress, and only 2.2 of the 3.0 GB that an owner keeps. Every version would have been loaded and stored. | Slices in progress give way: two for F32, and one for BF16. |
+| A run that was too large started, and stalled after some versions. | The active aggregator sums the stores' spare space before version 0. `init` does not know the disks, and a check per node would refuse a small replacement in an emergency. The number of members is unknown, so it refuses only what one member could not run either. |
+| [The disks](../docs/capacity.md#disk): 51 servers need 37 GB each. | None. The old and the new version must coexist, in three copies, and that alone is 14 GB each. With 24 GB free it takes 96 servers, or 63 with three ledger voters. |
+
+These figures are calculated. No run of that size has been made, and a restore still writes every node's blobs on the operator's machine.
 
 ## Moving a slow owner's slices
 

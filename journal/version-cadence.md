@@ -24,4 +24,4 @@ A store therefore reports each refusal, which makes the version due. The lag met
 | After | 2, 2 | 12.1, 11.9 |
 
 We expected the largest gain here, and measured none above the noise: on saturated cores the old heuristics had already made versions rare. With 16 members the rule publishes four times as often
-as they did. That is for the model's quality. [Checkpoints](model-checkpoints.md) made those versions cheaper, but were removed.
+as they did. That is for the model's quality. [Checkpoints](model-checkpoints.md) make those versions cheaper.

@@ -81,7 +81,7 @@ def prepare_run_without_digest(tmp_path, monkeypatch, is_damaged):
         return data[:-8] + bytes(8) if is_damaged else data
 
     monkeypatch.setattr("bodega.cluster.initialize.hash_blob", lambda _: b"")
-    monkeypatch.setattr("bodega.cluster.initialize.map_file", map_copy)
+    monkeypatch.setattr("bodega.cluster.planning.initial_copies.map_file", map_copy)
     (path := tmp_path / "model.safetensors").write_bytes(
         encode_tensors({"a": np.ones(MIN_SLICE_BYTES // 8 + 9)})
     )

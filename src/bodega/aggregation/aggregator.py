@@ -19,6 +19,7 @@ from collections.abc import Iterable
 
 import msgspec
 
+from bodega.aggregation.initial_version import SHARE_SLICE_TIMEOUT_SECONDS, DiskSpaceCheck, ShareUploader
 from bodega.aggregation.replay import has_round_end
 from bodega.aggregation.settings import AggregatorSettings
 from bodega.aggregation.slice_scheduler import SliceScheduler
@@ -29,6 +30,7 @@ from bodega.protocol.aggregator_messages import (
     CheckActivity,
     FoldedSlice,
     FoldSlice,
+    ListInitialSlices,
     PrepareSlices,
 )
 from bodega.protocol.blob_sizes import estimate_update_bytes, estimate_version_bytes
@@ -91,6 +93,8 @@ class Aggregator:
         self._worker = SliceWorker(context)
         self._is_sliced = len(self._worker.layout.slices) > 1
         self._scheduler = SliceScheduler(self._name, self._router, self._worker, settings.takeover_seconds)
+        self._disk_check = DiskSpaceCheck(context)
+        self._share_uploader = ShareUploader(context, len(self._worker.layout.slices))
         self._aggregation = config.manifest.aggregation
         self._update_byte_count = estimate_update_bytes(
             config.model_schema, get_upload_encoding(config.manifest)
@@ -111,6 +115,7 @@ class Aggregator:
         return {
             FoldSlice: self._fold_slice,
             PrepareSlices: self._prepare_slices,
+            ListInitialSlices: self._list_initial_slices,
             CheckActivity: self._check_activity,
             ActivateAggregator: self._activate,
         }
@@ -120,6 +125,7 @@ class Aggregator:
         return {
             "is_active": float(self._is_active),
             "is_blocked": float(self._is_blocked),  # No reachable store has a blob that is needed next.
+            "missing_disk_bytes": 0 if version else self._disk_check.missing_byte_count,
             "model_version": version.version if version else -1,
             "aggregated_update_count": version.last_update_number if version else 0,
             "published_versions_total": self._published_version_count,
@@ -158,9 +164,12 @@ class Aggregator:
     async def _prepare_slices(self, peer: Peer, request: PrepareSlices) -> None:
         self._worker.prepare_slices(request)
 
+    async def _list_initial_slices(self, peer: Peer, request: ListInitialSlices) -> list[int]:
+        return self._worker.initial_model.list_indexes()
+
     def _delete_initial_model(self) -> None:
         if self._newest_version is not None and self._context.cluster_version >= CLUSTER_VERSION_6:
-            self._worker.delete_initial_model()
+            self._worker.initial_model.delete_files()
 
     async def _check_activity(self, peer: Peer, request: CheckActivity) -> bool:
         is_in_time = asyncio.get_running_loop().time() < self._progress_deadline
@@ -255,7 +264,7 @@ class Aggregator:
                 self._become_standby()
                 return
             if state.model is None:
-                await self._publish_version(state, [])
+                await self._publish_initial_version(state)
                 continue
             has_backlog = state.accepted_count > state.aggregated_count
             if not _is_version_due(state):
@@ -313,6 +322,24 @@ class Aggregator:
         fraction = max(1 / max(SAMPLE_DIVISORS), _MAX_UPDATES_PER_BLOCK * update.weight.nominal_share)
         return self._update_byte_count * min(1.0, fraction)
 
+    async def _publish_initial_version(self, state: AggregationState) -> None:
+        self._expect_progress(_POLL_SECONDS)
+        checks_disks = self._is_sliced and self._context.cluster_version >= CLUSTER_VERSION_6
+        if checks_disks and not await self._disk_check.check_stores():
+            await asyncio.sleep(_RETRY_SECONDS)
+        elif not self._worker.initial_model.is_share:
+            await self._publish_version(state, [])
+        else:
+            start_time = asyncio.get_running_loop().time()
+            self._expect_progress(SHARE_SLICE_TIMEOUT_SECONDS)
+            fold = FoldSlice(None, [], 0, self._choose_anchor_action(None, []))
+            if slices := await self._share_uploader.upload_slices(
+                fold, lambda: self._expect_progress(SHARE_SLICE_TIMEOUT_SECONDS)
+            ):
+                await self._publish_slices(state, fold, slices, start_time)
+            else:
+                await asyncio.sleep(_RETRY_SECONDS)
+
     async def _publish_version(self, state: AggregationState, updates: list[AcceptedUpdate]) -> None:
         base, start_time = state.model, asyncio.get_running_loop().time()
         byte_count = sum(map(self._estimate_update_bytes, updates))
@@ -332,6 +359,12 @@ class Aggregator:
         )
         if action and not all(part.differences for part in slices):  # The base's anchor is lost.
             slices = await fold_slices(fold := FoldSlice(base, updates, 0, AnchorAction.CREATE))
+        await self._publish_slices(state, fold, slices, start_time)
+
+    async def _publish_slices(
+        self, state: AggregationState, fold: FoldSlice, slices: list[FoldedSlice], start_time: float
+    ) -> None:
+        base = state.model
         self._is_model_cached = all(part.is_cached for part in slices)
         request = create_publication(
             base.version + 1 if base else 0,
@@ -349,7 +382,7 @@ class Aggregator:
         self._is_blocked = False
         self._published_version_count += 1
         self._logged_version_count += fold.is_logged
-        self._folded_update_count += len(updates)
+        self._folded_update_count += len(fold.updates)
         self._version_seconds += asyncio.get_running_loop().time() - start_time
 
     def _trim_base(self, base: ModelVersion) -> ModelVersion:

@@ -15,6 +15,7 @@ from bodega.aggregation.anchor_writer import AnchorWriter
 from bodega.aggregation.base_reader import BaseVersionReader, current_base
 from bodega.aggregation.fold_metrics import FoldMetrics, Stage, StageTimer
 from bodega.aggregation.folding import SliceUpdate, UpdateAccumulator, list_weights
+from bodega.aggregation.initial_model import InitialModel
 from bodega.aggregation.memory_budget import choose_default_bytes, plan_memory
 from bodega.aggregation.progress_reporter import ProgressReporter
 from bodega.aggregation.replay import SliceReplayer, compute_split_version
@@ -28,7 +29,7 @@ from bodega.aggregation.slice_cache import (
     WeightedUpdate,
     is_prefix,
 )
-from bodega.aggregation.slice_loader import InitialModel, get_slice_digests, load_slice
+from bodega.aggregation.slice_loader import get_slice_digests, load_slice
 from bodega.aggregation.update_reader import UpdateReader
 from bodega.protocol.aggregator_messages import AnchorAction, FoldedSlice, FoldSlice, PrepareSlices
 from bodega.protocol.blobs import BlobKind, UploadedBlob, format_model_blob_name
@@ -65,7 +66,7 @@ class SliceWorker:
         self._updates = UpdateReader(self._reader, self.layout, self._aggregation)
         self._replayer = SliceReplayer(context.router, self._reader, self.layout)
         self._anchors = AnchorWriter(self._reader.blob_reader, self.layout, config.manifest)
-        self._initial_model = InitialModel(context, self.layout)
+        self.initial_model = InitialModel(context, self.layout)
         settings = config.get_settings("aggregator", AggregatorSettings)
         self._memory_bytes = settings.memory_bytes or choose_default_bytes(
             config.topology, context.process_name
@@ -89,9 +90,6 @@ class SliceWorker:
             "cached_slice_count": len(self._cache),
             "cached_slice_bytes": self._cache.byte_count,
         }
-
-    def delete_initial_model(self) -> None:
-        self._initial_model.delete_file()
 
     def prepare_slices(self, request: PrepareSlices) -> None:
         if request.base.version <= self._folded_version:  # A FoldSlice has overtaken the request.
@@ -124,7 +122,7 @@ class SliceWorker:
         async with self._slots:
             if base is None:
                 with timer.measure_stage(Stage.LOADING):
-                    base_state, model = None, await self._initial_model.read_slice(index)
+                    base_state, model = None, await self.initial_model.read_slice(index)
                 stored = StoredState({}, {})
             else:
                 base_state = await self._get_state(base, index, timer)

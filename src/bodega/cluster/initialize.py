@@ -14,7 +14,7 @@ from typing import Any
 import msgspec
 
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME
-from bodega.client.models.model_files import map_file, write_model_file
+from bodega.client.models.model_files import write_model_file
 from bodega.cluster.access.key_usage import import_usage, inherit_usage
 from bodega.cluster.access.renewal import issue_node_identity
 from bodega.cluster.access.revocation import write_revocations_to_nodes
@@ -34,6 +34,7 @@ from bodega.cluster.planning.granularity import (
     choose_normalization,
 )
 from bodega.cluster.planning.initial_commands import plan_initial_commands
+from bodega.cluster.planning.initial_copies import copy_initial_model
 from bodega.cluster.planning.initial_model import load_initial_model
 from bodega.cluster.planning.machines import Machine
 from bodega.cluster.planning.next_run import (
@@ -382,8 +383,11 @@ def write_node_directory(
     directory.chmod(0o700)
     # A directory from a backup lacks the file. An aggregator needs it only to publish version 0.
     if ProcessRole.AGGREGATOR in machine.roles and path_exists(cluster.path / INITIAL_MODEL_FILE_NAME):
-        model_data = map_file(cluster.path / INITIAL_MODEL_FILE_NAME)
-        write_model_file(directory / INITIAL_MODEL_FILE_NAME, BufferList([model_data]), is_private=True)
+        machines_by_name = config.machines | {machine.name: machine}
+        nodes = [name for name, other in machines_by_name.items() if ProcessRole.AGGREGATOR in other.roles]
+        copy_initial_model(
+            cluster.path / INITIAL_MODEL_FILE_NAME, config.plan, nodes, machine.name, directory
+        )
     tls = issue_node_identity(config, machine.name)
     node_config = plan_node_config(config.plan, machine, tls, tag_key)
     if ProcessRole.REGISTRY in machine.roles:

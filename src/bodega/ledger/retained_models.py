@@ -3,11 +3,11 @@
 from typing import TypeAlias
 
 from bodega.protocol.ledger_messages import ModelVersion
+from bodega.protocol.limits import MIN_RETAINED_COUNT
 
 RetainedModels: TypeAlias = tuple[tuple[int, int], ...]  # Of (version, last update number), oldest first.
 
 MAX_RETAINED_COUNT = 64
-MIN_RETAINED_COUNT = 4
 MAX_RETAINED_BYTES = 2**30
 
 

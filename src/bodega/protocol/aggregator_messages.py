@@ -65,6 +65,12 @@ class PrepareSlices(Request[None]):
     slice_indexes: list[Count]
 
 
+class ListInitialSlices(Request[list[int]]):
+    """Return the indexes of the slices of version 0 that this aggregator has. From cluster version 6."""
+
+    roles = NODES
+
+
 class CheckActivity(Request[bool]):
     """Return whether this aggregator publishes versions, and has recently made progress."""
 

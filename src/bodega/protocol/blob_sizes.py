@@ -4,6 +4,7 @@ import math
 from collections.abc import Mapping
 
 from bodega.protocol.encodings import describe_upload
+from bodega.protocol.limits import MIN_RETAINED_COUNT
 from bodega.protocol.manifest import Aggregation, Encoding, RunManifest, TensorSpec
 from bodega.protocol.store_messages import MAX_BATCH_BLOBS, MAX_BATCH_BYTES
 from bodega.protocol.tensors import WIDE_INTEGER_NAMES, count_tensor_bytes
@@ -24,6 +25,13 @@ def estimate_version_bytes(schema: Mapping[str, TensorSpec], manifest: RunManife
         encodings |= {Encoding.ROTATED2, Encoding.ROTATED3}
     weight_byte_count = sum(estimate_update_bytes(schema, encoding) for encoding in encodings)
     return weight_byte_count + _count_state_bytes(schema, manifest.aggregation)
+
+
+def estimate_retained_bytes(schema: Mapping[str, TensorSpec], manifest: RunManifest) -> tuple[int, int]:
+    """Return the bytes of one copy of the versions that stay: without the newest one's state, and with it."""
+    version_byte_count = estimate_version_bytes(schema, manifest)
+    byte_count = version_byte_count + (MIN_RETAINED_COUNT - 1) * count_tensor_bytes(schema)
+    return byte_count - _count_state_bytes(schema, manifest.aggregation), byte_count
 
 
 def compute_max_update_bytes(schema: Mapping[str, TensorSpec]) -> int:

@@ -11,6 +11,8 @@ HANDSHAKE_TIMEOUT_SECONDS = 45.0
 IDLE_TIMEOUT_SECONDS = 120.0
 DOWNLOAD_TIMEOUT_SECONDS = 30.0  # A superseded model version is kept for this long after a read of it.
 
+MIN_RETAINED_COUNT = 4  # Of model versions, with the newest.
+
 MAX_SHARD_COUNT = 4096
 MAX_CLAIM_TAGS = 16_384
 MAX_REGISTER_TAGS = 16_384

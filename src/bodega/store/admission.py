@@ -78,8 +78,13 @@ class Admission:
         return self._pending_update_bytes
 
     @property
+    def spare_byte_count(self) -> int:
+        """The free space beyond what the next update needs."""
+        return self._storage.free_byte_count - self._update_byte_count - self._limits.update_bytes
+
+    @property
     def lacks_update_space(self) -> bool:
-        return self._storage.free_byte_count - self._update_byte_count < self._limits.update_bytes
+        return self.spare_byte_count < 0
 
     @property
     def is_refusing_updates(self) -> bool:

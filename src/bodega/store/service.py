@@ -90,6 +90,7 @@ class StoreService:
             "lacks_update_space": float(
                 self._is_loaded and (has_space_error or self._admission.lacks_update_space)
             ),
+            **({"spare_disk_bytes": self._admission.spare_byte_count} if self._is_loaded else {}),
             "blob_count": len(self._index.blobs),
             "stored_bytes": self._index.member_byte_counts.total(),
             "partial_upload_count": len(self._storage.partial_uploads),

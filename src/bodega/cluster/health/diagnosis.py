@@ -395,7 +395,14 @@ class Diagnosis:
                 "The ledger's leader did not confirm its state in time; counts may be slightly behind.",
                 "If it lasts, check the load on the ledger's nodes and the network between them.",
             )
-        if summary is not None and summary.model is None:
+        missing_byte_counts = (s.metrics.get("missing_disk_bytes", 0) for s in self._poll.statuses.values())
+        if missing_byte_count := max(missing_byte_counts, default=0):
+            yield Problem(
+                f"The run does not start, because its versions need {missing_byte_count / 1e9:,.1f} GB more "
+                "than the stores' disks have.",
+                "Add disk space or nodes. The aggregator's log has the figures.",
+            )
+        elif summary is not None and summary.model is None:
             yield Problem("No model version is published yet.", "If it lasts, read the aggregator's log.")
         lag_seconds = self._poll.get_current_metric(LEDGER_GROUP, "aggregation_lag_seconds") or 0
         if lag_seconds >= _MAX_AGGREGATION_LAG_SECONDS:

@@ -1,0 +1,111 @@
+"""What precedes the publication of version 0: a check of the stores' disks, and the upload of the shares."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+
+from bodega.protocol.aggregator_messages import FoldedSlice, FoldSlice, ListInitialSlices
+from bodega.protocol.blob_sizes import estimate_retained_bytes
+from bodega.protocol.errors import BodegaError, RetryableError
+from bodega.protocol.process_messages import GetProcessStatus
+from bodega.protocol.topology import ProcessRole
+from bodega.transport.service import ServiceContext
+
+logger = logging.getLogger(__name__)
+
+SHARE_SLICE_TIMEOUT_SECONDS = 120.0
+_STATUS_TIMEOUT_SECONDS = 1.0
+_CONCURRENT_SLICE_COUNT = 2  # Per aggregator.
+
+
+class DiskSpaceCheck:
+    """A run that cannot keep its versions would stall after a few of them, so it does not start."""
+
+    def __init__(self, context: ServiceContext) -> None:
+        self.missing_byte_count = 0
+        self._log_level = logging.NOTSET  # Of the last report.
+        self._router = context.router
+        self._copy_byte_counts = estimate_retained_bytes(context.config.model_schema, context.config.manifest)
+
+    async def check_stores(self) -> bool:
+        """Return whether the run may start. A store that does not answer counts as an average one."""
+        topology = self._router.topology
+        replies = await asyncio.gather(*map(self._fetch_spare_bytes, topology.active_stores))
+        if not (byte_counts := [count for count in replies if count is not None]):
+            return False
+        spare_byte_count = sum(byte_counts) / len(byte_counts) * len(replies)
+        min_bytes, max_bytes = (topology.blob_quorum_size * count for count in self._copy_byte_counts)
+        self.missing_byte_count = max(0, round(min_bytes - spare_byte_count))
+        log_level = logging.ERROR if self.missing_byte_count else logging.WARNING
+        if spare_byte_count < max_bytes and log_level != self._log_level:
+            self._log_level = log_level
+            logger.log(
+                log_level,
+                "the %d stores have %.1f GB beyond their reserves, but %d copies of the model's versions "
+                "need %.1f GB with one member, and %.1f GB with many; add disk space or nodes",
+                len(replies),
+                spare_byte_count / 1e9,
+                topology.blob_quorum_size,
+                min_bytes / 1e9,
+                max_bytes / 1e9,
+            )
+        return not self.missing_byte_count
+
+    async def _fetch_spare_bytes(self, store: str) -> float | None:
+        """The stores of a host share its disk. What they hold is from an earlier attempt at version 0."""
+        with contextlib.suppress(BodegaError):
+            status = await self._router.call_process(store, GetProcessStatus(), _STATUS_TIMEOUT_SECONDS)
+            if (byte_count := status.metrics.get("spare_disk_bytes")) is not None:
+                store_count = self._router.topology.count_host_processes(store, ProcessRole.STORE)
+                return max(0, byte_count / store_count + status.metrics["stored_bytes"])
+        return None
+
+
+class ShareUploader:
+    """Lets each aggregator upload slices of its node's share; see initial_model.py."""
+
+    def __init__(self, context: ServiceContext, slice_count: int) -> None:
+        self._router = context.router
+        self._slice_count = slice_count
+        self._results: dict[int, FoldedSlice] = {}  # Of the calls since the last complete one.
+        self._failed_names: dict[int, str] = {}  # By slice. The next call leaves it to the other aggregator.
+        self._missing_indexes: list[int] = []
+
+    async def upload_slices(
+        self, first_request: FoldSlice, on_progress: Callable[[], None]
+    ) -> list[FoldedSlice] | None:
+        """Return None if a slice is left, because its aggregators are down or have failed."""
+        started_indexes = set(self._results)
+        failed_names, self._failed_names = self._failed_names, {}
+
+        async def upload_share(name: str) -> None:
+            with contextlib.suppress(BodegaError):
+                for index in await self._router.call_process(name, ListInitialSlices()):
+                    if index not in started_indexes and failed_names.get(index) != name:
+                        await upload_slice(name, index)
+
+        async def upload_slice(name: str, index: int) -> None:
+            started_indexes.add(index)
+            request = FoldSlice(None, [], index, first_request.anchor_action)
+            try:
+                self._results[index] = await self._router.call_process(
+                    name, request, SHARE_SLICE_TIMEOUT_SECONDS
+                )
+            except BodegaError as error:
+                logger.warning("aggregator %s cannot upload slice %d of version 0: %s", name, index, error)
+                self._failed_names[index] = name
+                if isinstance(error, RetryableError):
+                    raise
+            on_progress()
+
+        names = self._router.topology.get_process_names(ProcessRole.AGGREGATOR)
+        await asyncio.gather(*map(upload_share, _CONCURRENT_SLICE_COUNT * names))
+        missing_indexes = [index for index in range(self._slice_count) if index not in self._results]
+        if not missing_indexes:
+            results, self._results = self._results, {}
+            return [results[index] for index in range(self._slice_count)]
+        if missing_indexes != self._missing_indexes:
+            logger.warning("version 0 waits for aggregators with the initial slices %s", missing_indexes)
+        self._missing_indexes = missing_indexes
+        return None
