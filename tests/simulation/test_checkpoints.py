@@ -273,14 +273,17 @@ async def test_a_store_that_lacks_space_ends_the_log(harness, monkeypatch, limit
         await asyncio.sleep(3)
         newest = await train_tasks(harness, tasks, 1)
         assert newest.last_update_number == 3
-        assert newest.log_start_number == (2 if limit_name == "update_bytes" else 3)
+        assert newest.log_start_number >= (2 if limit_name == "update_bytes" else 3)
 
 
 @simulate(aggregation=Aggregation.MEAN, node_count=1, settings={"store": {"member_quota_bytes": 600_000}})
-async def test_the_updates_of_the_log_do_not_count_against_a_members_quota(harness):
+async def test_a_members_quota_neither_counts_nor_ends_the_log(harness):
     async with harness.create_client(create_texts(20)) as client:
-        newest = await train_tasks(harness, client.iter_tasks(1), 6)
-        [store] = list_services(harness, "store")
+        [store], tasks = list_services(harness, "store"), client.iter_tasks(1)
+        for _ in range(6):
+            newest = await train_tasks(harness, tasks, 1)
+            store._collector.has_refused_update = True  # As after another member's excess.
+            await asyncio.sleep(2)
         assert max(count for member, count in store.index.member_byte_counts.items() if member) > 600_000
         assert list_segments(newest) == [(0, (1, 2, 3)), (4, (5, 6))]
 

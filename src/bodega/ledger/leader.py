@@ -438,8 +438,9 @@ class LedgerLeader:
         self._check_topology_version(request.topology_version)
         await self._check_marks([request.mark])
         self._submissions.is_store_low_on_space[request.store] = request.is_low_on_space
-        if request.has_refused_update:
+        if request.has_refused_update and request.is_low_on_space:
             self._schedule.truncate_log(self._live.update_count)
+        if request.has_refused_update:
             self._request_version(self._live.update_count)
         if request.min_checkpoint_number:
             self._schedule.truncate_log(request.min_log_start_number)

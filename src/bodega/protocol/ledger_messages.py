@@ -560,7 +560,7 @@ class GetBlobRetention(LedgerRequest[BlobRetention]):
     # From the previous answer. The mark is checked first, as by VerifyHistory.
     mark: HistoryMark = START_MARK
     challenge: bytes = b""
-    is_low_on_space: bool = False  # Then the number of retained versions does not grow.
+    is_low_on_space: bool = False  # Then the number of retained versions does not grow, and none is logged.
     topology_version: Count = 0  # The store's. A ledger with a lower one may be from an old disk.
     has_refused_update: bool = False  # Since its last request. A version is then due, which frees updates.
     model_version: int = -1  # The newest that the store knows.

@@ -136,6 +136,7 @@ class Admission:
         try:
             self._storage.check_space(info, self.get_min_free_bytes(info, is_replica))
         except RequestRefusedError:
+            self._collector.has_lacked_space |= info.session_id is not None
             if is_replica and info.session_id is not None:
                 self.replica_refusals.add(None)
             raise

@@ -55,6 +55,7 @@ class Collector:
         """Without room for an update, unretained old models are deleted even if they are in use."""
         self.download_names: set[str] = set()  # Of large models, from this store since the last pass.
         self.has_refused_update = False  # Since the last pass, for a limit that a version would relieve.
+        self.has_lacked_space = False  # For such an update.
         self.pass_count = 0
         self.listed_topology_digest = 0  # Of the topology at the start of the last finished pass.
         self.deleted_blob_count = 0
@@ -181,6 +182,7 @@ class Collector:
         session_ids = list(dict.fromkeys([*self._index.session_blobs, *uploading_ids, *idle_ids]))
         download_names, self.download_names = sorted(self.download_names), set()
         has_refused_update, self.has_refused_update = self.has_refused_update, False
+        has_lacked_space, self.has_lacked_space = self.has_lacked_space, False
         self._contact_deadline = asyncio.get_running_loop().time() + _CONTACT_TIMEOUT_SECONDS
         incarnation, topology_digest = self.incarnation, self._router.topology.digest
         retention = await call_ledger(
@@ -194,7 +196,7 @@ class Collector:
                 max(self.retained_models, default=-1),
                 self._mark,
                 self._challenge,
-                self._storage.free_byte_count < self._limits.retention_bytes,
+                has_lacked_space or self._storage.free_byte_count < self._limits.retention_bytes,
                 topology_version=self._router.topology.version,
                 has_refused_update=has_refused_update,
                 model_version=self.model.version if self.model else -1,
