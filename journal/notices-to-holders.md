@@ -29,7 +29,9 @@ With that rule, 12 load cores instead of 20, and another benchmark on the remain
 | `--kill-server`, at the first expiry | 14.2 s | 30 s | 2.5 MB | 113 |
 | `--records 90000 --set index.direct_reads=true --set shard.memory_bytes=8000000000`: 180 million freed tags, and 5.7 GB read from an index of about 250 million entries | 29.5 s | 30 s | 2.5 MB | 250 |
 
-The last has no margin, with an index far smaller than the target's. Its registries used 250 CPU-s on the 12 server cores, so CPU time and not the disk seems to be its limit; it was not profiled.
+The last has no margin, with an index far smaller than the target's. CPU time limits it, and not the disk. A repetition under a profiler took 31.0 s and 269 CPU-s, with 278 late takeovers.
+Of one registry's samples, 22% were the start of the searches, mostly two dependent cache misses per entry of the memtable, and 5% were every replica's sort of the freed tags.
+Prefetching in groups cut that start from 0.5 to 0.2 s per 2.7 million tags, and only the leader now sorts. One run then took 25.7 s and 234 CPU-s. The load with a killed server has run only at the first row's size.
 
 That other benchmark frees 30 million shared tags, of which six survivors have 5,000 each, on six server cores. In three runs in turn, 0.6.0 took 35.3, 17.5 and 38.0 s and sent 326 to 718 MB, and this design took 6.6, 6.3 and 7.2 s and sent 120 kB.
 Only 0.6.0's runs shared the machine with the loads above, on separate cores.

@@ -53,12 +53,27 @@ Two changes between those versions were measured only together. A round was half
 
 A takeover first claimed its share without the limit to the records that are due. One overdue passage then made a slow mirror claim all freed ones, and a job with a slow and a fast mirror took 86 s instead of 47; records need 39.
 
+## At scale
+
+**500,000 scattered tags.** Ranges take 8 bytes per tag at worst, so a frame of 2 MiB held 260,000. A bitmap was the plan, but its size follows the span of the offsets, which has no bound, and it would be a new format in two logs.
+A plain list takes 4 bytes per tag, and 500,000 just fit. Only the request has it: the ledger converts it to ranges, for which its log and the feed already had room. The task's budget of ranges became a constant.
+
+**200 million passages.** `benchmarks/passage_scale.py`, one run each on three cores:
+
+| Version | Peak at 55 million | At 200 million |
+|---|---|---|
+| Before | 776 MiB | Not run |
+| States in two bits, and blocks in arrays instead of objects: 0.5 B per passage instead of 2 | 759 MiB | Stopped at 93 million with 932 MiB, on eight cores |
+| Also, a round reads its blocks in steps, and a save copies the states once instead of four times | About 600 MiB | 890 MiB |
+
+The first change was the predicted one, and hardly moved the peak. Tracing the allocations showed the real one: a round read every block with one of its regions at once. A block spans 128 passages *per shard*, so that is 12 times the round with 6 shards, and would be 600 times with 300. The CPU time of those reads still grows so.
+
+**The servers' cost** is 1.6 times that of records with 6 shards and 2.6 times with 48 ([figures](../docs/performance/tagging.md#a-run-of-passages)); the goal is 1.5. Tasks of 65,536 did not help: 33 and 37 µs against 11 with 48 shards, before the following change.
+In the simulator, four mirrors on 24 shards sent 7,298 claims, where records need 393. Of those, 5,081 belonged to rounds of freed passages, mostly of one document each, because a round's size was counted in freed passages but spent in whole documents. Taking those together left 4,709.
+The limit of this design is about 1,300: a request per shard and round. Each update also makes a log entry on every shard, 720 here against 63. Many members share those rounds of replication, but not the requests; that was not measured.
+A miss that grows with the shards can only be removed by rounds that grow with them, which mirrors would pay for in hoarding. Notices that tell done claims from expired ones would remove about half of today's requests.
+
 ## What remains
 
-- **Updates of 500,000 scattered tags.** An acceptance has 8 bytes per range and must fit a frame of 2 MiB, so a task of wholly scattered offsets ends at about 260,000 passages. Whole rounds have consecutive offsets, which cost 4 bytes each in the worst case. A bitmap per shard would need 1 bit per offset, in the request, the ledger's log and the feed, from cluster version 6.
-- **The servers' cost.** A round costs a request per shard, and about three more for its leaders. Sending the next round's leaders with the current round's requests would leave one per shard. With hundreds of shards a round needs to be that many times larger, which was not tried.
-- **A member with 200 million passages.** Its tag cache is measured at that size, and the whole client only at [less](../docs/performance/tagging.md#passages). The pipeline keeps a Python object per 128 queued entries and a byte of state per entry, and its peak grew by 8 bytes per passage between 40 and 60 million. So it probably misses 1 GiB. Blocks in NumPy arrays, and states of two bits, would remove most of that.
 - **Declined boilerplate.** A declined segment's tags go to their next occurrence, one at a time. Records skip rows that are identical to a declined one; segments would need the same comparison.
-- **The history checker, the simulator's seeds and the independent check** have no workload of passages. The tests of `tests/passages` use the simulated cluster and the fake trainer's sum instead.
-- **`status`, the dashboard and `exclusions list`** still say "records" for counts of passages.
 - **Scans**, whose sentences have errors, match only where a sentence has none.

@@ -69,3 +69,7 @@ One run of three large joins against an index on disk, beside 200 small members 
 The wait of 30 ms per member counted every member with bulk work in the process. But requests of up to 4,096 tags never join a sweep. So beside 100 small members, each large request waited the full 3 s, once per index, and each further large one that arrived restarted those 3 s.
 With three joiners that allows up to 18 s without an answer. In the simulator, with 200 such members, a join of 40,000 tags took 25.5 s. Whether this was the stall of that run cannot be shown, since it left no trace.
 The wait now counts only the members that have sent that shard a large request in the last 2 minutes, and the same join takes under 3 s. In a crowd of large joiners nothing changes.
+On three cores, three joins of 3 million tags beside 200 arriving members, against 30 million tags on disk, took about 28 s before and 15 s after, in one run each.
+
+The original load then ran once on an otherwise idle machine. It registered 26.2 of its 27 million tags in 66 s: none for the first 7 s, which was not traced, and then 0.25 to 0.5 million per second through the kill and the restart.
+The disk served 6.2 million reads for everything together, and does 162,000 per second. So the join took 1.7 times its reads' 38 s. The fast trainers waited up to 5 s.
