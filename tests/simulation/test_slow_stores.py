@@ -67,7 +67,8 @@ async def run_at_store(cluster, node, function):
 
 
 async def start_trial(cluster, node):
-    await run_at_store(cluster, "server-2", lambda router: router.call_process(f"{node}-store", ReportLag()))
+    store = f"{node}-store"
+    await run_at_store(cluster, "server-2", lambda router: router.call_process(store, ReportLag(store)))
 
 
 async def write_slice(cluster, node, byte_count=MEBIBYTE + 1, origin=None):
@@ -136,7 +137,7 @@ def test_slow_server_is_avoided_and_named_for_as_long_as_it_is_slow(slow_down, r
         assert rate == pytest.approx(2 * MEBIBYTE, rel=0.2)
         assert reference_rate > 50 * MEBIBYTE
         cluster.clear_faults()
-        await cluster.wait_until(lambda: not list_named_nodes(cluster), 8)
+        await cluster.wait_until(lambda: not list_named_nodes(cluster), 10)
         await cluster.wait_until(lambda: not list_defective_nodes(cluster), 30)
 
     check_scenario(scenario, SHAPE)

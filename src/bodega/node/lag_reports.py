@@ -22,23 +22,23 @@ class LagReporter:
         self._defect_timer: asyncio.TimerHandle | None = None
 
     def report_lag(self, peer: str) -> None:
-        """Tell `peer` if it is a store, and otherwise a store on its node."""
+        """One store runs the trials for its whole node: of `peer` if that is a store, or else of itself."""
         topology, now = self._router.topology, asyncio.get_running_loop().time()
         if (
             self._context.cluster_version < CLUSTER_VERSION_6
             or (process := topology.processes.get(peer)) is None
         ):
             return
-        stores = [peer] if process.role == ProcessRole.STORE else topology.node_stores.get(process.node, ())
-        for store in stores[:1]:
+        for store in self._router.health.rank_peers(topology.node_stores.get(process.node, ()))[:1]:
             if now >= self._report_times.get(store, -math.inf) + _MIN_REPORT_INTERVAL_SECONDS:
                 self._report_times[store] = now
-                self._router.send_unawaited_call(store, ReportLag())
+                request = ReportLag(peer if process.role == ProcessRole.STORE else store)
+                self._router.send_unawaited_call(store, request)
 
     async def avoid_node(self, _peer: Peer, request: AvoidNode) -> None:
         """The defect expires by itself, so it does not outlast a store that crashes.
 
-        Each store of the node asks separately, and the latest expiry counts.
+        Several stores of the node may ask, and the latest expiry counts.
         """
         loop, report_defect = asyncio.get_running_loop(), self._router.health.report_defect
         if (end_time := loop.time() + request.seconds) <= self._defect_end_time:

@@ -65,6 +65,7 @@ class ReportLag(Request[None]):
     """Tell a store that a call to its node is overdue. This and the next four need cluster version 6."""
 
     roles = NODES
+    store: str  # The one to test, on the same node.
 
 
 class CompareStores(Request[Slowdown | None]):
@@ -73,6 +74,7 @@ class CompareStores(Request[Slowdown | None]):
     roles = NODES
     store: str
     reference: str
+    step_counts: dict[Resource, int]  # In MiB. The first resource that is slow ends the comparison.
     min_ratio: float
     timeout_seconds: float  # Of each measurement.
 

@@ -15,6 +15,7 @@ from bodega.protocol.health_messages import (
     AvoidNode,
     CompareStores,
     ReportLag,
+    Resource,
     Slowdown,
 )
 from bodega.protocol.identity import Peer
@@ -25,12 +26,15 @@ from bodega.transport.store_choice import rank_by_distance
 logger = logging.getLogger(__name__)
 
 # The least ratio and the timeout of a trial. The first verdict is urgent, and later ones measure the rate.
-_FIRST_LIMITS, _LATER_LIMITS = (4.0, 0.4), (2.0, 2.0)
+_FIRST_LIMITS, _LATER_LIMITS = (4.0, 0.4), (3.0, 1.6)
+# The link comes first, because a slow link also delays the requests for the disk.
+_FIRST_STEP_COUNTS = {Resource.LINK: 4, Resource.DISK: 8}
+_LATER_STEP_COUNTS = {Resource.LINK: 4, Resource.DISK: 48}  # An idle disk's throttle lets a burst pass.
 _COMPARISON_TIMEOUT_SECONDS = 10.0
-_TRIAL_INTERVAL_SECONDS = 1.5  # While the node is avoided.
-_CONFIRMED_INTERVAL_SECONDS = 4.0  # A trial fills a slow link, and delays what is left on it.
+_TRIAL_INTERVAL_SECONDS = 1.5  # While the node is avoided, until the trials agree.
+_CONFIRMED_INTERVAL_SECONDS = 6.0  # A trial costs three servers CPU time, and fills a slow link.
 _BACKOFF_RANGE_SECONDS = (0.5, 8.0)  # After a trial that the node has passed.
-_HOLD_RANGE_SECONDS = (6.0, 300.0)
+_HOLD_RANGE_SECONDS = (6.0, 60.0)
 _MIN_CONFIRMED_HOLD_SECONDS = 30.0  # A fault that comes and goes then moves the load only once.
 _CONFIRMATION_TRIAL_COUNT = 2  # Consecutive trials that set or clear `slowdown`.
 
@@ -39,7 +43,8 @@ class SlowNodeCheck:
     def __init__(self, context: ServiceContext) -> None:
         self.slowdown: Slowdown | None = None  # Confirmed while the node was avoided.
         self.trial_count = 0
-        self._name = context.process_name
+        self._tested_store = context.process_name  # Of this node.
+        self._reported_store = context.process_name
         self._node = context.config.name
         self._router = context.router
         self._has_lagged = asyncio.Event()
@@ -65,33 +70,35 @@ class SlowNodeCheck:
             if loop.time() - wait_start_time > max_seconds:
                 backoff_seconds = min_seconds
             # With two observers, neither one bad link nor one burst of load is enough.
-            stores = self._choose_stores()
-            first = await self._run_trial(stores, _FIRST_LIMITS)
-            slowdown = first and await self._run_trial(stores[::-1], _FIRST_LIMITS)
-            if first and slowdown and first.resource == slowdown.resource:
+            stores, self._tested_store = self._choose_stores(), self._reported_store
+            first = await self._run_trial(stores, _FIRST_STEP_COUNTS, _FIRST_LIMITS)
+            step_counts = {first.resource: _FIRST_STEP_COUNTS[first.resource]} if first else {}
+            if first and (slowdown := await self._run_trial(stores[::-1], step_counts, _FIRST_LIMITS)):
                 logger.warning("asking all peers to avoid this node: %s", slowdown)
-                await self._avoid_node_while_slow()
+                await self._avoid_node_while_slow(slowdown.resource)
                 logger.info("this node is no longer avoided")
                 backoff_seconds = min_seconds
             self._has_lagged.clear()
             await asyncio.sleep(backoff_seconds)
             backoff_seconds = min(2 * backoff_seconds, max_seconds)
 
-    async def _record_lag(self, _peer: Peer, _request: ReportLag) -> None:
+    async def _record_lag(self, _peer: Peer, request: ReportLag) -> None:
+        self._reported_store = request.store
         self._has_lagged.set()
 
-    async def _avoid_node_while_slow(self) -> None:
+    async def _avoid_node_while_slow(self, resource: Resource) -> None:
         """Some slowdowns appear only under load, so each early relapse doubles the hold."""
         loop, (min_seconds, max_seconds) = asyncio.get_running_loop(), _HOLD_RANGE_SECONDS
         is_relapse = loop.time() < self._end_time + 2 * self._hold_seconds
         self._hold_seconds = min(2 * self._hold_seconds, max_seconds) if is_relapse else min_seconds
         self._extend_hold()
+        step_counts = {resource: _LATER_STEP_COUNTS[resource]}
         # Of consecutive trials. A single one may be a stall of a healthy node.
         failed_count = passed_count = 0
         while loop.time() < self._end_time:
-            is_confirmed = failed_count >= _CONFIRMATION_TRIAL_COUNT
+            is_confirmed = (failed_count or passed_count) >= _CONFIRMATION_TRIAL_COUNT
             await asyncio.sleep(_CONFIRMED_INTERVAL_SECONDS if is_confirmed else _TRIAL_INTERVAL_SECONDS)
-            slowdown = await self._run_trial(self._choose_stores(), _LATER_LIMITS)
+            slowdown = await self._run_trial(self._choose_stores(), step_counts, _LATER_LIMITS)
             if slowdown is None:
                 failed_count, passed_count = 0, passed_count + 1
                 if passed_count >= _CONFIRMATION_TRIAL_COUNT:
@@ -128,13 +135,15 @@ class SlowNodeCheck:
         }
         return list(stores_by_node.values())[:2] if len(stores_by_node) >= max(2, node_count / 2) else []
 
-    async def _run_trial(self, stores: list[str], limits: tuple[float, float]) -> Slowdown | None:
+    async def _run_trial(
+        self, stores: list[str], step_counts: dict[Resource, int], limits: tuple[float, float]
+    ) -> Slowdown | None:
         if not stores:
             return None
         self.trial_count += 1
         observer, reference = stores
         try:
-            request = CompareStores(self._name, reference, *limits)
+            request = CompareStores(self._tested_store, reference, step_counts, *limits)
             return await self._router.call_process(observer, request, _COMPARISON_TIMEOUT_SECONDS)
         except BodegaError as error:
             logger.debug("the trial at %s failed: %s", observer, error)

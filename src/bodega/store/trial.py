@@ -16,12 +16,11 @@ from bodega.transport.server import Handlers
 from bodega.transport.service import ServiceContext
 
 _STEP_BYTES = 2**20  # Half each way on the link, or written in _WRITE_COUNT parts and synced.
-_STEP_COUNT = 8
 _MIN_TRIMMED_STEP_COUNT = 3
 _WRITE_COUNT = 8
 # A store that is at least this fast is never slow, however fast its peers are. It costs no reference either.
 _SUFFICIENT_BYTES_PER_SECOND = 50 * 2**20
-_MEASUREMENT_SECONDS = 0.25  # No further step starts after this long.
+_MEASUREMENT_FRACTION = 0.6  # Of the timeout. No further step starts after that.
 _SLOW_START_ROUND_TRIP_COUNT = 12  # Of TCP, in both directions.
 _HANDSHAKE_ROUND_TRIP_COUNT = 4
 _FIRST_PING_COUNT = 3  # One may wait for a handshake.
@@ -44,25 +43,21 @@ class TrialServer:
         }
 
     async def _compare_stores(self, _peer: Peer, request: CompareStores) -> Slowdown | None:
-        """The link comes first, because a slow link also delays the requests for the disk."""
-        for resource in Resource:
-            rate = await self._measure_rate(request.store, resource, request.timeout_seconds, False)
+        for resource in request.step_counts:
+            rate = await self._measure_rate(request, resource, is_reference=False)
             if rate < _SUFFICIENT_BYTES_PER_SECOND:
-                reference_rate = await self._measure_rate(
-                    request.reference, resource, request.timeout_seconds, True
-                )
+                reference_rate = await self._measure_rate(request, resource, is_reference=True)
                 if reference_rate >= request.min_ratio * rate:
                     return Slowdown(resource, rate, reference_rate)
         return None
 
-    async def _measure_rate(
-        self, store: str, resource: Resource, timeout_seconds: float, is_reference: bool
-    ) -> float:
+    async def _measure_rate(self, trial: CompareStores, resource: Resource, is_reference: bool) -> float:
         """Return bytes per second, without the round trips to another zone. A timeout gives an upper bound.
 
         A reference gets no allowance for TCP's slow start, which is a generous guess. One stall must decide
         nothing, so the slowest step does not count for a reference, and at most halves the other's rate.
         """
+        store, timeout_seconds = trial.reference if is_reference else trial.store, trial.timeout_seconds
         processes, own_name = self._router.topology.processes, self._context.process_name
         if store not in processes or own_name not in processes:
             raise RequestRefusedError(f"{store} or {own_name} is not in the cluster")
@@ -77,7 +72,7 @@ class TrialServer:
         seconds = -_SLOW_START_ROUND_TRIP_COUNT * round_trip_seconds if has_allowance else 0.0
         request = EchoBytes(bytes(_STEP_BYTES // 2)) if resource == Resource.LINK else WriteBytes()
         steps: list[float] = []
-        while len(steps) < _STEP_COUNT and seconds < _MEASUREMENT_SECONDS:
+        while len(steps) < trial.step_counts[resource] and seconds < _MEASUREMENT_FRACTION * timeout_seconds:
             steps.append(await _time_call(channel, request, timeout_seconds - seconds, round_trip_seconds))
             seconds += steps[-1]
         rate = len(steps) * _STEP_BYTES / max(seconds, _MIN_SECONDS)

@@ -2,7 +2,7 @@
 
 A call is *overdue* once it has taken several times as long as those peers have needed recently. That may be
 a load on all of them, so it only starts a trial of the peer (store/slow_node.py). The call *lags* if one of
-them has meanwhile finished such work that much faster. Its caller then repeats the work elsewhere, and new
+them has meanwhile finished such work five times as fast. Its caller then repeats the work elsewhere, and new
 work avoids the peer for a few seconds. See journal/routing-by-progress.md.
 """
 
@@ -16,7 +16,8 @@ from typing import Any
 
 from bodega.protocol.topology import ProcessInfo
 
-_LAG_FACTOR = 3.0
+_DUE_FACTOR = 3.0
+_LAG_FACTOR = 5.0  # Among equally loaded peers, a queue of three or four calls is common.
 _MIN_DUE_SECONDS = 0.15
 _UNREFERENCED_DUE_SECONDS = 1.0  # Applies while no other peer has done the same work.
 _CONFIRMATION_SECONDS = 0.02  # After a stall of this process, timers run before the replies are read.
@@ -144,7 +145,7 @@ class ProgressTable:
         ]
         if not references:
             return _UNREFERENCED_DUE_SECONDS
-        return max(_MIN_DUE_SECONDS, _LAG_FACTOR * statistics.median(references) * byte_count)
+        return max(_MIN_DUE_SECONDS, _DUE_FACTOR * statistics.median(references) * byte_count)
 
     def _has_faster_peer(self, peer: str, kind: Hashable, min_time: float, seconds_per_byte: float) -> bool:
         now = asyncio.get_running_loop().time()
