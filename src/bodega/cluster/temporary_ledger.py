@@ -87,8 +87,8 @@ def reserve_address(address: str) -> socket.socket:
         return socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET)
     except OSError as error:
         raise InputError(
-            f"cannot listen on {address}: {error.strerror}; first stop the cluster that has this address, "
-            "which may be another copy of this directory or a run that precedes or replaces this one"
+            f"cannot listen on {address}: {error.strerror}; first stop any other copy of this directory, "
+            "or the earlier or later run that has this address"
         ) from error
 
 
