@@ -69,7 +69,7 @@ With sampled uploads, the copies of versions are 10 to 13 bytes between servers 
 | An owner dies | Its successor replays. | `the_successor_of_a_killed_owner` |
 | An export, exact download, attestation or backup | It makes a checkpoint due, which may have no new update. A backup has no log. | `an_exact_download`, `a_cut` |
 | An update is skipped while a version is computed | The ledger refuses a logged version whose range has a skipped update, because a replay would omit what an owner may have added. | `skipped_during_its_fold` |
-| A replay gives other bits | Nothing is exported or published. The arithmetic is now part of the cluster version. | `a_replay_with_other_bits` |
+| A replay gives other bits | Nothing is exported or published. The arithmetic is now part of the cluster version, and the audit replays one slice per segment. | `a_replay_with_other_bits` |
 | A checkpoint is late, or a disk is short | The aggregator that decides on a version also writes it, so no checkpoint can be late. A short disk drops the log, and versions are stored as before. | `lacks_space` |
 
 After each step that publishes a version or deletes a blob, the simulator checks that every input of every segment is on a store whose disk no fault can take. At the end it replays each segment.

@@ -11,7 +11,7 @@ from bodega.client.models import model_copy
 from bodega.client.models.model_export import export_model, list_retained_versions
 from bodega.cluster.audit.checks import find_version_errors
 from bodega.cluster.backup.cut import fetch_cut, fetch_ledger_state
-from bodega.cluster.model_replay import replay_model
+from bodega.cluster.model_replay import replay_model, verify_log_sample
 from bodega.cluster.operations.lost_updates import find_lost_updates
 from bodega.node.blob_copies import count_version_copies
 from bodega.protocol import ledger_messages
@@ -224,10 +224,13 @@ async def test_a_version_whose_update_is_skipped_during_its_fold_is_stored(harne
 
 
 @simulate_two_aggregators
-async def test_a_replay_with_other_bits_exports_nothing(harness, tmp_path, monkeypatch):
+async def test_a_replay_with_other_bits_fails_the_audit_and_the_export(harness, tmp_path, monkeypatch):
     async with harness.create_client(create_texts(20)) as client:
         await train_tasks(harness, client.iter_tasks(1), 2)
-        monkeypatch.setattr(replay, "join_state", lambda _: {})
+        await verify_log_sample(describe_tensors(INITIAL), harness.cluster.router)
+        monkeypatch.setattr(replay, "list_weights", lambda updates, _: [None] * len(updates))
+        with pytest.raises(CorruptionError, match="replaying slice"):
+            await verify_log_sample(describe_tensors(INITIAL), harness.cluster.router)
         with pytest.raises(CorruptionError, match="replaying slice"):
             await export_weights(harness, tmp_path, 2)
         assert list(tmp_path.iterdir()) == []

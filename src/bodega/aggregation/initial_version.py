@@ -34,8 +34,11 @@ class DiskSpaceCheck:
         replies = await asyncio.gather(*map(self._fetch_spare_bytes, topology.active_stores))
         if not (byte_counts := [count for count in replies if count is not None]):
             return False
-        spare_byte_count = sum(byte_counts) / len(byte_counts) * len(replies)
+        scale = len(replies) / len(byte_counts)
+        spare_byte_count = scale * sum(max(0, count) for count in byte_counts)
         min_bytes, max_bytes = (topology.blob_quorum_size * count for count in self._copy_byte_counts)
+        if spare_byte_count < min_bytes:  # A store must first get its own reserve.
+            spare_byte_count = scale * sum(byte_counts)
         self.missing_byte_count = max(0, round(min_bytes - spare_byte_count))
         log_level = logging.ERROR if self.missing_byte_count else logging.WARNING
         if spare_byte_count < max_bytes and log_level != self._log_level:
@@ -58,7 +61,7 @@ class DiskSpaceCheck:
             status = await self._router.call_process(store, GetProcessStatus(), _STATUS_TIMEOUT_SECONDS)
             if (byte_count := status.metrics.get("spare_disk_bytes")) is not None:
                 store_count = self._router.topology.count_host_processes(store, ProcessRole.STORE)
-                return max(0, byte_count / store_count + status.metrics["stored_bytes"])
+                return byte_count / store_count + status.metrics["stored_bytes"]
         return None
 
 

@@ -1,12 +1,13 @@
 """Reproduces a logged model version from the stores alone, without an aggregator."""
 
 import asyncio
+import contextlib
 import itertools
 from collections.abc import Callable, Mapping
 
 from bodega.aggregation.replay import SliceReplayer
 from bodega.protocol.errors import NotFoundError
-from bodega.protocol.ledger_messages import GetModelVersion, ModelVersion
+from bodega.protocol.ledger_messages import GetModelVersion, ListModelVersions, ModelVersion
 from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.slices import ModelLayout
 from bodega.protocol.timeouts import QUERY_TIMEOUT_SECONDS
@@ -43,3 +44,18 @@ async def replay_model(
         await asyncio.gather(*workers)
     finally:
         cancel_futures(workers)
+
+
+async def verify_log_sample(schema: Mapping[str, TensorSpec], router: Router) -> None:
+    """Replay a random slice of each segment. Raise CorruptionError if it lacks its published digest."""
+    newest = await router.call_leader(GetModelVersion(), QUERY_TIMEOUT_SECONDS)
+    for segment in newest.log if newest else ():
+        (version,) = await router.call_leader(
+            ListModelVersions(segment.versions[-1], 1), QUERY_TIMEOUT_SECONDS
+        )
+        replayer = SliceReplayer(router, TensorReader(router, ""), ModelLayout(schema), is_node=False)
+        # The segment may have left the log. Otherwise the count of copies reports the loss.
+        with contextlib.suppress(NotFoundError):
+            await replayer.replay_slice(
+                segment, version, router.runtime.random.randrange(len(version.slices))
+            )

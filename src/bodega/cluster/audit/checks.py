@@ -17,6 +17,7 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.snapshot import fetch_policies, fetch_shard_counts
 from bodega.cluster.health.forks import describe_forks
 from bodega.cluster.health.status import poll_cluster
+from bodega.cluster.model_replay import verify_log_sample
 from bodega.migrations.cluster.initial_version import check_initial_version
 from bodega.node.blob_copies import count_blob_copies, count_version_copies, iter_accepted_updates
 from bodega.node.status_poll import StatusPoll
@@ -39,6 +40,7 @@ from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
 
 _CALL_TIMEOUT_SECONDS = 15.0
 _SCAN_TIMEOUT_SECONDS = 4 * 3600.0  # A scan reads a replica's whole index.
+_REPLAY_TIMEOUT_SECONDS = 600.0  # Reads from stores that are down are repeated for ever.
 _MAX_CONCURRENT_SCANS = 8
 _MAX_CONCURRENT_COPIES = 24
 _DIGEST_ATTEMPT_COUNT = 6
@@ -76,6 +78,12 @@ async def audit_cluster(cluster: ClusterDirectory) -> AuditReport:
                 await check_initial_version(cluster, router)
             except BodegaError as error:
                 report.findings.append(f"the initial model is not confirmed: {error}")
+            try:
+                async with asyncio.timeout(_REPLAY_TIMEOUT_SECONDS):
+                    if not report.findings:  # Otherwise a store or the ledger may be down.
+                        await verify_log_sample(cluster.read_config().plan.model_schema, router)
+            except (BodegaError, TimeoutError) as error:
+                report.findings.append(f"a replay of the logged model versions has failed: {error!r}")
     if is_stopped and report.findings:
         report.notes.append(
             "the audit ran on a temporary copy, so nothing was repaired; "
