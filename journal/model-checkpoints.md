@@ -111,6 +111,11 @@ An anchor follows from an earlier one and its steps, so three of four could be l
 All 44 retained ones were exported with their published digests. A replay of 15 versions gave the same bits with the kernels compiled for AVX-512, AVX2 and generic x86; ARM was not tried. `tests/aggregation/test_frozen_arithmetic.py` pins them.
 In 80 seeds of random faults and 24 with restores, the invariant held at every step, and 228 segments were replayed.
 
+**On nine servers in three sites,** with 168 million parameters and 4,000 sessions, one run each, which also differed in other changes: a version took 1.4 s instead of 4.6, and its copies 1.3 MB/s instead of 42.
+But the servers' CPU time rose from 42.5 to 47 s per million records while no slice moved, to 51 with some moves, and to 58-69 under faults. Hosts with stolen CPU time made owners move often, and each move replayed up to 1,750 updates.
+We had bounded a segment by its bytes, but a sampled update has 13 KB per slice, and costs a request and a 64 KiB block all the same. By our estimate, 250 such ranges cost twice as much as storing the slice, so with a twentieth of the slices moving per version, a segment should have four versions.
+It now has at most 1,024 updates per 8 MiB of a slice. That run also preceded the cheaper repair pass below, and [rarer early folds](slice-owners.md#how-often-to-fold-early).
+
 **A wrong guess.** At first any refused upload dropped the log, since a refusal had always meant that a version would free something. But logged updates count against no quota, and one member could so have deleted the versions before its own bad update. Now only a lack of disk space does.
 
 **The stores' own work grows with the log,** from about 250 updates to several thousand at 4,000 members. Repair had built the location of every needed update in every pass, which took 3% of a store's time before the log. It now remembers those that belong elsewhere.

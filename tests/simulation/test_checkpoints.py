@@ -125,6 +125,18 @@ async def test_the_operator_exports_every_aggregated_update_without_an_aggregato
             await export_model(router, tmp_path / "of-a-member", {})
 
 
+@pytest.mark.parametrize("limit_name", ["count", "bytes"])
+@simulate_two_aggregators
+async def test_the_updates_of_a_segment_are_bounded(harness, monkeypatch, limit_name):
+    if limit_name == "count":
+        monkeypatch.setattr(aggregator, "_MAX_LOGGED_UPDATE_COUNT", 3)
+    else:
+        monkeypatch.setattr(aggregator.Aggregator, "_estimate_update_bytes", lambda *_: 2**22 / 2.5)
+    async with harness.create_client(create_texts(20)) as client:
+        newest = await train_tasks(harness, client.iter_tasks(1), 4)
+        assert list_segments(newest) == [(0, (1, 2)), (3, (4,))]
+
+
 @simulate_two_aggregators
 async def test_an_exact_download_stores_the_published_bits(harness, tmp_path):
     async with harness.create_client(create_texts(20)) as client:
@@ -228,7 +240,7 @@ async def test_a_replay_with_other_bits_fails_the_audit_and_the_export(harness, 
     async with harness.create_client(create_texts(20)) as client:
         await train_tasks(harness, client.iter_tasks(1), 2)
         await verify_log_sample(describe_tensors(INITIAL), harness.cluster.router)
-        monkeypatch.setattr(replay, "list_weights", lambda updates, _: [None] * len(updates))
+        monkeypatch.setattr(replay.UpdateAccumulator, "add_updates", lambda *_: None)
         with pytest.raises(CorruptionError, match="replaying slice"):
             await verify_log_sample(describe_tensors(INITIAL), harness.cluster.router)
         with pytest.raises(CorruptionError, match="replaying slice"):

@@ -79,6 +79,9 @@ _MIN_BYTES_PER_SECOND = 10e6  # A slice that takes longer than this implies coun
 # holds at most this many bytes of updates, but may always hold the minimum count.
 _MAX_VERSION_BYTES = 32 * 2**30
 _MIN_VERSION_CAPACITY = 32
+# A replay reads one range per update and slice, however small. So a segment has at most this many updates for
+# each 8 MiB of a slice (journal/model-checkpoints.md).
+_MAX_LOGGED_UPDATE_COUNT = 1024
 _MAX_UPDATES_PER_BLOCK = 128  # In a round of sampled updates; see ledger/sampling_rule.py.
 
 
@@ -394,7 +397,7 @@ class Aggregator:
         return msgspec.structs.replace(base, anchor=anchor, differences=(), log=log)
 
     def _may_log_version(self, state: AggregationState, updates: list[AcceptedUpdate]) -> bool:
-        """A segment ends before its updates have more bytes than a checkpoint."""
+        """A segment ends before its replay costs much more than the load of a checkpoint."""
         base = state.model
         if base is None or base.anchor is None or not updates or state.is_checkpoint_due:
             return False
@@ -405,6 +408,7 @@ class Aggregator:
             and self._is_model_cached
             and base.checkpoint.last_update_number >= state.min_log_start_number
             and base.version - base.checkpoint.version < MAX_LOGGED_VERSION_COUNT
+            and update_count < _MAX_LOGGED_UPDATE_COUNT * max(1, self._worker.layout.slice_byte_count >> 23)
             and update_count * mean_byte_count < self._version_byte_count
             and all(update.weight and not update.is_lost for update in updates)
         )
