@@ -68,23 +68,50 @@ def add_plan_options(command: Callable[..., None]) -> Callable[..., None]:
         callback=split_triples,
         help="Replaces the one phase of --phase-seconds at --load-fraction. Repeatable.",
     )(command)
+    description = "At the start of this phase, half of the members vanish."
+    command = click.option("--vanish", "vanishing_phase", metavar="NAME", help=description)(command)
+    description = "At the start of this phase, one member joins with that many pre-tagged records."
+    command = click.option("--join", "large_join", type=(str, int), metavar="NAME RECORDS", help=description)(
+        command
+    )
+    description = "During this phase, that many more trainers run at the pace of the others."
+    command = click.option("--surge", type=(str, int), metavar="NAME TRAINERS", help=description)(command)
     description = "Has the previous release. Rehearse an upgrade, a backup, a lost site and a restore."
     return click.option("--previous-python", help=description)(command)
 
 
 def create_plan(
-    previous_python: str | None, previous_load_ratio: float, phases: list[tuple[Any, ...]], **options: Any
+    previous_python: str | None,
+    previous_load_ratio: float,
+    phases: list[tuple[Any, ...]],
+    vanishing_phase: str | None,
+    large_join: tuple[str, int] | None,
+    surge: tuple[str, int] | None,
+    **options: Any,
 ) -> Plan:
     if previous_python and phases:
         raise click.UsageError("a rehearsal has its own phases, so --previous-python excludes --phase")
-    if len({name for name, *_ in phases}) < len(phases):
+    names, joining_counts = {name for name, *_ in phases}, dict([large_join] if large_join else [])
+    extra_counts = dict([surge] if surge else [])
+    if len(names) < len(phases):
         raise click.UsageError("each --phase needs its own name")
+    if unknown_names := {vanishing_phase, *joining_counts, *extra_counts} - {None, *names}:
+        raise click.UsageError(f"no --phase has the name {unknown_names.pop()!r}")
     if previous_python:
         options["production_trainer_count"] = options["trainer_count"]
     return Plan(
         previous_python=previous_python and os.path.abspath(previous_python),
         previous_load_fraction=previous_load_ratio * options["load_fraction"],
-        phases=[Phase(*part) for part in phases]
+        phases=[
+            Phase(
+                name,
+                *numbers,
+                name == vanishing_phase,
+                joining_counts.get(name, 0),
+                extra_counts.get(name, 0),
+            )
+            for name, *numbers in phases
+        ]
         or [Phase("steady", options["phase_seconds"], options["load_fraction"])],
         **options,
     )

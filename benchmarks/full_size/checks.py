@@ -29,11 +29,11 @@ async def check_cluster(context: Context, cluster: ClusterDirectory, prefix: str
         testbed, weights = Testbed(cluster, router, {}), await fetch_model(cluster)
         updates, versions = await list_updates(router, 0, 2**31), await list_versions(router)
         violations = await compare_totals(testbed, sum(update.record_count for update in updates), 0)
-    await context.run_command("audit", cluster.path, is_required=False)
     is_sampled = SAMPLED_UPLOADS in cluster.read_config().plan.manifest.required_features
     model, max_divisor = context.plan.create_model(), max(SAMPLE_DIVISORS) if is_sampled else 1
-    violations["wrong_model_block"] = await asyncio.to_thread(
-        model.count_wrong_blocks, weights, updates, versions, max_divisor
+    violations["wrong_model_block"], _ = await asyncio.gather(
+        asyncio.to_thread(model.count_wrong_blocks, weights, updates, versions, max_divisor),
+        context.run_command("audit", cluster.path, is_required=False),
     )
     context.result.violations |= {prefix + kind: count for kind, count in violations.items()}
     windows = select_windows(weights, len(updates)) if is_sampled else []

@@ -13,7 +13,7 @@ import msgspec
 
 from benchmarks.full_size.member import SHARED_FRACTION, Member, MemberEnvironment, plan_corpus
 from benchmarks.full_size.pacing import CycleClock, TaskSchedule
-from benchmarks.full_size.plan import RunDirectory
+from benchmarks.full_size.plan import Phase, RunDirectory
 from benchmarks.full_size.results import LoadLog, WaitKind
 from benchmarks.full_size.stand_in import StandInDownloader
 from bodega.bench.crowd import FIRST_TEXT_SHARED_ID
@@ -27,6 +27,8 @@ logger = logging.getLogger(__name__)
 
 _GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
 _FIRST_PASSIVE_NUMBER, FIRST_JOINER_NUMBER = 100_000, 200_000  # Trainers count from 1.
+_FIRST_LARGE_JOINER_NUMBER, _FIRST_EXTRA_NUMBER = 290_000, 400_000
+_EXTRA_TASK_COUNT = 12
 _LOOP_CHECK_SECONDS = 0.1
 _STOP_TIMEOUT_SECONDS = 120.0
 
@@ -50,14 +52,14 @@ class LoadWorker:
         self._clock = CycleClock(plan.compute_cycle_seconds(plan.first_load_fraction))
         self._passive_sessions: list[Session] = []
         self._members: dict[asyncio.Task[None], Member] = {}
-        self._schedules: list[asyncio.Task[None]] = []  # They run until `stop_load`.
+        self._schedules: list[asyncio.Task[None]] = []  # `stop_load` cancels them.
         logging.basicConfig(format="%(asctime)s %(name)s %(message)s")
 
     async def __aexit__(self, *_: object) -> None:
         await cancel_tasks([*self._schedules, *self._members])
 
-    async def set_load_fraction(self, load_fraction: float) -> None:
-        self._clock.set_cycle_seconds(self._plan.compute_cycle_seconds(load_fraction))
+    async def apply_phase(self, phase: Phase) -> None:
+        self._clock.set_cycle_seconds(self._plan.compute_cycle_seconds(phase.load_fraction))
 
     async def take_log(self) -> LoadLog:
         """Return the entries since the previous call."""
@@ -68,7 +70,9 @@ class LoadWorker:
         return self._log.move_entries(LoadLog())
 
     async def stop_load(self) -> LoadLog:
-        self._log.errors += [repr(task.exception()) for task in self._schedules if task.done()]
+        self._log.errors += [
+            repr(task.exception()) for task in self._schedules if task.done() and task.exception()
+        ]
         await cancel_tasks(self._schedules)
         for member in self._members.values():
             member.client.stop()
@@ -107,13 +111,32 @@ class TrainerWorker(LoadWorker):
         self._schedules += map(asyncio.create_task, schedules)
         return self
 
-    async def _run_slot(self, slot: int) -> None:
-        plan = self._plan
+    async def apply_phase(self, phase: Phase) -> None:
+        """The passive members that vanish stay away, and the trainers get successors."""
+        await super().apply_phase(phase)
+        for slot in range(phase.extra_trainer_count)[self._config.index :: self._config.count]:
+            self._schedules.append(asyncio.create_task(self._run_extra_slot(slot, phase)))
+        if phase.has_vanishing_members:
+            for task in list(self._members)[::2]:
+                self._kill_member(task)
+            vanished_sessions, self._passive_sessions = (
+                self._passive_sessions[::2],
+                self._passive_sessions[1::2],
+            )
+            # Without its connections, a session cannot tell the ledger that it is closed.
+            await cancel_tasks([task for session in vanished_sessions for task in session._tasks])
+            await asyncio.gather(*(session._router.close() for session in vanished_sessions))
+
+    async def _create_schedule(self, slot: int) -> TaskSchedule:
+        """Return at a random point of the slot's first cycle."""
         # Speeds are log-uniform, with a mean of 1. The quantiles are evenly spread over any range of slots.
         quantile = slot * _GOLDEN_RATIO % 1
         speed = MAX_SPEED_RATIO**quantile * math.log(MAX_SPEED_RATIO) / (MAX_SPEED_RATIO - 1)
-        await self._clock.wait_until(random.Random(slot).random() / speed)
-        schedule = TaskSchedule(self._clock, speed)
+        await self._clock.wait_until(self._clock.get_position() + random.Random(slot).random() / speed)
+        return TaskSchedule(self._clock, speed)
+
+    async def _run_slot(self, slot: int) -> None:
+        plan, schedule = self._plan, await self._create_schedule(slot)
         downloader = None if slot >= plan.trainer_count - plan.production_trainer_count else self._downloader
         for number in itertools.count(slot + 1, plan.trainer_count):
             member = self._create_member(number, plan_corpus(plan, number))
@@ -121,16 +144,37 @@ class TrainerWorker(LoadWorker):
             self._start_member(member, schedule)
             await member.has_left_slot.wait()
 
+    async def _run_extra_slot(self, slot: int, phase: Phase) -> None:
+        """Its members stand for those that had joined earlier, so they download no whole anchor."""
+        plan, end_time = self._plan, asyncio.get_running_loop().time() + phase.seconds
+        schedule, record_count = await self._create_schedule(slot), plan.model_options.records_per_task
+        for number in itertools.count(_FIRST_EXTRA_NUMBER + slot, phase.extra_trainer_count):
+            corpus = plan_corpus(plan, number)
+            member = self._create_member(
+                number, msgspec.structs.replace(corpus, record_count=_EXTRA_TASK_COUNT * record_count)
+            )
+            member.has_anchor = True
+            member.create_tagged_client(slot, self._downloader)
+            self._start_member(member, schedule)
+            try:
+                async with asyncio.timeout_at(end_time):
+                    await member.has_left_slot.wait()
+            except TimeoutError:
+                member.client.stop()
+                return
+
     async def _kill_members(self) -> None:
         generator, interval_seconds = random.Random(self._config.index), self._plan.kill_interval_seconds
         await asyncio.sleep((self._config.index + 1) * interval_seconds)
         while True:
             if self._members:
-                task, member = generator.choice(list(self._members.items()))
-                member.cut_link()
-                task.cancel()
-                self._log.killed_numbers.append(member.number)
+                self._kill_member(generator.choice(list(self._members)))
             await asyncio.sleep(self._config.count * interval_seconds)
+
+    def _kill_member(self, task: asyncio.Task[None]) -> None:
+        self._members[task].cut_link()
+        task.cancel()
+        self._log.killed_numbers.append(self._members[task].number)
 
     async def _time_event_loop(self) -> None:
         """Record this process's own delays, which lengthen its members' waits."""
@@ -145,8 +189,21 @@ class JoinerWorker(LoadWorker):
     """Members that tag and register as much raw text as the run trains, train a little and leave."""
 
     async def __aenter__(self) -> Self:
-        self._schedules.append(asyncio.create_task(self._start_joiners()))
+        if self._plan.join_interval_seconds:
+            self._schedules.append(asyncio.create_task(self._start_joiners()))
         return self
+
+    async def apply_phase(self, phase: Phase) -> None:
+        """The first machine has the phase's large member, whose records are pre-tagged."""
+        await super().apply_phase(phase)
+        if phase.joining_record_count and not self._config.index:
+            number = _FIRST_LARGE_JOINER_NUMBER + self._plan.phases.index(phase)
+            corpus = plan_corpus(self._plan, number)
+            member = self._create_member(
+                number, msgspec.structs.replace(corpus, record_count=phase.joining_record_count)
+            )
+            member.create_tagged_client()
+            self._schedules.append(asyncio.create_task(self._run_until_joined(member)))
 
     async def _start_joiners(self) -> None:
         start_time = time.monotonic()
@@ -168,10 +225,17 @@ class JoinerWorker(LoadWorker):
         )
         member = self._create_member(number, corpus)
         await asyncio.to_thread(member.create_text_client)
-        task = self._start_member(member, TaskSchedule(self._clock, speed=1.0))
+        await self._run_until_joined(member)
+
+    async def _run_until_joined(self, member: Member) -> None:
+        start_time, task = time.time(), self._start_member(member, TaskSchedule(self._clock, speed=1.0))
+        is_registered = False
         while (await asyncio.wait([task], timeout=0.5))[1]:
             statistics = member.client.get_statistics()
-            if statistics.registered_record_count >= record_count and statistics.accepted_update_count:
-                self._log.joiner_numbers.append(number)
+            if not is_registered and statistics.registered_record_count >= member.record_count:
+                is_registered = True
+                self._log.add_wait(WaitKind.JOIN, start_time, time.time() - start_time)
+            if is_registered and statistics.accepted_update_count:
+                self._log.joiner_numbers.append(member.number)
                 member.client.stop()
                 return

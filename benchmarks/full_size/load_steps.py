@@ -4,10 +4,11 @@ import asyncio
 from collections.abc import Awaitable, Callable
 
 from benchmarks.full_size.context import Context
+from benchmarks.full_size.plan import Phase
 from bodega.protocol.ledger_messages import GetAggregationState
 
 
-async def run_phases(context: Context, set_load_fraction: Callable[[float], Awaitable[None]]) -> None:
+async def run_phases(context: Context, apply_phase: Callable[[Phase], Awaitable[None]]) -> None:
     """Each load machine runs this. They start together, once every slot could have submitted two tasks."""
     min_count = 2 * context.plan.trainer_count
     await context.wait_for_response(GetAggregationState(), lambda state: state.accepted_count >= min_count)
@@ -15,5 +16,5 @@ async def run_phases(context: Context, set_load_fraction: Callable[[float], Awai
     end_time = loop.time()
     for phase in context.plan.phases:
         context.start_phase(phase.name)
-        await set_load_fraction(phase.load_fraction)
+        await apply_phase(phase)
         await asyncio.sleep((end_time := end_time + phase.seconds) - loop.time())

@@ -12,7 +12,7 @@ from benchmarks.full_size.checks import check_cluster
 from benchmarks.full_size.context import Context
 from benchmarks.full_size.load import JoinerWorker, LoadConfig, LoadWorker, TrainerWorker
 from benchmarks.full_size.load_steps import run_phases
-from benchmarks.full_size.plan import RunDirectory
+from benchmarks.full_size.plan import Phase, RunDirectory
 from benchmarks.full_size.restore import restore_backup
 from benchmarks.full_size.results import MachineResult, write_result
 from benchmarks.full_size.server import run_node
@@ -68,14 +68,14 @@ async def _save_periodically(result: MachineResult, path: Path) -> None:
 async def _run_operator(context: Context) -> None:
     """The operator's `pause` ends the load, and its `resume` lets the nodes stop."""
 
-    async def ignore_load_fraction(_: float) -> None:
+    async def ignore_phase(_: Phase) -> None:
         pass
 
     async def run_steps() -> None:
         if context.plan.is_rehearsal:
             await rehearsal_steps.run_operator(context)
         else:
-            await run_phases(context, ignore_load_fraction)
+            await run_phases(context, ignore_phase)
         context.start_phase("end")
         await context.run_command("pause", context.cluster.path)
 
@@ -99,7 +99,8 @@ async def _run_load(context: Context, load_index: int) -> None:
         LoadConfig(path, index, process_count)
         for index in range(load_index, process_count, len(plan.load_hosts))
     ]
-    joiner_configs = [LoadConfig(path, load_index, len(plan.load_hosts))] * bool(plan.join_interval_seconds)
+    has_joiners = plan.join_interval_seconds or any(phase.joining_record_count for phase in plan.phases)
+    joiner_configs = [LoadConfig(path, load_index, len(plan.load_hosts))] if has_joiners else []
     await context.wait_until_healthy()
     async with (
         start_workers(TrainerWorker, configs, None) as trainers,
@@ -113,8 +114,8 @@ async def _run_load(context: Context, load_index: int) -> None:
                 for log in filter(None, await asyncio.gather(*calls)):
                     log.move_entries(context.result.load)
 
-        async def set_load_fraction(load_fraction: float) -> None:
-            await call_workers(LoadWorker.set_load_fraction, load_fraction)
+        async def apply_phase(phase: Phase) -> None:
+            await call_workers(LoadWorker.apply_phase, phase)
 
         async def collect_logs() -> None:
             while True:
@@ -123,7 +124,7 @@ async def _run_load(context: Context, load_index: int) -> None:
 
         change_load = rehearsal_steps.raise_load if plan.is_rehearsal else run_phases
         async with asyncio.TaskGroup() as group:
-            tasks = list(map(group.create_task, [collect_logs(), change_load(context, set_load_fraction)]))
+            tasks = list(map(group.create_task, [collect_logs(), change_load(context, apply_phase)]))
             await context.wait_until_paused()
             async with lock:
                 await cancel_tasks(tasks)

@@ -59,7 +59,8 @@ class Member:
     def __init__(
         self, environment: MemberEnvironment, credentials: Credentials, number: int, corpus: CorpusSpec
     ) -> None:
-        self.number = number
+        self.number, self.record_count = number, corpus.record_count
+        self.has_anchor = False  # If so, a stand-in's first download is like its later ones.
         self.has_left_slot = asyncio.Event()  # It has no full task left, or has ended.
         self._plan, self._model, self._load_log = environment.plan, environment.model, environment.log
         self._credentials = credentials
@@ -128,7 +129,8 @@ class Member:
 
         async def download_version(version: ModelVersion) -> Model:
             """Each task stands for that of another member, whose previous download is one round old."""
-            start_time, node, is_first = time.time(), self._get_gateway_node(), not self._task_count
+            start_time, node = time.time(), self._get_gateway_node()
+            is_first = not (self._task_count or self.has_anchor)
             if self._downloader and version.anchor:
                 model = await self._downloader.fetch_version(router, version, is_first)
             else:

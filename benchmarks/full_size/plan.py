@@ -35,6 +35,10 @@ class Phase(msgspec.Struct, frozen=True):
     name: str
     seconds: float
     load_fraction: float
+    # These happen at its start.
+    has_vanishing_members: bool = False
+    joining_record_count: int = 0
+    extra_trainer_count: int = 0  # Stand-ins that add to the load until its end.
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):

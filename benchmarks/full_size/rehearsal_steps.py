@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 
 from benchmarks.full_size.context import Context
-from benchmarks.full_size.plan import LOST_SITE
+from benchmarks.full_size.plan import LOST_SITE, Phase
 from bodega.protocol.features import DIFFERENCE_DOWNLOADS, ROTATED_UPLOADS
 from bodega.protocol.process_messages import GetProcessStatus
 
@@ -36,8 +36,8 @@ async def run_operator(context: Context) -> None:
     await context.run_phase("recovered")
 
 
-async def raise_load(context: Context, set_load_fraction: Callable[[float], Awaitable[None]]) -> None:
+async def raise_load(context: Context, apply_phase: Callable[[Phase], Awaitable[None]]) -> None:
     await context.wait_for_control_state(lambda control: set(FEATURES) <= set(control.enabled_features))
     # Members learn of the features at their next renewal, and then download a whole anchor.
     await asyncio.sleep(context.plan.phase_seconds / 2)
-    await set_load_fraction(context.plan.load_fraction)
+    await apply_phase(context.plan.phases[0])

@@ -22,6 +22,7 @@ class WaitKind(enum.StrEnum):
     DOWNLOAD = "download"
     FIRST_DOWNLOAD = "first_download"
     UPLOAD = "upload"  # Until the verdict.
+    JOIN = "join"  # Until a joiner has tagged and registered its corpus.
     EVENT_LOOP = "event_loop"  # A delay of the load process itself.
 
 

@@ -94,10 +94,15 @@ def expire_passive_session(result):
 @pytest.mark.timeout(700)
 def test_every_answer_is_right_and_measured_with_stand_in_members(tmp_path):
     options = "--members=200 --production-trainers=2 --parameters=3000000 --join-interval-seconds=0"
-    path = run_locally(tmp_path, options, "--phase=paced:4:0.01", "--phase=peak:8:0.04")
+    options += " --join paced 20000 --vanish peak --surge peak 4"
+    path = run_locally(tmp_path, options, "--phase=paced:4:0.01", "--phase=peak:8:0.02")
 
     phases = list_phases(results := [read_result(path)])
     assert [phase.name for phase in phases] == ["paced", "peak"]
+    load = results[0].load
+    assert len(load.killed_numbers) >= 4
+    assert len(load.joiner_numbers) == 1
+    assert sum(member.number >= 400_000 for member in load.members) >= 4
     whole_run = phases[0]._replace(start_time=results[0].usage.times[0], end_time=results[0].usage.times[-1])
     figures = describe_window(WindowSamples(results, whole_run))
     for prefix in ("Server CPU-s", "download,", "upload,", "Median fold", "Members' bytes", "Slices"):
