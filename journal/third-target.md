@@ -55,3 +55,35 @@ The open question needs separate machines: do these gains hold between sites, wi
 
 Do sampled uploads, slice owners and local downloads hold between sites, and what does the second target's load now cost? What limits the peak, and what does one slow server or an overload cost?
 One machine cannot answer it, as the last paragraph shows. The smallest cluster that does is that of the starting point: nine servers of 8 cores in three sites, and enough load machines to encode 25 updates a second.
+
+## On separate machines
+
+[`benchmarks.full_size`](../docs/performance/full-size.md) ran on nine servers and nine load machines of 8 cores. Round trips took 30, 55 and 80 ms between the sites, and 30 ms from the members. Each server had two registry processes and two stores, as in the starting point.
+The hosts were shared: up to half of a server's CPU time was stolen, on changing servers, and the tunnels between them carried 240 to 480 MB/s of plain TCP each, 3,326 in all. Each column is one run.
+
+The load differs from the starting point's. It has 216 trainers instead of 100, with corpora of 50 tasks instead of 80, and one is killed each minute. Only nine decode their downloads, since a load machine would otherwise limit the peak.
+
+| | 0.6.0 | A: 62a0aeb3 | B: 29682892 |
+|---|---|---|---|
+| Has also | | Sampled uploads, slice owners, local downloads | Checkpoints, routing by progress, moves of slices |
+| **Server CPU-s per million records** | 87 | 42.5, later 46.3 | 46.6, and 51.2 with the first moves |
+| Stores; registries; aggregators; gateways | | 17.0; 13.3; 6.9; 5.2 | 18.2; 14.3; 8.0; 5.6, and supervisors 0.6 |
+| Peak, updates/s; a round at the peak | 10.6; 378 s | 24.6; 163 s | 29.9; 134 s |
+| Servers' sent bytes at the peak, of plain TCP's | 82% | 74% | 89% |
+| Download: median, 90%, 99%, last | 2.1, 4.1, 8.8, 21 s | 1.4, 3.8, 8.1, 18 s | 1.5, 3.2, 6.5, 9.1 s |
+| Upload and acceptance: the same | 2.6, 4.2, 9.3, 20 s | 0.43, 0.69, 1.3, 2.3 s | 0.42, 0.65, 1.2, 1.9 s |
+| Fold: half, 90% and all of the servers | 7.6, 8.7, 9.3 s | 2.6, 3.6, 4.5 s | 1.0, 1.2, 1.4 s |
+| MB/s between servers: updates; versions; folds; caches | | 19; 42; 7; 4 | 19; 1.3; 8; 4 |
+| Upload p99; download p99; last server's fold, with one disk at 30 MiB/s | 48 s for uploads | 2.6; 9.4; 7.4 s | 1.8; 6.2; 9.2 s |
+| The same with the leader's link at 200 Mbit/s | 26 s for uploads | 3.2; 13.7; 8.6 s | 2.2; 9.5; 11.1 s |
+| The same with 5% loss | | 3.1; 21; 8.5 s | 1.6; 6.9; 2.0 s |
+| Checks | 322 million records | 183 million. The audit was stopped after 7 minutes. | 138 million |
+
+No check failed, and no fault lowered the rate of updates by more than 1%. B's CPU times include temporary counting of requests.
+
+- **The redesigns hold between sites.** No download or fold read crossed between sites without a fault in A, and the peak is that of the links.
+- **In A, the ledger's leader saturated** at 20 updates/s, while half of its CPU was stolen: uploads' p99 was 13 s. That and the idle servers' cost are in [idle-cost.md](idle-cost.md).
+- **A's tail was stolen CPU time.** At 15 updates/s, two servers delivered a download in a median of 6 to 8 s, and the others in 1.2 to 2.7 s. `status` blamed eight different servers for packet loss instead.
+- **In B, moving slices cost more than a slow owner.** Loading took 21 to 31% of the slices' time under faults or overload, and the CPU time per record rose to 58-69. Stolen time comes and goes within seconds, so slices moved back and forth.
+- **Early folds were the largest cost that is not a download.** 530 additions a second each read 13 KB from a store.
+- A wrong guess: that the load machines would limit the peak. With stand-ins they used 3 of 8 cores.
