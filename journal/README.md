@@ -160,6 +160,8 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Why the peak rate fell](peak-regression.md)
 - [One view of health](failure-detection.md)
 - [Routing by observed progress](routing-by-progress.md)
+- [Folds before members' transfers](admission.md)
+- [Claims past a slow registry](slow-registries.md)
 - [A warm successor, and the return of leadership](leader-warm-up.md)
 - [The rehearsal of the second target](rehearsal.md)
 - [What servers spend on no record](idle-cost.md)

@@ -8,7 +8,7 @@ An aggregator cached at most 0.9 GiB, and the scheduler gave any idle aggregator
 - **Owners.** `assign_owners` is rendezvous hashing with loads that differ by at most one slice, because a version waits for the fullest aggregator. With 477 slices on nine aggregators, removing one moves 60 to 67 slices, of which 53 must move.
 - **Early folds.** Eight times per version, or after 10 s, the active aggregator sends each owner `PrepareSlices`: the base version, the updates accepted since, and its slices. The owner loads what it lacks and adds the new updates.
 - **`FoldSlice` is unchanged, and alone decides the result.** An early fold is used only if its updates and weights are a prefix of the request's. After a skip, a restore or a change of the active aggregator, the owner otherwise starts again from the base version, whose arrays it never modifies. So nothing needs a lease or a fence, and cluster version 5 lacks only the early folds.
-- **A slow owner** keeps its slices until twice the time of the first idle aggregator has passed, and at least 2 s. Taking them earlier would cost a load and all additions.
+- **A slow owner** keeps its slices until it has taken twice as long as the median owner, and at least 2 s. Taking them earlier would cost a load and all additions. They then [move](#moving-a-slow-owners-slices).
 
 | Option | Verdict |
 |---|---|
@@ -79,5 +79,22 @@ These figures are calculated. No run of that size has been made, and a restore s
 
 ## Moving a slow owner's slices
 
-Only the active aggregator knows the owners, and a slice's state is a cache. So a move is one more input of `assign_owners`, such as a capacity per name from `bodega_slice_STAGE_seconds_total`. The next `PrepareSlices` makes the old owner drop the slice and the new one load it, before a version is due.
-That is not built. Today the slices that others take from a slow owner return to it for the next version, and each costs two loads.
+**Problem.** Idle aggregators took a slow owner's remaining slices, which returned to it for the next version, at two loads each. Its slices in flight were repeated only once the active aggregator was idle, and never if that was the slow one.
+With one link at 200 Mbit/s, the folds' p99 was 5 to 7 times the healthy one. Under [overload](admission.md), the active aggregator also missed its deadline of 10 MB/s per slice, and four aggregators were active after 47 s, each with its own fold.
+
+Only the active aggregator knows the owners, and a slice's state is a cache. So a move changes only the input of `assign_owners`.
+
+| Option | Verdict |
+|---|---|
+| The new owner loads through `PrepareSlices`, and reports when it is ready | Rejected on paper. Versions that follow each other without a pause have no such phase, and those are the ones that a slow owner causes. |
+| A capacity per owner, so that a slow one keeps a part | Rejected on paper. Removing one of nine costs the others an eighth more, and needs no estimate. |
+| **Both compute the slice, and the first result counts** | Chosen. The *holder*, which delivered the slice last, serves until the new owner wins or finishes within twice the version's time. The same rule returns slices to a recovered owner, and fills a new aggregator. |
+
+It replaces the stealing rule and the overtaking rule. It costs one repeated fold per moved slice. An owner that stays slow without reporting a defect keeps getting copies of its slices after 30 s, and no version waits for them.
+
+The first version also gave out the few slices that rendezvous hashing moves between healthy owners, in the middle of a version. A test counted nine folds of eight slices. Those now move with the next version.
+
+**The active role.** It stays with an aggregator for as long as the ledger hears of progress from any owner, and a fold that has run for long may pause for half of that time. A slow active aggregator's own slices move like any others.
+If its node has a defect, it also asks a peer to publish, between two versions. Waiting for a standby's timeout instead would cost 2 s or more.
+
+In the simulator, with slices of 0.1 s and one owner at 12 s, the first version takes under 4 s and later ones under 1.5 s. So do those during the return, with loads of 5 s (`tests/simulation/test_slow_aggregators.py`).
