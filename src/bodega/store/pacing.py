@@ -8,6 +8,7 @@ import asyncio
 import collections
 import logging
 import math
+from collections.abc import Callable
 from typing import Any
 
 from bodega.protocol.identity import Peer, Role
@@ -31,8 +32,8 @@ _MIN_BYTES_PER_SECOND = 2 * 2**20
 # Fractions of the measured rate: when a version becomes late, if it stays late, and after its publication.
 _LATE_FRACTION, _MIN_FRACTION, _RESUMED_FRACTION = 0.9, 0.5, 0.95
 _DECAY_PER_SECOND, _GROWTH_PER_SECOND = 0.97, 1.01
-# Unsent replies beyond _MAX_UNSENT_SECONDS of the rate drain in _DRAIN_SECONDS. Their member may have stopped
-# reading, so they reduce the rate only to a fraction.
+# Unsent replies and copies beyond _MAX_UNSENT_SECONDS of the rate drain in _DRAIN_SECONDS. Their receiver may
+# have stopped reading, so they reduce the rate only to a fraction.
 _MAX_UNSENT_SECONDS, _DRAIN_SECONDS, _MIN_DRAINING_FRACTION = 0.5, 2.0, 0.2
 _RELEASE_SECONDS = 10.0  # Without a queue.
 _TURN_UPDATE_COUNT = 4  # A turn covers a task's upload and the next task's download.
@@ -103,7 +104,7 @@ class PacingRule:
 
 
 def subtract_unsent_bytes(bytes_per_second: float, unsent_byte_count: int) -> float:
-    """Return the rate for new grants. Unsent replies show that earlier ones have exceeded the link's rate."""
+    """Return the rate for new grants. Unsent bytes show that earlier ones have exceeded the link's rate."""
     excess_bytes = max(0.0, unsent_byte_count - _MAX_UNSENT_SECONDS * bytes_per_second)
     return max(_MIN_DRAINING_FRACTION * bytes_per_second, bytes_per_second - excess_bytes / _DRAIN_SECONDS)
 
@@ -126,7 +127,7 @@ class TransferPacing:
             "paced_request_count": self._pacer.waiting_count,
         }
 
-    async def run(self) -> None:
+    async def run(self, count_queued_copy_bytes: Callable[[], int]) -> None:
         collector, pacer, backlog, rule = self._collector, self._pacer, BacklogMonitor(), PacingRule()
         while True:
             await collector.wait_for_pass(collector.pass_count + 1)
@@ -144,6 +145,7 @@ class TransferPacing:
                     "the model is %d updates behind, so members' transfers wait for their turn", pending_count
                 )
             self._health.report_pacing(rule.bytes_per_second < math.inf)
+            unsent_byte_count += count_queued_copy_bytes()  # They are not in `pacer.byte_count` yet.
             pacer.set_rate(subtract_unsent_bytes(rule.bytes_per_second, unsent_byte_count))
 
     def _estimate_link_bytes(self, peer: Peer, request: Request[Any]) -> int:

@@ -44,6 +44,10 @@ class PeerSender:
         self._is_sending_small_blobs = False
         self._failed_call_count = 0
 
+    @property
+    def queued_byte_count(self) -> int:
+        return self._slots.queued_cost
+
     async def start_chunk(
         self,
         member_number: int,

@@ -109,6 +109,11 @@ class Replicator:
         )
         self._small_blob_peers: tuple[Topology | None, list[str]] = None, []
 
+    def count_queued_bytes(self) -> int:
+        """Count the chunks that wait for room in a peer's window."""
+        peers = {peer for replication in self.replications.values() for peer in replication.peer_offsets}
+        return sum(self._get_sender(peer).queued_byte_count for peer in peers)
+
     async def run(self) -> None:
         while True:
             await asyncio.sleep(_UPLOADER_TIMEOUT_SECONDS / 2)

@@ -119,7 +119,7 @@ class StoreService:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._storage.log.run())
             tasks.create_task(self._collector.run())
-            tasks.create_task(self._pacing.run())
+            tasks.create_task(self._pacing.run(self._replicator.count_queued_bytes))
             tasks.create_task(self._replicator.run())
             tasks.create_task(self._reads.run())
             tasks.create_task(self._repairer.run())
