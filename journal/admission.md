@@ -38,16 +38,33 @@ Each line adds one change, in single runs at about three times the peak.
 | The same with sampled uploads | The backlog reached 1,563, and the limit of one round stopped all tasks. Granted replies had filled the write buffers for over 10 s. |
 | Unsent replies reduce the rate | 1,000. The links stayed full at half the paced rate: members had moved their slow reads to TLS, where the gateway's cache answered, and hedged them at other stores. |
 | The stores announce that they are pacing, which stops both | 528, and at most 14 s between versions |
+| The same with dense uploads, for 270 s | The backlog reached 888, with 99 s between two versions. The measured rate includes incoming bytes, so it rose above the link's, and copies piled up again. |
+| Queued copies also reduce the rate | 478 and 51 s, in 210 s |
 
 The first definition of "late" was 5 s and two versions' updates. On paper, a run whose folds have a long fixed time would always be late, and lose up to half of its rate for nothing. So the backlog must also grow from version to version, and a store must have 16 members.
 
 ## Result
 
-RESULT
+These are single runs on four cores of a busy machine, where the links set the rates. Rates are per second, without the first third of a run. "Before" already has checkpoints and routing by progress. No run lost a lease or had an update rejected.
+
+| Uploads | Code | Offered; duration | Tasks finished | Updates accepted; folded | Largest backlog | Longest time between versions | A store's peak memory |
+|---|---|---|---|---|---|---|---|
+| Dense | After, at the peak | 6.5; 75 s | 6.2 | 5.7; 3.4 | 252 | 29 s | 205 MiB |
+| | Before | 19; 100 s | 2.5 | 1.6; 1.0 | 189, and about 1,000 unfinished copies | 64 s | 445 MiB |
+| | After | 19; 150 s | 4.6 | 6.2; 6.8 | 533 | 41 s | 332 MiB |
+| | After, with 360 members | 19; 210 s | 6.5 | 5.9; 6.4 | 478 | 51 s | 328 MiB |
+| Sampled | After, at the peak | 16; 75 s | 14.0 | 15.1; 13.5 | 205 | 13 s | 180 MiB |
+| | Before | 48; 150 s | 11.9 | 12.5; 12.9 | 1,511 | 60 s | 249 MiB |
+| | After | 48; 150 s | 13.9 | 14.3; 11.4 | 528 | 14 s | 258 MiB |
+
+Only the run with 360 members has the last step above. The rate of folded updates moves in steps of a whole version, so it is the least exact.
+Three times the peak thus leaves at least 90% of the limit, except for the dense run of 150 s, whose downloads were still behind its uploads. The slowest 1% of transfers take 54 to 144 s there, since most members must wait somewhere.
+At the dense peak, the backlog already grows, and some stores pace.
 
 ## Limits
 
 - **Nothing waits until a version is late**, which took about 25 s here. What is granted by then must drain first. A chunk is the same 1 MiB as in the target, on links 36 times slower, so this benchmark exaggerates that.
 - **The backlog's limits stay**: `max_pending_bytes`, `max_pending_update_count`, and one round. They are settings of 0.6.0, and a stopped aggregator has no rate to follow.
 - **Not measured:** an overload of the disks or of the aggregators' CPUs, members on slow links, and separate machines. Reads through HTTP caches are not paced.
+- **A store's disk also keeps the updates since the last checkpoint.** The stores held 9.7 GB after 210 s of dense uploads, of which the backlog's copies were at most 3 GB. No run was long enough to show that figure level off.
 - **A store does not see its aggregator's incoming reads**, so those get their share only because the rate falls.

@@ -90,7 +90,9 @@ Only the active aggregator knows the owners, and a slice's state is a cache. So 
 | A capacity per owner, so that a slow one keeps a part | Rejected on paper. Removing one of nine costs the others an eighth more, and needs no estimate. |
 | **Both compute the slice, and the first result counts** | Chosen. The *holder*, which delivered the slice last, serves until the new owner wins or finishes within twice the version's time. The same rule returns slices to a recovered owner, and fills a new aggregator. |
 
-It replaces the stealing rule and the overtaking rule. It costs one repeated fold per moved slice. An owner that stays slow without reporting a defect keeps getting copies of its slices after 30 s, and no version waits for them.
+It replaces the stealing rule and the overtaking rule. It costs one repeated fold per moved slice.
+
+At first a slow owner got its slices back after 30 s each time. On nine machines, one slower host then lost them five times in seven minutes, and the servers' CPU time per record was a tenth higher than while no slice moved. So each relapse now multiplies that time by four, and a returning owner that is late twice counts as one. That was not measured again.
 
 The first version also gave out the few slices that rendezvous hashing moves between healthy owners, in the middle of a version. A test counted nine folds of eight slices. Those now move with the next version.
 

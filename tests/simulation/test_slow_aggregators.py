@@ -81,10 +81,12 @@ def test_slices_leave_a_slow_owner_and_return_while_their_holders_serve(monkeypa
         assert folds.counts.total() == SLICE_COUNT
 
         await asyncio.sleep(30)  # It gets its slices again, but is still slow.
-        assert await folds.publish_version() < 1.5
-        assert folds.counts[victim] > 0
+        for is_tried in (True, True, False, False):
+            assert await folds.publish_version() < 1.5
+            assert (folds.counts[victim] > 0) == is_tried
+            await asyncio.sleep(40)
 
-        await asyncio.sleep(15)
+        await asyncio.sleep(20)
         folds.slice_seconds[victim], folds.load_seconds = 0.1, 5.0
         for _ in range(4):
             assert await folds.publish_version() < 1.5

@@ -30,6 +30,8 @@ _CALL_TIMEOUT_SECONDS = 3600.0  # A slow call is overtaken long before that.
 _SLOW_OWNER_RATIO = 2.0  # To the median owner. It doubles while fewer than half have finished.
 _COLD_SLICE_WEIGHT = 3  # A slice that must be loaded first counts as this many.
 _EXCLUSION_SECONDS = 30.0  # An aggregator that has failed or was slow owns no slice for this long.
+# Each relapse multiplies the time for a slow one, because each move costs a load and a second fold.
+_RELAPSE_FACTOR, _MAX_SLOW_SECONDS = 4, 3600.0
 
 _Call = asyncio.Task[FoldedSlice | BodegaError]
 
@@ -58,6 +60,8 @@ class SliceScheduler:
         self._min_timeout_seconds = min_timeout_seconds
         self._exclusion_ends: dict[str, float] = {}  # After a failure. Such an aggregator gets no call.
         self._slow_ends: dict[str, float] = {}
+        self._slow_seconds: dict[str, float] = {}  # The length of each one's last such period.
+        self._late_pairs: set[tuple[str, int]] = set()  # New owners that were late with that slice.
         self._owners: tuple[str, ...] = ()  # By slice index.
         self._holders: list[str] = []
         self._calls: dict[_Call, str] = {}  # With those that an earlier version has not waited for.
@@ -184,16 +188,28 @@ class SliceScheduler:
         name, now = self._calls.pop(call), asyncio.get_running_loop().time()
         if call.cancelled() or call.exception() is not None:
             return
-        if isinstance(outcome := call.result(), FoldedSlice):
-            # A new owner that finishes second takes the slice if it is not much slower than the version.
-            is_in_time = now - fold.start_time <= _SLOW_OWNER_RATIO * (fold.end_time - fold.start_time)
-            if index not in fold.results or (is_in_time and name == self._owners[index]):
-                self._holders[index] = name
-            fold.results.setdefault(index, outcome)
-        elif index not in fold.results and name == self._name:
+        outcome = call.result()
+        if index in fold.results:
+            if name == self._owners[index] != self._holders[index]:
+                is_in_time = now - fold.start_time <= _SLOW_OWNER_RATIO * (fold.end_time - fold.start_time)
+                self._judge_new_owner(name, index, is_in_time and isinstance(outcome, FoldedSlice), now)
+        elif isinstance(outcome, FoldedSlice):
+            fold.results[index], self._holders[index] = outcome, name
+            self._late_pairs.discard((name, index))
+        elif name == self._name:
             fold.own_errors[index] = outcome
-        elif index not in fold.results:
+        else:
             self._exclude_peer(fold, name, outcome)
+
+    def _judge_new_owner(self, name: str, index: int, is_in_time: bool, now: float) -> None:
+        """It has finished after the holder. It may be late once, because it had to load the slice."""
+        if is_in_time:
+            self._holders[index] = name
+            self._late_pairs.discard((name, index))
+        elif (name, index) in self._late_pairs:
+            self._mark_slow(name, now)
+        elif self._slow_ends.get(name, 0.0) <= now:
+            self._late_pairs.add((name, index))
 
     def _exclude_peer(self, fold: _VersionFold, name: str, reason: object) -> None:
         logger.warning("continuing without aggregator %s: %s", name, reason)
@@ -225,7 +241,16 @@ class SliceScheduler:
             if (seconds := now - fold.busy_times[name]) > max_seconds and name not in fold.slow_names:
                 logger.warning("moving the slices of aggregator %s, which has taken %.1f s", name, seconds)
                 fold.slow_names.add(name)
-        self._slow_ends |= dict.fromkeys(fold.slow_names & busy_loads.keys(), now + _EXCLUSION_SECONDS)
+        for name in sorted(fold.slow_names & busy_loads.keys()):
+            self._mark_slow(name, now)
+
+    def _mark_slow(self, name: str, now: float) -> None:
+        if (end_time := self._slow_ends.get(name, -math.inf)) <= now:
+            is_relapse = now - end_time < _MAX_SLOW_SECONDS
+            seconds = _RELAPSE_FACTOR * self._slow_seconds[name] if is_relapse else _EXCLUSION_SECONDS
+            self._slow_seconds[name] = min(seconds, _MAX_SLOW_SECONDS)
+        self._slow_ends[name] = now + self._slow_seconds[name]
+        self._late_pairs = {pair for pair in self._late_pairs if pair[0] != name}
 
     async def _send_preparation(self, name: str, request: PrepareSlices) -> None:
         with contextlib.suppress(BodegaError):

@@ -111,7 +111,7 @@ class Replicator:
 
     def count_queued_bytes(self) -> int:
         """Count the chunks that wait for room in a peer's window."""
-        peers = {peer for replication in self.replications.values() for peer in replication.peer_offsets}
+        peers = self._router.topology.active_stores if self.replications else ()
         return sum(self._get_sender(peer).queued_byte_count for peer in peers)
 
     async def run(self) -> None:
