@@ -100,3 +100,4 @@ The first version also gave out the few slices that rendezvous hashing moves bet
 If its node has a defect, it also asks a peer to publish, between two versions. Waiting for a standby's timeout instead would cost 2 s or more.
 
 In the simulator, with slices of 0.1 s and one owner at 12 s, the first version takes under 4 s and later ones under 1.5 s. So do those during the return, with loads of 5 s (`tests/simulation/test_slow_aggregators.py`).
+One run of `bodega bench --scenario slow-server --case link`, with 8 million parameters, then had a p99 of folds of 1.2 times the healthy one, and of claims 1.9 times: 34 ms.
