@@ -40,5 +40,7 @@ So the loop ends at the first step with learning rate 0, which trains nothing. A
 
 ## What remains
 
+The change deleted 1,450 lines of source and added 1,207, far from the expected net 1,500. The comparison of deltas, the version counters and the isolation of FP16 records had to stay.
+
 K300 keeps the cases in which nothing is discontinuous: a placeholder, a removed row, and marked steps of a copy. `wrappers.py` still scans the heap for DDP, and `optimizer_step.py` finds a `GradScaler` on the stack.
 Both identify an object rather than guess at a program, and without them wrong programs of 0.6.0 would pass.

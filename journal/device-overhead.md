@@ -13,6 +13,8 @@ with two device reads per tensor, and the delta went to the host in full, where 
 
 ## Encoding
 
+The device's encoder has since [lost to the host](connector-overhead.md#the-devices-encoder).
+
 The rotation of a piece is one product with a 256 x 256 matrix, so the device's encoder is plain PyTorch. It scales each block to a largest magnitude of 1 first, so that no square overflows.
 On CPU tensors it has the same error as the host's kernel, 0.3658 at 2 bits, and takes 2.6 to 6.3 s for 124 million values, against 0.15 to 0.22 s. So CPU tensors use the kernel, which also subtracts.
 
