@@ -1,6 +1,7 @@
 """Every retained version can be reproduced, bit for bit, from the stores alone."""
 
 import asyncio
+import errno
 import functools
 import shutil
 
@@ -37,6 +38,7 @@ from tests.client.test_difference_downloads import (
     list_services,
     list_stored_keys,
 )
+from tests.store.test_read_errors import fail_file_calls
 
 simulate_two_aggregators = simulate(aggregation=Aggregation.MEAN, node_count=1, aggregator_count=2)
 replay_weights = functools.partial(replay_model, describe_tensors(INITIAL))
@@ -205,6 +207,30 @@ async def test_an_unreachable_update_of_the_log_causes_a_checkpoint_but_its_vers
         assert await count_exported_updates(harness, tmp_path, 1) == 1
 
 
+@pytest.mark.parametrize("is_transient", [True, False])
+@simulate_two_aggregators
+async def test_an_update_with_a_read_error_stays_in_the_log_until_its_file_is_lost(
+    harness, tmp_path, is_transient
+):
+    router = harness.cluster.router
+    async with harness.create_client(create_texts(20)) as client:
+        await train_tasks(harness, client.iter_tasks(1), 2)
+        harness.cluster.log_checker.is_enabled = False
+        [store] = list_services(harness, "store")
+        blob = store.index.blobs[(await list_updates(router, 0, 1))[0].blob_key]
+        with fail_file_calls([blob.path], errno.EIO):
+            store._storage.withdraw_blob(blob)
+            await asyncio.sleep(15)
+            assert not (await router.call_leader(GetModelVersion())).is_logged
+            if not is_transient:
+                blob.path.unlink()
+        await asyncio.sleep(15)
+        versions = [model.version for model in await list_retained_versions(router)]
+        assert (1 in versions) == is_transient
+        if is_transient:
+            assert await count_exported_updates(harness, tmp_path, 1) == 1
+
+
 @simulate_two_aggregators
 async def test_a_lost_checkpoint_of_the_older_segment_ends_only_that_segment(harness):
     async with harness.create_client(create_texts(20)) as client:
@@ -270,6 +296,21 @@ async def test_forgetting_a_version_of_the_log_needs_a_confirmation(harness):
         assert len(await list_retained_versions(router)) == 7
         await router.call_leader(ForgetModelVersion(5, includes_log=True, wait_seconds=30.0))
         assert [model.version for model in await list_retained_versions(router)] == [0, 4, 7]
+        await asyncio.sleep(5)
+        assert list_stored_updates(harness) == []
+
+
+@simulate_two_aggregators
+async def test_forgetting_a_checkpoint_after_the_log_deletes_the_log_only_on_request(harness, monkeypatch):
+    router = harness.cluster.router
+    async with harness.create_client(create_texts(20)) as client:
+        await train_tasks(harness, tasks := client.iter_tasks(1), 3)
+        monkeypatch.setattr(aggregator, "MAX_LOGGED_VERSION_COUNT", 0)
+        assert list_segments(await train_tasks(harness, tasks, 2)) == [(0, (1, 2, 3))]
+        await router.call_leader(ForgetModelVersion(4))
+        assert [model.version for model in await list_retained_versions(router)] == [0, 1, 2, 3, 5]
+        await router.call_leader(ForgetModelVersion(4, includes_log=True, wait_seconds=30.0))
+        assert [model.version for model in await list_retained_versions(router)] == [0, 5, 6]
         await asyncio.sleep(5)
         assert list_stored_updates(harness) == []
 

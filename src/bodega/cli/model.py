@@ -133,7 +133,7 @@ def list_versions(cluster: ClusterDirectory, as_json: bool) -> None:
 @cluster_argument
 @click.option("--version", type=click.IntRange(0, 2**48), required=True, help="Any but the newest.")
 @click.option(
-    "--include-log", is_flag=True, help="Also delete the logged versions and updates that share its data."
+    "--include-log", is_flag=True, help="Also delete the log's segments up to it, with their updates."
 )
 def forget_version(cluster: ClusterDirectory, version: int, include_log: bool) -> None:
     """Delete a retained version permanently, or acknowledge that it is lost."""

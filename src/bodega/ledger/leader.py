@@ -341,15 +341,19 @@ class LedgerLeader:
             )
         await self._commit_command(commands.ForgetVersionCommand(version))
 
-        def has_left_log() -> bool:
-            return live.model is None or live.model.find_segment(version) is None
+        def list_checkpoints() -> list[messages.ModelVersion]:
+            """Return the checkpoints of the log's segments up to `version`, which may be in none."""
+            log = live.model.log if live.model else ()
+            return [part.checkpoint for part in log if part.checkpoint.version <= version]
 
-        if segment:
-            self._schedule.truncate_log(segment.checkpoint.last_update_number + 1)
+        if request.includes_log and (checkpoints := list_checkpoints()):
+            self._schedule.truncate_log(checkpoints[-1].last_update_number + 1)
             self._update_signal.notify_waiters()
-            await self._wait_until(self._model_signal, has_left_log, request.wait_seconds)
-            if not has_left_log():
-                raise OutcomeUnknownError(f"model version {version} stays until the next checkpoint")
+            await self._wait_until(self._model_signal, lambda: not list_checkpoints(), request.wait_seconds)
+            if list_checkpoints():
+                raise OutcomeUnknownError(
+                    f"the log up to model version {version} stays until the next checkpoint"
+                )
 
     async def set_norm_limits(self, peer: Peer, request: messages.SetNormLimits) -> Any:
         return await self._commit_command(commands.NormLimitsCommand(request.changes))

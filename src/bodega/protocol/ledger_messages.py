@@ -507,8 +507,8 @@ class ListModelVersions(LedgerRequest[list[ModelVersion]]):
 class ForgetModelVersion(LedgerRequest[None]):
     """Stop retaining a superseded version. The stores then delete its weights.
 
-    Fails with InputError if the version is in a log segment, unless `includes_log`. That segment and
-    earlier ones then leave the log with the next version. Until then, the outcome is unknown.
+    Fails with InputError if the version is in a log segment, unless `includes_log`. With that flag, every
+    segment up to the version leaves the log with the next version. Until then, the outcome is unknown.
     """
 
     roles = OPERATORS

@@ -94,3 +94,4 @@ class FindBlobs(Request[list[bool]]):
 
     roles = NODES | OPERATORS
     keys: _BlobKeys
+    includes_unreadable: bool = False  # Also True for a key that may be in a file with a read error.

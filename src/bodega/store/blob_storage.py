@@ -57,6 +57,10 @@ class SuspectFile:
     next_read_time: float = 0.0
     is_unreadable: bool = True  # Until a read shows that it is absent, or that its content is wrong.
 
+    def may_contain(self, key: BlobKey) -> bool:
+        keys = self.possible_keys
+        return keys is None or key in keys or any(blob.info.key == key for blob in self.blobs)
+
 
 class BlobStorage:
     def __init__(

@@ -150,7 +150,10 @@ class Collector:
             return
         self._min_checkpoint_number, nonce = max(self._min_checkpoint_number, number), self._nonce
         stores = self._router.topology.get_process_names(ProcessRole.STORE)
-        stores_by_key, silent_stores = await locate_blobs(self._router, stores, [key])
+        # A read error may be transient on every store, so it does not confirm a loss.
+        stores_by_key, silent_stores = await locate_blobs(
+            self._router, stores, [key], includes_unreadable=True
+        )
         if stores_by_key[key] or silent_stores:
             return
         newest = await call_ledger(self._router, GetModelVersion())  # Stores delete what has left its log.

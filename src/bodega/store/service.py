@@ -130,7 +130,11 @@ class StoreService:
 
     async def _find_blobs(self, _peer: Peer, request: FindBlobs) -> list[bool]:
         self._check_loaded()
-        return [key in self._index.blobs for key in request.keys]
+        files = self._storage.suspect_files.values() if request.includes_unreadable else ()
+        return [
+            key in self._index.blobs or any(file.is_unreadable and file.may_contain(key) for file in files)
+            for key in request.keys
+        ]
 
     async def _check_blob(self, _peer: Peer, request: CheckBlob) -> tuple[bool, bytes]:
         self._check_loaded()

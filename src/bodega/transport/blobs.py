@@ -85,18 +85,20 @@ async def download_with_cache_fallback(router: Router, download: Callable[[], Aw
     return await download()
 
 
-async def find_blobs(router: Router, store: str, keys: list[BlobKey]) -> list[BlobKey]:
+async def find_blobs(
+    router: Router, store: str, keys: list[BlobKey], includes_unreadable: bool = False
+) -> list[BlobKey]:
     """Return those of `keys` that `store` holds."""
     found_keys = []
     for start in range(0, len(keys), MAX_BATCH_BLOBS):
         batch = keys[start : start + MAX_BATCH_BLOBS]
-        is_held = await router.call_process(store, FindBlobs(batch))
+        is_held = await router.call_process(store, FindBlobs(batch, includes_unreadable))
         found_keys += [key for key, is_key_held in zip(batch, is_held, strict=True) if is_key_held]
     return found_keys
 
 
 async def locate_blobs(
-    router: Router, stores: Iterable[str], keys: list[BlobKey]
+    router: Router, stores: Iterable[str], keys: list[BlobKey], includes_unreadable: bool = False
 ) -> tuple[dict[BlobKey, set[str]], list[str]]:
     """Return for each key those of `stores` that hold it, and the stores that did not answer."""
     stores_by_key: dict[BlobKey, set[str]] = {key: set() for key in keys}
@@ -104,7 +106,7 @@ async def locate_blobs(
 
     async def ask_store(store: str) -> None:
         try:
-            for key in await find_blobs(router, store, keys):
+            for key in await find_blobs(router, store, keys, includes_unreadable):
                 stores_by_key[key].add(store)
         except RetryableError:
             silent_stores.append(store)
