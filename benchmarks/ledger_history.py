@@ -20,8 +20,8 @@ from pathlib import Path
 
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.ledger.history import UpdateEntry
-from bodega.ledger.segments import MODELS, UPDATES
 from bodega.ledger.service import LedgerService
+from bodega.ledger.storage.segments import MODELS, UPDATES
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelSlice, ModelVersion

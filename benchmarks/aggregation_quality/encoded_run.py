@@ -17,7 +17,7 @@ from bodega.aggregation.folding import UpdateAccumulator
 from bodega.codec import differences
 from bodega.codec.deltas import encode_delta
 from bodega.codec.sampling import sample_blocks
-from bodega.ledger.sampling_rule import SamplingRule
+from bodega.ledger.weights.sampling_rule import SamplingRule
 from bodega.protocol.encodings import (
     decode_rounded_slice,
     encode_rounded_slice,

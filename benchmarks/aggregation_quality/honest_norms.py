@@ -14,7 +14,7 @@ import problems
 import torch
 from simulate import OutlierCheck, compute_norms
 
-from bodega.ledger.outliers import UpdateNorms
+from bodega.ledger.weights.outliers import UpdateNorms
 from bodega.protocol.outliers import NormLimits
 
 # By problem: the rows of a short task, and the learning rates of AdamW and of SGD with momentum.

@@ -16,10 +16,10 @@ from problems import PROBLEMS, RECORD_COUNT, create_problem, summarize_losses
 
 from bodega.aggregation.folding import UpdateAccumulator
 from bodega.codec.trimmed_norm import estimate_trimmed_norm
-from bodega.ledger.outlier_rule import OutlierRule
-from bodega.ledger.outliers import NormSamples, OutlierState, UpdateNorms
-from bodega.ledger.weight_rule import WeightRule
-from bodega.ledger.weighting import Weighting
+from bodega.ledger.weights.outlier_rule import OutlierRule
+from bodega.ledger.weights.outliers import NormSamples, OutlierState, UpdateNorms
+from bodega.ledger.weights.weight_rule import WeightRule
+from bodega.ledger.weights.weighting import Weighting
 from bodega.migrations.ledger.format_4_weights import Format4WeightRule
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.outliers import ModelNorms

@@ -13,8 +13,8 @@ from typing import NamedTuple
 import numpy as np
 
 from bodega.aggregation.folding import UpdateAccumulator
-from bodega.ledger.weight_rule import WeightRule
-from bodega.ledger.weighting import Weighting
+from bodega.ledger.weights.weight_rule import WeightRule
+from bodega.ledger.weights.weighting import Weighting
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from bodega.simulation.history.mean_model import check_weights, is_mean_of_deltas
 from bodega.simulation.history.report import CheckReport, Promise

@@ -7,8 +7,8 @@ import pytest
 
 from bodega.aggregation import outer_step
 from bodega.aggregation.folding import UpdateAccumulator
-from bodega.ledger import weighting
-from bodega.ledger.weight_rule import WeightRule
+from bodega.ledger.weights import weighting
+from bodega.ledger.weights.weight_rule import WeightRule
 from bodega.protocol.ledger_messages import GetRebaseVersion
 from bodega.protocol.weights import OuterStep
 from tests.aggregation.mean_schedules import check_schedule

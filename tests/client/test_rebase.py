@@ -12,7 +12,7 @@ from bodega.client.training.rebase import rebase_update
 from bodega.client.training.update_encoding import WeightChange, encode_change
 from bodega.codec import differences
 from bodega.codec.deltas import decode_delta, encode_delta
-from bodega.ledger.submissions import Submissions
+from bodega.ledger.leader.submissions import Submissions
 from bodega.protocol.encodings import MIN_ENCODED_ELEMENTS
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import ModelVersion

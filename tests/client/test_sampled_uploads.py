@@ -14,7 +14,7 @@ from bodega.client.training import pending_update, task_state
 from bodega.codec import differences
 from bodega.codec.deltas import decode_delta, rotate_delta
 from bodega.codec.sampling import list_sampled_indexes
-from bodega.ledger.sampling_rule import SamplingRule
+from bodega.ledger.weights.sampling_rule import SamplingRule
 from bodega.protocol.errors import InputError, SampleRefusedError
 from bodega.protocol.features import ROTATED_UPLOADS, SAMPLED_UPLOADS
 from bodega.protocol.ledger_messages import AssignSampling, EnableFeature, GetModelVersion, ListUpdates

@@ -7,13 +7,13 @@ import msgspec
 import numpy as np
 
 from bodega.ledger import commands
-from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.live_state import Feed, LiveState
-from bodega.ledger.outlier_rule import OutlierRule
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
-from bodega.ledger.update_decider import UpdateDecider
-from bodega.ledger.weight_rule import choose_logged_count
+from bodega.ledger.storage.database import LedgerDatabase
+from bodega.ledger.weights.outlier_rule import OutlierRule
+from bodega.ledger.weights.update_decider import UpdateDecider
+from bodega.ledger.weights.weight_rule import choose_logged_count
 from bodega.protocol.backlog_reports import BacklogReport, SessionBacklog
 from bodega.protocol.ledger_messages import ModelVersion
 from bodega.protocol.manifest import TensorSpec

@@ -65,7 +65,10 @@ def iter_commands(generator, live):
 
 
 async def write_ledger(seed, directory):
-    from bodega.ledger.database import DATABASE_FILE_NAME, LedgerDatabase  # With the interface of 0.2.0.
+    from bodega.ledger.storage.database import (  # With the interface of 0.2.0.
+        DATABASE_FILE_NAME,
+        LedgerDatabase,
+    )
 
     async def save_database():
         await database.save_state(live)

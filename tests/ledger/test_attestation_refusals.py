@@ -5,7 +5,7 @@ from unittest import mock
 
 import pytest
 
-from bodega.ledger.attestations import AttestationHandler
+from bodega.ledger.leader.attestations import AttestationHandler
 from bodega.protocol.attestations import StartAttestation
 from bodega.protocol.errors import NotFoundError, NotLeaderError
 

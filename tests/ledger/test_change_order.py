@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 
 from bodega.cluster.operations import drain
-from bodega.ledger.change_order import ChangeOrder
+from bodega.ledger.leader.change_order import ChangeOrder
 from bodega.node.server import ServerProcess
 from bodega.protocol.errors import ConflictError, NotLeaderError
 from bodega.protocol.identity import Peer, Role

@@ -10,8 +10,8 @@ import pytest
 from msgspec.structs import replace
 
 from bodega.ledger import commands
-from bodega.ledger.database import DATABASE_FILE_NAME
-from bodega.ledger.version_gate import VersionGate
+from bodega.ledger.leader.version_gate import VersionGate
+from bodega.ledger.storage.database import DATABASE_FILE_NAME
 from bodega.migrations.ledger.finalization import save_finalization
 from bodega.migrations.messages import Finalization
 from bodega.protocol import features

@@ -3,8 +3,8 @@ import asyncio
 import msgspec
 import pytest
 
-from bodega.ledger.encoding import encode_parts
 from bodega.ledger.live_state import Feed, LiveState, Session
+from bodega.ledger.storage.encoding import encode_parts
 from bodega.protocol.versions import LATEST_CLUSTER_VERSION
 
 

@@ -7,9 +7,9 @@ import sqlite3
 
 import pytest
 
-from bodega.ledger.database import DATABASE_FILE_NAME
 from bodega.ledger.history import UpdateEntry
 from bodega.ledger.live_state import Feed, LiveState
+from bodega.ledger.storage.database import DATABASE_FILE_NAME
 from bodega.protocol.errors import CorruptionError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from tests.ledger.mean_ledger import open_database

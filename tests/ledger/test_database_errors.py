@@ -6,8 +6,8 @@ import sqlite3
 
 import pytest
 
-from bodega.ledger.database import DATABASE_FILE_NAME
 from bodega.ledger.live_state import Feed, LiveState
+from bodega.ledger.storage.database import DATABASE_FILE_NAME
 from bodega.protocol.errors import CorruptionError
 from bodega.raft.errors import is_damage_error
 from tests.ledger.mean_ledger import open_database

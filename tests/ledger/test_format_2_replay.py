@@ -8,7 +8,7 @@ import lzma
 import msgspec
 
 from bodega.ledger import commands
-from bodega.ledger.database import DATABASE_FILE_NAME
+from bodega.ledger.storage.database import DATABASE_FILE_NAME
 from tests.ledger.mean_ledger import Ledger
 from tests.ledger.released_ledgers import FIXTURE_PATH
 

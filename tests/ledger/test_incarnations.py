@@ -2,7 +2,7 @@
 
 import random
 
-from bodega.ledger.incarnations import StoreIncarnations
+from bodega.ledger.leader.incarnations import StoreIncarnations
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 
 TOPOLOGY = Topology(1, {"store": ProcessInfo("store", "node", ProcessRole.STORE, "")}, {})

@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from bodega.ledger.commands import CloseCommand, Opening, TickCommand, TimelineCommand
-from bodega.ledger.update_recorder import MAX_REFUSAL_COUNT
+from bodega.ledger.weights.update_recorder import MAX_REFUSAL_COUNT
 from bodega.protocol.errors import SessionExpiredError
 from bodega.protocol.ledger_messages import Rejection
 from tests.ledger.mean_ledger import Ledger

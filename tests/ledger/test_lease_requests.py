@@ -13,7 +13,7 @@ from tests.simulation.test_consensus_scenarios import check_scenario
 
 
 def test_requests_that_exceed_one_log_entry_wait_for_the_next_tick(monkeypatch):
-    monkeypatch.setattr("bodega.ledger.leader._MAX_QUEUED_REQUESTS_PER_SESSION", MAX_COMMAND_BYTES)
+    monkeypatch.setattr("bodega.ledger.leader.leases._MAX_QUEUED_REQUESTS_PER_SESSION", MAX_COMMAND_BYTES)
 
     async def send_openings(cluster):
         await asyncio.sleep(1)

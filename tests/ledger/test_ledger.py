@@ -14,8 +14,8 @@ import numpy as np
 import pytest
 
 from bodega.ledger import commands
-from bodega.ledger.database import DATABASE_FILE_NAME
 from bodega.ledger.service import LedgerService
+from bodega.ledger.storage.database import DATABASE_FILE_NAME
 from bodega.protocol import errors
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.aggregator_messages import FoldedSlice

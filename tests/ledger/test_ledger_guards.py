@@ -9,8 +9,9 @@ import msgspec
 import pytest
 
 from bodega.cluster.planning.plan import OPERATOR
-from bodega.ledger import commands, state, validation
-from bodega.ledger.database import DATABASE_FILE_NAME
+from bodega.ledger import commands, state
+from bodega.ledger.leader import validation
+from bodega.ledger.storage.database import DATABASE_FILE_NAME
 from bodega.protocol import errors
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.history import HistoryMark
@@ -247,13 +248,13 @@ def test_cursor_from_a_lost_history_is_refused_and_drops_no_event(check_ledger, 
         with pytest.raises(errors.HistoryLostError, match=expected_message):
             raise errors.decode_error(reply.refusals[0])
         assert list(reply.batches) == [1]
-        assert not ledger.service._leader._feed.saved_positions
+        assert not ledger.service._leader._term.feed.saved_positions
 
     check_ledger(run_scenario)
 
 
 def test_full_reply_does_not_advance_the_remaining_shards(check_ledger, monkeypatch):
-    monkeypatch.setattr("bodega.ledger.feed._MAX_REPLY_BYTES", 1)
+    monkeypatch.setattr("bodega.ledger.leader.feed._MAX_REPLY_BYTES", 1)
 
     async def run_scenario(ledger):
         reply = await ledger.call(messages.ReadEvents([messages.FeedCursor(s, 0, 0) for s in (0, 1)], 0.0))

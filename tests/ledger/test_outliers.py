@@ -7,7 +7,7 @@ import math
 import pytest
 
 from bodega.ledger import commands
-from bodega.ledger.update_recorder import MAX_REFUSAL_COUNT
+from bodega.ledger.weights.update_recorder import MAX_REFUSAL_COUNT
 from bodega.protocol.errors import AccessDeniedError, InputError
 from bodega.protocol.ledger_messages import Rejection
 from bodega.protocol.manifest import TensorSpec

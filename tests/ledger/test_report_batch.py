@@ -2,7 +2,7 @@
 
 import asyncio
 
-from bodega.ledger.report_batch import ReportBatch
+from bodega.ledger.leader.report_batch import ReportBatch
 
 
 def test_only_reports_of_a_large_run_are_held_and_they_precede_the_releasing_command():

@@ -6,8 +6,8 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from bodega.ledger.sampling_rule import SamplingRule
-from bodega.ledger.weighting import Sample, Weighting
+from bodega.ledger.weights.sampling_rule import SamplingRule
+from bodega.ledger.weights.weighting import Sample, Weighting
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.blobs import format_update_blob_name
 from bodega.protocol.errors import InputError, SampleRefusedError, UpgradeNotFinalizedError

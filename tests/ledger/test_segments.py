@@ -9,10 +9,10 @@ import sqlite3
 import msgspec
 import pytest
 
-from bodega.ledger import key_runs
-from bodega.ledger.database import DATABASE_FILE_NAME
 from bodega.ledger.history import UpdateEntry
 from bodega.ledger.live_state import Feed, LiveState
+from bodega.ledger.storage import key_runs
+from bodega.ledger.storage.database import DATABASE_FILE_NAME
 from bodega.protocol.errors import CorruptionError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from bodega.simulation.deterministic.disk import FaultyDisk

@@ -7,7 +7,7 @@ import sqlite3
 
 import pytest
 
-from bodega.ledger.database import DATABASE_FILE_NAME
+from bodega.ledger.storage.database import DATABASE_FILE_NAME
 from bodega.protocol.errors import CorruptionError
 from tests.ledger.test_ledger import open_service
 from tests.ledger.test_segments import load_database, save_rows

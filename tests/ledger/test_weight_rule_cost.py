@@ -1,5 +1,5 @@
-from bodega.ledger.weight_rule import WeightRule
-from bodega.ledger.weighting import Weighting
+from bodega.ledger.weights.weight_rule import WeightRule
+from bodega.ledger.weights.weighting import Weighting
 from bodega.protocol.ledger_messages import AcceptedUpdate
 
 TASK_COUNT = 1000

@@ -9,7 +9,7 @@ import pytest
 
 from bodega.index import tag_index
 from bodega.index.manifest import IndexKind, IndexSettings
-from bodega.ledger.database_errors import translate_errors
+from bodega.ledger.storage.database_errors import translate_errors
 from bodega.protocol.errors import CorruptionError
 from bodega.raft.storage import ReplicaDirectory
 from bodega.runtime.disk import Disk

@@ -3,7 +3,7 @@
 import asyncio
 import shutil
 
-from bodega.ledger.submissions import Submissions
+from bodega.ledger.leader.submissions import Submissions
 from bodega.protocol.ledger_messages import GetModelVersion
 from tests.client.simulated import create_texts, simulate
 from tests.simulation.test_restore import copy_servers

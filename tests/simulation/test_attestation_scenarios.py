@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from bodega.client.attestation import fetch_statement
 from bodega.client.attestation_file import AttestationFile, TagBatch, VerificationError, decode_attestation
-from bodega.ledger.attestations import ATTESTATION_TIMEOUT_SECONDS
+from bodega.ledger.leader.attestations import ATTESTATION_TIMEOUT_SECONDS
 from bodega.protocol import attestations as messages
 from bodega.protocol.errors import AccessDeniedError, ConflictError, HistoryLostError, InputError
 from bodega.protocol.history import HistoryMark
@@ -107,7 +107,7 @@ def test_older_version_needs_the_operators_permit():
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(
-            "bodega.ledger.attestations.ATTESTATION_TIMEOUT_SECONDS", ATTESTATION_TIMEOUT_SECONDS / 100
+            "bodega.ledger.leader.attestations.ATTESTATION_TIMEOUT_SECONDS", ATTESTATION_TIMEOUT_SECONDS / 100
         )
         assert run_scenario(attest_older_version, 0, ClusterShape(shard_count=1)).failures == []
 

@@ -10,7 +10,7 @@ from bodega.client.fake_trainer import compute_fake_delta
 from bodega.cluster.backup.cut import fetch_cut
 from bodega.cluster.backup.download import HistoryDownload, download_model_blobs
 from bodega.cluster.backup.repository import BackupRepository
-from bodega.ledger import cuts
+from bodega.ledger.leader import cuts
 from bodega.protocol.errors import OutcomeUnknownError
 from bodega.protocol.ledger_messages import GetModelVersion
 from bodega.protocol.tensors import decode_tensors

@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from bodega.ledger.clock import LedgerClock
+from bodega.ledger.leader.clock import LedgerClock
 from bodega.protocol.topology import ProcessRole
 from bodega.raft.consensus.leader import Leader
 from bodega.simulation.deterministic.cluster import SMALL_SETTINGS, ClusterShape

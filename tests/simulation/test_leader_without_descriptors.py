@@ -4,7 +4,7 @@ import asyncio
 import errno
 from unittest import mock
 
-from bodega.ledger.block_file import BlockFile
+from bodega.ledger.storage.block_file import BlockFile
 from bodega.protocol.ledger_messages import ListUpdates
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.simulation.deterministic.cluster import SMALL_SETTINGS, ClusterShape

@@ -1,7 +1,7 @@
 """`mean` runs in the deterministic simulator, and bugs that its checks must find."""
 
 from bodega.aggregation.folding import UpdateAccumulator
-from bodega.ledger.weighting import Weighting
+from bodega.ledger.weights.weighting import Weighting
 from bodega.protocol.manifest import Aggregation
 from bodega.simulation.deterministic.cluster import ClusterShape
 from bodega.simulation.deterministic.faults import choose_shape

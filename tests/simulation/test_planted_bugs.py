@@ -14,11 +14,11 @@ from bodega.client.pipeline.offset_filter import OffsetFilter
 from bodega.client.training.batch import Mark, TaskRecords
 from bodega.gateway import freed_pages
 from bodega.index.run_set import RunSet
-from bodega.ledger.clock import LedgerClock
-from bodega.ledger.database import LedgerDatabase
-from bodega.ledger.incarnations import StoreIncarnations
-from bodega.ledger.leader import LedgerLeader
+from bodega.ledger.leader.clock import LedgerClock
+from bodega.ledger.leader.incarnations import StoreIncarnations
+from bodega.ledger.leader.leases import LeaseServer
 from bodega.ledger.state import LedgerState, Session
+from bodega.ledger.storage.database import LedgerDatabase
 from bodega.raft.consensus.recovery import Recovery
 from bodega.raft.driver.leadership import TermLeadership
 from bodega.shard import storage
@@ -105,7 +105,7 @@ def restart_leases_on_election(monkeypatch):
         leader.has_ticked = True
         return original(leader, -leader._live.time_ms if is_first_tick else elapsed_ms)
 
-    wrap_method(monkeypatch, LedgerLeader, "_commit_tick", rewind_time)
+    wrap_method(monkeypatch, LeaseServer, "_commit_tick", rewind_time)
 
 
 def ignore_freed_tags(monkeypatch):

@@ -7,7 +7,7 @@ from unittest import mock
 
 import pytest
 
-from bodega.ledger.database import LedgerDatabase
+from bodega.ledger.storage.database import LedgerDatabase
 from bodega.node import control
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.ledger_messages import RevokeMember

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from bodega.aggregation.aggregator import Aggregator
-from bodega.ledger.downloads import ModelDownloads
+from bodega.ledger.leader.downloads import ModelDownloads
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.blobs import format_update_blob_name
 from bodega.protocol.config import CONFIG_FORMAT_VERSION, NodeConfig

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from bodega.ledger.downloads import ModelDownloads
+from bodega.ledger.leader.downloads import ModelDownloads
 from bodega.protocol.aggregator_messages import FoldedSlice
 from bodega.protocol.blobs import format_model_blob_name
 from bodega.protocol.digests import hash_blob

@@ -82,7 +82,7 @@ _MIN_VERSION_CAPACITY = 32
 # A replay reads one range per update and slice, however small. So a segment has at most this many updates for
 # each 8 MiB of a slice (journal/model-checkpoints.md).
 _MAX_LOGGED_UPDATE_COUNT = 1024
-_MAX_UPDATES_PER_BLOCK = 128  # In a round of sampled updates; see ledger/sampling_rule.py.
+_MAX_UPDATES_PER_BLOCK = 128  # In a round of sampled updates; see ledger/weights/sampling_rule.py.
 
 
 class Aggregator:

@@ -7,7 +7,7 @@ import collections
 
 _MAX_BYTES = 256 * 2**20
 _ENTRY_OVERHEAD_BYTES = 512
-# A store keeps a superseded version only while it sees reads of it (ledger/downloads.py).
+# A store keeps a superseded version only while it sees reads of it (ledger/leader/downloads.py).
 _LIFETIME_SECONDS = 10.0
 
 

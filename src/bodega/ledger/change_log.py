@@ -14,7 +14,7 @@ from typing import Any
 import msgspec
 
 from bodega.ledger.commands import LoggedCommand, encode_command
-from bodega.ledger.leadership_proxy import LeadershipProxy
+from bodega.ledger.leader.leadership_proxy import LeadershipProxy
 from bodega.ledger.live_state import LiveState
 from bodega.protocol.access_messages import Change, MergeAccessRecords
 from bodega.protocol.backup_messages import ChangeBackupRecord

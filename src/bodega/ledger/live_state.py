@@ -4,11 +4,11 @@ import msgspec
 
 from bodega.ledger.curves import Curves
 from bodega.ledger.history import UpdateEntry
-from bodega.ledger.outliers import OutlierState
 from bodega.ledger.ranges import AcceptedRanges
 from bodega.ledger.retained_models import RetainedModels
 from bodega.ledger.statements import MemberStatements
-from bodega.ledger.weighting import Sample, Weighting
+from bodega.ledger.weights.outliers import OutlierState
+from bodega.ledger.weights.weighting import Sample, Weighting
 from bodega.protocol.access_messages import AccessRecords, Change
 from bodega.protocol.backup_messages import BackupRecord
 from bodega.protocol.contributions import LostLease, MemberTotals

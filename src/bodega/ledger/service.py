@@ -3,16 +3,11 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 from typing import Any, Self, get_args
 
-from bodega.ledger import access
-from bodega.ledger.accounting import AccountingRequest
-from bodega.ledger.attestations import AttestationHandler, AttestationRequest
 from bodega.ledger.change_log import LoggingLeadership, attribute_request
-from bodega.ledger.change_order import ChangeOrder
 from bodega.ledger.commands import (
     ClusterVersionCommand,
     ExclusionPoliciesCommand,
@@ -23,80 +18,33 @@ from bodega.ledger.commands import (
     decode_command,
     encode_command,
 )
-from bodega.ledger.cuts import LedgerCuts
-from bodega.ledger.database import LedgerDatabase
-from bodega.ledger.exclusions import EXCLUSION_REQUEST_TYPES
-from bodega.ledger.leader import LedgerLeader
+from bodega.ledger.leader import access, dispatch
+from bodega.ledger.leader.attestations import AttestationHandler, AttestationRequest
+from bodega.ledger.leader.change_order import ChangeOrder
+from bodega.ledger.leader.cuts import LedgerCuts
+from bodega.ledger.leader.dispatch import LedgerLeader
+from bodega.ledger.leader.revocation_gate import RevocationGate, authorize_requester
 from bodega.ledger.live_state import Feed, LiveState
-from bodega.ledger.revocation_gate import RevocationGate, authorize_requester
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
 from bodega.ledger.steering import get_steering_metrics
+from bodega.ledger.storage.database import LedgerDatabase
 from bodega.ledger.suspensions import commit_suspension, list_suspending_run_ids
 from bodega.ledger.version_schedule import VersionSchedule
 from bodega.migrations.ledger.finalization import load_finalization
 from bodega.protocol import ledger_messages as messages
-from bodega.protocol.backup_messages import ChangeBackupRecord, ReadLedgerCut
+from bodega.protocol.backup_messages import ReadLedgerCut
 from bodega.protocol.config import NodeConfig
-from bodega.protocol.curves import GetCurves, ReportEvaluation
 from bodega.protocol.errors import CorruptionError, NotLeaderError, RetryableError
 from bodega.protocol.identity import Peer, Role
-from bodega.protocol.member_messages import ListMemberNames, RecordMemberNames
 from bodega.protocol.request import GroupRequest
-from bodega.protocol.run_settings import (
-    ChangeRunSettings,
-)
-from bodega.protocol.steering_messages import FinishRun, GetSteering, SetPaused, SetSchedule, WaitUntilResumed
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.raft.interface import Leadership
 from bodega.runtime.tasks import unwrap_exception_group
 from bodega.transport.service import ServiceContext
 
-_HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awaitable[Any]]] = {
-    messages.OpenSession: LedgerLeader.open_session,
-    messages.RenewSession: LedgerLeader.renew_session,
-    messages.CloseSession: LedgerLeader.close_session,
-    messages.VerifyHistory: LedgerLeader.verify_history,
-    messages.GetSessionOwner: LedgerLeader.get_session_owner,
-    messages.ReportTask: LedgerLeader.report_task,
-    messages.GetRebaseVersion: LedgerLeader.get_rebase_version,
-    messages.AssignSampling: LedgerLeader.assign_sampling,
-    messages.AcceptUpdate: LedgerLeader.accept_update,
-    messages.AcceptMemberUpdate: LedgerLeader.accept_member_update,
-    messages.DiscardUpdate: LedgerLeader.discard_update,
-    messages.SetNormLimits: LedgerLeader.set_norm_limits,
-    messages.CountAcceptedUpdates: LedgerLeader.count_updates,
-    messages.ListUpdates: LedgerLeader.list_updates,
-    messages.GetModelVersion: LedgerLeader.get_model_version,
-    messages.GetAggregationState: LedgerLeader.get_aggregation_state,
-    messages.ReportAggregationProgress: LedgerLeader.report_aggregation_progress,
-    messages.ListModelVersions: LedgerLeader.list_model_versions,
-    messages.PublishModelVersion: LedgerLeader.publish_model_version,
-    messages.ForgetModelVersion: LedgerLeader.forget_model_version,
-    messages.GetBlobRetention: LedgerLeader.get_blob_retention,
-    messages.ReadEvents: LedgerLeader.read_events,
-    messages.WatchControlState: LedgerLeader.watch_control_state,
-    messages.SetTopology: LedgerLeader.set_topology,
-    messages.RaiseClusterVersion: LedgerLeader.raise_cluster_version,
-    messages.EnableFeature: LedgerLeader.enable_feature,
-    messages.RevokeMember: LedgerLeader.revoke_member,
-    ChangeRunSettings: LedgerLeader.change_settings,
-    GetCurves: LedgerLeader.get_curves,
-    ReportEvaluation: LedgerLeader.report_evaluation,
-    GetSteering: LedgerLeader.get_steering,
-    SetSchedule: LedgerLeader.set_schedule,
-    SetPaused: LedgerLeader.set_paused,
-    FinishRun: LedgerLeader.finish_run,
-    **dict.fromkeys(get_args(AccountingRequest), LedgerLeader.handle_accounting_request),
-    WaitUntilResumed: LedgerLeader.wait_until_resumed,
-    **dict.fromkeys(EXCLUSION_REQUEST_TYPES, LedgerLeader.handle_exclusion_request),
-    ChangeBackupRecord: LedgerLeader.change_backup_record,
-    RecordMemberNames: LedgerLeader.record_member_names,
-    ListMemberNames: LedgerLeader.list_member_names,
-    messages.GetLedgerSummary: LedgerLeader.get_summary,
-}
 REQUEST_TYPES: tuple[type[GroupRequest[Any]], ...] = (
-    *_HANDLERS,
+    *dispatch.REQUEST_TYPES,
     *access.HANDLERS,
     ReadLedgerCut,
     *get_args(AttestationRequest),
@@ -281,9 +229,9 @@ class LedgerService:
             return await self._attestations.handle_request(peer, request)
         if isinstance(request, ReadLedgerCut):
             page = await cuts.read_page(request)
-            leader.request_checkpoint(page.update_number)  # No version passes the cut until then.
+            leader.models.request_checkpoint(page.update_number)  # No version passes the cut until then.
             return page
-        response = await _HANDLERS[type(request)](leader, peer, request)
+        response = await leader.handle_request(peer, request)
         if isinstance(response, messages.AggregationState) and peer.role == Role.NODE:
             response.accepted_count = cuts.limit_aggregation(response.accepted_count)
         return response

@@ -52,7 +52,7 @@ from bodega.ledger.live_state import LiveState, Session
 from bodega.ledger.ranges import merge_ranges
 from bodega.ledger.retained_models import add_retained_model
 from bodega.ledger.steering import apply_steering
-from bodega.ledger.update_recorder import MAX_REFUSAL_COUNT, UpdateRecorder, create_update
+from bodega.ledger.weights.update_recorder import MAX_REFUSAL_COUNT, UpdateRecorder, create_update
 from bodega.protocol.contributions import LostLease, MemberTotals
 from bodega.protocol.errors import (
     AccessDeniedError,

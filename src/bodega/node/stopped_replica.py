@@ -7,8 +7,8 @@ from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
-from bodega.ledger.database import DATABASE_FILE_NAME, LedgerDatabase
 from bodega.ledger.settings import LedgerSettings
+from bodega.ledger.storage.database import DATABASE_FILE_NAME, LedgerDatabase
 from bodega.raft.consensus.log import Log
 from bodega.raft.messages import Entry, LogPosition, Membership
 from bodega.raft.segments import SegmentStore

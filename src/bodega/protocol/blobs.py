@@ -45,7 +45,7 @@ class BlobReceipt(msgspec.Struct, frozen=True):
     """Vouches that `store` holds a durable, validated copy of a blob. `mac` covers every other field."""
 
     store: str
-    # Changes whenever the store may have lost a copy; see ledger/incarnations.py.
+    # Changes whenever the store may have lost a copy; see ledger/leader/incarnations.py.
     incarnation: Annotated[bytes, msgspec.Meta(max_length=32)]
     # L2 norms of an update's floating-point deltas, and of the tensors that it marks as buffers.
     norm: float

@@ -469,7 +469,7 @@ class AggregationState(msgspec.Struct):
     """One committed prefix of the ledger, which ends at `mark`."""
 
     model: ModelVersion | None
-    accepted_count: int  # For a node, at most the update number of a backup's cut; see ledger/cuts.py.
+    accepted_count: int  # For a node, at most the update number of a backup's cut; see ledger/leader/cuts.py.
     mark: HistoryMark = START_MARK
     idle_seconds: float = 0.0  # Since the last publication, report of progress or election.
     skipped_update_numbers: tuple[int, ...] = ()  # See DiscardUpdate. Empty for a node.

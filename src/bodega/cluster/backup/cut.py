@@ -1,4 +1,4 @@
-"""Fetches a cut from the ledger's leader; see ledger/cuts.py."""
+"""Fetches a cut from the ledger's leader; see ledger/leader/cuts.py."""
 
 import asyncio
 from typing import NamedTuple

@@ -21,12 +21,12 @@ from bodega.cluster.planning.plan import ClusterPlan
 from bodega.index.kernel import WordArray
 from bodega.index.manifest import IndexSettings
 from bodega.ledger.commands import RevokeCommand
-from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.history import UpdateEntry
 from bodega.ledger.live_state import Feed, LiveState
 from bodega.ledger.retained_models import add_retained_model
 from bodega.ledger.service import create_ledger_state
 from bodega.ledger.settings import LedgerSettings
+from bodega.ledger.storage.database import LedgerDatabase
 from bodega.node import layout
 from bodega.node.run_identity import write_store_run_id
 from bodega.protocol.access_messages import Change

@@ -6,8 +6,8 @@ arithmetic is elementwise IEEE 754. To tune the leader's rule, override a method
 
 import math
 
-from bodega.ledger.outliers import MAX_WORK_SCALING, NormSample, NormSamples, UpdateNorms, scale_norm
-from bodega.ledger.stated_work import MAX_PLAUSIBLE_TOKENS
+from bodega.ledger.weights.outliers import MAX_WORK_SCALING, NormSample, NormSamples, UpdateNorms, scale_norm
+from bodega.ledger.weights.stated_work import MAX_PLAUSIBLE_TOKENS
 from bodega.protocol.outliers import LimitKind, Outlier
 
 _UNSTATED_TOKENS_PER_RECORD = 2**13  # For the limit on the integers of an update that states no work.

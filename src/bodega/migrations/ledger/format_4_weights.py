@@ -10,8 +10,8 @@ A share depends on how much work ran concurrently, never on when a version was p
 import math
 import statistics
 
-from bodega.ledger.stated_work import MAX_PLAUSIBLE_TOKENS, scale_other_statements
-from bodega.ledger.weighting import Peak, Weighting
+from bodega.ledger.weights.stated_work import MAX_PLAUSIBLE_TOKENS, scale_other_statements
+from bodega.ledger.weights.weighting import Peak, Weighting
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.weights import CountedWork, UpdateWeight, WeightDecision
 

@@ -17,11 +17,11 @@ from typing import Any, Generic, TypeVar
 import msgspec
 import numpy as np
 
-from bodega.ledger import key_runs
-from bodega.ledger.block_file import BlockFile, iter_write_steps
-from bodega.ledger.encoding import iter_slices
 from bodega.ledger.history import UpdateEntry, add_row_digests
-from bodega.ledger.key_runs import MERGE_FAN_IN, KeyRun
+from bodega.ledger.storage import key_runs
+from bodega.ledger.storage.block_file import BlockFile, iter_write_steps
+from bodega.ledger.storage.encoding import iter_slices
+from bodega.ledger.storage.key_runs import MERGE_FAN_IN, KeyRun
 from bodega.protocol.errors import CorruptionError
 from bodega.protocol.ledger_messages import ModelVersion
 from bodega.runtime.disk import Disk, link_or_copy_file

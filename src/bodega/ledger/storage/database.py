@@ -18,12 +18,12 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from bodega.ledger.database_errors import translate_errors
-from bodega.ledger.encoding import encode_parts, iter_slices
 from bodega.ledger.history import RejectionKey, UpdateEntry, add_row_digests
 from bodega.ledger.live_state import LiveState
-from bodega.ledger.segments import MODELS, TABLES, UPDATES, RowT, SegmentManifest, Segments, Table
 from bodega.ledger.settings import LedgerSettings
+from bodega.ledger.storage.database_errors import translate_errors
+from bodega.ledger.storage.encoding import encode_parts, iter_slices
+from bodega.ledger.storage.segments import MODELS, TABLES, UPDATES, RowT, SegmentManifest, Segments, Table
 from bodega.protocol.errors import CorruptionError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion, Verdict
 from bodega.protocol.versions import CLUSTER_VERSION_4, LATEST_CLUSTER_VERSION

@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 
-from bodega.ledger.block_file import BlockFile
+from bodega.ledger.storage.block_file import BlockFile
 
 MERGE_FAN_IN = 16
 _BUCKET_BIT_COUNT = 8  # A bucket has about 256 pairs, or 4 KiB.

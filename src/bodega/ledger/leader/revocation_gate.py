@@ -10,7 +10,7 @@ import contextvars
 from collections.abc import Iterator
 from typing import Any
 
-from bodega.ledger.leadership_proxy import LeadershipProxy
+from bodega.ledger.leader.leadership_proxy import LeadershipProxy
 from bodega.ledger.live_state import LiveState
 from bodega.protocol.errors import AccessDeniedError
 from bodega.protocol.identity import Peer

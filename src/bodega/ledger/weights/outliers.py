@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 
-from bodega.ledger.stated_work import MAX_PLAUSIBLE_TOKENS
+from bodega.ledger.weights.stated_work import MAX_PLAUSIBLE_TOKENS
 from bodega.protocol.outliers import REPORTED_NORM_RATIO, NormLimits
 
 MIN_OTHER_MEMBER_COUNT = 3  # With fewer samples, one member would set the median.

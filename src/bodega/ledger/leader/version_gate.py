@@ -3,7 +3,7 @@
 import asyncio
 from typing import Any
 
-from bodega.ledger.leadership_proxy import LeadershipProxy
+from bodega.ledger.leader.leadership_proxy import LeadershipProxy
 from bodega.protocol.versions import check_cluster_version
 
 

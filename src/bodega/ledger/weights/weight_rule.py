@@ -9,9 +9,9 @@ from collections.abc import Callable
 
 import msgspec
 
-from bodega.ledger.outliers import MIN_OTHER_MEMBER_COUNT
-from bodega.ledger.stated_work import scale_other_statements
-from bodega.ledger.weighting import Peak, Task, Weighting, WorkStatements
+from bodega.ledger.weights.outliers import MIN_OTHER_MEMBER_COUNT
+from bodega.ledger.weights.stated_work import scale_other_statements
+from bodega.ledger.weights.weighting import Peak, Task, Weighting, WorkStatements
 from bodega.migrations.ledger.format_4_weights import Format4WeightRule
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.limits import DEFAULT_MAX_RECORDS, MAX_UPDATE_RECORDS

@@ -1,6 +1,6 @@
 """Compares the work that members state, which the ledger cannot verify (journal/k38-stated-work.md)."""
 
-from bodega.ledger.weighting import WorkStatements
+from bodega.ledger.weights.weighting import WorkStatements
 
 MAX_PLAUSIBLE_TOKENS = 2**18  # Per record. The replay of rule version 4 depends on this value.
 

@@ -9,7 +9,7 @@ import msgspec
 from bodega.ledger.commands import AcceptCommand, DecidedAcceptCommand
 from bodega.ledger.history import History, UpdateEntry
 from bodega.ledger.live_state import LiveState, Refusal
-from bodega.ledger.outliers import NormSamples, UpdateNorms
+from bodega.ledger.weights.outliers import NormSamples, UpdateNorms
 from bodega.migrations.ledger.format_2_replay import Format2Replay
 from bodega.migrations.ledger.format_4_outliers import Format4OutlierRule
 from bodega.migrations.ledger.format_4_weights import Format4WeightRule

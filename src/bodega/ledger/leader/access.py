@@ -11,7 +11,7 @@ import msgspec
 
 from bodega.ledger import commands
 from bodega.ledger.change_log import attribute_change
-from bodega.ledger.revocation_gate import authorize_requester, check_revocation
+from bodega.ledger.leader.revocation_gate import authorize_requester, check_revocation
 from bodega.ledger.state import LedgerState
 from bodega.protocol import access_messages as messages
 from bodega.protocol import revocations

@@ -11,13 +11,13 @@ from collections.abc import Callable
 import msgspec
 
 from bodega.ledger.commands import AcceptCommand, DecidedAcceptCommand
-from bodega.ledger.outlier_rule import OutlierRule
-from bodega.ledger.sampling_rule import SamplingRule
 from bodega.ledger.state import LedgerState
 from bodega.ledger.steering import limit_stated_rate
-from bodega.ledger.update_recorder import create_update, get_update_norms
-from bodega.ledger.weight_rule import WeightRule
-from bodega.ledger.weighting import Weighting
+from bodega.ledger.weights.outlier_rule import OutlierRule
+from bodega.ledger.weights.sampling_rule import SamplingRule
+from bodega.ledger.weights.update_recorder import create_update, get_update_norms
+from bodega.ledger.weights.weight_rule import WeightRule
+from bodega.ledger.weights.weighting import Weighting
 from bodega.protocol.backlog_reports import SessionBacklog
 from bodega.protocol.errors import InputError, SampleRefusedError
 from bodega.protocol.ledger_messages import AcceptedUpdate, GetRebaseVersion, ModelVersion

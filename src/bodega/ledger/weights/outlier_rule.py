@@ -10,7 +10,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from bodega.ledger.outliers import (
+from bodega.ledger.weights.outliers import (
     MIN_OTHER_MEMBER_COUNT,
     NormSample,
     NormSamples,

@@ -8,16 +8,16 @@ import functools
 from collections.abc import Awaitable
 
 from bodega.ledger import commands
-from bodega.ledger.client_reports import ClientReports
-from bodega.ledger.incarnations import Copies, StoreIncarnations
-from bodega.ledger.outlier_rule import OutlierRule
+from bodega.ledger.leader.client_reports import ClientReports
+from bodega.ledger.leader.incarnations import Copies, StoreIncarnations
+from bodega.ledger.leader.required_features import RequiredFeatures
+from bodega.ledger.leader.validation import build_accept_command, limit_work, verify_receipts
 from bodega.ledger.ranges import contains_ranges
-from bodega.ledger.required_features import RequiredFeatures
 from bodega.ledger.retained_models import MAX_RETAINED_BYTES
 from bodega.ledger.state import LedgerState
 from bodega.ledger.steering import compute_learning_rate
-from bodega.ledger.update_decider import UpdateDecider
-from bodega.ledger.validation import build_accept_command, limit_work, verify_receipts
+from bodega.ledger.weights.outlier_rule import OutlierRule
+from bodega.ledger.weights.update_decider import UpdateDecider
 from bodega.protocol.backlog_reports import SessionBacklog
 from bodega.protocol.blobs import format_update_blob_name
 from bodega.protocol.curves import read_loss

@@ -1,0 +1,1 @@
+"""The files that hold the ledger's checkpoint and its history."""

@@ -1,0 +1,1 @@
+"""The rules for an update's weight, its sample and its refusal as an outlier."""
