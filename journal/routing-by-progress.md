@@ -72,6 +72,20 @@ No check failed after the change. Before it, the model's replay exceeded a toler
 **The goal of 1.5 times is missed** where the onset is in the percentile. The verdict takes about 2 s: 0.2 to 1 s until a call is overdue, and two trials of 0.6 s. A member's transfer that has begun at the slow server waits for that, and a healthy one takes only 0.2 s here. Cutting the server off costs about as much.
 **A tenth of a core is found late,** after 20 s. We infer that a trial's few milliseconds of CPU time often fit into one period of the quota. **Loss of 5% and 200 IOPS are not named**: at this load they leave the trial above 50 MiB/s, or start none.
 
+### Routing by itself
+
+The same scenario with `--active-members 30 --duration 13`, on 9b9923e6 with and without only these changes, alternately on an otherwise idle 32-core machine, four clusters at a time.
+**Three of the six runs exceeded their time limit** and gave no figures: one before and two after, the last on a host that withheld half of the CPU time. There, the older rule on syncs named a healthy server. That leaves two runs before and one after.
+
+| Case | Updates/s | Upload p99, s; healthy 0.11-0.15 | The same in the second half | Download p99, s; healthy 0.07-0.11 | Named after, s |
+|---|---|---|---|---|---|
+| `link:leader` | 52-63% → 90% | 11.5-11.8 → 0.56 | 5.3-6.3 → 0.12 | 0.28-1.55 → 0.11 | Never → 9 |
+| `link:follower` | 56-62% → 97% | 11.4-11.5 → 0.98 | 5.0-5.1 → 0.13 | 5.7-7.0 → 0.11 | Never → 9 |
+| `disk:leader` | 92% → 94% | 1.2-1.4 → 0.92 | 0.12-0.14 → 0.11 | 0.13-0.25 → 0.20 | 6 → 8 |
+| `disk:follower` | 91-95% → 96% | 0.85-1.25 → 0.27 | 0.12-1.23 → 0.17 | 0.09-0.13 → 0.08 | 5-8 → 10 |
+
+A phase this short has only 87 updates, so its rate is imprecise and its p99 is the onset.
+
 ### Nine machines
 
 One run each of the [full-size load](../docs/performance/full-size.md), at 168 million parameters and 6.67 updates/s, with the trials' earlier parameters. Other changes lie between the two as well. The rate of updates held in both.
