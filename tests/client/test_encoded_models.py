@@ -170,6 +170,21 @@ async def test_weights_are_never_subtracted_from_a_damaged_anchor(harness, tmp_p
     assert (await fetch_newest_version(harness, 1)).last_update_number == len(errors) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=model.DamagedModelError, reason="K841: submit raises instead")
+@simulate_mean_run
+async def test_a_member_trains_all_records_although_its_anchor_is_damaged_during_a_task(harness, tmp_path):
+    await harness.cluster.router.call_leader(EnableFeature(ROTATED_UPLOADS))
+    results = []
+    async with harness.create_client(create_texts(1), state_directory=tmp_path) as client:
+        async for task in client.iter_tasks(1):
+            weights, delta = await task.load_model(), create_delta(0)
+            await harness.train_task(task)
+            if not results:
+                damage_anchor(tmp_path)
+            results.append(await task.submit(weights={name: weights[name] + delta[name] for name in delta}))
+    assert sum(result.accepted for result in results) == 1
+
+
 @simulate_mean_run
 async def test_a_task_is_submitted_after_the_state_directory_is_deleted(harness, tmp_path):
     await harness.cluster.router.call_leader(EnableFeature(ROTATED_UPLOADS))
