@@ -29,6 +29,24 @@ Both accepted a program that 0.6.0 refused or handled correctly, and both now ha
   So the load keeps the checksums of the weights that it discards, and a return to them is refused even if it is declared.
 - An unchanged tensor passed as a frozen one, so the initial weights with `allow_unchanged=True` were accepted after steps.
 
+## Comparison with 0.6.0
+
+Forty small programs ran on both releases, with an exact F32 model, an exact BF16 model and a model with rotated updates. One counter per record showed how often it was in the update.
+
+| Program | 0.6.0 | First version | Cause and rule now |
+|---|---|---|---|
+| Loads, evaluates and restores in the last batch | 40 done, 40 trained | 4 done, 40 trained | The load's log was read only after a step. It is now read at the submission too, and the program is refused. |
+| Keeps its best checkpoint in a second loaded model | Refused only with exact updates | 40 done, 16 trained, with rotated updates | An encoded delta cannot be compared, so `submit_weights` passes the parameters of a model without steps. |
+| Rolls back inside its optimizer's `step` | Refused | 40 done, 28 trained | Every write in a step counted as that step. One that returns to a state before the step is now refused. |
+| Retries deterministically, and clamps after each step | Accepted | Refused | The retry reached the discarded weights. They now count as restored only before the first step. |
+| Rounds F32 master weights into a BF16 model | Accepted | Refused | The delta of rounded weights is not the rounded delta. Both are accepted. |
+| Normalizes a small layer that has its own optimizer | Accepted | Refused | Half of the values were counted per optimizer, and are now counted over all. |
+| Has a local parameter of the shape of a frozen tensor | Accepted | Refused | They differ only if the parameter started from that tensor's base. |
+
+Evicting the logs of freed copies would end K865, but an optimizer's reference cycles then made the verdict depend on the garbage collector, so that was dropped.
+
+A `DeclaredBatch` of `SFTTrainer` hid a template that omits text. A row that equals the trainer's own rendering of a chat shows which template was used, so that chat is checked. Other rows are not (K866).
+
 ## FP16
 
 The review proposed an error at the minimum loss scale. A record that always overflows would then stop its member until someone filters it. Instead the probe passes are gone, and one rule remains:

@@ -1,6 +1,7 @@
 """An attempt starts at a load, and `submit_weights` takes only a model of the current attempt."""
 
 # ruff: noqa: E402
+import contextlib
 import copy
 import gc
 import itertools
@@ -17,7 +18,7 @@ require_modules("torch")
 import torch
 
 import bodega
-from bodega.client.training.weight_log import Cause, WeightLog
+from bodega.client.training.weight_log import Cause, WeightLog, find_discontinuity
 from bodega.integrations.model.weights import edit_weights, start_attempt
 from bodega.integrations.pytorch import (
     TaskDataset,
@@ -322,7 +323,7 @@ def test_scalar_that_is_clamped_to_an_earlier_loaded_value_is_no_checkpoint():
         log = WeightLog([torch.tensor(loaded_value)], is_loaded=True)
         log.finish_step([torch.tensor(-1.0)])
         log.observe_parameters([torch.tensor(0.5 - loaded_value)], Cause.UNDECLARED)
-        assert log.find_violation() is None
+        assert find_discontinuity({log: slice(None)}) is None
 
 
 def test_rounded_checkpoint_of_another_process_is_refused_after_the_load(task, model):
@@ -330,3 +331,32 @@ def test_rounded_checkpoint_of_another_process_is_refused_after_the_load(task, m
     train_dataset(task, model)
     with pytest.raises(bodega.InputError, match=r"most trainable values.*edit_weights"):
         submit_weights(task, model)
+
+
+@pytest.mark.parametrize("is_declared", [False, True])
+@pytest.mark.parametrize("load_count", [1, 2])
+def test_discarded_weights_are_refused_although_no_step_follows(task, model, is_declared, load_count):
+    optimizer = torch.optim.SGD(model.parameters(), lr=1)
+    train_ten_records(task, model, optimizer)
+    batch = next(task.iter_batches(5, auto_mark=False))
+    optimizer.zero_grad()
+    model([row["id"] for row in batch.rows])["loss"].backward()
+    optimizer.step()
+    trained_counts = model.counts.detach().clone()
+    for _ in range(load_count):
+        load_weights(task, model)
+        with edit_weights(task, model) if is_declared else contextlib.nullcontext():
+            model.counts.data.copy_(trained_counts)
+    batch.mark_trained()
+    with pytest.raises(bodega.InputError, match="restored after load_weights"):
+        submit_weights(task, model)
+
+
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_retry_may_reach_the_discarded_weights_by_the_same_step_and_edit(task, model, is_declared):
+    for _ in range(2):
+        load_weights(task, model)
+        train_dataset(task, model, step_count=2)
+        with edit_weights(task, model) if is_declared else contextlib.nullcontext():
+            model.counts.data[:2] -= 0.5
+    assert submit_weights(task, model).record_count == 10

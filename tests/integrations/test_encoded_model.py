@@ -6,6 +6,7 @@ from tests.integrations.extras import require_modules
 require_modules("torch")
 
 import numpy as np
+import pytest
 import safetensors.torch
 import torch
 
@@ -36,3 +37,24 @@ def test_each_update_is_relative_to_the_loaded_weights(start_new_cluster, tmp_pa
             exported = safetensors.torch.load_file(client.download_model(path).path)["weight"].clone()
             assert torch.cosine_similarity((previous - exported).flatten(), gradient.flatten(), 0) > 0.9
             previous = exported
+
+
+def test_rotated_update_of_a_model_without_steps_must_have_the_last_weights(start_new_cluster, tmp_path):
+    model, best_model = torch.nn.Linear(601, 500, bias=False), torch.nn.Linear(601, 500, bias=False)
+    save_initial_model(model, path := tmp_path / "model.safetensors")
+    cluster = start_new_cluster(node_count=1, shard_count=1, tag_scheme="shared-key", model_path=path)
+    credentials = cluster.add_member("member", tmp_path / "m.toml")
+    with bodega.Client(credentials, bodega.Texts(["a", "b", "c"]), tmp_path / "state") as client:
+        task, checkpoints = next(client.iter_tasks()), []
+        load_weights(task, best_model)
+        load_weights(task, model)
+        optimizer = torch.optim.SGD(model.parameters(), lr=1e-4)
+        for _ in task.iter_batches(1):
+            model.weight.grad = torch.randn_like(model.weight)
+            optimizer.step()
+            checkpoints.append(model.weight.detach().clone())
+        best_model.weight.data.copy_(checkpoints[0])
+        with pytest.raises(bodega.InputError, match="not the weights after the last step"):
+            submit_weights(task, best_model)
+        best_model.weight.data.copy_(checkpoints[-1])
+        assert submit_weights(task, best_model).record_count == 3

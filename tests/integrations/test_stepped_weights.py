@@ -259,3 +259,97 @@ def test_scalar_with_an_optimizer_of_its_own_may_be_clamped_to_an_earlier_value(
             scalar.data.clamp_(min=0)
         tensors = [SubmittedTensor(parameter.detach().numpy(), None) for parameter in (weight, scalar)]
         assert not read_violation(counter, tensors)
+
+
+@pytest.mark.parametrize(("restored_index", "is_refused"), [(1, True), (3, False)])
+def test_optimizer_may_undo_only_its_own_inner_step(restored_index, is_refused):
+    class RestoringOptimizer(torch.optim.SGD):
+        def step(self):
+            if len(checkpoints) == 4:
+                super().step()
+                parameter.data.copy_(checkpoints[restored_index])
+            super().step()
+
+    parameter, checkpoints = nn.Parameter(torch.zeros(100)), []
+    torch.optim.SGD([parameter])
+    with contextlib.closing(StepCounter()) as counter:
+        counter.start()
+        optimizer = RestoringOptimizer([parameter], lr=1)
+        for parameter.grad in torch.randn(6, 100):
+            checkpoints.append(parameter.detach().clone())
+            optimizer.step()
+        reason = read_violation(counter, [SubmittedTensor(parameter.detach().numpy(), None)])
+        assert ("with earlier values" in reason) if is_refused else not reason
+
+
+def step_parameters(parameters, learning_rate=1):
+    for parameter in parameters:
+        parameter.grad = torch.randn_like(parameter)
+    torch.optim.SGD(parameters, lr=learning_rate).step()
+
+
+@pytest.mark.parametrize("edited_count", [1, 2])
+def test_half_of_the_values_are_counted_over_all_optimizers(edited_count):
+    parameters = [nn.Parameter(torch.zeros(100)) for _ in range(3)]
+    with contextlib.closing(StepCounter()) as counter:
+        counter.start()
+        for _ in range(3):
+            for parameter in parameters:
+                step_parameters([parameter])
+            for parameter in parameters[:edited_count]:
+                parameter.data.div_(parameter.data.norm())
+        tensors = [SubmittedTensor(parameter.detach().numpy(), None) for parameter in parameters]
+        assert bool(read_violation(counter, tensors)) == (edited_count == 2)
+
+
+@pytest.mark.parametrize("is_delta", [False, True])
+@pytest.mark.parametrize("is_freed", [False, True])
+@pytest.mark.parametrize("kept_count", [1, 2])
+def test_master_weights_may_be_rounded_to_the_dtype_of_the_model(is_delta, is_freed, kept_count):
+    torch.manual_seed(0)
+    bases = [torch.randn(30, 30).bfloat16() / 100, torch.ones(30).bfloat16()]  # Rounding restores the ones.
+    parameters, checkpoints = [nn.Parameter(base.float()) for base in bases], []
+    with contextlib.closing(StepCounter()) as counter:
+        counter.start()
+        for _ in range(2):
+            step_parameters(parameters, learning_rate=1e-4)
+            checkpoints.append([parameter.detach().bfloat16() for parameter in parameters])
+        tensors = [
+            SubmittedTensor(convert_to_array(values - base * is_delta), convert_to_array(base), is_delta)
+            for values, base in zip(checkpoints[kept_count - 1], bases, strict=True)
+        ]
+        if is_freed:
+            parameters.clear()
+            gc.collect()
+        assert bool(read_violation(counter, tensors)) == (kept_count == 1)
+
+
+@pytest.mark.parametrize("is_local", [False, True])
+def test_local_parameter_may_have_the_shape_of_a_frozen_tensor(is_local):
+    shared, head = nn.Parameter(torch.zeros(100)), nn.Parameter(torch.full((50,), 1.0 + is_local))
+    with contextlib.closing(StepCounter()) as counter:
+        counter.start()
+        step_parameters([shared, head])
+        pairs = [(shared.detach(), torch.zeros(100)), (torch.ones(50), torch.ones(50))]
+        tensors = [SubmittedTensor(values.numpy(), base.numpy(), is_delta=False) for values, base in pairs]
+        assert bool(read_violation(counter, tensors)) != is_local
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K865: only the first 16 copies have a log")
+def test_each_step_may_have_a_new_copy_of_the_parameters():
+    parameter = nn.Parameter(base := torch.zeros(100))
+    with contextlib.closing(StepCounter()) as counter:
+        counter.start()
+        for _ in range(20):
+            step_parameters([parameter := nn.Parameter(parameter.detach().clone())])
+        assert not read_violation(counter, [SubmittedTensor(parameter.detach().numpy(), base.numpy())])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K300: no observation follows a closure")
+def test_rollback_in_a_closure_is_found():
+    parameter = nn.Parameter(torch.zeros(100))
+    with contextlib.closing(StepCounter()) as counter:
+        counter.start()
+        step_parameters([parameter])
+        torch.optim.SGD([parameter], lr=2).step(parameter.data.zero_)
+        assert read_violation(counter, [SubmittedTensor(parameter.detach().numpy(), None)])

@@ -122,6 +122,48 @@ def test_a_collator_that_tokenizes_chats_must_declare_its_batch(cluster, tmp_pat
         assert train_task(task, model, args, data_collator=declare_chats, **options).accepted
 
 
+USER_TEMPLATE = "{% for m in messages if m.role == 'user' %}{{ m.content }}{% endfor %}"
+FULL_TEMPLATE = "{% for m in messages %}{{ m.content }}{% endfor %}"
+
+
+@pytest.mark.parametrize(
+    ("default_template", "collator_template"),
+    [
+        pytest.param(USER_TEMPLATE, None, id="default template"),
+        pytest.param(
+            FULL_TEMPLATE,
+            USER_TEMPLATE,
+            id="other template",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="K866: the collator's template is unknown"
+            ),
+        ),
+    ],
+)
+def test_a_chat_that_a_declared_batch_omits_is_refused(
+    cluster, tmp_path, default_template, collator_template
+):
+    def collate_chats(examples):
+        chats = [example["messages"] for example in examples]
+        texts = tokenizer.apply_chat_template(chats, chat_template=collator_template, tokenize=False)
+        batch = tokenizer(texts, padding=True, return_tensors="pt")
+        labels = batch["input_ids"].masked_fill(batch["attention_mask"] == 0, -100)
+        return DeclaredBatch({**batch, "labels": labels}, kept=range(len(examples)))
+
+    tokenizer, rows = create_tokenizer(), test_trl.create_rows("chat", tmp_path)
+    tokenizer.chat_template = default_template
+    args = create_config(tmp_path, dataset_kwargs={"skip_prepare_dataset": True}, remove_unused_columns=False)
+    options = {"processing_class": tokenizer, "data_collator": collate_chats}
+    with bodega.Client(
+        cluster.credentials, rows, tmp_path / "state", text_field=["id", "messages"]
+    ) as client:
+        task, model = next(client.iter_tasks()), create_lora_model()
+        with pytest.raises(bodega.InputError, match="template omits"):
+            train_task(task, model, args, **options)
+        collator_template = FULL_TEMPLATE
+        assert train_task(task, model, args, **options).accepted
+
+
 class ImageProcessor(TextProcessor):
     """It ignores the pixels. A real processor needs Pillow."""
 

@@ -12,7 +12,7 @@ import numpy as np
 
 from bodega.client.training.checksums import has_checksum
 from bodega.client.training.submitted_weights import ParameterState, SubmittedTensor, pair_tensors
-from bodega.client.training.weight_log import EDIT_ADVICE, MIN_VALUE_COUNT, Cause, WeightLog
+from bodega.client.training.weight_log import EDIT_ADVICE, Cause, WeightLog, find_discontinuity
 
 _MAX_LOG_COUNT = 16  # A loop may step new temporary parameters in each batch.
 
@@ -66,6 +66,8 @@ class SteppedWeights:
 
     def __init__(self) -> None:
         self.model_ids: set[int] = set()  # `submit_weights` sets them for its submission.
+        # It also sets these if no optimizer has stepped its model, since its delta is already encoded.
+        self.model_tensors: list[SubmittedTensor] = []
         self.submitted_ids: set[int] = set()  # Of the parameters whose change is known to be the delta.
         self.has_stepped_copy = False  # `iter_steps` has stepped parameters that `load_weights` has not set.
         self._loads = weakref.WeakKeyDictionary[Any, _TrackedLog]()  # By model. `id_set` lacks stepped ones.
@@ -124,28 +126,27 @@ class SteppedWeights:
     def find_violation(self, submission: Submission, cause: Cause) -> str | None:
         """Describe why the submission may lack a step. This synchronizes with the device."""
         self.submitted_ids, self.model_ids = self.model_ids, set()
+        tensors, self.model_tensors = self.model_tensors or submission.tensors, []
+        self.observe_parameters(cause)
+        for load in list(self._loads.values()):
+            if len(load.id_set) == len(load.ids) and (reason := load.log.find_discarded_state()):
+                return reason  # No step has followed the load.
         if not self._logs:
             return None
-        self.observe_parameters(cause)
         ids = {key for tracked in self._logs for key in tracked.ids if key in self.submitted_ids}
         is_final = not submission.allows_other_weights
         if not ids and is_final and not self._has_declared_load():
             for is_final in (True, False):  # The trainer may have reset its model after it took the delta.
                 states = (state for tracked in self._logs for state in tracked.list_states(is_final))
-                if (paired_ids := pair_tensors(states, submission.tensors)) is not None:
+                if (paired_ids := pair_tensors(states, tensors)) is not None:
                     break
             else:
                 return _OTHER_WEIGHTS_REASON
             self.submitted_ids |= (ids := paired_ids)
-        ids = ids or self._guess_submitted_ids(submission.tensors)
+        ids = ids or self._guess_submitted_ids(tensors)
         masks = {tracked.log: np.array([key in ids for key in tracked.ids]) for tracked in self._logs}
-        # A clamped scalar with an optimizer of its own often returns to an earlier value.
-        value_counts = {log: log.value_counts[mask].sum() for log, mask in masks.items()}
-        min_count = MIN_VALUE_COUNT if max(value_counts.values()) >= MIN_VALUE_COUNT else 1
-        for log, mask in masks.items():
-            stop = None if is_final else log.trained_index + 1
-            if value_counts[log] >= min_count and (reason := log.find_violation(mask, stop)):
-                return reason
+        if reason := find_discontinuity(masks, ends_at_last_step=not is_final):
+            return reason
         loaded_logs = [item.log for item in self._logs if item.log.is_loaded and not ids.isdisjoint(item.ids)]
         if self.has_stepped_copy and loaded_logs and not any(log.has_declared_write for log in loaded_logs):
             return _COPY_REASON

@@ -47,7 +47,7 @@ def pair_tensors(states: Iterable[ParameterState], tensors: Sequence[SubmittedTe
     groups = collections.defaultdict[tuple[int, ...], list[ParameterState]](list)
     for state in states:
         groups[state.shape].append(state)
-    keys = set[int]()
+    keys, has_unpaired_group = set[int](), False
     for shape, group in groups.items():
         if not (candidates := [tensor for tensor in tensors if tensor.values.shape == shape]):
             continue
@@ -60,10 +60,20 @@ def pair_tensors(states: Iterable[ParameterState], tensors: Sequence[SubmittedTe
                 paired_indices.add(index)
                 keys.add(state.key)
         unpaired = (tensor for index, tensor in enumerate(candidates) if index not in paired_indices)
-        is_stepped = any(state.key not in keys and len(set(state.checksums)) > 1 for state in group)
-        if is_stepped and any(not paired_indices or tensor.is_changed for tensor in unpaired):
+        stepped = [state for state in group if state.key not in keys and len(set(state.checksums)) > 1]
+        if stepped and any(tensor.is_changed for tensor in unpaired):
             return None
-    return keys
+        if stepped and not paired_indices:
+            if any(_may_start_from(state, samples[len(state.sample)][1]) for state in stepped):
+                return None
+            has_unpaired_group = True
+    return None if has_unpaired_group and not keys else keys
+
+
+def _may_start_from(state: ParameterState, bases: Any) -> bool:
+    """A parameter that starts from other values is local, and an unchanged tensor of its shape is frozen."""
+    is_equal = _compare_values(state.initial_sample, bases, bases, False, state.dtype)
+    return bool((is_equal | bases.isnan()).all(1).any())
 
 
 def _find_equal_tensors(
@@ -86,20 +96,32 @@ def _has_all_values(state: ParameterState, tensor: SubmittedTensor) -> bool:
     values, base = _convert_array(tensor.values), _convert_array(tensor.base)
     weights = values.to(base.dtype) + base if tensor.is_delta else values
     checksum = int(compute_checksums([weights.to(state.dtype)]))
-    if checksum == state.checksums[-1] or state.values is None:
-        return checksum == state.checksums[-1] or checksum not in state.checksums
+    if checksum == state.checksums[-1]:
+        return True
+    if state.values is None:  # Rounding to a narrower dtype can undo small steps.
+        return checksum not in state.checksums or base.itemsize < state.dtype.itemsize
     return bool(
         _compare_values(state.values.detach().cpu(), values, base, tensor.is_delta, state.dtype).all()
     )
 
 
 def _compare_values(weights: Any, submitted: Any, base: Any, is_delta: bool, dtype: Any) -> Any:
-    """Compare in the narrower of the parameter's `dtype` and the submitted one."""
+    """Compare in the narrower of the parameter's `dtype` and the submitted one.
+
+    A delta may also be that of the weights after rounding to the dtype of `base`.
+    """
     torch = sys.modules["torch"]
     wide_dtype = torch.promote_types(torch.promote_types(weights.dtype, base.dtype), torch.float32)
-    expected = weights.to(wide_dtype) - base.to(wide_dtype) if is_delta else weights
     narrow_dtype = min(dtype, submitted.dtype, key=lambda item: item.itemsize)
-    return expected.to(narrow_dtype) == submitted.to(narrow_dtype)
+    submitted = submitted.to(narrow_dtype)
+    if not is_delta:
+        return weights.to(narrow_dtype) == submitted
+
+    def compare_delta(values: Any) -> Any:
+        return (values.to(wide_dtype) - base.to(wide_dtype)).to(narrow_dtype) == submitted
+
+    is_equal = compare_delta(weights)
+    return is_equal | compare_delta(weights.to(base.dtype)) if base.itemsize < dtype.itemsize else is_equal
 
 
 def _sample_tensors(tensors: list[SubmittedTensor], indices: NDArray[np.int64]) -> tuple[Any, Any]:

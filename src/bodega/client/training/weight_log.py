@@ -11,8 +11,8 @@ import enum
 import itertools
 import sys
 import threading
-from collections.abc import Sequence
-from typing import Any, NamedTuple
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -26,6 +26,8 @@ _LOADED_SAMPLED_VALUE_COUNT = 2**13
 _MIN_SAMPLE_LENGTH = 16
 _MAX_KNOWN_STATE_COUNT = 2**14
 _MAX_UNREAD_LOG_COUNT = 16
+
+Columns: TypeAlias = NDArray[np.bool_] | slice  # Selects parameters; an optimizer may also have local ones.
 
 EDIT_ADVICE = (
     "If the write keeps the steps of exactly the records that are marked as trained, make it inside "
@@ -66,6 +68,7 @@ class _Observation(NamedTuple):
     cause: Cause
     checksums: Any
     changed_counts: Any  # Per parameter, the sampled values that changed before the batch, or else at all.
+    step_start: int | None = None  # The index of the first observation of a step that encloses this one.
 
 
 class WeightLog:
@@ -108,7 +111,10 @@ class WeightLog:
         log = copy.copy(self)
         log.layouts, log.value_counts = [self.layouts[i] for i in indices], self.value_counts[indices]
         log._observations = [
-            _Observation(item[0], *map(select_rows, item[1:])) for item in self._observations
+            item._replace(
+                checksums=select_rows(item.checksums), changed_counts=select_rows(item.changed_counts)
+            )
+            for item in self._observations
         ]
         for name in (
             "initial_samples",
@@ -133,14 +139,15 @@ class WeightLog:
 
     def start_step(self, parameters: Sequence[Any], cause: Cause, optimizer_id: int = 0) -> None:
         self.observe_parameters(parameters, cause)
-        self._step_starts[optimizer_id].append(len(self._observations))
+        self._step_starts[optimizer_id].append(len(self._observations) - 1)
 
     def finish_step(self, parameters: Sequence[Any], optimizer_id: int = 0) -> None:
         """An optimizer may write around the step of its base class, or of an optimizer that it wraps."""
         self.observe_parameters(parameters, Cause.STEP)
         if starts := self._step_starts[optimizer_id]:
-            for index in range(starts.pop(), len(self._observations) - 1):
-                self._observations[index] = self._observations[index]._replace(cause=Cause.STEP)
+            start = starts.pop()
+            for index in range(start + 1, len(self._observations) - 1):
+                self._observations[index] = self._observations[index]._replace(step_start=start)
 
     def observe_parameters(self, parameters: Sequence[Any], cause: Cause) -> None:
         checksums, samples = scan_tensors(parameters, self._sample_length)
@@ -156,39 +163,55 @@ class WeightLog:
         """Return the checksums, with one row per observation. This synchronizes with the device."""
         return _read_rows([item.checksums for item in list(self._observations)])
 
-    def find_violation(
-        self, is_checked: NDArray[np.bool_] | None = None, stop: int | None = None
-    ) -> str | None:
-        """Describe an undeclared write that is no edit, among the observations before `stop`.
+    def find_discarded_state(self) -> str | None:
+        """Describe a write that has undone the load. After a step, a retry may reach the same state."""
+        if self.discarded_checksums is None:
+            return None
+        writes = itertools.takewhile(lambda item: item.cause is not Cause.STEP, self._observations[1:])
+        rows = [self.discarded_checksums, *(item.checksums for item in (self._observations[0], *writes))]
+        discarded, loaded, *written = _read_rows(rows).tolist()
+        return _DISCARDED_REASON if discarded != loaded and discarded in written else None
 
-        `is_checked` selects the parameters, because an optimizer may also have local ones.
-        """
-        all_checksums, observations = self.read_history(), self._observations[:stop]
-        columns = slice(None) if is_checked is None else is_checked
-        checksums, value_counts = all_checksums[: len(observations), columns], self.value_counts[columns]
-        known_states = self._list_known_states()
-        discarded = checksums[0]
-        if self.discarded_checksums is not None:
-            discarded = _read_rows([self.discarded_checksums])[0, columns]
-        for index in np.flatnonzero((checksums[1:] != checksums[:-1]).any(1)) + 1:
-            is_discarded = (checksums[index] == discarded).all() and (discarded != checksums[0]).any()
-            if is_discarded and observations[index].cause is not Cause.STEP:
-                return _DISCARDED_REASON
-            if observations[index].cause is not Cause.UNDECLARED:
-                continue
-            is_written, is_equal = (
-                checksums[index] != checksums[index - 1],
-                checksums[:index] == checksums[index],
-            )
-            is_restored = is_written & is_equal.any(0) & (value_counts >= MIN_VALUE_COUNT)
-            if is_restored.any() or is_equal.all(1).any():
+    def find_restored_state(self, columns: Columns, stop: int | None) -> str | None:
+        """Describe an undeclared write of an earlier state, among the observations before `stop`."""
+        if reason := self.find_discarded_state():
+            return reason
+        all_checksums, known_states = self.read_history(), self._list_known_states()
+        checksums, is_large = all_checksums[:, columns], self.value_counts[columns] >= MIN_VALUE_COUNT
+        for index, is_written in self._iter_undeclared_writes(checksums[:stop]):
+            is_equal = checksums[:index] == checksums[index]
+            if (start := self._observations[index].step_start) is not None:
+                if is_equal[start:].all(1).any():  # An optimizer may undo its own inner step.
+                    continue
+            elif (is_written & is_large & is_equal.any(0)).any():
+                return _RESTORED_REASON
+            if is_equal.all(1).any():
                 return _RESTORED_REASON
             if _hash_state(all_checksums[index]) in known_states:
                 return _FOREIGN_REASON
-            fractions = _read_rows([observations[index].changed_counts])[0, columns] / self._sample_length
-            if (fractions * is_written) @ value_counts > max(value_counts.sum() / 2, MIN_VALUE_COUNT):
-                return _REWRITTEN_REASON
         return None
+
+    def count_rewritten_values(self, columns: Columns, stop: int | None) -> float:
+        """Estimate the most values that one undeclared write has changed outside a batch and a step."""
+        writes = [
+            (self._observations[index].changed_counts, is_written)
+            for index, is_written in self._iter_undeclared_writes(self.read_history()[:stop, columns])
+            if self._observations[index].step_start is None
+        ]
+        if not writes:
+            return 0
+        changed_counts, masks = zip(*writes, strict=True)
+        fractions = _read_rows(list(changed_counts))[:, columns] / self._sample_length
+        return float(((fractions * masks) @ self.value_counts[columns]).max())
+
+    def _iter_undeclared_writes(
+        self, checksums: NDArray[np.int64]
+    ) -> Iterator[tuple[int, NDArray[np.bool_]]]:
+        """Yield the index of each write's observation, and a mask of the columns that it has changed."""
+        masks = checksums[1:] != checksums[:-1]
+        for index in np.flatnonzero(masks.any(1)).tolist():
+            if self._observations[index + 1].cause is Cause.UNDECLARED:
+                yield index + 1, masks[index]
 
     def _count_changes(self, samples: Any) -> Any:
         return (samples != self.samples.to(samples.device)).sum(1)
@@ -228,6 +251,25 @@ class WeightLog:
             while len(_known_states) > _MAX_KNOWN_STATE_COUNT:
                 _known_states.popitem(last=False)
             return set(_known_states)
+
+
+def find_discontinuity(logs: Mapping[WeightLog, Columns], ends_at_last_step: bool = False) -> str | None:
+    """Describe an undeclared write that is no edit. The logs together have the parameters of one model.
+
+    With `ends_at_last_step`, undeclared writes after the last step or declared write are ignored.
+    """
+    value_counts = {log: log.value_counts[columns].sum() for log, columns in logs.items()}
+    # A clamped scalar with an optimizer of its own often returns to an earlier value.
+    min_count = MIN_VALUE_COUNT if max(value_counts.values()) >= MIN_VALUE_COUNT else 1
+    rewritten_count = 0.0
+    for log, columns in logs.items():
+        if value_counts[log] >= min_count:
+            stop = log.trained_index + 1 if ends_at_last_step else None
+            if reason := log.find_restored_state(columns, stop):
+                return reason
+            rewritten_count += log.count_rewritten_values(columns, stop)
+    max_count = max(sum(value_counts.values()) / 2, MIN_VALUE_COUNT)
+    return _REWRITTEN_REASON if rewritten_count > max_count else None
 
 
 def _hash_state(checksums: NDArray[np.int64]) -> int:

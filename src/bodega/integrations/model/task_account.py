@@ -119,9 +119,8 @@ class TaskAccount:
                 records.steps.start()
                 is_reload = self._is_trained_model(records, model)
                 optimizers = records.steps.list_optimizers(_list_trainable_ids(model)) if is_reload else []
-                if is_reload and records.has_marks and not starts_attempt:
-                    parameters = list_checked_parameters(model.parameters())
-                    load.discarded_checksums = compute_checksums(map(get_local_tensor, parameters))
+                if is_reload and not starts_attempt:
+                    load.discarded_checksums = self._compute_discarded_checksums(records, model)
                 if starts_attempt or is_reload or records.abandon_reason:
                     records.restart_attempt()
                     records.steps.logs_weights = not starts_attempt
@@ -149,6 +148,12 @@ class TaskAccount:
                 name for name, value in module.named_parameters(recurse=False) if value.requires_grad
             ]:
                 module._load_state_dict_pre_hooks[_HOOK_ID] = _CheckpointHook(self, module, names)
+
+    def _compute_discarded_checksums(self, records: TaskRecords, model: torch.nn.Module) -> Any:
+        """Without a step since the model's previous load, that load's discarded weights remain the last."""
+        if records.steps.parameter_ids.isdisjoint(_list_trainable_ids(model)):
+            return self._loads[model].discarded_checksums
+        return compute_checksums(map(get_local_tensor, list_checked_parameters(model.parameters())))
 
     def finish_load(self, model: torch.nn.Module) -> None:
         """Start the log of the loaded weights."""

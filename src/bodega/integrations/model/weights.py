@@ -12,6 +12,8 @@ import torch
 from bodega.client.models.model import Model, ModelTensor
 from bodega.client.models.spool import allocate_blocks
 from bodega.client.task import Task
+from bodega.client.training.checksums import has_checksum
+from bodega.client.training.submitted_weights import SubmittedTensor
 from bodega.client.training.task_state import SubmitResult
 from bodega.client.training.update_encoding import check_declared_buffers, create_seed
 from bodega.client.training.weight_change import get_rotated_bit_counts
@@ -201,6 +203,12 @@ def submit_weights(
         records.ignore_reloads()
         records.steps.weights.model_ids = set(map(id, tensors.values()))
         is_stepped = not records.steps.parameter_ids.isdisjoint(records.steps.weights.model_ids)
+        if records.steps.parameter_ids and not is_stepped and task.record_count:
+            records.steps.weights.model_tensors = [
+                SubmittedTensor(convert_to_array(tensor), ModelTensor(base, name), is_delta=False)
+                for name, tensor in tensors.items()
+                if tensor.requires_grad and has_checksum(tensor)
+            ]
         submit = task.submit if wait else task.submit_in_background
         result = submit(
             delta,

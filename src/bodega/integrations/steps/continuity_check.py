@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 import torch
 
-from bodega.client.training.weight_log import Cause, WeightLog
+from bodega.client.training.weight_log import Cause, WeightLog, find_discontinuity
 from bodega.integrations.model.task_account import get_account, list_checked_parameters
 from bodega.integrations.parallel.distributed import AnyTask, as_distributed_task
 from bodega.integrations.parallel.sharding import get_local_tensor, is_sharded
@@ -43,7 +43,7 @@ class ContinuityCheck:
     def check_history(self) -> None:
         """Raise InputError on every rank if one has found an undeclared write that is no edit."""
         self._observe_parameters()
-        reasons = self._ranks.gather_values(self._log and self._log.find_violation())
+        reasons = self._ranks.gather_values(self._log and find_discontinuity({self._log: slice(None)}))
         if reason := next(filter(None, reasons), None):
             raise InputError(f"{reason}. To end a task early, call task.stop()")
 

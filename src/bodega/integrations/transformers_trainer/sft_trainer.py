@@ -9,10 +9,12 @@ import copy
 import dataclasses
 import functools
 import json
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 import datasets
+import jinja2  # A dependency of PyTorch.
+import torch
 from trl.data_utils import is_conversational_from_value, maybe_convert_to_chatml, prepare_multimodal_messages
 from trl.trainer.sft_trainer import SFTTrainer
 
@@ -189,21 +191,19 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
     def _check_image_chats(self) -> None:
         """TRL's collator renders these chats with the processor."""
         for example in _list_examples(self._task_dataset):
-            names = ["messages"] if "messages" in example else ["prompt", "completion"]
-            if messages := [item for name in names if is_chat(example.get(name)) for item in example[name]]:
+            if messages := _list_messages(example):
                 images = [example["image"]] if "image" in example else example.get("images")
                 with _report_invalid_example(example):
-                    options = {"chat_template": self.chat_template} | read_template_variables(example)
-                    render_chat = functools.partial(
-                        self.processing_class.apply_chat_template, **options | {"tokenize": False}
-                    )
+                    render_chat = _create_renderer(self.processing_class, self.chat_template, example)
                     messages = prepare_multimodal_messages(copy.deepcopy(messages), images=images)
                     check_messages_rendered(self._tokenizer, messages, render_chat, allows_media=True)
 
     def _create_collator(self) -> Collator:
         collate_examples = self._create_unchecked_collator()
         if not (self._has_prepared_examples or self._has_default_collator):
-            return functools.partial(_require_declaration, collate_examples)
+            return _TokenizingCollator(
+                collate_examples, self.processing_class, self._tokenizer, self.chat_template
+            )
         if self._is_vision_dataset:
             self._task_dataset.ranks.call_on_first(self._check_image_chats)
         return collate_examples
@@ -243,17 +243,58 @@ def _report_invalid_example(example: Mapping[str, Any]) -> Iterator[None]:
         ) from error
 
 
-def _require_declaration(collate_examples: Collator, examples: list[Any]) -> Any:
-    """Only the member knows which template its collator renders a chat with."""
-    is_tokenized = all("input_ids" in example for example in examples)
-    batch = collate_examples(examples)
-    if not (is_tokenized or isinstance(batch, DeclaredBatch)):
-        raise InputError(
-            "data_collator tokenizes the examples itself, so it is unknown whether it keeps all of their "
-            "text, which a chat template may omit. Let SFTTrainer prepare them, or return "
-            "bodega.integrations.pytorch.DeclaredBatch(batch, kept=range(len(examples)))"
-        )
-    return batch
+def _list_messages(example: Mapping[str, Any]) -> list[Any]:
+    names = ["messages"] if "messages" in example else ["prompt", "completion"]
+    return [message for name in names if is_chat(example.get(name)) for message in example[name]]
+
+
+def _create_renderer(
+    processor: Any, chat_template: str | None, example: Mapping[str, Any]
+) -> Callable[[list[Any]], str]:
+    options = {"chat_template": chat_template} | read_template_variables(example)
+    return functools.partial(processor.apply_chat_template, **options | {"tokenize": False})
+
+
+@dataclasses.dataclass(frozen=True)
+class _TokenizingCollator:
+    """Only the member knows how its collator renders a chat, unless a row equals the trainer's rendering."""
+
+    collate_examples: Collator
+    processor: Any
+    tokenizer: Any
+    chat_template: str | None
+
+    def __call__(self, examples: list[Any]) -> Any:
+        is_tokenized = all("input_ids" in example for example in examples)
+        batch = self.collate_examples(examples)
+        if is_tokenized:
+            return batch
+        if not isinstance(batch, DeclaredBatch):
+            raise InputError(
+                "data_collator tokenizes the examples itself, so it is unknown whether it keeps all of their "
+                "text, which a chat template may omit. Let SFTTrainer prepare them, or return "
+                "bodega.integrations.pytorch.DeclaredBatch(batch, kept=range(len(examples)))"
+            )
+        rows = batch.data.get("input_ids") if isinstance(batch.data, Mapping) else None
+        if isinstance(rows, torch.Tensor) and rows.ndim == 2 and any(map(_list_messages, examples)):
+            row_texts = set(map(self._decode_ids, rows.clamp(min=0).tolist()))
+            for example in filter(_list_messages, examples):
+                self._check_example(example, row_texts)
+        return batch
+
+    def _check_example(self, example: Mapping[str, Any], row_texts: set[str]) -> None:
+        messages = _list_messages(example)
+        try:
+            render_chat = _create_renderer(self.processor, self.chat_template, example)
+            text = render_chat(messages)
+        except (jinja2.TemplateError, TypeError, ValueError):  # The collator must have another template.
+            return
+        if self._decode_ids(self.tokenizer.encode(text, add_special_tokens=False)) in row_texts:
+            with _report_invalid_example(example):
+                check_messages_rendered(self.tokenizer, messages, render_chat, allows_media=True)
+
+    def _decode_ids(self, ids: list[int]) -> str:
+        return str(self.tokenizer.decode(ids, skip_special_tokens=True)).strip()
 
 
 def _remove_declaration(collate_examples: Collator, examples: list[Any]) -> Any:
