@@ -47,6 +47,15 @@ def test_blocks_equal_those_of_the_whole_tensor(bit_count, dtype, magnitude):
     assert delta.blocks.tobytes() == expected.tobytes()
 
 
+@pytest.mark.parametrize("value", [torch.inf, torch.nan])
+def test_block_that_is_not_finite_has_a_nan_scale(value):
+    trained, base = create_tensors()
+    blocks = np.zeros_like(rotate_delta("name", base, 2, SEED, base))
+    trained[0, 300] = value
+    scales = encode_tensor("name", trained, base.ravel(), SEED, blocks).blocks["scale"]
+    assert np.flatnonzero(np.isnan(scales)).tolist() == [1]
+
+
 def test_exact_difference_is_computed_in_pieces():
     trained, base = create_tensors()
     expected = trained.numpy() - base
