@@ -11,6 +11,8 @@ import pytest
 
 from bodega.client.models import anchor_file, anchor_slices, disk_space, model, model_copy, spool
 from bodega.client.models.anchor_cache import AnchorCache
+from bodega.codec.deltas import has_large_outliers
+from bodega.codec.rotation import sum_squares
 from bodega.protocol.anchors import MAX_STEP_COUNT
 from bodega.protocol.errors import InputError
 from bodega.protocol.features import ROTATED_UPLOADS
@@ -229,3 +231,25 @@ async def test_a_model_beyond_the_memory_is_mapped_from_a_file_or_refused(harnes
         loaded.create_arrays()
     monkeypatch.setattr(model, "read_memory_limit", lambda: loaded.byte_count)
     assert_values(loaded, bytes(loaded.data))
+
+
+@simulate_mean_run
+async def test_a_load_reuses_only_the_memory_of_deleted_arrays(harness, tmp_path):
+    async with harness.create_client([]) as client:
+        loaded = await fetch_model(harness, client, None, tmp_path)
+    expected_data, kept = bytes(loaded.data), loaded.create_arrays()["bias"][1:]
+    kept[:] = 2
+    deleted = loaded.create_arrays()
+    for values in deleted.values():
+        values.fill(3)
+    del deleted, values
+    assert len(loaded._buffers._idle_buffers) == 1
+    assert_values(loaded, expected_data)
+    assert (kept == 2).all()
+
+
+@pytest.mark.parametrize(("value", "is_expected"), [(0.0, False), (63.0, False), (64.0, True), (-1e30, True)])
+def test_the_square_sum_does_not_hide_a_large_outlier(value, is_expected):
+    weights = np.full(2**15, 1e-4, np.float32)
+    weights[300] = value
+    assert has_large_outliers(weights, sum_squares(weights)) == has_large_outliers(weights) == is_expected

@@ -1,6 +1,7 @@
 """Encodes the delta of one tensor of an update, and decodes it."""
 
 import collections
+import math
 import zlib
 from collections.abc import Mapping
 from typing import Any
@@ -21,8 +22,13 @@ _JOINED_TENSOR_COUNT = 64
 _MIN_LARGE_WEIGHT = 64.0
 
 
-def has_large_outliers(weights: NDArray[Any]) -> bool:
-    """Return whether a quantized delta of `weights` could corrupt small ones, as beside an additive mask."""
+def has_large_outliers(weights: NDArray[Any], square_sum: float = math.inf) -> bool:
+    """Return whether a quantized delta of `weights` could corrupt small ones, as beside an additive mask.
+
+    A small `square_sum` of `weights` excludes a large weight, so they are not read.
+    """
+    if square_sum < _MIN_LARGE_WEIGHT**2:
+        return False
     return bool(find_wide_blocks(weights, min_magnitude=_MIN_LARGE_WEIGHT).any())
 
 

@@ -17,8 +17,9 @@ import numpy as np
 
 from bodega.client.models.anchor_file import AnchorFile
 from bodega.client.models.anchor_slices import AnchorSlice, EncodedVersion, VersionSlice
-from bodega.client.models.spool import Spool
-from bodega.codec.differences import Difference, RangeReader
+from bodega.client.models.buffer_pool import BufferPool
+from bodega.client.models.spool import Spool, StoredReader
+from bodega.codec.differences import Difference
 from bodega.protocol.anchors import Anchor, StoredSlice
 from bodega.protocol.blobs import BlobKind
 from bodega.protocol.digests import hash_blob
@@ -63,6 +64,8 @@ class _Spools(NamedTuple):
 class AnchorCache:
     def __init__(self, router: Router, directory: Path | None) -> None:
         self.step_seconds = 0.0  # The duration of the last download by `follow_anchors`.
+        self.weight_buffers = BufferPool(1)  # For the arrays that are decoded from the versions.
+        self._slice_buffers = BufferPool(_CONCURRENT_SLICE_COUNT)
         self._router = router
         self._directory = directory
         self._file = AnchorFile(directory)
@@ -118,7 +121,7 @@ class AnchorCache:
         locations = itertools.chain([part.location for part in differences], *anchor.list_location_groups())
         reader = VersionReader(self._router, locations, can_restart=True)
         max_byte_count = max(part.byte_count for part in anchor.slices)
-        buffers = [_allocate_buffer(max_byte_count) for _ in range(_CONCURRENT_SLICE_COUNT)]
+        buffers = [self._slice_buffers.acquire_buffer(max_byte_count) for _ in range(_CONCURRENT_SLICE_COUNT)]
 
         def is_direct(plan: SlicePlan) -> bool:
             """Such a slice has its own stream of reads, since the next one is probably on another server."""
@@ -259,7 +262,7 @@ class AnchorCache:
             read_stored = self._store_slice(offset, spools.anchors, data)
         self._slices[offset] = AnchorSlice(data, plan.whole.location.digest, read_stored)
 
-    def _store_slice(self, offset: int, fallback: Spool, data: memoryview) -> RangeReader:
+    def _store_slice(self, offset: int, fallback: Spool, data: memoryview) -> StoredReader:
         is_written = self._file.write_slice(data, offset)
         return self._file.create_reader(offset) if is_written else fallback.add_bytes(data)
 
@@ -268,15 +271,11 @@ def _create_range(part: StoredSlice, version: int, kind: BlobKind) -> ByteRange:
     return ByteRange(part.locate_blob(version, kind), 0, part.byte_count)
 
 
-def _allocate_buffer(byte_count: int) -> memoryview:
-    return np.empty(byte_count, np.uint8).data
-
-
 async def _take_blob(
     chunks: AsyncGenerator[BlobChunk, None], blob: ByteRange, buffer: memoryview | None = None
 ) -> memoryview:
     """Return the next blob of `chunks`, in `buffer` if there is one."""
-    data = buffer or _allocate_buffer(blob.stop)
+    data = buffer or np.empty(blob.stop, np.uint8).data
 
     def write_chunk(offset: int, chunk: BlobChunk) -> None:
         data[offset : offset + len(chunk.data)] = chunk.data

@@ -13,9 +13,8 @@ import weakref
 from pathlib import Path
 from typing import IO
 
-from bodega.client.models.spool import read_file_range
+from bodega.client.models.spool import StoredReader, read_file_range
 from bodega.client.state_directory import list_sibling_slots
-from bodega.codec.differences import RangeReader
 from bodega.runtime.disk import Disk
 
 logger = logging.getLogger(__name__)
@@ -45,9 +44,11 @@ class AnchorFile:
             return os.preadv(file.fileno(), [buffer], offset) == len(buffer)
         return False
 
-    def create_reader(self, offset: int) -> RangeReader:
+    def create_reader(self, offset: int) -> StoredReader:
         """Return a reader of this client's slice at `offset`. It survives the deletion of the file."""
-        return lambda start, stop: read_file_range(self._open_file(), offset + start, offset + stop)
+        return lambda start, stop, output=None: read_file_range(
+            self._open_file(), offset + start, offset + stop, output
+        )
 
     def write_slice(self, data: memoryview, offset: int) -> bool:
         """Return whether all of `data` was written."""

@@ -19,13 +19,14 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from bodega.codec.differences import Difference, RangeReader
+from bodega.client.models.spool import StoredReader
+from bodega.codec.differences import Difference
 from bodega.codec.rotation import Selection, shift_selection
 
-SliceWriter: TypeAlias = Callable[[memoryview], RangeReader]  # Stores a copy, and returns its reader.
+SliceWriter: TypeAlias = Callable[[memoryview], StoredReader]  # Stores a copy, and returns its reader.
 
-_PIECE_BYTES = 2**20
 _CHECKSUM_BYTES = 2**15  # The unit of a read.
+_CHECKSUMS_PER_PIECE = 32
 _MAX_PENDING_STEP_COUNT = 8  # They have the size of a second anchor, which is faster to read.
 
 
@@ -36,7 +37,7 @@ class DamagedSliceError(OSError):
 class AnchorSlice:
     """One slice of the anchor, at each of consecutive *positions* in its chain. Reads may use any thread."""
 
-    def __init__(self, data: memoryview, digest: bytes, read_stored: RangeReader) -> None:
+    def __init__(self, data: memoryview, digest: bytes, read_stored: StoredReader) -> None:
         """`read_stored` returns ranges of a copy of `data`, which has been verified against `digest`."""
         self.byte_count = len(data)
         self.digest = digest  # At the last position.
@@ -60,18 +61,30 @@ class AnchorSlice:
             self._steps += steps
             self.digest = digest
 
-    def read_range(self, position: int, start: int, stop: int, selection: Selection = None) -> memoryview:
-        """Return a writable copy in which the selected values are valid, or raise DamagedSliceError."""
+    def read_range(
+        self,
+        position: int,
+        start: int,
+        stop: int,
+        selection: Selection = None,
+        output: memoryview | None = None,
+    ) -> memoryview:
+        """Return a range in which the selected values are valid, or raise DamagedSliceError.
+
+        A range that consists of whole checksum units may be read into `output`.
+        """
         first_index, stop_index = start // _CHECKSUM_BYTES, -(-stop // _CHECKSUM_BYTES)
         offset = first_index * _CHECKSUM_BYTES
         try:
             with self._lock:
-                data = self._read_stored(offset, min(stop_index * _CHECKSUM_BYTES, self.byte_count))
+                data = self._read_stored(offset, min(stop_index * _CHECKSUM_BYTES, self.byte_count), output)
                 checksums = self._checksums[first_index:stop_index]
                 steps = self._steps[: position - self._stored_position]
             if _compute_checksums(data) != checksums:
                 raise OSError(errno.EIO, "the anchor has changed since it was verified")
             data = data[start - offset : stop - offset]
+            if steps and data.readonly:
+                data = np.array(data).data
             for step in steps:
                 step.advance_range(data, start, selection)
         except OSError as error:
@@ -102,9 +115,10 @@ class AnchorSlice:
             self._store_slice(position, data, store_bytes)
 
     def _copy_slice(self, position: int, output: memoryview) -> None:
-        for start in range(0, self.byte_count, _PIECE_BYTES):
-            stop = min(start + _PIECE_BYTES, self.byte_count)
-            np.asarray(output)[start:stop] = self.read_range(position, start, stop)  # Without the GIL.
+        piece_bytes = _CHECKSUMS_PER_PIECE * _CHECKSUM_BYTES
+        for start in range(0, self.byte_count, piece_bytes):
+            stop = min(start + piece_bytes, self.byte_count)
+            self.read_range(position, start, stop, output=output[start:stop])
 
     def _store_slice(self, position: int, data: memoryview, store_bytes: SliceWriter) -> None:
         checksums = _compute_checksums(data)

@@ -13,6 +13,7 @@ import numpy as np
 import numpy.typing as npt
 
 from bodega.client.models.anchor_slices import EncodedVersion
+from bodega.client.models.buffer_pool import BufferPool
 from bodega.client.models.file_pool import ModelFile
 from bodega.client.models.spool import map_allocated_file
 from bodega.client.state_directory import open_unlinked_file
@@ -145,9 +146,12 @@ class Model:
 class EncodedModel(Model):
     """Each read decodes its values from an anchor and a difference, and may raise DamagedModelError."""
 
-    def __init__(self, published: ModelVersion, encoded: EncodedVersion, directory: Path | None) -> None:
+    def __init__(
+        self, published: ModelVersion, encoded: EncodedVersion, directory: Path | None, buffers: BufferPool
+    ) -> None:
         self._encoded = encoded
         self._directory = directory
+        self._buffers = buffers
         self._window = -1, np.empty(0, np.uint8)  # The index and the bytes of the last one.
         encoded.decode_range(length := np.empty(_LENGTH_BYTES, np.uint8), 0)
         encoded.decode_range(prefix := np.empty(read_header_length(length.data, len(encoded)), np.uint8), 0)
@@ -192,7 +196,7 @@ class EncodedModel(Model):
                         f"bytes of memory nor {self._directory or tempfile.gettempdir()}: {error}"
                     ) from error
         # One allocation gets huge pages, whose faults cost a fraction of those of small ones.
-        return self._decode_tensors(np.empty(self.byte_count, np.uint8).data)
+        return self._decode_tensors(self._buffers.acquire_buffer(self.byte_count))
 
     def _decode_tensors(self, buffer: TensorBuffer) -> Tensors:
         arrays = view_tensors(buffer, self._header)
@@ -216,8 +220,9 @@ class EncodedModel(Model):
         is_whole = selection is None and values.size == min(PIECE_ELEMENTS, self.count_values(name) - start)
         is_new = is_whole and not start % PIECE_ELEMENTS and (name, start) not in self._square_sums
         if is_new and is_encoded(self.schema[name], Encoding.ROTATED2):
-            self._outlier_flags[name, start] = has_large_outliers(values)
-            self._square_sums[name, start] = sum_squares(values)
+            square_sum = sum_squares(values)
+            self._outlier_flags[name, start] = has_large_outliers(values, square_sum)
+            self._square_sums[name, start] = square_sum
 
     def _copy_from_windows(self, output: Array, offset: int) -> None:
         while len(output):

@@ -143,7 +143,7 @@ async def _download_version(
             encoded = await anchors.download_version(version, anchor, is_in_memory=is_small or files is None)
 
             def open_model() -> Model:
-                model = EncodedModel(version, encoded, directory)
+                model = EncodedModel(version, encoded, directory, anchors.weight_buffers)
                 if not is_small:
                     return model
                 with contextlib.closing(encoded):

@@ -9,17 +9,21 @@ import threading
 import weakref
 from collections.abc import Mapping
 from pathlib import Path
-from typing import IO, Any
+from typing import IO, Any, Protocol
 
 import numpy as np
 
 from bodega.client.state_directory import open_unlinked_file
-from bodega.codec.differences import RangeReader
 from bodega.protocol.tensors import Tensors
 from bodega.runtime.disk import Disk
 
 MAX_SPOOL_MEMORY_BYTES = 32 * 2**20  # A member has up to ten spools: two differences and the pending steps.
 _MAX_UPDATE_MEMORY_BYTES = 256 * 2**20
+
+
+class StoredReader(Protocol):
+    def __call__(self, start: int, stop: int, output: memoryview | None = None, /) -> memoryview:
+        """Return a range of the stored bytes, in `output` if there is one. Otherwise it may be read-only."""
 
 
 class Spool:
@@ -32,7 +36,7 @@ class Spool:
         self._file: IO[bytes] | None = None
         self._lock = threading.Lock()
 
-    def add_bytes(self, data: memoryview) -> RangeReader:
+    def add_bytes(self, data: memoryview) -> StoredReader:
         """Return a reader of a copy of `data`. Both raise OSError."""
         with self._lock:
             self._byte_count += len(data)
@@ -45,18 +49,26 @@ class Spool:
         Disk().write_at(self._file.fileno(), data, offset)
         return functools.partial(self._read_range, self._file, offset)
 
-    def _read_range(self, file: IO[bytes], offset: int, start: int, stop: int) -> memoryview:
-        return read_file_range(file, offset + start, offset + stop)
+    def _read_range(
+        self, file: IO[bytes], offset: int, start: int, stop: int, output: memoryview | None = None
+    ) -> memoryview:
+        return read_file_range(file, offset + start, offset + stop, output)
 
 
-def create_memory_reader(data: memoryview) -> RangeReader:
-    """Each read returns a writable copy, as a file's reader does."""
+def create_memory_reader(data: memoryview) -> StoredReader:
     values = np.array(data)
-    return lambda start, stop: values[start:stop].copy().data
+
+    def read_range(start: int, stop: int, output: memoryview | None = None) -> memoryview:
+        if output is None:
+            return values.data[start:stop].toreadonly()
+        np.asarray(output)[:] = values[start:stop]  # Without the GIL.
+        return output
+
+    return read_range
 
 
-def read_file_range(file: IO[bytes], start: int, stop: int) -> memoryview:
-    data = np.empty(stop - start, np.uint8).data
+def read_file_range(file: IO[bytes], start: int, stop: int, output: memoryview | None = None) -> memoryview:
+    data = np.empty(stop - start, np.uint8).data if output is None else output
     if os.preadv(file.fileno(), [data], start) != len(data):
         raise OSError(errno.EIO, f"the file ends before offset {stop}")
     return data
