@@ -14,7 +14,7 @@ import numpy as np
 from bodega.client.model_cache import ModelCache
 from bodega.client.models.anchor_cache import AnchorCache, SlicePlan
 from bodega.client.models.anchor_slices import EncodedVersion
-from bodega.codec.differences import Difference, create_anchor, encode_step
+from bodega.codec.differences import Array, Difference, Segment, create_anchor, encode_step
 from bodega.codec.rotation import Selection
 from bodega.protocol.anchors import Anchor
 from bodega.protocol.blobs import BlobKind, BlobLocation
@@ -25,9 +25,11 @@ from bodega.transport.blobs import ByteRange
 
 
 class ZeroStep(Difference):
-    def advance_range(self, anchor_part: memoryview, offset: int, selection: Selection = None) -> None:
-        """A copy takes the step, because it would turn each -0 of the anchor into +0."""
-        super().advance_range(np.array(anchor_part).data, offset, selection)
+    def _decode_values(
+        self, segment: Segment, value_index: int, output: Array, base: Array | None, selection: Selection
+    ) -> None:
+        """The result is discarded, because the step would turn each -0 of the anchor into +0."""
+        super()._decode_values(segment, value_index, np.empty_like(output), base, selection)
 
 
 class LaggingAnchorCache(AnchorCache):
