@@ -34,3 +34,12 @@ Containment treats a trial on a subset as the same source, so its smaller statem
 Finishing is a pause with two additions, so the shards needed no change, and the members' minimum applies as in a pause. A stop of the client would have counted as the member's own, and let it submit below its minimum.
 The ledger refuses new sessions, and a second entry expires the remaining ones. Since every update needs a session, the model is then final without any further check.
 Members close their sessions after their last verdict and statement, which tells the command when to go on.
+
+### Records that a member has not asked about (K870)
+
+A model testing the command finished a run of three members at 42%. The report and the model card showed 725 saved records, and its own count 12,471. A client claims its unique records first, so it had
+asked about few of its shared ones, and stated them as open. The tests had compared only complete runs, in which every record has been asked about.
+
+The last statement now follows a sweep of all queued and contested records, with the requests of the done sweep. The same load then showed 11,132 of 11,533; the rest were in tasks that others submitted later. After a pause, the counts were exact.
+The sweep is limited to 5 s, because at full size it would repeat the whole registration. It goes shard by shard, so its answers are a sample, from which the remainder is estimated.
+Sweeping before each periodic statement would correct the report during a run too, but adds a registration per member and interval, so it was not built.

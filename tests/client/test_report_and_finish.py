@@ -6,6 +6,7 @@ import struct
 
 import pytest
 
+from bodega.client.pipeline.done_sweep import DoneSweep
 from bodega.cluster.access.roster import Roster
 from bodega.cluster.report import build_run_report
 from bodega.cluster.run_control import finish_run
@@ -137,6 +138,28 @@ async def test_finish_accepts_running_tasks_and_ends_every_client(harness, is_pa
     assert running_count < report.trained_record_count == len(texts) < 4000
     assert (report.is_finished, report.offered_record_count) == (True, 8000)
     await harness.check_model(texts)
+
+
+@pytest.mark.parametrize("is_sweep_complete", [True, False])
+@simulate(shard_count=4)
+async def test_finish_counts_queued_records_that_others_have_trained(harness, monkeypatch, is_sweep_complete):
+    shared, remove_done_entries = create_texts(3000), DoneSweep._remove_done_entries
+
+    async def stall_last_shards(sweep, stage, shard, batch):
+        await (remove_done_entries(sweep, stage, shard, batch) if shard < 2 else asyncio.Event().wait())
+
+    async with harness.create_client(shared + create_texts(20_000, "unique")) as client:
+        await harness.wait_until(lambda: client.get_statistics().registered_record_count == 23_000)
+        await train_texts(harness, shared[:2000])
+        if not is_sweep_complete:
+            monkeypatch.setattr(DoneSweep, "_remove_done_entries", stall_last_shards)
+        training = asyncio.create_task(harness.train_all(client, 100, step_seconds=0.2))
+        await harness.wait_until(lambda: client.get_statistics().accepted_update_count)
+        await finish_run(harness.cluster.router, 100)
+        await training
+    report = await fetch_report(harness)
+    assert report.saved_record_count == pytest.approx(2000, abs=0 if is_sweep_complete else 100)
+    assert report.members[0].trained_by_others_record_count == report.saved_record_count
 
 
 @simulate()

@@ -34,7 +34,10 @@ class DoneSweep:
         backlog: Backlog,
         history: HistoryVerifier,
         is_short_of_records: Callable[[], bool],
+        min_done_fraction: float = _MIN_DONE_FRACTION,
     ) -> None:
+        self.answered_count = self.done_count = 0  # Of the tags of all its requests.
+        self._min_done_fraction = min_done_fraction
         self._router = router
         self._backlog = backlog
         self._history = history
@@ -45,16 +48,21 @@ class DoneSweep:
 
     def record_claim(self, stage: Stage, tag_count: int, done_count: int) -> None:
         """`stage` is UNIQUE or SHARED."""
-        is_mostly_done = tag_count >= _MIN_SAMPLE_TAG_COUNT and done_count >= _MIN_DONE_FRACTION * tag_count
+        is_mostly_done = (
+            tag_count >= _MIN_SAMPLE_TAG_COUNT and done_count >= self._min_done_fraction * tag_count
+        )
         if is_mostly_done and self._stage is None:
             self._stage = stage
 
     async def run(self, list_next_shards: Callable[[], list[int]]) -> None:
         while True:
             await self._backlog.changed.wait_until(lambda: self._stage is not None)
-            async with asyncio.TaskGroup() as calls:
-                await self._start_calls(calls, self._stage or Stage.SHARED, list_next_shards())
+            await self.sweep_stage(self._stage or Stage.SHARED, list_next_shards())
             self._stage = None
+
+    async def sweep_stage(self, stage: Stage, shards: list[int]) -> None:
+        async with asyncio.TaskGroup() as calls:
+            await self._start_calls(calls, stage, shards)
 
     async def _start_calls(self, calls: asyncio.TaskGroup, stage: Stage, shards: list[int]) -> None:
         self._max_call_count = 1
@@ -80,8 +88,10 @@ class DoneSweep:
         else:
             self._history.observe_mark(result.mark)
             is_done[order] = np.frombuffer(result.sharing, np.uint8) == Sharing.DONE.value
+            self.answered_count += len(is_done)
         self._call_count -= 1
-        if self._max_call_count and np.count_nonzero(is_done) >= _MIN_DONE_FRACTION * len(is_done):
+        self.done_count += (done_count := int(np.count_nonzero(is_done)))
+        if self._max_call_count and done_count >= self._min_done_fraction * len(is_done):
             self._max_call_count = min(self._max_call_count + _ADDED_CALLS_PER_ANSWER, _MAX_CALL_COUNT)
         else:
             self._max_call_count = 0

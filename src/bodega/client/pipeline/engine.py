@@ -342,7 +342,9 @@ class Engine(Lifecycle):
                 self.start_until_stop(tasks, self._lift_watcher.run())
                 tasks.create_task(
                     self._sessions.run(
-                        self._create_session, self._create_session_parts, self._statements.send_statement
+                        self._create_session,
+                        self._create_session_parts,
+                        lambda: self._statements.send_final_statement(self._watcher.contested, self.history),
                     )
                 )
                 tasks.create_task(self.history.run())

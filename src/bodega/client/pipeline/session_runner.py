@@ -94,7 +94,7 @@ class SessionRunner:
         self,
         create_session: Callable[[], Session],
         create_parts: Callable[[Session], SessionParts],
-        send_statement: Callable[[], Awaitable[None]],
+        send_final_statement: Callable[[], Awaitable[None]],
     ) -> None:
         """Return once the run is finished."""
         while not self._directives.is_finished:
@@ -102,7 +102,7 @@ class SessionRunner:
                 async with create_session() as session:
                     cause = await self._run_session(create_parts(session))
                     if self._directives.is_finished:  # The operator's report waits only for the session.
-                        await send_statement()
+                        await send_final_statement()
             except RunFinishedError:
                 self._directives.record_finish()
                 break

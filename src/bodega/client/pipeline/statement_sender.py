@@ -6,16 +6,21 @@ import logging
 
 import numpy as np
 
-from bodega.client.pipeline.backlog import Backlog, Stage
+from bodega.client.connection.history import HistoryVerifier
+from bodega.client.pipeline.backlog import UNASKED_STAGES, Backlog, Stage
+from bodega.client.pipeline.contested_records import ContestedRecords
+from bodega.client.pipeline.done_sweep import DoneSweep
 from bodega.client.pipeline.progress import Progress
 from bodega.client.pipeline.source_loader import SourceLoader
 from bodega.protocol.errors import BodegaError
+from bodega.protocol.limits import MAX_REGISTER_TAGS
 from bodega.protocol.statement_messages import StateCounts, Statement
 from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)
 
 _TIMEOUT_SECONDS = 3.0
+_SWEEP_TIMEOUT_SECONDS = 5.0  # With the statement, it fits in the default `close_timeout_seconds`.
 # Each statement is a log entry, so the interval doubles from the first value to the second.
 _MIN_INTERVAL_SECONDS, _MAX_INTERVAL_SECONDS = 15.0, 1800.0
 
@@ -30,6 +35,7 @@ class StatementSender:
         self._progress = progress
         self._loader = loader
         self._is_withheld = is_withheld
+        self._estimated_done_count = 0  # Of the queued records that the final sweep has not reached.
         self._sent_request: StateCounts | None = None
         self._lock = asyncio.Lock()  # Keeps the statements in order.
 
@@ -56,6 +62,33 @@ class StatementSender:
                 else:
                     self._sent_request = request
 
+    async def send_final_statement(self, contested: ContestedRecords, history: HistoryVerifier) -> None:
+        """Call this once the client claims no more, to count the queued records that others have trained.
+
+        Shared records are claimed last, so a client that ends early has asked about few of them.
+        """
+        backlog, shards = self._backlog, list(range(self._backlog.shard_count))
+        if not (self._is_withheld or backlog.is_loading):
+            entries = contested.remove_entries(lambda entries: np.ones(len(entries), np.bool_))
+            backlog.distribute_entries(Stage.SHARED, entries)
+            for shard in shards:
+                while len(entries := backlog.pop_entries(Stage.FREED, shard, MAX_REGISTER_TAGS)):
+                    backlog.append_entries(Stage.SHARED, shard, entries)
+            sweeps = {
+                stage: DoneSweep(self._router, backlog, history, lambda: True, min_done_fraction=0)
+                for stage in UNASKED_STAGES
+            }
+            try:
+                async with asyncio.timeout(_SWEEP_TIMEOUT_SECONDS), asyncio.TaskGroup() as tasks:
+                    for stage, sweep in sweeps.items():
+                        tasks.create_task(sweep.sweep_stage(stage, shards))
+            except* (TimeoutError, BodegaError) as errors:
+                logger.debug("the statement's count of done records is an estimate: %r", errors.exceptions)
+            for stage, sweep in sweeps.items():  # Tags are pseudorandom, so the answered shards are a sample.
+                unasked_count = max(0, backlog.total_counts[stage] - sweep.answered_count + sweep.done_count)
+                self._estimated_done_count += unasked_count * sweep.done_count // max(1, sweep.answered_count)
+        await self.send_statement()
+
     def _create_request(self) -> StateCounts | None:
         """Return None until the whole source is registered, since partial counts would replace full ones."""
         backlog, loader = self._backlog, self._loader
@@ -70,7 +103,7 @@ class StatementSender:
         statement = Statement(
             loader.sketch.astype(np.dtype("<u4")).tobytes(),
             loader.kept_record_count,
-            done_count,
+            done_count + self._estimated_done_count,
             backlog.total_counts[Stage.EXCLUDED],
             duplicate_count,
         )
