@@ -65,9 +65,10 @@ def test_finish_writes_the_model_and_a_card_without_names_and_can_be_repeated(cl
     assert decode_tensors(model)
     assert "| Saved | 200 |" in card
     assert "private" not in card
-    (directory / "model.safetensors").unlink()
+    partial_path = (directory / "model.safetensors").rename(directory / f"model.safetensors.{'0a' * 8}.tmp")
     run_command("finish", cluster.path, "--output", directory)
     assert (directory / "model.safetensors").read_bytes() == model
+    assert not partial_path.exists()
 
 
 def test_finish_refuses_a_directory_with_other_files(cluster, tmp_path):

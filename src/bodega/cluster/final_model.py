@@ -16,6 +16,7 @@ from bodega.protocol.model_metadata import ADAPTER_CONFIG_KEY, TRANSFORMERS_CONF
 from bodega.runtime.temporary_files import open_output_file
 
 REPORT_FILE_NAME = "report.json"
+_TEMPORARY_FILE_PATTERN = f"*.{'[0-9a-f]' * 16}.tmp"  # What a kill leaves of `open_output_file`.
 
 
 def prepare_output_directory(directory: Path, manifest: RunManifest) -> Path:
@@ -33,6 +34,8 @@ def prepare_output_directory(directory: Path, manifest: RunManifest) -> Path:
             f"--output {directory} has {names[0]!r}, but no {REPORT_FILE_NAME} of run {manifest.run_id}; "
             "choose a new or empty directory"
         )
+    for path in directory.glob(_TEMPORARY_FILE_PATTERN):  # They would be published with the directory.
+        path.unlink()
     metadata = manifest.model_metadata
     has_layout = ADAPTER_CONFIG_KEY in metadata or TRANSFORMERS_CONFIGS_KEY in metadata
     return choose_output_file(directory if has_layout else directory / TRANSFORMERS_FILE_NAME, metadata)
