@@ -8,6 +8,7 @@ import pytest
 
 from bodega.client.pipeline.minimum_size import balance_task_size
 from bodega.protocol.steering_messages import SetPaused
+from bodega.runtime.tasks import cancel_tasks
 from tests.client.simulated import LEASE_SECONDS, MemoryCorpus, create_texts, simulate
 
 
@@ -97,6 +98,22 @@ async def test_members_with_overlapping_remainders_finish_within_30_seconds(harn
     start_time = loop.time()
     await asyncio.gather(*map(train_and_close, corpora))
     assert loop.time() - start_time < 30
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K873: they finish one at a time")
+@simulate(shard_count=4)
+async def test_members_that_have_trained_a_partial_remainder_finish_within_30_seconds(harness):
+    generator, shared = random.Random(1), create_texts(120)
+
+    async def train_and_close(record_count):
+        async with harness.create_client(generator.sample(shared, record_count)) as client:
+            client._engine._minimum_size._has_trained_partial_remainder = True
+            await harness.train_all(client, 256, batch_size=10, step_seconds=0.5)
+
+    tasks = [asyncio.create_task(train_and_close(count)) for count in (90, 90, 60, 25, 25, 8)]
+    _, pending_tasks = await asyncio.wait(tasks, timeout=30)
+    await cancel_tasks(tasks)
+    assert not pending_tasks
 
 
 @contextlib.asynccontextmanager
@@ -240,6 +257,16 @@ async def test_members_own_size_and_stop_are_respected(harness):
 async def test_last_two_tasks_avoid_a_small_remainder(harness):
     async with harness.create_client(create_texts(515)) as client:
         assert list(map(len, await harness.train_all(client, 256))) == [256, 159, 100]
+
+
+@pytest.mark.parametrize(("size", "expected_counts"), [(100, [100, 100, 103]), (151, [151, 152])])
+@simulate()
+async def test_size_of_a_recipe_cannot_select_a_small_remainder(harness, size, expected_counts):
+    async with harness.create_client(texts := create_texts(303)) as client:
+        client._has_recipe_size = True
+        await harness.wait_until(lambda: not client.get_statistics().is_tagging)
+        assert list(map(len, await harness.train_all(client, size))) == expected_counts
+    await harness.check_model(texts)
 
 
 @pytest.mark.parametrize(

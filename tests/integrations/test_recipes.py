@@ -460,6 +460,8 @@ def test_a_recipe_of_one_record_per_update_gets_the_members_minimum(tmp_path):
         assert train_rows()["accepted_update_count"] == 1
         write_chats(range(12, 14))
         assert train_rows("--records-per-update", 1)["accepted_update_count"] == 2
+        write_chats(range(14, 115))
+        assert train_rows()["accepted_update_count"] == 1  # The 101st record gets no update of its own.
 
 
 @pytest.mark.parametrize("is_size_fixed", [False, True])

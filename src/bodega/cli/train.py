@@ -210,6 +210,7 @@ def train_records(
             if pinned
             else max(DEFAULT_MAX_RECORDS, min_count)
         )
+        client._has_recipe_size = bool(pinned) and not records_per_update
         if pinned and not records_per_update and max_records > pinned.recipe.initial_task_size:
             click.echo(
                 f"The recipe's records_per_update={pinned.recipe.initial_task_size} is below your minimum; "

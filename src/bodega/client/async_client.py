@@ -130,6 +130,7 @@ class AsyncClient:
         self._engine: Engine | None = None
         self._thread: LoopThread | None = None
         self._needs_thread = True
+        self._has_recipe_size = False  # `max_records` is not the member's choice, so it may be exceeded.
         self._lifetime: asyncio.Task[object] | None = None
         self._pid = os.getpid()
         self._is_opened = False
@@ -319,7 +320,7 @@ class AsyncClient:
         if not self._task_count:
             self._initial_step_count = count_process_steps()
         self._task_count += 1
-        max_records = engine.choose_task_size(max_records)
+        max_records = engine.choose_task_size(max_records, self._has_recipe_size and max_seconds is None)
         expected_count = min(expected_count, max_records)
         update_id = f"{claimer.session.session_id}-{self._task_count}"
         task_type = SegmentTaskState if isinstance(engine, PassageEngine) else TaskState

@@ -201,11 +201,11 @@ class Engine(Lifecycle):
         hot_count = len(self._sessions.claimer.hot_queue) if self._sessions.claimer else 0
         return max(0, self.progress.count_records_outside_tasks() - hot_count)
 
-    def choose_task_size(self, max_records: int) -> int:
+    def choose_task_size(self, max_records: int, may_grow: bool) -> int:
         if self._backlog.is_tagging:
             return max_records
         remaining_count = self.progress.count_records_outside_tasks() - self._watcher.record_count
-        return balance_task_size(max_records, remaining_count, self.settings.min_update_records)
+        return balance_task_size(max_records, remaining_count, self.settings.min_update_records, may_grow)
 
     async def wait_for_work(self, max_update_records: int) -> Claimer | None:
         """Return a claimer that has records in its hot queue, or None when done or stopping."""

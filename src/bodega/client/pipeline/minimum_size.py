@@ -18,6 +18,7 @@ from bodega.client.pipeline.backlog import Backlog, Stage
 from bodega.client.pipeline.record_queue import RecordQueue
 from bodega.client.pipeline.shard_calls import ShardCalls
 from bodega.client.pipeline.watcher import ClaimWatcher
+from bodega.protocol.limits import MAX_UPDATE_RECORDS
 
 logger = logging.getLogger(__name__)
 
@@ -31,8 +32,13 @@ _RELEASE_TIMEOUTS_SECONDS = (5.0, 20.0, 80.0, 320.0)
 _PARTIAL_FRACTION, _PARTIAL_FRACTION_AFTER_RELEASE = 1 / 2, 1 / 4
 
 
-def balance_task_size(max_records: int, remaining_count: int, min_count: int) -> int:
-    """Shorten the last task but one, so that the last one has `min_count` records too if that is possible."""
+def balance_task_size(max_records: int, remaining_count: int, min_count: int, may_grow: bool = False) -> int:
+    """Shorten the last task but one, so that the last one has `min_count` records too if that is possible.
+
+    Otherwise, with `may_grow`, one task gets all remaining records.
+    """
+    if may_grow and max_records < remaining_count < 2 * min_count:
+        return min(remaining_count, MAX_UPDATE_RECORDS)
     if min_count < max_records < remaining_count < max_records + min_count:
         return max(min_count, remaining_count - min_count)
     return max_records
@@ -160,15 +166,6 @@ class MinimumSize:
         self._release_count += 1
         self._released_record_count, self._timeout_index = held_count, index
         changed.notify_waiters()
-
-    def _allows_partial_remainder(self, hot_queue: RecordQueue) -> bool:
-        """Only records that a shard has answered as contested may be missing."""
-        contested_count = self._watcher.record_count
-        return (
-            not (self._has_trained_partial_remainder or self._declines_remainder)
-            and self._count_unclaimed_records() == contested_count
-            and (len(hot_queue) > contested_count or 2 * hot_queue.measure_size() > self.required_count)
-        )
 
     def _rank_queue(self, hot_queue: RecordQueue) -> float:
         """Return a random value in [0, 1) that grows with the held fraction of the minimum."""
