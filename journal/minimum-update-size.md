@@ -89,9 +89,17 @@ A quarter from the start is fastest, but divides the remainder of true mirrors, 
 Five other release timeouts, from 1 s up, changed nothing beyond the spread between seeds. A notice that tells done claims from expired ones, so that the former skip the claim's delay, gained up to 6 s and lost up to 5; it was removed.
 What remains is two or three release timeouts, with 12 members as with 30.
 
+Members that overlap again after their partial remainders still finish one at a time (K873). Six of them took 39 to 184 virtual seconds in 12 seeds, and 13 to 30 s in 8 seeds with that remainder unused.
+Limiting the release timeout to 20 s changed none of seven seeds. Ranking their delayed claims by the held count gave three of 30 members a second small update, and was not kept.
+
 With `decline_remainder` there is no partial remainder. Such a member declines its records as soon as the contested ones could not complete its minimum either.
 
 ## What remains
 
 A registry that answers "done" for all other records fakes a last remainder, once per start of the client, and one that fakes a mutual wait gets a partial remainder before it. `decline_remainder` prevents both. It is off by default because it leaves up to 99 records of every member untrained, against P3.
-How well a guess can be confirmed from an update of 100 records has not been measured (K445).
+The minimum weakens a guess less than we had hoped (K445): from an update of 100 records, a six-digit number ranked first of 256 in 7 of 20 trials ([the table](../docs/security.md#guesses-against-an-update)).
+We expected 1,000 records to hide it, but it then ranked first in 18. A likely cause, which we have not isolated, is that no other record has its tokens.
+Two bits per weight hide almost nothing. Only a sample of the blocks helped.
+
+A recipe could also select the last remainder without any lie (K871). Balancing needs a size of at least 199, and a recipe's size of 1 is raised only to 100, so a member with 305 records sent a last update of 5.
+`bodega train` now joins the last two tasks if the size is the recipe's. A program that passes the size to `iter_tasks` keeps its remainder, since `max_records` is a limit that its loop may rely on.
