@@ -82,7 +82,7 @@ After each step that publishes a version or deletes a blob, the simulator checks
 | Staggered checkpoints | By slice, or whole versions | Whole versions. A staggered one is no stored version, so backups, exact downloads and the retained list would all need a replay. The price is that every sixteenth version is as slow as before. |
 | Which segments stay? | The last two, or those with one of the last 16 versions | The second, up to three. Our own test of the first failure broke the first: the checkpoint at the end of a run closed a segment of one version, and evicted the full one before it. |
 | What triggers a checkpoint after a fault? | Any restart of a store or election, as in the prototype, or a failed repair | The failed repair. One lost copy is repaired like that of a version. |
-| When does a segment leave after a loss? | When a read finds no copy, or when all stores confirm it | The second. With the first, 10 reports in 104 seeds asked for that although a copy existed, or the blob had just left the log. A file with a read error first counted as absent, so 15 s of `EIO` on the three copies of one update deleted six retained versions. It now confirms nothing. |
+| When does a segment leave after a loss? | When a read finds no copy, or when all stores confirm it | The second. With the first, 10 reports in 104 seeds asked for that although a copy existed, or the blob had just left the log. A file with a read error first counted as absent, so 15 s of `EIO` on the three copies of one update deleted six retained versions. It now confirms nothing until its copies are indexed again; a first fix without that condition lost the same versions at the end of the error. |
 | When are the last updates deleted? | When the run is idle, or by the operator | By the operator. An idle run is exactly when one looks for the version before a bad update. |
 | Members of 0.6.0 | | They would fetch the weights of a logged version, so it is a feature. It is the default only where they are refused anyway. |
 

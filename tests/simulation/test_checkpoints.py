@@ -210,7 +210,7 @@ async def test_an_unreachable_update_of_the_log_causes_a_checkpoint_but_its_vers
 @pytest.mark.parametrize("is_transient", [True, False])
 @simulate_two_aggregators
 async def test_an_update_with_a_read_error_stays_in_the_log_until_its_file_is_lost(
-    harness, tmp_path, is_transient
+    harness, tmp_path, monkeypatch, is_transient
 ):
     router = harness.cluster.router
     async with harness.create_client(create_texts(20)) as client:
@@ -218,10 +218,17 @@ async def test_an_update_with_a_read_error_stays_in_the_log_until_its_file_is_lo
         harness.cluster.log_checker.is_enabled = False
         [store] = list_services(harness, "store")
         blob = store.index.blobs[(await list_updates(router, 0, 1))[0].blob_key]
+        read_suspect_file = store._storage.read_suspect_file
+
+        async def read_file_slowly(path):
+            await asyncio.sleep(3)  # The repair asks for the blob again meanwhile.
+            return await read_suspect_file(path)
+
         with fail_file_calls([blob.path], errno.EIO):
             store._storage.withdraw_blob(blob)
             await asyncio.sleep(15)
             assert not (await router.call_leader(GetModelVersion())).is_logged
+            monkeypatch.setattr(store._storage, "read_suspect_file", read_file_slowly)
             if not is_transient:
                 blob.path.unlink()
         await asyncio.sleep(15)

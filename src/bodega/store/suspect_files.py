@@ -51,11 +51,13 @@ class SuspectFileResolver:
         if not suspect.possible_keys and not suspect.blobs:
             del self._storage.suspect_files[path]
         elif (start_time := loop.time()) >= suspect.next_read_time:
-            suspect.is_unreadable = await asyncio.to_thread(has_read_error, path)
+            is_unreadable = await asyncio.to_thread(has_read_error, path)
             for blob in await self._storage.read_suspect_file(path):
                 if collector.is_missing(blob.info.key):
                     logger.warning("the copy of %s in %s is readable again", blob.info.name, path)
                     self._storage.index.add_blob(blob)
+            # If this were cleared before the copies are indexed, the store would confirm their loss.
+            suspect.is_unreadable = is_unreadable
             if suspect.possible_keys:
                 suspect.possible_keys = await self._filter_endangered_keys(path, suspect.possible_keys)
             suspect.next_read_time = start_time + (loop.time() - start_time) / _READ_TIME_FRACTION
