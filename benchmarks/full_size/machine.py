@@ -18,7 +18,7 @@ from benchmarks.full_size.results import MachineResult, write_result
 from benchmarks.full_size.server import run_node
 from benchmarks.full_size.usage import UsageSampler, sample_problems, sample_progress
 from bodega.bench.workers import start_workers
-from bodega.protocol.ledger_messages import GetLedgerSummary
+from bodega.protocol.ledger_messages import GetAggregationState, GetLedgerSummary
 from bodega.runtime.tasks import cancel_tasks, list_leaf_errors, run_blocking
 
 logger = logging.getLogger(__name__)
@@ -101,7 +101,10 @@ async def _run_load(context: Context, load_index: int) -> None:
     ]
     has_joiners = plan.join_interval_seconds or any(phase.joining_record_count for phase in plan.phases)
     joiner_configs = [LoadConfig(path, load_index, len(plan.load_hosts))] if has_joiners else []
-    await context.wait_until_healthy()
+    if plan.is_rehearsal:
+        await context.wait_until_healthy()
+    else:  # A cluster with a slow server is not healthy, but can be measured.
+        await context.wait_for_response(GetAggregationState(), lambda state: state.model)
     async with (
         start_workers(TrainerWorker, configs, None) as trainers,
         start_workers(JoinerWorker, joiner_configs, None) as joiners,
