@@ -115,6 +115,9 @@ In 80 seeds of random faults and 24 with restores, the invariant held at every s
 But the servers' CPU time rose from 42.5 to 47 s per million records while no slice moved, to 51 with some moves, and to 58-69 under faults. Hosts with stolen CPU time made owners move often, and each move replayed up to 1,750 updates.
 We had bounded a segment by its bytes, but a sampled update has 13 KB per slice, and costs a request and a 64 KiB block all the same. By our estimate, 250 such ranges cost twice as much as storing the slice, so with a twentieth of the slices moving per version, a segment should have four versions.
 It now has at most 1,024 updates per 8 MiB of a slice. That run also preceded the cheaper repair pass below, and [rarer early folds](slice-owners.md#how-often-to-fold-early).
+With all three, and other changes, a later run took 38.1 CPU-s, and a median fold 1.1 s. Loading was still 17% of the slices' time, probably because the slices of one slow host moved back and forth.
+
+**Not measured:** this change alone in the default scenario, and at a billion parameters. All of those runs exceeded their timeouts of 65 and 100 s, with and without checkpoints.
 
 **A wrong guess.** At first any refused upload dropped the log, since a refusal had always meant that a version would free something. But logged updates count against no quota, and one member could so have deleted the versions before its own bad update. Now only a lack of disk space does.
 

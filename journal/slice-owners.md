@@ -75,7 +75,8 @@ Each slice's request repeats the base version, whose list of blobs has about 0.4
 | A run that was too large started, and stalled after some versions. | The active aggregator sums the stores' spare space before version 0. `init` does not know the disks, and a check per node would refuse a small replacement in an emergency. The number of members is unknown, so it refuses only what one member could not run either. |
 | [The disks](../docs/capacity.md#disk): 51 servers need 37 GB each. | None. The old and the new version must coexist, in three copies, and that alone is 14 GB each. With 24 GB free it takes 96 servers, or 63 with three ledger voters. |
 
-These figures are calculated. No run of that size has been made, and a restore still writes every node's blobs on the operator's machine.
+A single tensor of 2.24 GB was trained and exported on one machine. An aggregator peaked at 953 MiB, a store at 510 and the export at 148, but `init` at 2,236: it has one whole tensor of its mapped file resident.
+The table's figures are calculated. No run of that size has been made, and a restore still writes every node's blobs on the operator's machine.
 
 ## Moving a slow owner's slices
 
