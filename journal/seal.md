@@ -54,3 +54,17 @@ lossy links. It requires at most one successor, and every confirmed change in it
 100 seeds of it passed, and so did 40 seeds with `--restore`, from 9100.
 `bodega simulate-seeds --restore` no longer takes a last backup after the exclusions, so only the handover carries them into the restored run.
 `tests/cluster/test_handover_sequences.py` checks the same property on real processes.
+
+## What an independent test found
+
+Each case was reproduced with the commands, as separate processes.
+
+| Case | Cause | Fix |
+|---|---|---|
+| `member revoke` in a directory that was copied before the first start succeeded, while the original admitted the key. | Only the copy's files showed that it had never started. | No process of the run may respond either. |
+| After `member revoke` in a stopped cluster, a key node that started before the ledger still answered that member. | Only the registries had run. | The command also writes the nodes' files, as 0.6.0 did. |
+| In an outage, one damaged or read-only node kept the revocation from the nodes after it. | The loop ended at the first error. | That node is skipped with a warning. |
+| After a confirmation, a restore dropped the exclusions of a serving run that 0.6.0 had resumed, and did not seal it. | Its claim made it count as sealed, although it accepted exclusions. | Only the suspension counts there. |
+| A run that was released with `--abandon` wrote to the backup, and `--keep` pruned the restore points of the run in use. 0.6.0 did so too. | That run has no seal. | The newest restore point's seal refuses it. Until the old run has written one, nothing can. |
+| `exclusions allow` with an unknown name failed after it had sealed the successor. | The name was checked last. | It is checked first. |
+| A restore that outlasted `failure_timeout_seconds` deactivated two of the stopped cluster's five stores, even with `--trial`. | The temporary registries saw them as failed. | They do not change the topology. |

@@ -14,6 +14,8 @@ from bodega.protocol.exclusions import ExclusionPolicy, MemberExclusions
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.tags import TAG_BYTES
 
+EMPTY_SEAL = Seal()
+
 
 def create_exclusions(letters, generation=0):
     tags = b"".join(letter.encode() * TAG_BYTES for letter in letters)
@@ -38,7 +40,9 @@ def create_run(run_id, letters="", predecessor_ids="", generation=0, **seal_opti
     )
 
 
-def plan_runs(*runs, letters="", log_index=0, saved_seal=Seal(), successor_ids="", **records):  # noqa: B008
+def plan_runs(
+    *runs, letters="", chosen_letters="", log_index=0, saved_seal=EMPTY_SEAL, successor_ids="", **records
+):
     newest = SimpleNamespace(
         roster=Roster(members=[]),
         mark=HistoryMark(0, log_index),
@@ -46,9 +50,9 @@ def plan_runs(*runs, letters="", log_index=0, saved_seal=Seal(), successor_ids="
         format_time=lambda: "noon",
     )
     ledger = LiveState([], backup_record=BackupRecord(0, tuple(saved_seal.entries)))
-    return plan_restore(
-        list(runs), BackupContent(newest, ledger, create_exclusions(letters), [], **records), False
-    )
+    chosen_exclusions = create_exclusions(chosen_letters) if chosen_letters else []
+    backup = BackupContent(newest, ledger, create_exclusions(letters), chosen_exclusions, **records)
+    return plan_restore(list(runs), backup, False)
 
 
 def get_letters(inheritance):
@@ -104,6 +108,20 @@ def test_lift_counts_only_if_no_other_run_is_unsealed():
     assert get_letters(plan_runs(lifted, create_run("A", "ab", successor_ids="B"), letters="a")) == "c"
     inheritance = plan_runs(lifted, create_run("A", "ab"), letters="a")
     assert (get_letters(inheritance), inheritance.replaced_ids) == ("abc", {"A", "B"})
+
+
+@pytest.mark.parametrize("is_writer", [False, True])
+def test_run_that_release_0_6_resumed_is_read_and_sealed(is_writer):
+    resumed = create_run("A", "ab")._replace(seal=Seal(False, frozenset("B")))
+    runs = [create_run("B", "c", "A"), resumed]
+    inheritance = plan_runs(*(runs if is_writer else reversed(runs)))
+    assert (get_letters(inheritance), inheritance.replaced_ids) == ("abc", {"A", "B"})
+    assert inheritance.possible_losses
+
+
+def test_rolled_back_run_drops_no_exclusion_of_the_newest_or_the_chosen_restore_point():
+    inheritance = plan_runs(create_run("A", "a"), letters="b", chosen_letters="c", log_index=5)
+    assert get_letters(inheritance) == "abc"
 
 
 def test_cached_policy_does_not_replace_that_of_the_restore_point():

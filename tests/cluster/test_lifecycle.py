@@ -91,9 +91,7 @@ def test_a_copied_directory_does_not_report_the_originals_health(start_new_clust
     assert "another copy of this directory serves" in report
     assert "cannot listen on" in run_command("up", copy_path, "--detach", expected_exit_code=2).stderr
     assert not any(get_pids(ClusterDirectory(copy_path)).values())
-    assert (
-        "another copy" in run_command("member", "revoke", copy_path, "library", expected_exit_code=1).stderr
-    )
+    assert "other copy" in run_command("member", "revoke", copy_path, "library", expected_exit_code=1).stderr
     run_command("down", cluster.path)
     run_command("member", "revoke", copy_path, "library", expected_exit_code=1)  # It has no ledger.
     assert ClusterDirectory(copy_path).get_member("library").revoked

@@ -68,6 +68,10 @@ def test_unstarted_successor_at_the_same_addresses_is_sealed(cluster, restore_ba
     assert "has not replaced" in read_refusal(
         "exclusions", "allow", cluster.path, "--successor", cluster.path
     )
+    assert "no member" in read_refusal(
+        "exclusions", "allow", cluster.path, "typo", "--successor", next_run.path
+    )
+    assert get_status(cluster).are_exclusions_suspended
     run_command("exclusions", "allow", cluster.path, "press", "--successor", next_run.path)
     assert "does not reach" in read_refusal("member", "revoke", next_run.path, "press")
     call_ledger(cluster, SuspendExclusions())  # As a killed restore of release 0.6.0 has left it.
@@ -121,3 +125,24 @@ def test_restore_from_a_copy_of_the_backup_sees_a_resumption(cluster, restore_ba
     assert get_run_id(cluster) in restore_backup(
         "refused", *options, backup_name="copy", expected_exit_code=2
     )
+
+
+def test_abandoned_run_takes_over_the_backup_only_after_a_handover(cluster, restore_backup, tmp_path):
+    restored, backup_path = restore_backup("restored"), tmp_path / "backup"
+    run_command("up", restored.path, "--detach")
+    run_command("exclusions", "allow", cluster.path, "--abandon", get_run_id(restored))
+    back_up_cluster(cluster, backup_path)
+    assert "has gone back" in read_refusal("backup", restored.path, "--output", backup_path, "--keep", 1)
+    assert BackupRepository(backup_path).list_numbers() == [1, 2]
+    run_command("exclusions", "allow", cluster.path, "--successor", restored.path)
+    run_command("exclusions", "allow", restored.path, "--successor", cluster.path)
+    back_up_cluster(restored, backup_path)
+
+
+def test_run_that_release_0_6_abandoned_does_not_take_over_the_backup(cluster, restore_backup, tmp_path):
+    restored, backup_path = restore_backup("restored"), tmp_path / "backup"
+    run_command("up", restored.path, "--detach")
+    with mock.patch.object(
+        BackupRepository, "read_resumptions", return_value={(get_run_id(cluster), get_run_id(restored))}
+    ):
+        assert "has gone back" in read_refusal("backup", restored.path, "--output", backup_path)

@@ -63,8 +63,8 @@ def allow_exclusions(
     """
     if name is None and quota is not None:
         raise click.UsageError("--quota needs NAME")
-    if name is not None:
-        cluster.check_started()
+    if name is not None:  # An invalid NAME must not seal or release a run.
+        asyncio.run(policies.check_member_admitted(cluster, name))
     is_resumption = name is None or successor_path is not None or bool(abandoned_ids)
     if is_resumption or (quota is None and _is_permitted_in_sealed_run(cluster, name or "")):
         resume_run(cluster, open_cluster(successor_path) if successor_path else None, abandoned_ids)

@@ -210,8 +210,8 @@ def init_cluster(
     if count := sum(bool(policy.awaited_record_count) for policy in plan.exclusion_policies):
         print_progress(
             f"Training waits for {count} of the members to repeat `bodega exclude`, the last time with "
-            "--complete. `bodega exclusions list` names them, and `bodega exclusions lift` ends the wait for "
-            "one."
+            "--complete. `bodega exclusions list` names them, and `bodega exclusions end-wait` ends the wait "
+            "for one."
         )
     print_start_command(cluster, directory)
 

@@ -280,15 +280,20 @@ def revoke_member(
     if has_never_started(cluster) and not resend:  # Its ledger starts with the nodes' revocations.
         if name is not None:
             revocation.check_member_listed(cluster, name)
-        revocation.revoke_without_ledger(cluster, name)
+        is_complete = revocation.revoke_without_ledger(cluster, name)
         check_current_run(cluster, this_run_only)
+        if not is_complete:
+            raise revocation.create_undelivered_error(cluster, "has never started")
     else:
+        was_stopped = cluster.is_idle(cluster.read_topology())
         with run_ledger_if_stopped(cluster) as problem:
             if problem:
                 revocation.revoke_without_ledger(cluster, name)
                 check_current_run(cluster, this_run_only)
                 raise revocation.create_undelivered_error(cluster, problem)
             asyncio.run(revocation.commit_revocation(cluster, name))
+            if was_stopped:  # A key service or gateway may serve before the ledger does.
+                revocation.revoke_without_ledger(cluster, None)
             check_current_run(cluster, this_run_only, requires_ledger=True)
             _check_revocation_delivery(cluster)
     print_progress("The ledger has every revocation." if resend else f"Revoked {subject!r}.")

@@ -21,7 +21,9 @@ from bodega.cluster.start_lock import StartLockError, hold_start_lock
 from bodega.ledger.suspensions import get_suspension_path
 from bodega.migrations.cluster.conversion import check_local_data
 from bodega.node import layout, supervisor
+from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import BodegaError, InputError
+from bodega.protocol.limits import CALL_TIMEOUT_SECONDS
 from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole
 from bodega.runtime.disk import Disk
 from bodega.runtime.paths import path_exists
@@ -54,7 +56,7 @@ def run_ledger_if_stopped(cluster: ClusterDirectory) -> Iterator[str]:
 
 
 def has_never_started(cluster: ClusterDirectory) -> bool:
-    """Tell whether the cluster is on this host, and no voter of its ledger has ever run."""
+    """Tell whether the cluster is on this host, no voter of its ledger has run, and no copy of it runs."""
     topology = cluster.read_topology()
 
     def has_initial_log(name: str) -> bool:
@@ -65,8 +67,19 @@ def has_never_started(cluster: ClusterDirectory) -> bool:
         return log is not None and log[0].position == (1, SNAPSHOT_INDEX)
 
     with contextlib.suppress(OSError):
-        return cluster.is_idle(topology) and all(map(has_initial_log, topology.replicas[LEDGER_GROUP]))
+        return (
+            cluster.is_idle(topology)
+            and all(map(has_initial_log, topology.replicas[LEDGER_GROUP]))
+            and not asyncio.run(_is_any_process_responding(cluster))
+        )
     return False
+
+
+async def _is_any_process_responding(cluster: ClusterDirectory) -> bool:
+    """A process of another run at the same address fails the authentication, so it does not count."""
+    async with cluster.connect_as_operator() as router:
+        await (poll := StatusPoll()).ask_processes(router, router.topology.processes, CALL_TIMEOUT_SECONDS)
+    return bool(poll.statuses)
 
 
 def write_seal_markers(cluster: ClusterDirectory) -> None:

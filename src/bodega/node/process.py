@@ -50,7 +50,10 @@ def exit_on_pipe_close(descriptor: int) -> None:
 
 
 async def serve_until_terminated(
-    node_directory: Path, process_name: str, audit_directory: Path | None = None
+    node_directory: Path,
+    process_name: str,
+    audit_directory: Path | None = None,
+    runs_without_stores: bool = False,
 ) -> None:
     identity: TlsIdentity
     identity_changed = asyncio.Event()
@@ -93,6 +96,8 @@ async def serve_until_terminated(
         server.rpc_server.required_run_qualifier = config.tls.node_name_suffix
     use_identity(identity)
     if server.registry:
+        # Otherwise a long restore would count the stores of the stopped cluster as failed.
+        server.registry.topology_controller.is_enabled = not runs_without_stores
         # Otherwise the first claim would wait for them, with the event loop blocked.
         pkgutil.resolve_name("bodega.shard.warmup:compile_kernels")()
 
@@ -144,13 +149,14 @@ def main() -> None:
     signal.pthread_sigmask(signal.SIG_SETMASK, ())  # The parent may have blocked signals.
     _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))
-    audit_directory = None
+    audit_directory, runs_without_stores = None, False
     if sys.argv[3:]:
         audit_directory = get_audit_directory(node_directory, sys.argv[3]) if sys.argv[3] else None
+        runs_without_stores = audit_directory is None
         threading.Thread(target=exit_on_pipe_close, args=[int(sys.argv[4])], daemon=True).start()
     try:
         lock_pid_file(get_pid_path(node_directory, process_name))
-        uvloop.run(serve_until_terminated(node_directory, process_name, audit_directory))
+        uvloop.run(serve_until_terminated(node_directory, process_name, audit_directory, runs_without_stores))
     except* BodegaError as errors:
         error = list_leaf_errors(errors)[0]
         if isinstance(error, ConfigMismatchError):

@@ -47,6 +47,7 @@ class TopologyController:
         self._failure_seconds: dict[str, float] = {}  # By process name, at `_observation_time`.
         self._observation_time = 0.0
         self._recovery_times: dict[str, float] = {}  # Since when each inactive process has responded.
+        self.is_enabled = True
 
     def set_failure_seconds(self, failure_seconds: dict[str, float]) -> None:
         self._failure_seconds, self._observation_time = failure_seconds, self._loop.time()
@@ -66,7 +67,7 @@ class TopologyController:
         next_idle_poll_time = 0.0
         while True:
             await asyncio.sleep(self._settings.poll_seconds)
-            if not self._is_ledger_leader():
+            if not (self.is_enabled and self._is_ledger_leader()):
                 self._recovery_times, next_idle_poll_time = {}, 0.0
             elif self._has_pending_work() or self._loop.time() >= next_idle_poll_time:
                 next_idle_poll_time = self._loop.time() + self._settings.idle_poll_seconds

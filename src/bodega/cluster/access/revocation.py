@@ -1,6 +1,7 @@
 """Revocation. The operator's directory records it first, so that no outage can lose it."""
 
 import contextlib
+import logging
 import shlex
 import time
 from pathlib import Path
@@ -29,6 +30,8 @@ from bodega.protocol.errors import (
 from bodega.protocol.identity import Role
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.transport.key_bindings import read_member_number
+
+logger = logging.getLogger(__name__)
 
 OUTAGE_TIMEOUT_SECONDS = 15.0  # It outlasts an election.
 
@@ -61,11 +64,23 @@ async def commit_revocation(cluster: ClusterDirectory, name: str | None) -> None
             raise create_undelivered_error(cluster, f"does not answer ({error})") from error
 
 
-def revoke_without_ledger(cluster: ClusterDirectory, name: str | None) -> None:
-    """Write the revocations to each node directory that is present. Their processes apply them at once."""
+def revoke_without_ledger(cluster: ClusterDirectory, name: str | None) -> bool:
+    """Write the revocations to each node directory that is present. Their processes apply them at once.
+
+    A failed disk may have caused the outage, so such a node is skipped. Return False if one was.
+    """
     if name is not None and cluster.read_roster().find_member(name):
         cluster.update_roster(lambda roster: roster.revoke_past_keys(Role.MEMBER, name, time.time()))
-    write_revocations_to_nodes(cluster)
+    is_complete = True
+    for directory in cluster.list_node_directories():
+        try:
+            write_revocations_to_nodes(cluster, [directory])
+        except (OSError, InputError) as error:
+            logger.warning(
+                "node %s lacks the revocation until it reaches the ledger: %s", directory.name, error
+            )
+            is_complete = False
+    return is_complete
 
 
 def create_undelivered_error(cluster: ClusterDirectory, ledger_problem: str) -> OutcomeUnknownError:

@@ -1,5 +1,6 @@
 """Adds a restore point of a running cluster to a backup."""
 
+import contextlib
 import logging
 from collections.abc import Awaitable, Callable
 
@@ -12,12 +13,13 @@ from bodega.cluster.backup.storage import is_volume_full
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.snapshot import count_tags, fetch_exclusions, merge_exclusions
 from bodega.cluster.files.cluster_file import ClusterConfig
-from bodega.cluster.handover.seal import fetch_seal
+from bodega.cluster.handover.seal import fetch_seal, get_seal
 from bodega.cluster.health.history_check import check_ledger_history
 from bodega.cluster.health.status import poll_cluster
 from bodega.cluster.node_settings import NodeSettings, fetch_node_settings, merge_node_settings
 from bodega.cluster.planning.run_parameters import compare_cluster_file
 from bodega.cluster.run_records import RecordFile, add_record, read_records
+from bodega.ledger.live_state import LiveState
 from bodega.protocol.backup_messages import BackupRecord, ChangeBackupRecord
 from bodega.protocol.errors import CorruptionError, InputError
 from bodega.protocol.exclusions import MemberExclusions
@@ -103,6 +105,8 @@ async def add_restore_point(
         newest_id = previous.manifest.run_id
         is_replaced = newest_id in seal.successor_ids or run_id in restored_runs.get(newest_id, ())
         _check_writer(repository, previous, config, predecessor_ids, is_replaced)
+        if newest_id not in {run_id, *seal.abandoned_ids}:
+            await run_blocking(_check_not_abandoned, repository, previous, run_id)
         predecessor_ids |= previous.superseded_run_ids
     cut, unix_time = await fetch_cut(router), int(router.runtime.get_unix_time())
     # The model comes first, because the stores soon delete a superseded version that nobody reads.
@@ -173,6 +177,23 @@ def _check_writer(
             f"the newest restore point in {repository.location} is of run {newest_id}, and no record shows "
             f"that run {run_id} has replaced it. If it was restored from a copy of this backup, back it up "
             "once from its directory. Otherwise, as after `restore --trial`, use another backup directory"
+        )
+
+
+def _check_not_abandoned(repository: BackupRepository, point: RestorePoint, run_id: str) -> None:
+    """Raise InputError if the operator has gone back from run `run_id` to the run that wrote `point`.
+
+    Run `run_id` may not have been sealed then, and its backups would prune those of the run in use.
+    """
+    newest_id = point.manifest.run_id
+    is_abandoned = (newest_id, run_id) in repository.read_resumptions()
+    with contextlib.suppress(InputError, CorruptionError):  # That damage may be the reason for the restore.
+        is_abandoned |= run_id in get_seal(repository.read_value(point.ledger_state, LiveState)).abandoned_ids
+    if is_abandoned:
+        raise InputError(
+            f"`bodega exclusions allow` has gone back from run {run_id} to run {newest_id}, which has the "
+            f"newest restore point in {repository.location}; stop this cluster, or give it another backup "
+            "directory"
         )
 
 

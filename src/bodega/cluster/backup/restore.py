@@ -272,9 +272,9 @@ def _check_losses(losses: list[str], options: RestoreOptions) -> None:
             "".join(f"{loss}.\n" for loss in losses)
             + "Repeat this command while the run in use serves, or pass --previous-run with the directory of "
             "the cluster that served last, or a writable copy of it. If you have gone back from a named run, "
-            "release the one in use with `bodega exclusions allow`. Otherwise accept the above with "
-            "--trust-backup-members, and pass --revoke NAME for each member that was revoked since, or "
-            "--revoke-operator NAME for a named operator"
+            "or it is that of a killed command, release the one in use with `bodega exclusions allow`. "
+            "Otherwise accept the above with --trust-backup-members, and pass --revoke NAME for each member "
+            "that was revoked since, or --revoke-operator NAME for a named operator"
         )
 
 

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from bodega.cluster.access.roster import Member
 from bodega.cluster.access.roster_exchange import fetch_merged_roster
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.initial_quotas import save_initial_quota
@@ -38,9 +39,7 @@ async def set_member_quota(
     """
     cluster.check_started()
     async with cluster.connect_as_operator() as router:
-        member = (await fetch_merged_roster(cluster, router, COMMAND_TIMEOUT_SECONDS)).find_member(name)
-        if member is None or member.revoked:
-            raise InputError(f"the cluster has no member {name!r}, or has revoked it")
+        member = await _fetch_member(cluster, router, name)
         current_quota = await _fetch_quota(router, member.number)
         if quota is None:
             quota = current_quota or DEFAULT_EXCLUSION_QUOTA
@@ -52,6 +51,19 @@ async def set_member_quota(
         cluster.merge_roster({member.number: member.name}, ())
         save_initial_quota(cluster, [name], quota)
     return quota
+
+
+async def check_member_admitted(cluster: ClusterDirectory, name: str) -> None:
+    cluster.check_started()
+    async with cluster.connect_as_operator() as router:
+        await _fetch_member(cluster, router, name)
+
+
+async def _fetch_member(cluster: ClusterDirectory, router: Router, name: str) -> Member:
+    member = (await fetch_merged_roster(cluster, router, COMMAND_TIMEOUT_SECONDS)).find_member(name)
+    if member is None or member.revoked:
+        raise InputError(f"the cluster has no member {name!r}, or has revoked it")
+    return member
 
 
 async def _fetch_quota(router: Router, member_number: int) -> int:

@@ -42,7 +42,7 @@ def plan_restore(runs: list[RunState], backup: BackupContent, awaits_exclusions:
     newest, writer = backup.newest, runs[-1]
     source = writer if _is_replaced_by(runs[0], writer) else runs[0]
     # A run that still accepts changes is never ignored, whatever the records say.
-    rivals = [run for run in runs if run is not source and run.ledger is not None and not run.seal.is_sealed]
+    rivals = [run for run in runs if run is not source and _accepts_changes(run)]
     missing_ids = _list_missing_runs(source, writer, backup).union(run.run_id for run in rivals)
 
     saved = backup.exclusions or []
@@ -135,9 +135,14 @@ def list_resumption_losses(resumed: RunState, successor: RunState) -> list[str]:
     return losses
 
 
+def _accepts_changes(run: RunState) -> bool:
+    """A claim alone does not prevent that: release 0.6.0 resumed a run without releasing its claims."""
+    return run.ledger is not None and not run.seal.is_suspended
+
+
 def _is_replaced_by(run: RunState, writer: RunState) -> bool:
     """Tell whether --previous-run names an earlier run than `writer`, which can then be the source."""
-    if writer.ledger is None or writer.seal.is_sealed or (run.ledger is not None and not run.seal.is_sealed):
+    if writer.ledger is None or writer.seal.is_sealed or _accepts_changes(run):
         return False
     covered_ids = {writer.run_id, *writer.predecessor_ids, *writer.seal.abandoned_ids}
     return run.run_id in covered_ids and run.seal.successor_ids <= covered_ids

@@ -251,7 +251,7 @@ async def replace_node(cluster: ClusterDirectory, node: str) -> list[ProcessInfo
     try:
         if poll.find_leader(LEDGER_GROUP):
             await _pull_ledger_state(cluster)
-        elif is_key_node and not has_never_started(cluster):
+        elif is_key_node and not await run_blocking(has_never_started, cluster):
             await run_blocking(_pull_stopped_ledger_state, cluster)
     except LEDGER_UNAVAILABLE_ERRORS as error:
         if is_key_node:  # For another node, a refusal could block the repair that gives the ledger a leader.
