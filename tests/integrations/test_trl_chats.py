@@ -7,7 +7,10 @@ from tests.integrations.extras import require_modules
 
 require_modules("torch", "transformers", "accelerate", "peft", "trl")
 
+import functools
+
 import datasets
+import jinja2
 import transformers
 
 import bodega
@@ -134,9 +137,6 @@ FULL_TEMPLATE = "{% for m in messages %}{{ m.content }}{% endfor %}"
             FULL_TEMPLATE,
             USER_TEMPLATE,
             id="other template",
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="K866: the collator's template is unknown"
-            ),
         ),
     ],
 )
@@ -227,3 +227,138 @@ def test_formatting_func_gets_empty_tools_unchanged(cluster, tmp_path):
     with test_trl.open_client(cluster, rows, tmp_path) as client:
         _, sequences = train_sequences(client, create_lora_model(), args, transform=None, **options)
     assert [bytes(ids[:-1]).decode() for ids, _ in sequences] == ["Tools: ."]
+
+
+def train_with_collator(cluster, tmp_path, tokenizer, render_chat):
+    def collate_chats(examples):
+        batch = tokenizer(
+            [render_chat(item["messages"]) for item in examples], padding=True, return_tensors="pt"
+        )
+        return DeclaredBatch(
+            {**batch, "labels": batch["input_ids"].masked_fill(batch["attention_mask"] == 0, -100)},
+            kept=range(len(examples)),
+        )
+
+    tokenizer.chat_template = "{% for m in messages if m.role == 'user' %}{{ m.content }}{% endfor %}"
+    args = create_config(tmp_path, dataset_kwargs={"skip_prepare_dataset": True}, remove_unused_columns=False)
+    rows = test_trl.create_rows("chat", tmp_path)
+    with bodega.Client(
+        cluster.credentials, rows, tmp_path / "state", text_field=["id", "messages"]
+    ) as client:
+        task, model = next(client.iter_tasks()), create_lora_model()
+        return train_task(task, model, args, processing_class=tokenizer, data_collator=collate_chats)
+
+
+def test_a_chat_that_is_omitted_in_a_collator_is_refused(cluster, tmp_path):
+    tokenizer = create_tokenizer()
+    with pytest.raises(bodega.InputError, match="template omits"):
+        train_with_collator(
+            cluster, tmp_path, tokenizer, lambda chat: tokenizer.apply_chat_template(chat, tokenize=False)
+        )
+
+
+def test_a_chat_that_is_omitted_in_a_collator_with_a_bound_method_is_refused(cluster, tmp_path):
+    tokenizer = create_tokenizer()
+    render_chat = functools.partial(tokenizer.apply_chat_template, tokenize=False)
+    with pytest.raises(bodega.InputError, match="template omits"):
+        train_with_collator(cluster, tmp_path, tokenizer, render_chat)
+
+
+def test_a_chat_that_is_omitted_in_a_collator_with_a_bound_override_is_refused(cluster, tmp_path):
+    tokenizer = create_tokenizer()
+
+    class TextTokenizer(type(tokenizer)):
+        def apply_chat_template(self, conversation, **options):
+            return super().apply_chat_template(conversation, **options | {"tokenize": False})
+
+    tokenizer.__class__ = TextTokenizer
+    with pytest.raises(bodega.InputError, match="template omits"):
+        train_with_collator(cluster, tmp_path, tokenizer, tokenizer.apply_chat_template)
+
+
+def test_a_chat_that_is_omitted_is_refused_if_an_override_sets_an_option_of_the_check(cluster, tmp_path):
+    tokenizer = create_tokenizer()
+
+    class TextTokenizer(type(tokenizer)):
+        def apply_chat_template(self, conversation, **options):
+            return super().apply_chat_template(conversation, return_dict=False, **options)
+
+    tokenizer.__class__ = TextTokenizer
+    with pytest.raises(bodega.InputError, match="template omits"):
+        train_with_collator(
+            cluster, tmp_path, tokenizer, lambda chat: tokenizer.apply_chat_template(chat, tokenize=False)
+        )
+
+
+def test_a_bound_method_is_checked_with_the_options_of_its_call(cluster, tmp_path):
+    tokenizer = create_tokenizer()
+    template = "{% if shows_messages %}{{ messages | tojson }}{% endif %}"
+    render_chat = functools.partial(
+        tokenizer.apply_chat_template, tokenize=False, chat_template=template, shows_messages=True
+    )
+    assert train_with_collator(cluster, tmp_path, tokenizer, render_chat).accepted
+    assert "get_chat_template" not in vars(tokenizer)
+
+
+@pytest.mark.parametrize("uses_template", [False, True])
+def test_a_collator_may_use_its_own_format_or_render_parts_of_a_chat(cluster, tmp_path, uses_template):
+    def render_chat(messages):
+        if not uses_template:
+            return " ".join(message["content"] for message in messages)
+        tokenizer.apply_chat_template(messages[:1], tokenize=False, chat_template="-")
+        return tokenizer.apply_chat_template(
+            messages, tokenize=False, chat_template="{{ messages | tojson }}"
+        )
+
+    tokenizer = create_tokenizer()
+    assert train_with_collator(cluster, tmp_path, tokenizer, render_chat).accepted
+    assert "apply_chat_template" not in vars(tokenizer)
+
+
+@pytest.mark.parametrize("is_bound", [False, True])
+def test_a_collator_may_sanitize_control_tokens(cluster, tmp_path, is_bound):
+    tokenizer = create_tokenizer()
+    bound_method = tokenizer.apply_chat_template
+
+    def render_chat(messages):
+        apply_template = bound_method if is_bound else tokenizer.apply_chat_template
+        template = "{% for m in messages %}{{ m.content }}{% endfor %}"
+        result = apply_template(messages, chat_template=template, sanitize_control_tokens=True)
+        return tokenizer.decode(result["input_ids"])
+
+    assert train_with_collator(cluster, tmp_path, tokenizer, render_chat).accepted
+
+
+@pytest.mark.parametrize("is_bound", [False, True])
+def test_only_the_fallback_after_a_template_error_is_checked(cluster, tmp_path, is_bound):
+    tokenizer = create_tokenizer()
+    bound_method = tokenizer.apply_chat_template
+
+    def render_chat(messages, template=None):
+        apply_template = bound_method if is_bound else tokenizer.apply_chat_template
+        system_message = {"role": "system", "content": "Be brief."}
+        with pytest.raises(jinja2.TemplateError):
+            apply_template([system_message, *messages], chat_template="{{ raise_exception('system role') }}")
+        with pytest.raises(TypeError):
+            apply_template(messages, chat_template="{{ '<' + messages }}")
+        return apply_template(messages, chat_template=template, tokenize=False)
+
+    with pytest.raises(bodega.InputError, match="template omits"):
+        train_with_collator(cluster, tmp_path, tokenizer, render_chat)
+    render_complete_chat = functools.partial(render_chat, template="{{ messages | tojson }}")
+    assert train_with_collator(cluster, tmp_path, tokenizer, render_complete_chat).accepted
+
+
+def test_a_collator_may_hold_an_override_with_variadic_arguments(cluster, tmp_path):
+    tokenizer = create_tokenizer()
+
+    class VariadicTokenizer(type(tokenizer)):
+        def apply_chat_template(self, *arguments, **options):
+            assert self.get_chat_template()
+            return super().apply_chat_template(*arguments, **options)
+
+    tokenizer.__class__ = VariadicTokenizer
+    render_chat = functools.partial(
+        tokenizer.apply_chat_template, tokenize=False, chat_template="{{ messages | tojson }}"
+    )
+    assert train_with_collator(cluster, tmp_path, tokenizer, render_chat).accepted

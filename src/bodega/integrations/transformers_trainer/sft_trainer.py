@@ -28,6 +28,7 @@ from bodega.integrations.batches.task_dataset import TaskDataset
 from bodega.integrations.parallel.distributed import AnyTask, DistributedTask, as_distributed_task
 from bodega.integrations.recipes.encoding import check_chat_example, split_into_windows
 from bodega.integrations.recipes.text_checks import check_messages_rendered
+from bodega.integrations.transformers_trainer.collator_chats import ChatCheckingCollator
 from bodega.integrations.transformers_trainer.sft_examples import build_example
 from bodega.integrations.transformers_trainer.task_trainer import TaskTrainer
 from bodega.protocol.errors import InputError
@@ -201,6 +202,7 @@ class SFTTaskTrainer(TaskTrainer, SFTTrainer):
     def _create_collator(self) -> Collator:
         collate_examples = self._create_unchecked_collator()
         if not (self._has_prepared_examples or self._has_default_collator):
+            collate_examples = ChatCheckingCollator(collate_examples, self.processing_class, self._tokenizer)
             return _TokenizingCollator(
                 collate_examples, self.processing_class, self._tokenizer, self.chat_template
             )
@@ -257,7 +259,7 @@ def _create_renderer(
 
 @dataclasses.dataclass(frozen=True)
 class _TokenizingCollator:
-    """Only the member knows how its collator renders a chat, unless a row equals the trainer's rendering."""
+    """Requires a declaration. Its check of whole rows covers calls that ChatCheckingCollator cannot see."""
 
     collate_examples: Collator
     processor: Any
