@@ -11,6 +11,7 @@ from bodega.protocol.blobs import BlobLocation, format_model_blob_name
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.health_messages import SLOWDOWN_METRICS, AvoidNode, ReportLag, Resource
 from bodega.protocol.versions import CLUSTER_VERSION_5
+from bodega.runtime.tasks import cancel_tasks
 from bodega.simulation.deterministic.disk import DiskThrottle
 from bodega.transport.blobs import BlobReader, download_blob
 from bodega.transport.health import FAILURE_MEMORY_SECONDS
@@ -45,7 +46,9 @@ def sum_metric(cluster, name):
 
 
 def list_servers(cluster):
-    return [node for node in cluster.nodes if f"{node}-store" in cluster.servers]
+    """Return the nodes with a running store."""
+    stores = {node: cluster.servers.get(f"{node}-store") for node in cluster.nodes}
+    return [node for node, store in stores.items() if store and store.server]
 
 
 def list_named_nodes(cluster):
@@ -243,6 +246,51 @@ def test_healthy_server_passes_its_trials(fault):
             await asyncio.sleep(2)
             assert not get_router(cluster, "server-3").health.own_report.defects
         assert get_store_metrics(cluster, "server-3")["trials_total"] >= 3
+
+    check_scenario(scenario, msgspec.structs.replace(SHAPE, node_count=3))
+
+
+@pytest.mark.parametrize(
+    ("node_count", "lost_nodes"), [(3, ["server-3"]), (6, ["server-3", "server-6", "server-5"])]
+)
+def test_slow_server_stays_named_when_others_are_lost(node_count, lost_nodes):
+    """No trial can run after the first loss. After the second, under half of the servers remain."""
+
+    async def scenario(cluster, _):
+        limit_disk(cluster, "server-1")
+        await start_trial(cluster, "server-1")
+        await cluster.wait_until(lambda: list_named_nodes(cluster), 15)
+        for node in lost_nodes:
+            cluster.servers[f"{node}-store"].kill()
+        for _ in range(5 if node_count == 3 else 10):
+            await asyncio.sleep(5)
+            assert list_named_nodes(cluster) == ["server-1"]
+        cluster.throttle_disk("server-1", None)
+        await cluster.wait_until(lambda: not get_router(cluster, "server-1").health.own_report.defects, 40)
+        assert list_named_nodes(cluster) == []
+
+    check_scenario(scenario, msgspec.structs.replace(SHAPE, node_count=node_count))
+
+
+@pytest.mark.parametrize(("link_rate", "is_named"), [(12 * MEBIBYTE, False), (2 * MEBIBYTE, True)])
+def test_link_that_members_with_one_address_fill_is_named_only_if_it_is_slow(link_rate, is_named):
+    async def scenario(cluster, _):
+        async def download_repeatedly():
+            member = create_member_at(cluster, "server-1")
+            cluster.network.blocked_links |= {(member.name, node) for node in cluster.nodes[1:]}
+            while True:
+                await download_blob(member.router, *location)
+
+        location, _ = await write_slice(cluster, "server-2", 4 * MEBIBYTE)
+        for node in list_servers(cluster):
+            limit_link(cluster, node, link_rate if node == "server-1" else 12 * MEBIBYTE)
+        downloads = [asyncio.create_task(download_repeatedly()) for _ in range(link_rate // 400_000)]
+        await asyncio.sleep(3)
+        await start_trial(cluster, "server-1")
+        await asyncio.sleep(15)
+        assert list_defective_nodes(cluster) == ["server-1"]
+        assert list_named_nodes(cluster) == is_named * ["server-1"]
+        await cancel_tasks(downloads)
 
     check_scenario(scenario, msgspec.structs.replace(SHAPE, node_count=3))
 

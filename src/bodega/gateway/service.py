@@ -12,7 +12,7 @@ from bodega.protocol.bulk_messages import compute_ticket_prefix
 from bodega.protocol.enrollment_messages import CertifyMember, DescribeRun, EnrollMember, RunDescription
 from bodega.protocol.errors import BodegaError, RequestRefusedError, UnreachableError
 from bodega.protocol.gateway_messages import WatchGroups, WatchRecords
-from bodega.protocol.health_messages import AvoidNode, Ping
+from bodega.protocol.health_messages import AvoidNode, GetRelayedByteCount, Ping
 from bodega.protocol.identity import Peer
 from bodega.protocol.process_messages import (
     GetNodeSettings,
@@ -73,7 +73,11 @@ class GatewayService:
             WatchRecords: self._notices.watch_records,
             DescribeRun: self._describe_run,
             EnrollMember: self._enroll_member,
+            GetRelayedByteCount: self._get_relayed_byte_count,
         }
+
+    async def _get_relayed_byte_count(self, _peer: Peer, _request: GetRelayedByteCount) -> int:
+        return self._router.transfer_meter.count_relayed_bytes()
 
     def get_metrics(self) -> dict[str, float]:
         return {

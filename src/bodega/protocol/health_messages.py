@@ -62,7 +62,7 @@ SLOWDOWN_METRICS = {
 
 
 class ReportLag(Request[None]):
-    """Tell a store that a call to its node is overdue. This and the next four need cluster version 6."""
+    """Tell a store that a call to its node is overdue. This and the next five need cluster version 6."""
 
     roles = NODES
     store: str  # The one to test, on the same node.
@@ -95,6 +95,12 @@ class AvoidNode(Request[None]):
 
     roles = NODES
     seconds: Annotated[float, msgspec.Meta(ge=0, le=3600)]
+
+
+class GetRelayedByteCount(Request[int]):
+    """Return how many of members' blob bytes a gateway has relayed to or from other nodes since its start."""
+
+    roles = NODES
 
 
 class FindLeaders(Request[dict[str, str]]):

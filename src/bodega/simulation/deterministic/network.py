@@ -87,6 +87,7 @@ class Endpoint:
         self._address: str | None = None
         self._tickets = TicketTable(network.scheduler.random.randbytes)
         self._find_issuer: Callable[[bytes], ProcessInfo | None] = lambda _: None
+        self._record_relayed_bytes: Callable[[str, bool, int], None] = lambda *_: None
 
     async def connect(self, process: ProcessInfo, protocol_factory: ProtocolFactory) -> None:
         server, server_factory = await self._find_listener(process)
@@ -100,8 +101,11 @@ class Endpoint:
             raise ConnectionResetError(errno.ECONNRESET, "Connection reset by peer")
         self.network.counters["bulk connection"] += 1
         server_protocol = store_factory()
-        if store is not server:
-            member_side, store_side = _RelaySide(), _RelaySide()
+        if issuer is not None and store is not server:
+            member_side, store_side = (
+                _RelaySide(functools.partial(server._record_relayed_bytes, issuer.name, is_download))
+                for is_download in (False, True)
+            )
             member_side.other_side, store_side.other_side = store_side, member_side
             server._join_protocols(store_side, store, server_protocol, ticket.peer)
             server_protocol = member_side
@@ -140,7 +144,7 @@ class Endpoint:
         self._find_issuer = find_issuer
 
     def count_relayed_bytes(self, record_bytes: Callable[[str, bool, int], None]) -> None:
-        """The simulated relay counts nothing."""
+        self._record_relayed_bytes = record_bytes
 
     def enable_http(self, protocol_factory: ProtocolFactory) -> None:
         """No simulated process opens an HTTP connection."""
@@ -204,10 +208,14 @@ class _RelaySide(asyncio.Protocol):
     other_side: "_RelaySide"
     transport: asyncio.Transport
 
+    def __init__(self, record_bytes: Callable[[int], None]) -> None:
+        self._record_bytes = record_bytes
+
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
 
     def data_received(self, data: bytes) -> None:
+        self._record_bytes(len(data))
         self.other_side.transport.write(data)
 
     def connection_lost(self, exc: Exception | None) -> None:
