@@ -295,6 +295,32 @@ def test_link_that_members_with_one_address_fill_is_named_only_if_it_is_slow(lin
     check_scenario(scenario, msgspec.structs.replace(SHAPE, node_count=3))
 
 
+def test_trial_goes_on_when_the_slow_link_delays_pings_beyond_their_timeout():
+    async def scenario(cluster, _):
+        await asyncio.sleep(FAILURE_MEMORY_SECONDS)
+        limit_link(cluster, VICTIM)
+        await start_trial(cluster, VICTIM)
+        cluster.network.queueing_seconds[VICTIM] = 0.6
+        await cluster.wait_until(lambda: get_router(cluster, VICTIM).health.own_report.defects, 6)
+
+    check_scenario(scenario, SHAPE)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K883: a trial fits between two pauses")
+def test_server_that_is_paused_most_of_the_time_is_avoided():
+    async def scenario(cluster, _):
+        async with run_transfers(cluster):
+            for is_paused, seconds in 20 * [(True, 0.4), (False, 0.1)]:
+                for server in cluster.get_node_servers(VICTIM):
+                    server.set_paused(is_paused)
+                await asyncio.sleep(seconds)
+            defective_nodes.extend(list_defective_nodes(cluster))
+
+    defective_nodes = []
+    check_scenario(scenario, SHAPE)
+    assert defective_nodes == [VICTIM]
+
+
 def test_short_hold_of_one_store_does_not_end_the_long_one_of_another():
     async def scenario(cluster, _):
         for request in (AvoidNode(10.0), AvoidNode(1.0)):

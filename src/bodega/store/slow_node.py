@@ -22,6 +22,7 @@ from bodega.protocol.health_messages import (
 )
 from bodega.protocol.identity import Peer
 from bodega.protocol.topology import ProcessRole
+from bodega.store.trial import call_over_slow_link
 from bodega.transport.server import Handlers
 from bodega.transport.service import ServiceContext
 from bodega.transport.store_choice import rank_by_distance
@@ -33,7 +34,6 @@ _FIRST_LIMITS, _LATER_LIMITS = (4.0, 0.4), (3.0, 1.6)
 # The link comes first, because a slow link also delays the requests for the disk.
 _FIRST_STEP_COUNTS = {Resource.LINK: 4, Resource.DISK: 8}
 _LATER_STEP_COUNTS = {Resource.LINK: 4, Resource.DISK: 48}  # An idle disk's throttle lets a burst pass.
-_COMPARISON_TIMEOUT_SECONDS = 10.0
 _GATEWAY_TIMEOUT_SECONDS = 1.0
 _TRIAL_INTERVAL_SECONDS = 1.5  # While the node is avoided, until the trials agree.
 _CONFIRMED_INTERVAL_SECONDS = 6.0  # A trial costs three servers CPU time, and fills a slow link.
@@ -179,4 +179,4 @@ class SlowNodeCheck:
             raise RequestRefusedError(f"a trial needs stores on 2 other nodes, but has {len(stores)}")
         self.trial_count += 1
         request = CompareStores(self._tested_store, stores[1], step_counts, *limits)
-        return await self._router.call_process(stores[0], request, _COMPARISON_TIMEOUT_SECONDS)
+        return await call_over_slow_link(self._router, stores[0], request)

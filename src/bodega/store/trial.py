@@ -8,10 +8,11 @@ from typing import Any
 from bodega.protocol.errors import OutcomeUnknownError, RequestRefusedError
 from bodega.protocol.health_messages import CompareStores, EchoBytes, Ping, Resource, Slowdown, WriteBytes
 from bodega.protocol.identity import Peer
-from bodega.protocol.request import Request
+from bodega.protocol.request import Request, ResponseT
 from bodega.runtime.tasks import cancel_futures
 from bodega.store.direct_io import DirectWriter
 from bodega.transport.channel import Channel
+from bodega.transport.router import Router
 from bodega.transport.server import Handlers
 from bodega.transport.service import ServiceContext
 
@@ -25,6 +26,7 @@ _SLOW_START_ROUND_TRIP_COUNT = 12  # Of TCP, in both directions.
 _HANDSHAKE_ROUND_TRIP_COUNT = 4
 _FIRST_PING_COUNT = 3  # One may wait for a handshake.
 _MIN_SECONDS = 1e-3
+_CONTROL_TIMEOUT_SECONDS = 10.0
 
 
 class TrialServer:
@@ -86,7 +88,7 @@ class TrialServer:
         loop = asyncio.get_running_loop()
         for _ in range(1 if store in self._round_trip_seconds else _FIRST_PING_COUNT):
             start_time = loop.time()
-            await self._router.call_process(store, Ping())
+            await call_over_slow_link(self._router, store, Ping())
             seconds = min(loop.time() - start_time, self._round_trip_seconds.get(store, math.inf))
             self._round_trip_seconds[store] = seconds
         return self._round_trip_seconds[store]
@@ -113,6 +115,20 @@ class TrialServer:
             parts = dict.fromkeys(range(0, _STEP_BYTES, len(part)), part)
             DirectWriter(disk).write_parts(file.fileno(), parts)
             disk.sync_file(file.fileno())
+
+
+async def call_over_slow_link(router: Router, store: str, request: Request[ResponseT]) -> ResponseT:
+    """Unlike `Router.call_process`, go on if `store` misses a ping, as it does behind a saturated link."""
+    if store not in router.topology.processes:
+        raise RequestRefusedError(f"{store} is not in the cluster")
+    call = router.get_channel(store).start_call(request, _CONTROL_TIMEOUT_SECONDS)
+    try:
+        await asyncio.wait([call], timeout=_CONTROL_TIMEOUT_SECONDS)
+        if not call.done():
+            raise OutcomeUnknownError(f"{store} did not answer within {_CONTROL_TIMEOUT_SECONDS:g} s")
+        return call.result()
+    finally:
+        cancel_futures([call])
 
 
 async def _time_call(
