@@ -33,6 +33,9 @@ Downloads are 98% of the members' bytes, and a member makes one per task. So it 
 - **`status` blamed the peers** of a slow link for their retransmissions to it: up to six healthy servers in one run here, and eight on separate machines without any fault. The metric now omits the worst peer, and is shown only while the process's own check reports the loss.
 - **Trials cost more on real machines.** Their TLS echo is bound by the CPU there, at 20 to 100 MiB/s, so the reference was nearly always measured too. Two stores per node ran 2.2 trials per second in all at 25 updates/s. The 8 MiB of an idle disk's trial also passed its 30 MiB/s throttle, probably as a burst, so that disk was avoided but not named. And with a ratio of 2 for staying away, three hosts with stolen CPU time were avoided for minutes, while the others' links were full.
   Now one store per node runs trials with half the echo, later disk trials write up to 48 MiB, staying away needs a ratio of 3, and a hold lasts at most 60 s.
+- **A trial that could not run counted as passed.** After the loss of a site, one more suspect peer left too few for the rule that half must remain, so a slow server lost its name and got its work back. That rule now applies only to the first verdict.
+- **The slowest links were not found.** At 1 Mbit/s, pings timed out, and the failure detector aborted the trial's own calls: the server was neither avoided nor named in 25 s. Those calls now bypass the detector, and the same case was named after 17 s (one run each).
+- **The load does not always leave.** In the simulator, 30 members with one address filled a healthy server's link, and `status` named it. The bytes that its gateway relays during a trial now count towards its rate for naming.
 
 ## What was deleted, and what stays
 
@@ -103,4 +106,5 @@ Server CPU time per million records rose from 42-48 s to 47-69 s, from the trial
 
 - A gateway on a machine without a store has no trial.
 - Two servers of one zone that become slow at the same moment acquit each other, and so does a whole slow zone. Only racing helps there.
+- Short pauses (K883). The slow store starts its trial while it runs, and the trial ends before the next pause, or discounts it as one stall. With a server stopped for 0.4 s of every 0.5 s, the uploads' p99 stayed at 1.1 s, against 0.2 s without that server. A gateway that is slow by itself is in no trial, and cost the same.
 - A slowdown by less than a factor of 4, or to no less than 50 MiB/s, moves no member and is not named.
