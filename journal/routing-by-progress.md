@@ -34,8 +34,9 @@ Downloads are 98% of the members' bytes, and a member makes one per task. So it 
 - **Trials cost more on real machines.** Their TLS echo is bound by the CPU there, at 20 to 100 MiB/s, so the reference was nearly always measured too. Two stores per node ran 2.2 trials per second in all at 25 updates/s. The 8 MiB of an idle disk's trial also passed its 30 MiB/s throttle, probably as a burst, so that disk was avoided but not named. And with a ratio of 2 for staying away, three hosts with stolen CPU time were avoided for minutes, while the others' links were full.
   Now one store per node runs trials with half the echo, later disk trials write up to 48 MiB, staying away needs a ratio of 3, and a hold lasts at most 60 s.
 - **A trial that could not run counted as passed.** After the loss of a site, one more suspect peer left too few for the rule that half must remain, so a slow server lost its name and got its work back. That rule now applies only to the first verdict.
-- **The slowest links were not found.** At 1 Mbit/s, pings timed out, and the failure detector aborted the trial's own calls: the server was neither avoided nor named in 25 s. Those calls now bypass the detector, and the same case was named after 17 s (one run each).
+- **The slowest links were not found.** At 1 Mbit/s, pings timed out, and the failure detector aborted the trial's own calls: the server was neither avoided nor named in 25 s. Those calls now bypass the detector, and the same case was named after 17 s (one run each). Its onset still costs more than an outage: an upload p99 of 5.1 s against 1.2 s, and 85% of the updates/s against 97%.
 - **The load does not always leave.** In the simulator, 30 members with one address filled a healthy server's link, and `status` named it. The bytes that its gateway relays during a trial now count towards its rate for naming.
+- **Trials made the check of syncs relapse.** Their writes were the only load of an avoided disk, so its symptom came and went, and each return doubled the hold. A return now doubles it only if the process had no other defect.
 
 ## What was deleted, and what stays
 

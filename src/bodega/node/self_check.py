@@ -76,7 +76,9 @@ class DefectLatch:
             if not was_present:
                 min_seconds, max_seconds = _HOLD_RANGE_SECONDS
                 is_relapse = now - self._end_time < max_seconds
-                self._hold_seconds = min(2 * self._hold_seconds, max_seconds) if is_relapse else min_seconds
+                # While another defect keeps the load away, the symptom comes and goes with the trials.
+                relapse_seconds = (1 if self._health.own_report.defects else 2) * self._hold_seconds
+                self._hold_seconds = min(relapse_seconds, max_seconds) if is_relapse else min_seconds
                 logger.warning("reporting the defect %s: %s", self._defect, evidence)
             self._end_time = now + self._hold_seconds
         elif was_present and now >= self._end_time:
