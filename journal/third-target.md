@@ -87,3 +87,48 @@ No check failed, and no fault lowered the rate of updates by more than 1%. B's C
 - **In B, moving slices cost more than a slow owner.** Loading took 21 to 31% of the slices' time under faults or overload, and the CPU time per record rose to 58-69. Stolen time comes and goes within seconds, so slices moved back and forth.
 - **Early folds were the largest cost that is not a download.** 530 additions a second each read 13 KB from a store.
 - A wrong guess: that the load machines would limit the peak. With stand-ins they used 3 of 8 cores.
+
+## After the first fixes
+
+Run C (106b23e8) had early folds in eighths, shorter logs, cheaper trials, and the changes of [idle-cost.md](idle-cost.md). It ran on other hosts, with 4,323 MB/s of plain TCP, so it differs from B in more than code.
+One of them was slow by itself, with a fifth of its CPU stolen and half of the others' bandwidth. The others avoided it for most of the run, so every fault below is a second one.
+
+| Paced, 296 s | Measured |
+|---|---|
+| **Server CPU-s per million records** | **38.1**: stores 14.3, registries 12.4, aggregators 5.9, gateways 5.3, supervisors 0.3. At the peak 27.1. |
+| A round of 4,000 updates | 593 s as paced; 117 s in the closed loop, and 98 s with three times the clients |
+| The limit | 70 s: the 301 GB that members download in a round, over plain TCP. With all other bytes, 89 s. |
+| Download of 69 MB: median, 90%, 99%, last | 1.1, 1.9, 3.8, 6.6 s. A new member's 360 MB: median 6.7 s, last 15 s. |
+| Upload and acceptance of 1.4 MB: the same | 0.38, 0.49, 0.75, 2.4 s |
+| Fold of 250 updates: half, 90% and all of the servers | 0.9, 1.0, 1.1 s; the slowest of eight 2.6, 2.9, 2.9 s |
+| A server's cores: computing; waiting for its disk; stolen; idle | 9.7%; 0.4%; 3.5%; 86%. At the peak 34%; 2%; 9%; 56%. |
+| Its link; its disk | 13% of plain TCP, at the peak 76-90%; busy 6%, at the peak 19-23% |
+| A slice's time | 40% waiting for updates, 33% storing, 17% loading after moves, 8% adding, 2% encoding |
+| MB/s | Downloads 498, uploads 14. Between servers: updates 19, versions 16, folds 14, caches 3, relays 4. |
+| Why the last were last | The slowest upload went to the slow host, and the slowest download to the ledger's leader. |
+
+| Fault, for about 65 s | Victim | Updates/s | Upload p99, s | Download p99, s | Median fold, s | `status` named it as slow |
+|---|---|---|---|---|---|---|
+| None | | 6.74 | 0.75 | 3.8 | 1.1 | The slow host in 2 of 24 polls |
+| Disk at 30 MiB/s | The ledger's leader and the active aggregator | 6.85 | 0.76 | 2.5 | 1.3 | 0 of 5 |
+| Disk at 200 IOPS | Both | 6.71 | **1.5** | 5.3 | **7.3** | 4 of 5 |
+| Link at 200 Mbit/s | The active aggregator | 6.86 | **2.1** | **9.6** | **3.8** | 0 of 5 |
+| 5% loss outbound | Both | 6.77 | 0.92 | 3.6 | **3.5** | 0 of 5 |
+| One core of eight | Both | 6.75 | 0.88 | 5.4 | 1.3 | 0 of 5 |
+| That link, every other 20 s, for 100 s | Both at first | 6.76 | **2.9** | **8.8** | **4.4** | 0 of 8 |
+| Two servers are killed, and restart | The last seen holders of both roles | 6.57 | 2.3 | 4.4 | 8.1 | |
+| A site is cut off | Both | 6.78 | 1.8 | 4.0 | 4.3 | |
+| The same, and a link at 200 Mbit/s | Another server | 6.80 | **1.5** | 3.7 | 1.3 | 4 of 4 |
+
+Bold figures of a slow server miss the goal of 1.5 times the healthy one. A window has only about 440 uploads and two folds.
+The capped link was never avoided, and kept its members. It was in the slow host's zone; whether that is the cause was not traced. Loss on a single link was not tried.
+
+| Load | Updates/s | Upload p99; download p99 | Most unfolded updates | Registries' memory on a server |
+|---|---|---|---|---|
+| 25 offered | 24.7 | 1.1; 8.0 s | 291 | 3.3 GB |
+| 216 clients in a closed loop | 34.3 | 1.6; 12 s | 497 | 3.4 GB |
+| 648 clients offer 90 | 36.9; 23.6 in the worst 10 s, while they registered; 40.8 in the last minute | 4.1; 37 s | 625 | 5.2 GB |
+| Half of the members vanish, at 6.67 | 5.2 over 70 s, while 108 successors download anchors and register | 0.9; 5.8 s | 265 | 4.9 GB |
+
+Downloads fill the links before folds fall behind, so the pacing of uploads never started.
+A join of 30 million tags had not finished after 140 s. The benchmark gave its client all tags as one array. On one machine, chunks then cut a join of 10 million from 23.5 to 12.1 s; the large one was not repeated.

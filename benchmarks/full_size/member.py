@@ -5,6 +5,7 @@ import dataclasses
 import shutil
 import tempfile
 import time
+from collections.abc import AsyncIterator
 from pathlib import Path
 
 import numpy as np
@@ -20,6 +21,7 @@ from bodega.bench.lagging_anchors import LaggingAnchorCache
 from bodega.bench.member_link import MemberLink
 from bodega.bench.model_deltas import EXACT_TENSOR_NAME, StandInModel
 from bodega.bench.model_replay import SentEncoding
+from bodega.bench.workload import compute_tags
 from bodega.client.async_client import AsyncClient
 from bodega.client.models.model import Model
 from bodega.client.models.model_copy import fetch_version, wait_for_base_version
@@ -27,6 +29,7 @@ from bodega.client.task import AsyncTask
 from bodega.protocol.buffers import BlobData
 from bodega.protocol.config import Credentials
 from bodega.protocol.ledger_messages import GetModelVersion, ModelVersion
+from bodega.protocol.tags import TagArray
 from bodega.protocol.tensors import read_update_header
 from bodega.protocol.topology import Topology
 from bodega.runtime.environment import Runtime
@@ -35,6 +38,7 @@ from bodega.transport.tls import bind_to_run, create_runtime
 SHARED_FRACTION = 1 / 3
 _BATCHES_PER_TASK = 4
 _MIN_TASK_COUNT = 3
+_CHUNK_RECORD_COUNT = 2**20
 
 
 def plan_corpus(plan: Plan, number: int) -> CorpusSpec:
@@ -43,6 +47,15 @@ def plan_corpus(plan: Plan, number: int) -> CorpusSpec:
     records_per_task = plan.model_options.records_per_task
     pool_size = plan.member_count * plan.corpus_task_count * records_per_task
     return CorpusSpec(round(task_count * records_per_task), pool_size, SHARED_FRACTION, seed=0)
+
+
+class _ChunkedCorpus(TaggedCorpus):
+    """Like a source that is being tagged, it lets a large member register and train before its end."""
+
+    async def iter_tags(self) -> AsyncIterator[TagArray]:
+        for start in range(0, len(self._record_ids), _CHUNK_RECORD_COUNT):
+            yield compute_tags(self._record_ids[start : start + _CHUNK_RECORD_COUNT], self._shard_count)
+            await asyncio.sleep(0)
 
 
 @dataclasses.dataclass
@@ -91,7 +104,7 @@ class Member:
         self._link, self._downloader = MemberLink(runtime.network), downloader
         self.client = AsyncClient.from_parts(
             self._credentials,
-            TaggedCorpus(self.number, self._log.corpus, self._credentials.manifest.shard_count),
+            _ChunkedCorpus(self.number, self._log.corpus, self._credentials.manifest.shard_count),
             runtime,
             state_directory=self._directory,
             create_router=create_router,
