@@ -97,7 +97,7 @@ One of them was slow by itself, with a fifth of its CPU stolen and half of the o
 |---|---|
 | **Server CPU-s per million records** | **38.1**: stores 14.3, registries 12.4, aggregators 5.9, gateways 5.3, supervisors 0.3. At the peak 27.1. |
 | A round of 4,000 updates | 593 s as paced; 117 s in the closed loop, and 98 s with three times the clients |
-| The limit | 70 s: the 301 GB that members download in a round, over plain TCP. With all other bytes, 89 s. |
+| The limit | 70 s: the 300 GB that members download in a round, over plain TCP. With all other bytes, 89 s. |
 | Download of 69 MB: median, 90%, 99%, last | 1.1, 1.9, 3.8, 6.6 s. A new member's 360 MB: median 6.7 s, last 15 s. |
 | Upload and acceptance of 1.4 MB: the same | 0.38, 0.49, 0.75, 2.4 s |
 | Fold of 250 updates: half, 90% and all of the servers | 0.9, 1.0, 1.1 s; the slowest of eight 2.6, 2.9, 2.9 s |
@@ -105,7 +105,7 @@ One of them was slow by itself, with a fifth of its CPU stolen and half of the o
 | Its link; its disk | 13% of plain TCP, at the peak 76-90%; busy 6%, at the peak 19-23% |
 | A slice's time | 40% waiting for updates, 33% storing, 17% loading after moves, 8% adding, 2% encoding |
 | MB/s | Downloads 498, uploads 14. Between servers: updates 19, versions 16, folds 14, caches 3, relays 4. |
-| Why the last were last | The slowest upload went to the slow host, and the slowest download to the ledger's leader. |
+| Why the last were last | The slow host had the highest p99 of uploads, and the ledger's leader that of downloads. |
 
 | Fault, for about 65 s | Victim | Updates/s | Upload p99, s | Download p99, s | Median fold, s | `status` named it as slow |
 |---|---|---|---|---|---|---|
@@ -132,3 +132,16 @@ The capped link was never avoided, and kept its members. It was in the slow host
 
 Downloads fill the links before folds fall behind, so the pacing of uploads never started.
 A join of 30 million tags had not finished after 140 s. The benchmark gave its client all tags as one array. On one machine, chunks then cut a join of 10 million from 23.5 to 12.1 s; the large one was not repeated.
+
+No check failed, on 17,370 updates and 256 million records, with 391 finished and 141 killed members.
+
+**Run D** (9b1d5822) used the same hosts with the default of one store per server, and without faults. It took 37.7 CPU-seconds per million records, and 25.0 at its peak of 34.3 updates/s. Downloads took 0.86 s, and 2.1 s at p99.
+We had guessed that nine fewer processes would save 2. They saved 0.4, or less, since the code also differed.
+
+## What limits it now
+
+- **The peak is that of the links.** Downloads are 97% of the members' bytes. A round takes 1.4 to 1.7 times its limit, and only fewer bytes per download would lower that limit.
+- **The main number misses its goal of 35 by 8%.** From 6.7 to 25 updates/s, C's servers went from 3.8 to 10.0 cores. So a record's marginal cost is 23, and 1.5 cores, or 15, do not depend on the load: renewals, heartbeats, polls and probes ([idle-cost.md](idle-cost.md)).
+- **A slow host's slices are loaded again and again,** as its verdict ends and returns. Without an injected fault, folds read 13 MB/s instead of 7, and in C the slow host's aggregator used more CPU than any other for a third of the work.
+
+The benchmark does not serve the third target yet. Each load process, and `prepare`, holds the whole model in memory, every server generates all of it, and the index cannot be preloaded.
