@@ -153,26 +153,28 @@ async def test_an_anchor_that_is_damaged_before_a_load_is_downloaded_again(harne
     np.testing.assert_equal(weights, view_tensors((await download_model(harness, None))[0]))
 
 
+@pytest.mark.parametrize("is_loaded_again", [False, True])
 @simulate_mean_run
-async def test_weights_are_never_subtracted_from_a_damaged_anchor(harness, tmp_path):
-    errors = []
+async def test_weights_are_never_subtracted_from_a_damaged_anchor(harness, tmp_path, caplog, is_loaded_again):
+    rejections = []
     await harness.cluster.router.call_leader(EnableFeature(ROTATED_UPLOADS))
     async with harness.create_client(create_texts(1), state_directory=tmp_path) as client:
         async for task in client.iter_tasks(1):
             weights, delta = await task.load_model(), create_delta(0)
             weights = {name: weights[name] + delta[name] for name in delta}
             await harness.train_task(task)
-            if errors:
+            if rejections:
                 assert (await task.submit(weights=weights)).accepted
                 continue
             damage_anchor(tmp_path)
-            with pytest.raises(InputError, match=f"cannot read model version 0 from {tmp_path}") as error:
-                await task.submit(weights=weights)
-            errors.append(error.value)
-    assert (await fetch_newest_version(harness, 1)).last_update_number == len(errors) == 1
+            if is_loaded_again:
+                await task.load_model(as_reference=True)
+            rejections.append((await task.submit(weights=weights)).rejection)
+    assert rejections == ["damaged_model"]
+    assert f"cannot read model version 0 from {tmp_path}" in caplog.text
+    assert (await fetch_newest_version(harness, 1)).last_update_number == 1
 
 
-@pytest.mark.xfail(strict=True, raises=model.DamagedModelError, reason="K841: submit raises instead")
 @simulate_mean_run
 async def test_a_member_trains_all_records_although_its_anchor_is_damaged_during_a_task(harness, tmp_path):
     await harness.cluster.router.call_leader(EnableFeature(ROTATED_UPLOADS))
@@ -184,7 +186,10 @@ async def test_a_member_trains_all_records_although_its_anchor_is_damaged_during
             if not results:
                 damage_anchor(tmp_path)
             results.append(await task.submit(weights={name: weights[name] + delta[name] for name in delta}))
-    assert sum(result.accepted for result in results) == 1
+    assert [(result.accepted, result.rejection) for result in results] == [
+        (False, "damaged_model"),
+        (True, None),
+    ]
 
 
 @simulate_mean_run

@@ -14,6 +14,7 @@ import bodega
 from bodega.client.models import model_copy
 from bodega.integrations.model import weights
 from bodega.integrations.pytorch import load_weights, save_initial_model, submit_weights
+from tests.client.test_encoded_models import damage_anchor
 
 
 def test_each_update_is_relative_to_the_loaded_weights(start_new_cluster, tmp_path, monkeypatch):
@@ -37,6 +38,29 @@ def test_each_update_is_relative_to_the_loaded_weights(start_new_cluster, tmp_pa
             exported = safetensors.torch.load_file(client.download_model(path).path)["weight"].clone()
             assert torch.cosine_similarity((previous - exported).flatten(), gradient.flatten(), 0) > 0.9
             previous = exported
+
+
+def test_all_records_are_trained_although_the_anchor_is_damaged(start_new_cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr(model_copy, "MAX_COPIED_BYTES", 0)
+    model, state_directory, rejections = torch.nn.Linear(601, 500), tmp_path / "state", []
+    save_initial_model(model, path := tmp_path / "model.safetensors")
+    cluster = start_new_cluster(node_count=1, shard_count=1, tag_scheme="shared-key", model_path=path)
+    credentials, loaded_weights = cluster.add_member("member", tmp_path / "m.toml"), []
+    with bodega.Client(credentials, bodega.Texts(["a"]), state_directory) as client:
+        for index, task in enumerate(client.iter_tasks(1)):
+            load_weights(task, model)
+            if index < 2:
+                damage_anchor(state_directory)
+            if index == 1:
+                load_weights(task, model)
+            loaded_weights.append(model.weight.detach().clone())
+            optimizer = torch.optim.SGD(model.parameters(), lr=1e-4)
+            for _ in task.iter_batches():
+                model.weight.grad = torch.randn_like(model.weight)
+                optimizer.step()
+            rejections.append(submit_weights(task, model).rejection)
+    assert rejections == ["damaged_model", "damaged_model", None]
+    assert all(torch.equal(values, loaded_weights[0]) for values in loaded_weights)
 
 
 def test_rotated_update_of_a_model_without_steps_must_have_the_last_weights(start_new_cluster, tmp_path):

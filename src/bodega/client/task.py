@@ -265,7 +265,8 @@ class Task(_BaseTask):
         InputError; a later task gets its records.
 
         If the service has shortened the task below the member's minimum, nothing is sent: the rejection is
-        "below_minimum", and a later task gets the records.
+        "below_minimum", and a later task gets the records. The same holds for "damaged_model", if the task's
+        version can no longer be read from the state directory; the next task downloads the model again.
 
         After `Client.stop`, 30 s of an outage raise OutcomeUnknownError.
 

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import msgspec
@@ -52,7 +52,7 @@ class SubmitResult(msgspec.Struct, frozen=True):
     update_id: str
     record_count: int  # The records that the update covers. If it is rejected, they are queued again.
     update_number: int = 0  # From 1, in the order in which the ledger accepted updates.
-    # "session_expired", "no_records", "below_minimum" or "offsets_already_accepted".
+    # "session_expired", "no_records", "below_minimum", "damaged_model" or "offsets_already_accepted".
     rejection: str | None = None
 
 
@@ -82,6 +82,7 @@ class TaskState:
         self.field_paths = engine.field_paths
         self.loop_delays = engine.loop_delays
         self.model: Model | None = None
+        self.model_error: DamagedModelError | None = None  # If set, the task's update is never sent.
         self.model_directory = engine.state_directory
         self.records.learning_rate = engine.directives.current.learning_rate
         self.is_stopped = False
@@ -158,11 +159,26 @@ class TaskState:
             try:
                 return await run_in_thread(model.create_arrays)
             except DamagedModelError as error:
-                if not is_first_load:
-                    raise
-                logger.warning("%s; downloading it again", error)
-            self.model = None
-            return await run_in_thread((await self.fetch_model()).create_arrays)
+                model = await self.replace_damaged_model(error, is_first_load)
+            return await run_in_thread(model.create_arrays)
+
+    async def replace_damaged_model(self, error: DamagedModelError, is_first_load: bool) -> Model:
+        """Download the newest version. Unless `is_first_load`, the task's steps may have another base."""
+        if self.records.is_sealed:  # A submission may be using `model`.
+            raise error
+        logger.warning("%s; downloading it again", error)
+        if not is_first_load:
+            self.model_error = error
+        self.model = None
+        return await self.fetch_model()
+
+    @contextlib.contextmanager
+    def catch_model_damage(self) -> Iterator[None]:
+        """Suppress DamagedModelError. The submission then queues the task's records again."""
+        try:
+            yield
+        except DamagedModelError as error:
+            self.model_error = error.with_traceback(None)
 
     def take_buffered_batch(self, batch_size: int, auto_mark: bool) -> Batch | None:
         """Return the next batch if it needs no waiting. This may be called off the event loop."""
@@ -430,8 +446,11 @@ class TaskState:
             )
             self._return_all_records()
             return SubmitResult(False, self.update_id, trained_count, rejection="below_minimum")
+        verdict = None
         try:
-            verdict = await self._send_update(change)
+            if self.model_error is None:
+                with self.catch_model_damage():
+                    verdict = await self._send_update(change)
         except Exception as error:
             self._submission = None  # Nothing was accepted, or the client has failed.
             if self._is_abandoned:
@@ -440,6 +459,12 @@ class TaskState:
             else:
                 self.records.is_sealed = False
             raise
+        if verdict is None:
+            logger.warning(
+                "update %s was not sent; its records are queued again: %s", self.update_id, self.model_error
+            )
+            self._return_all_records()
+            return SubmitResult(False, self.update_id, trained_count, rejection="damaged_model")
         refusal = verdict.outlier and create_outlier_error(self.update_id, verdict.outlier)
         if refusal and (change.may_change or self._is_abandoned):
             self._engine.record_failure(refusal)  # The trainer would otherwise repeat it for ever.

@@ -55,12 +55,19 @@ def get_rotated_bit_counts(state: TaskState, buffer_names: Collection[str] | Non
 
 def create_weight_change(state: TaskState, arguments: SubmitArguments, may_change: bool) -> WeightChange:
     """This runs on the trainer's thread. After InputError the task is as it was."""
-    delta, weights, buffer_names, buffer_values, *_ = arguments
     if state.records.is_sealed:  # The caller gets the first submission's verdict, or an error.
         return WeightChange({}, None, may_change)
     for finish_loop in list(state.records.loop_finalizers):
         finish_loop()
     state.records.metrics.read_values()
+    if state.model_error is None:
+        with state.catch_model_damage():
+            return _compute_weight_change(state, arguments, may_change)
+    return WeightChange({}, None, may_change)
+
+
+def _compute_weight_change(state: TaskState, arguments: SubmitArguments, may_change: bool) -> WeightChange:
+    delta, weights, buffer_names, buffer_values, *_ = arguments
     bit_counts, seed = get_rotated_bit_counts(state, buffer_names), b""
     rotated_weights: Delta = {}
     if weights is not None:

@@ -9,7 +9,7 @@ from typing import Any, Literal, TypeAlias, overload
 import numpy as np
 import torch
 
-from bodega.client.models.model import Model, ModelTensor
+from bodega.client.models.model import DamagedModelError, Model, ModelTensor
 from bodega.client.models.spool import allocate_blocks
 from bodega.client.task import Task
 from bodega.client.training.checksums import has_checksum
@@ -109,15 +109,39 @@ def _load_tensor(ranks: Ranks, tensor: torch.Tensor, base: Model | None, name: s
         distribute_tensor(ranks, tensor, view_as_tensor(np.require(base.tensors[name], requirements="W")))
 
 
+def _load_tensors(ranks: Ranks, tensors: NamedTensors, base: Model | None) -> DamagedModelError | None:
+    """Return the error of a read from `base`, on rank 0. The values of `tensors` are then invalid."""
+    read_error = None
+    for name, tensor in tensors.items():
+        try:
+            _load_tensor(ranks, tensor, base, name)
+        except DamagedModelError as error:
+            read_error = error
+            if ranks.count > 1:  # The other ranks are waiting for this tensor.
+                distribute_tensor(ranks, tensor, torch.zeros(tensor.shape, dtype=tensor.dtype))
+    return read_error
+
+
 def _load_model(task: AnyTask, model: torch.nn.Module, starts_attempt: bool) -> None:
     task = as_distributed_task(task)
     _check_parallelism(task.ranks, model)
     base: Model | None = None  # Only rank 0 has it.
+    is_first_load = task.local_task is not None and task.local_task._state.model is None
 
     def fetch_weights(task: Task) -> tuple[_Layout, Mapping[str, str]]:
         nonlocal base
         base = fetch_base(task)
         return _describe_layout(base.schema), task.model_metadata
+
+    def replace_damaged_base(task: Task) -> bool:
+        nonlocal base
+        if read_error is not None:
+            base = task._call_on_loop(task._state.replace_damaged_model(read_error, is_first_load))
+        return read_error is not None
+
+    def raise_read_error(_: Task) -> None:
+        if read_error is not None:
+            raise read_error
 
     with torch.no_grad():
         layout, metadata = task.wait_on_task(fetch_weights)
@@ -127,8 +151,10 @@ def _load_model(task: AnyTask, model: torch.nn.Module, starts_attempt: bool) -> 
         task.call_task(functools.partial(_check_buffers, buffer_names))
         get_account(task).record_load(task, model, starts_attempt)
         model.zero_grad()  # Gradients that no step has applied belong to records that are not trained.
-        for name, tensor in tensors.items():
-            _load_tensor(task.ranks, tensor, base, name)
+        read_error = _load_tensors(task.ranks, tensors, base)
+        if task.wait_on_task(replace_damaged_base):
+            read_error = _load_tensors(task.ranks, tensors, base)
+            task.call_task(raise_read_error)
         get_account(task).finish_load(model)
         check_fingerprint(model, _list_tensors_as_named(model, layout), layout, metadata, task.ranks)
     # DDP's constructor writes every parameter, and may run after the load.
@@ -183,23 +209,10 @@ def submit_weights(
         base, records = fetch_base(task), get_records(task)
         tensors = _match_tensors(model, _describe_layout(base.schema))
         values = {name: convert_to_array(tensor) for name, tensor in tensors.items() if is_buffer(tensor)}
-        bit_counts, seed = get_rotated_bit_counts(task._state, values), create_seed()
-        layout = {
-            name: (count_rotated_blocks(base.count_values(name)), ROTATED_DTYPES[bit_count])
-            for name, bit_count in bit_counts.items()
-        }
-        blocks = allocate_blocks(layout, task._state.model_directory) if task.record_count else {}
         delta: dict[str, Any] = {}
-        for name, tensor in tensors.items():
-            if name in blocks:
-                delta[name] = encode_tensor(
-                    name, read_tensor(tensor), ModelTensor(base, name), seed, blocks[name]
-                )
-            else:
-                delta[name] = np.array(base.tensors[name])
-                replace_with_difference(delta[name], read_tensor(tensor))
-        if not task.record_count:
-            _check_unchanged(task, delta, values)
+        if task._state.model_error is None:
+            with task._state.catch_model_damage():
+                delta = _compute_delta(task, base, tensors, values, read_tensor)
         records.ignore_reloads()
         records.steps.weights.model_ids = set(map(id, tensors.values()))
         is_stepped = not records.steps.parameter_ids.isdisjoint(records.steps.weights.model_ids)
@@ -224,6 +237,29 @@ def submit_weights(
     return (
         call_with_whole_tensors(task.ranks, model, functools.partial(submit_delta, task.local_task)) or future
     )
+
+
+def _compute_delta(
+    task: Task, base: Model, tensors: NamedTensors, buffer_names: Collection[str], read_tensor: TensorReader
+) -> dict[str, Any]:
+    bit_counts, seed = get_rotated_bit_counts(task._state, buffer_names), create_seed()
+    layout = {
+        name: (count_rotated_blocks(base.count_values(name)), ROTATED_DTYPES[bit_count])
+        for name, bit_count in bit_counts.items()
+    }
+    blocks = allocate_blocks(layout, task._state.model_directory) if task.record_count else {}
+    delta: dict[str, Any] = {}
+    for name, tensor in tensors.items():
+        if name in blocks:
+            delta[name] = encode_tensor(
+                name, read_tensor(tensor), ModelTensor(base, name), seed, blocks[name]
+            )
+        else:
+            delta[name] = np.array(base.tensors[name])
+            replace_with_difference(delta[name], read_tensor(tensor))
+    if not task.record_count:
+        _check_unchanged(task, delta, buffer_names)
+    return delta
 
 
 def _check_buffers(names: list[str], task: Task) -> None:
