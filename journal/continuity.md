@@ -44,6 +44,7 @@ Forty small programs ran on both releases, with an exact F32 model, an exact BF1
 | Has a local parameter of the shape of a frozen tensor | Accepted | Refused | They differ only if the parameter started from that tensor's base. |
 
 Evicting the logs of freed copies would end K865, but an optimizer's reference cycles then made the verdict depend on the garbage collector, so that was dropped.
+Beyond 16 logs, a copy instead gets one if it starts exactly at the last state of the newest log with its layouts, and replaces the previous such log. A copy that lacks steps thus stays refused, but so does an edited one.
 
 A `DeclaredBatch` of `SFTTrainer` hid a template that omits text. A row that equals the trainer's own rendering of a chat shows which template was used, so that chat is checked. That missed another template, added text and truncation, all of which 0.6.0 had refused (K866). So the observer of `apply_chat_template` is back beside it, although it reads a stack frame for a method that was bound earlier.
 

@@ -335,14 +335,28 @@ def test_local_parameter_may_have_the_shape_of_a_frozen_tensor(is_local):
         assert bool(read_violation(counter, tensors)) != is_local
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K865: only the first 16 copies have a log")
-def test_each_step_may_have_a_new_copy_of_the_parameters():
+@pytest.mark.parametrize(
+    "scale", [1.0, pytest.param(0.999, marks=pytest.mark.xfail(strict=True, reason="K865: inexact copies"))]
+)
+def test_each_step_may_have_a_new_copy_of_the_parameters(scale):
     parameter = nn.Parameter(base := torch.zeros(100))
     with contextlib.closing(StepCounter()) as counter:
         counter.start()
         for _ in range(20):
-            step_parameters([parameter := nn.Parameter(parameter.detach().clone())])
+            step_parameters([parameter := nn.Parameter(parameter.detach() * scale)])
         assert not read_violation(counter, [SubmittedTensor(parameter.detach().numpy(), base.numpy())])
+
+
+@pytest.mark.parametrize(("source_index", "submitted_index"), [(0, -1), (10, -1), (18, -1), (-1, -2)])
+def test_copy_that_lacks_a_step_is_refused_beyond_the_log_limit(source_index, submitted_index):
+    parameters = [nn.Parameter(base := torch.zeros(100))]
+    with contextlib.closing(StepCounter()) as counter:
+        counter.start()
+        for index in [-1] * 20 + [source_index]:
+            parameters.append(nn.Parameter(parameters[index].detach().clone()))
+            step_parameters(parameters[-1:])
+        values = parameters[submitted_index].detach().numpy()
+        assert bool(read_violation(counter, [SubmittedTensor(values, base.numpy())]))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K300: no observation follows a closure")

@@ -72,6 +72,7 @@ class SteppedWeights:
         self.has_stepped_copy = False  # `iter_steps` has stepped parameters that `load_weights` has not set.
         self._loads = weakref.WeakKeyDictionary[Any, _TrackedLog]()  # By model. `id_set` lacks stepped ones.
         self._logs: list[_TrackedLog] = []
+        self._copy_logs: set[_TrackedLog] = set()  # Those in `_logs` that `_create_copy_log` has created.
 
     def copy_loads(self) -> "SteppedWeights":
         weights = SteppedWeights()
@@ -169,7 +170,7 @@ class SteppedWeights:
     def _add_logs(self, parameters: list[Any]) -> list[_TrackedLog]:
         """Add one log for the parameters of each loaded model, and one for the others."""
         groups: dict[int, list[Any]] = {}
-        loads, first_index = list(self._loads.values()), len(self._logs)
+        loads, new_logs = list(self._loads.values()), []
         for item in parameters:
             if has_checksum(item) and item.is_floating_point() and item.numel():
                 load_index = next((index for index, load in enumerate(loads) if id(item) in load.id_set), -1)
@@ -178,8 +179,28 @@ class SteppedWeights:
             if load_index >= 0 or len(self._logs) < _MAX_LOG_COUNT:
                 ids = list(map(id, group))
                 log = self.take_loaded_log(ids) or WeightLog(group)
-                self._logs.append(_TrackedLog(log, ids, _reference_weakly(group)))
-        return self._logs[first_index:]
+                new_logs.append(_TrackedLog(log, ids, _reference_weakly(group)))
+                self._logs.append(new_logs[-1])
+            elif tracked := self._create_copy_log(group):
+                new_logs.append(tracked)
+                self._logs.append(tracked)
+        return new_logs
+
+    def _create_copy_log(self, parameters: list[Any]) -> _TrackedLog | None:
+        """Return a log if `parameters` are an exact copy of those in the newest log with their layouts.
+
+        It replaces the log of the previous copy, so each list of layouts adds one log to `_MAX_LOG_COUNT`.
+        """
+        layouts = [(tuple(item.shape), item.dtype) for item in parameters]
+        previous = next((item for item in reversed(self._logs) if item.log.layouts == layouts), None)
+        if previous is None or not previous.log.is_continued_by(log := WeightLog(parameters)):
+            return None
+        if previous in self._copy_logs:
+            self._copy_logs.remove(previous)
+            self._logs.remove(previous)
+        tracked = _TrackedLog(log, list(map(id, parameters)), _reference_weakly(parameters))
+        self._copy_logs.add(tracked)
+        return tracked
 
 
 def _reference_weakly(parameters: list[Any]) -> Callable[[], list[Any]]:

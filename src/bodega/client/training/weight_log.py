@@ -159,6 +159,11 @@ class WeightLog:
         self._observations.append(_Observation(cause, checksums, counts))
         self.samples, self._counts_before_batch = samples, None
 
+    def is_continued_by(self, log: "WeightLog") -> bool:
+        """Return whether `log` starts at the last state of this one. This synchronizes with the device."""
+        last, first = _read_rows([self._observations[-1].checksums, log._observations[0].checksums])
+        return np.array_equal(last, first)
+
     def read_history(self) -> NDArray[np.int64]:
         """Return the checksums, with one row per observation. This synchronizes with the device."""
         return _read_rows([item.checksums for item in list(self._observations)])
