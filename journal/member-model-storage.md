@@ -59,6 +59,43 @@ A trainer that writes its weights saves more than that, by the first table. Thre
 
 I had expected the encoding to be most of a member's time. It was under a seventh in the first table, and the passes over the anchor and the page faults are the rest.
 
+## The cost in the model benchmark
+
+**The limit.** Alone on one core, with the data in its caches, a million parameters take 0.41 CPU-ms for a step, 0.35 to decode, 0.26 for BLAKE3, 0.06 each to read, write or sum the squares, and 0.04 for the checksums.
+A task's passes add up to 1.4 with one application of the step, and 2.3 with three. That omits the network and the claims.
+
+**The profile.** With 8 active members on four busy cores, a member took 11.4. The Numba kernels had 25% of the samples, the interpreter 24%, the zeroing of new pages 12%, and `memmove` 5%. These changed:
+
+- A client keeps the buffer of deleted weight arrays for its next load, and its three slice buffers for the next download. The zeroing left the profile's top 20.
+  Each of the two pools keeps at most 128 MiB, so weights above that get a new buffer as before, and the gain does not apply to them.
+- A slice of the anchor is read directly into its buffer, and a spool in memory returns views instead of copies.
+- A piece whose sum of squares is under 64² has no large weight, so it is not searched for one.
+- The benchmark's own substitute for a step copied the anchor at each of the three applications. It now discards its result instead. That is no gain for real members.
+
+| `--sessions 300 --active-members 8 --rounds 0 --duration 6`, three alternating runs on four busy cores | Members' CPU-ms per million |
+|---|---|
+| Before | 10.2-12.2 |
+| The three changes of the client, which were not measured separately | 7.7-8.4 |
+| With the benchmark's change too, whose gain is within the noise | 7.2-9.8 |
+
+| `--duration 20`, three alternating runs on an otherwise idle 32-core machine; median and range | a447d977, before the encoded model | f33b0048 |
+|---|---|---|
+| Members' CPU-ms per million | 16.9 (15.9-16.9) | **19.4** (19.2-19.4) |
+| A task's wait, s | 0.37 (0.35-0.43) | 0.47 (0.45-0.49) |
+| Servers' CPU-ms per million | 3.76 (3.47-3.91) | 4.09 (4.00-4.12) |
+| Without the registries | 2.79 (2.57-2.89) | 3.04 (2.96-3.06) |
+| Stores; gateways; aggregators; registries | 1.86; 0.47; 0.45; 0.97 | 1.93; 0.55; 0.55; 1.05 |
+| Million parameters/s | 1,171 (1,072-1,216) | 1,013 (990-1,040) |
+
+**The benchmark is still worse than before the encoded model:** by 15% in members' CPU time, where it was about 50% with the other options above. No run had a violation.
+The two commits differ in many other changes too, so the servers' increase has no established cause. A member costs more than twice as much on 32 loaded cores as on four; shared caches and memory bandwidth are the likely reason, but that run was not profiled.
+
+**A step is still applied three times,** which is 0.8 CPU-ms by the kernel's rate. An anchor under 32 MiB could move to memory instead of keeping a pending step.
+That would save an estimated 0.4 after its copies, only for small models, and the benchmark would no longer run the code that large ones use. It was not built.
+
+**The stores** had no dominant function in a profile on four cores. Sending bulk data had 19% of the samples, receiving it 5%, the uploads' handlers about 6%, and reading ranges from files 2%.
+35% had no Python frame below the event loop, and 23% were threads that waited for work or for `fsync`. So cheaper uploads and reads for folds alone cannot reach the goal of 1.5.
+
 ## A new member
 
 A new member read its anchor's slices one after another, each from the nearest receipt store. It now reads three at once, each from the receipt store with the fewest of its streams, with half of the window each.
