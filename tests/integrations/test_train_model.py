@@ -462,7 +462,7 @@ def test_own_loop_with_a_faulty_record_may_use_a_scheduler_of_a_fixed_length(cou
             load_weights(task, model)
             optimizer = torch.optim.SGD(model.parameters(), lr=1)
             scheduler = torch.optim.lr_scheduler.OneCycleLR(torch.optim.SGD(model.parameters()), 1, 2)
-            for (ids,) in iter_steps(TaskDataset(task, operator.itemgetter("id")), optimizer, batch_size=3):
+            for (ids,) in iter_steps(TaskDataset(task, operator.itemgetter("id")), optimizer, batch_size=5):
                 scaler.scale(compute_loss_with_nan(model, ids)).backward()
                 scaler.step(optimizer)
                 scaler.update()

@@ -85,6 +85,8 @@ class TextProcessor(transformers.ProcessorMixin):
 def test_a_chat_that_the_template_of_a_processor_omits_is_refused(cluster, tmp_path):
     template = "{% for m in messages if m.role == 'user' %}{{ m.content[0].text }}{% endfor %}"
     processor, rows = TextProcessor(create_tokenizer(), template), test_trl.create_rows("chat", tmp_path)
+    for row in rows:  # Other tests of the same run need the original chats untrained.
+        row["messages"][0]["content"] += " Again?"
     with bodega.Client(cluster.credentials, rows, tmp_path / "state", text_field="messages") as client:
         task = next(client.iter_tasks())
         with pytest.raises(bodega.InputError, match="template omits"):

@@ -16,7 +16,14 @@ from bodega.node.control import OLDEST_CONTROL_FORMAT_VERSION, SavedControlState
 from bodega.node.layout import get_control_path
 from bodega.node.topology_restore import list_awaited_voters, supersede_lost_topology
 from bodega.protocol.errors import RequestRefusedError
-from bodega.protocol.ledger_messages import FeedCursor, GetModelVersion, SetTopology, WatchControlState
+from bodega.protocol.ledger_messages import (
+    AcceptUpdate,
+    FeedCursor,
+    GetModelVersion,
+    OpenSession,
+    SetTopology,
+    WatchControlState,
+)
 from bodega.protocol.shard_messages import TagState
 from bodega.protocol.topology import LEDGER_GROUP, Topology
 from bodega.runtime.checked_file import write_checked_file
@@ -381,7 +388,7 @@ def test_old_voters_accept_nothing_once_they_reach_a_later_topology(run_with_clu
         await asyncio.sleep(15)
         server = cluster.find_leader(LEDGER_GROUP)  # Removed voters refuse each other, and elect nobody.
         leader = server and get_host(server).get_state_machine(LEDGER_GROUP)._leader
-        for handler in (leader.open_session, leader.accept_update) if leader else ():
+        for handler in map(leader._handlers.get, (OpenSession, AcceptUpdate)) if leader else ():
             request = mock.Mock(marks=[], test_tag=cluster.credentials.manifest.tags.test_tag)
             with pytest.raises(RequestRefusedError, match="lacks topology version"):
                 await handler(mock.Mock(), request)

@@ -13,6 +13,7 @@ from bodega.cluster.report import RunReport, describe_missing_statements, format
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import RunManifest
 from bodega.protocol.model_metadata import ADAPTER_CONFIG_KEY, TRANSFORMERS_CONFIGS_KEY
+from bodega.runtime.paths import match_paths
 from bodega.runtime.temporary_files import open_output_file
 
 REPORT_FILE_NAME = "report.json"
@@ -34,7 +35,7 @@ def prepare_output_directory(directory: Path, manifest: RunManifest) -> Path:
             f"--output {directory} has {names[0]!r}, but no {REPORT_FILE_NAME} of run {manifest.run_id}; "
             "choose a new or empty directory"
         )
-    for path in directory.glob(_TEMPORARY_FILE_PATTERN):  # They would be published with the directory.
+    for path in match_paths(directory, _TEMPORARY_FILE_PATTERN):  # They must not be published.
         path.unlink()
     metadata = manifest.model_metadata
     has_layout = ADAPTER_CONFIG_KEY in metadata or TRANSFORMERS_CONFIGS_KEY in metadata
