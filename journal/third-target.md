@@ -135,7 +135,7 @@ A join of 30 million tags had not finished after 140 s. The benchmark gave its c
 
 No check failed, on 17,370 updates and 256 million records, with 391 finished and 141 killed members.
 
-**Run D** (9b1d5822) used the same hosts with the default of one store per server, and without faults. It took 37.7 CPU-seconds per million records, and 25.0 at its peak of 34.3 updates/s. Downloads took 0.86 s, and 2.1 s at p99.
+**Run D** (9b1d5822) used the same hosts with the default of one store per server, and without faults. It took 37.7 CPU-seconds per million records, and 25.0 at its peak of 34.3 updates/s. Downloads took 0.86 s, and 2.1 s at p99. No check failed, on 75 million records.
 We had guessed that nine fewer processes would save 2. They saved 0.4, or less, since the code also differed.
 
 ## What limits it now
