@@ -37,6 +37,7 @@ Downloads are 98% of the members' bytes, and a member makes one per task. So it 
 - **The slowest links were not found.** At 1 Mbit/s, pings timed out, and the failure detector aborted the trial's own calls: the server was neither avoided nor named in 25 s. Those calls now bypass the detector, and the same case was named after 17 s (one run each). Its onset still costs more than an outage: an upload p99 of 5.1 s against 1.2 s, and 85% of the updates/s against 97%.
 - **The load does not always leave.** In the simulator, 30 members with one address filled a healthy server's link, and `status` named it. The bytes that its gateway relays during a trial now count towards its rate for naming.
 - **Trials made the check of syncs relapse.** Their writes were the only load of an avoided disk, so its symptom came and went, and each return doubled the hold. A return now doubles it only if the process had no other defect.
+- **An old refusal is no evidence either.** Starting stores refuse the initial version, and the aggregator named them as `suspects` in its uploads for 10 s. When that covered a whole zone, the next version had no copy there, and a cache fill crossed zones. An upload now names a store only for 1 s after its own refusal. Naming none made the stores race and resend differently at a start, which failed four simulated tests; those failures were not all traced.
 
 ## What was deleted, and what stays
 

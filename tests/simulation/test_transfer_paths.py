@@ -21,7 +21,6 @@ from bodega.simulation.deterministic.network import Endpoint
 from bodega.store import reads
 from bodega.transport.blobs import BlobReader, ByteRange, download_blob
 from bodega.transport.bulk import channels
-from bodega.transport.health import FAILURE_MEMORY_SECONDS
 from bodega.transport.router import Router
 from bodega.transport.tensors import download_model
 from bodega.transport.uploads import upload_blob
@@ -111,7 +110,6 @@ def sum_transfer_bytes(cluster):
 
 async def publish_version(cluster, member):
     """The initial version is written while stores are starting, so it may lack a copy in one zone."""
-    await asyncio.sleep(FAILURE_MEMORY_SECONDS)  # Until then, the stores that refused it are avoided.
     await member.train_texts(["text"])
     return await cluster.router.call_leader(GetModelVersion(1, 10.0))
 

@@ -37,3 +37,18 @@ def test_late_replies_raise_the_ping_timeout_for_a_while_and_an_outage_does_not(
         assert table.get_ping_timeout("a11") == 0.5
 
     run_in_virtual_time(check_timeouts())
+
+
+def test_old_refusal_is_not_forwarded_but_silence_and_defects_are():
+    async def check_suspects():
+        table, names = HealthTable(describe_process), ["a11", "b11", "c11", "a21"]
+        for name in ("a11", "b11", "c11"):
+            table.record_failure(name, is_refusal=True)
+        assert list(filter(table.is_suspect_for_others, names)) == ["a11", "b11", "c11"]
+        table.record_failure("b11")
+        table.record_defects("c11", (Defect.SLOW_DISK,))
+        await asyncio.sleep(FAILURE_MEMORY_SECONDS / 2)
+        assert list(filter(table.is_suspect_for_others, names)) == ["b11", "c11"]
+        assert table.is_suspect("a11")
+
+    run_in_virtual_time(check_suspects())

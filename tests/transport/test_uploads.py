@@ -29,7 +29,7 @@ def test_upload_restarts_at_another_store_if_the_first_repeats_its_offset():
         router = Mock()
         router.runtime.random = random.Random(0)
         router.topology = Mock(active_stores=stores, rank_stores=lambda _: stores, processes={})
-        router.health = Mock(rank_peers=list, is_suspect=lambda _: False)
+        router.health = Mock(rank_peers=list, is_suspect_for_others=lambda _: False)
         router.progress.is_lagging.return_value = False
         router.start_call = lambda store, request, *_, **__: asyncio.create_task(upload_chunk(store, request))
         upload = Upload(router, "blob", bytes(32), bytes(2 * MAX_BLOB_CHUNK_BYTES))

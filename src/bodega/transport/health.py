@@ -19,6 +19,7 @@ from bodega.runtime.waiting import ChangeSignal
 
 CHECK_INTERVAL_SECONDS = 0.25  # Of every periodic check of calls and peers.
 FAILURE_MEMORY_SECONDS = 10.0
+_MAX_REFUSAL_AGE_SECONDS = 1.0  # An upload names a store that has refused it as a suspect for this long.
 _PING_TIMEOUT_RANGE_SECONDS = (0.5, 4.0)
 _ITERATIONS_PER_CONNECTION = 8  # Of the event loop, until it has seen a TCP connection accepted.
 _MAX_LOCAL_DELAY_SECONDS = 3.0
@@ -38,6 +39,7 @@ class HealthTable:
         self._loop_lag_seconds = 0.0
         self._get_process = get_process
         self._failures: dict[str, asyncio.TimerHandle] = {}  # Each timer forgets its peer's last failure.
+        self._refusal_times: dict[str, float] = {}  # Of the peers whose last failure is their own refusal.
         self._late_replies: dict[str, tuple[float, float]] = {}  # The raised ping timeout, and its expiry.
         self._defects: dict[str, tuple[Defect, ...]] = {}  # Only of the peers that report any.
         self._defective_nodes: set[str] = set()
@@ -64,13 +66,17 @@ class HealthTable:
             )
         self._forget_failure(name)
 
-    def record_failure(self, name: str) -> None:
+    def record_failure(self, name: str, is_refusal: bool = False) -> None:
         if name in self._failures:
             self._failures[name].cancel()
         else:
             self.changed.notify_waiters()
         loop = asyncio.get_running_loop()
         self._failures[name] = loop.call_later(FAILURE_MEMORY_SECONDS, self._forget_failure, name)
+        if is_refusal:
+            self._refusal_times[name] = loop.time()
+        else:
+            self._refusal_times.pop(name, None)
 
     def record_defects(self, name: str, defects: tuple[Defect, ...]) -> None:
         if defects != self._defects.get(name, ()):
@@ -109,6 +115,15 @@ class HealthTable:
 
     def is_suspect(self, name: str) -> bool:
         return name in self._failures or self.is_reported(name)
+
+    def is_suspect_for_others(self, name: str) -> bool:
+        """Like `is_suspect`, without an old refusal: asking such a peer again costs only a round trip."""
+        refusal_age_seconds = asyncio.get_running_loop().time() - self._refusal_times.get(name, math.inf)
+        return (
+            self.is_reported(name)
+            if refusal_age_seconds > _MAX_REFUSAL_AGE_SECONDS
+            else self.is_suspect(name)
+        )
 
     def is_reported(self, name: str) -> bool:
         """Tell whether the peer itself, another process of its node or the gateway advises against it."""
@@ -157,4 +172,5 @@ class HealthTable:
     def _forget_failure(self, name: str) -> None:
         if (timer := self._failures.pop(name, None)) is not None:
             timer.cancel()
+            self._refusal_times.pop(name, None)
             self.changed.notify_waiters()

@@ -423,7 +423,9 @@ class Router:
         if not isinstance(error, RetryableError):
             self.health.record_reply(store, 0.0)
         elif not self._is_closed:
-            self.health.record_failure(store)
+            # A gateway or a closed channel also refuses calls to a store that is down.
+            is_from_store = channel.process.name == store and not channel.is_closed
+            self.health.record_failure(store, is_from_store and isinstance(error, RequestRefusedError))
 
     def _check_attempts(self) -> None:
         """One timer serves all calls."""

@@ -250,7 +250,10 @@ class Upload:
         acceptance = self._acceptance if offset + len(data) == byte_count else None
         # To a recorded history, this is an attempt of `acceptance`.
         report_outcome = observe_call(acceptance) if observe_call and acceptance else lambda _: None
-        suspects = tuple(filter(self._router.health.is_suspect, self._router.topology.active_stores))
+        # An old refusal, as from a store that was starting, must not cost the blob its copy in that zone.
+        suspects = tuple(
+            filter(self._router.health.is_suspect_for_others, self._router.topology.active_stores)
+        )
         request = UploadChunk(
             self._blob_name, self._digest, byte_count, offset, data, acceptance, suspects[:MAX_SUSPECT_COUNT]
         )
